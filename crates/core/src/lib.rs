@@ -1,0 +1,1 @@
+//! What Freshet knows without doing any I/O.

@@ -1,0 +1,1 @@
+//! A laboratory for Freshet: local clusters, a stand-in store, workloads and faults.
