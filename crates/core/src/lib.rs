@@ -1,1 +1,15 @@
-//! What Freshet knows without doing any I/O.
+//! What Freshet knows without doing any I/O: names, records, the rules of a stream, the cluster
+//! map, and the decisions that are taken from them.
+
+pub mod cluster;
+pub mod codec;
+mod name;
+mod numbers;
+mod record;
+pub mod stream;
+
+pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
+pub use numbers::{
+    BatchNo, LogPosition, Moment, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId, Timestamp,
+};
+pub use record::{Bodies, RecordTooLarge, Span};

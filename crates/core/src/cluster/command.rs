@@ -1,0 +1,158 @@
+//! The commands of the command log, and the pure function that applies them.
+//!
+//! A command is appended without a look at the log, so it may be stale by the time it lands.
+//! Applying such a command changes nothing. Policy lives elsewhere: commands name their heirs, so
+//! that releases with different ideas of balance still agree on the map.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterMap, Member, Plan, Shard, Tenure};
+use crate::codec::Versioned;
+use crate::{NameHash, NodeEpoch, StreamEpoch};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// The position of this command becomes the node's epoch.
+    Join(Member),
+    Reweigh {
+        node: NodeEpoch,
+        weight: u16,
+    },
+    /// From here the node can commit nothing.
+    Seal(NodeEpoch),
+    /// The sealed node's last checkpoint is committed, and its shards leave it.
+    Finish {
+        node: NodeEpoch,
+        heirs: Vec<Heir>,
+        damage: Option<String>,
+    },
+    Release {
+        node: NodeEpoch,
+        shards: Vec<NameHash>,
+        heirs: Vec<Heir>,
+    },
+    Split {
+        node: NodeEpoch,
+        shards: Vec<NameHash>,
+    },
+    /// Gives away shards that are free.
+    Assign(Vec<Heir>),
+    Order(Vec<Order>),
+    /// An operator accepts the loss that stopped the shards of this node.
+    Resume(NodeEpoch),
+}
+
+impl Versioned for Command {
+    const VERSION: u8 = 1;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heir {
+    pub shard: NameHash,
+    pub node: NodeEpoch,
+}
+
+/// Sets or withdraws a shard's plan, if the shard is still as it was when the order was given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    pub range: crate::HashRange,
+    pub epoch: StreamEpoch,
+    pub plan: Option<Plan>,
+}
+
+impl Shard {
+    pub fn order(&self, plan: Option<Plan>) -> Order {
+        Order { range: self.range, epoch: self.epoch, plan }
+    }
+}
+
+impl ClusterMap {
+    /// Applies the next command in the log.
+    pub fn apply(&mut self, command: Command) {
+        self.position = self.position + 1;
+        match command {
+            Command::Join(member) => drop(self.members.insert(NodeEpoch(self.position.0), member)),
+            Command::Reweigh { node, weight } => {
+                self.members.entry(node).and_modify(|member| member.weight = weight);
+            }
+            Command::Seal(node) => {
+                self.members.entry(node).and_modify(|member| member.sealed = true);
+                for shard in &mut self.shards {
+                    shard.plan.take_if(|plan| *plan == Plan::Move(node));
+                }
+            }
+            Command::Finish { node, heirs, damage } => self.finish(node, damage, &heirs),
+            Command::Release { node, shards, heirs } => {
+                for id in shards {
+                    if let Some(at) = self.held_by(node, id) {
+                        (self.shards[at].tenure, self.shards[at].plan) = (Tenure::Free, None);
+                    }
+                }
+                self.assign(&heirs);
+            }
+            Command::Split { node, shards } => {
+                shards.into_iter().for_each(|id| self.split(node, id))
+            }
+            Command::Assign(heirs) => self.assign(&heirs),
+            Command::Order(orders) => orders.into_iter().for_each(|order| self.order(order)),
+            Command::Resume(resumed) => {
+                for shard in &mut self.shards {
+                    if matches!(shard.tenure, Tenure::Stopped { node, .. } if node == resumed) {
+                        shard.tenure = Tenure::Free;
+                    }
+                }
+            }
+        }
+    }
+
+    fn held_by(&self, node: NodeEpoch, id: NameHash) -> Option<usize> {
+        let at = self.index_of(id);
+        let shard = &self.shards[at];
+        (self.is_live(node) && shard.id() == id && shard.owner() == Some(node)).then_some(at)
+    }
+
+    fn finish(&mut self, node: NodeEpoch, damage: Option<String>, heirs: &[Heir]) {
+        if self.is_live(node) || self.members.remove(&node).is_none() {
+            return;
+        }
+        let tenure = damage.map_or(Tenure::Free, |reason| Tenure::Stopped { node, reason });
+        for shard in self.shards.iter_mut().filter(|shard| shard.owner() == Some(node)) {
+            (shard.tenure, shard.plan) = (tenure.clone(), None);
+        }
+        self.assign(heirs);
+    }
+
+    fn assign(&mut self, heirs: &[Heir]) {
+        for heir in heirs {
+            let (at, live) = (self.index_of(heir.shard), self.is_live(heir.node));
+            let shard = &mut self.shards[at];
+            if live && shard.tenure == Tenure::Free {
+                (shard.tenure, shard.epoch) = (Tenure::Owned(heir.node), shard.epoch + 1);
+            }
+        }
+    }
+
+    fn split(&mut self, node: NodeEpoch, id: NameHash) {
+        let Some(at) = self.held_by(node, id) else { return };
+        let parent = self.shards[at].clone();
+        if let Some(halves) = parent.range.halves() {
+            let halves = halves.map(|range| Shard { range, plan: None, ..parent.clone() });
+            self.shards.splice(at..=at, halves);
+        }
+    }
+
+    fn order(&mut self, order: Order) {
+        let at = self.index_of(order.range.start);
+        let shard = &self.shards[at];
+        let current = shard.range == order.range && shard.epoch == order.epoch;
+        let possible = match (order.plan, shard.owner()) {
+            (_, None) => false,
+            (Some(Plan::Move(to)), Some(owner)) => to != owner && self.is_live(to),
+            (Some(Plan::Split), _) => shard.range.halves().is_some(),
+            (None, _) => true,
+        };
+        if current && possible {
+            self.shards[at].plan = order.plan;
+        }
+    }
+}

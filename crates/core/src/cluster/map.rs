@@ -1,0 +1,130 @@
+//! The cluster map: the nodes, the shards, and which has which. It does not grow with streams.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Versioned;
+use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
+
+/// A new cluster has 2 to the power of this many shards.
+const FIRST_SPLITS: u32 = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// The last command that has been applied.
+    pub position: LogPosition,
+    /// The node epochs that have joined and are not finished.
+    pub members: BTreeMap<NodeEpoch, Member>,
+    /// In order, and covering every hash.
+    pub(super) shards: Vec<Shard>,
+}
+
+impl Versioned for ClusterMap {
+    const VERSION: u8 = 1;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Where clients reach the node.
+    pub url: String,
+    /// Where its peers do.
+    pub peer_address: String,
+    /// Its share of the load, against the others'. A node of weight 0 only relays.
+    pub weight: u16,
+    /// How far past the durable prefix it may write: the number of fences that stop it.
+    pub window: u16,
+    pub sealed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub range: HashRange,
+    pub epoch: StreamEpoch,
+    pub tenure: Tenure,
+    /// What the owner has been asked to do with it.
+    pub plan: Option<Plan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tenure {
+    Free,
+    Owned(NodeEpoch),
+    /// The log of `node` has lost something that may have been acknowledged.
+    Stopped {
+        node: NodeEpoch,
+        reason: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Plan {
+    Move(NodeEpoch),
+    Split,
+}
+
+impl Shard {
+    pub fn id(&self) -> NameHash {
+        self.range.start
+    }
+
+    pub fn owner(&self) -> Option<NodeEpoch> {
+        match self.tenure {
+            Tenure::Owned(node) => Some(node),
+            Tenure::Free | Tenure::Stopped { .. } => None,
+        }
+    }
+}
+
+impl Default for ClusterMap {
+    fn default() -> Self {
+        let ranges = (0..FIRST_SPLITS).fold(vec![HashRange::ALL], |ranges, _| {
+            ranges.into_iter().filter_map(HashRange::halves).flatten().collect()
+        });
+        let free = |range| Shard { range, epoch: StreamEpoch(0), tenure: Tenure::Free, plan: None };
+        let shards = ranges.into_iter().map(free).collect();
+        Self { position: LogPosition(0), members: BTreeMap::new(), shards }
+    }
+}
+
+impl ClusterMap {
+    pub fn shards(&self) -> &[Shard] {
+        &self.shards
+    }
+
+    pub fn shard_of(&self, hash: NameHash) -> &Shard {
+        &self.shards[self.index_of(hash)]
+    }
+
+    pub(super) fn index_of(&self, hash: NameHash) -> usize {
+        self.shards.partition_point(|shard| shard.range.last < hash)
+    }
+
+    pub fn shards_of(&self, node: NodeEpoch) -> impl Iterator<Item = &Shard> {
+        self.shards.iter().filter(move |shard| shard.owner() == Some(node))
+    }
+
+    /// Whether `node` has joined and has not been sealed.
+    pub fn is_live(&self, node: NodeEpoch) -> bool {
+        self.members.get(&node).is_some_and(|member| !member.sealed)
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = (NodeEpoch, &Member)> + Clone {
+        self.members
+            .iter()
+            .filter(|(_, member)| !member.sealed)
+            .map(|(&node, member)| (node, member))
+    }
+
+    /// The node that does the cluster's chores. No promise depends on there being only one.
+    pub fn steward(&self) -> Option<NodeEpoch> {
+        self.live().next().map(|(node, _)| node)
+    }
+
+    /// Whether the log of `node` is kept as evidence for an operator.
+    pub fn has_stopped(&self, node: NodeEpoch) -> bool {
+        self.shards
+            .iter()
+            .any(|s| matches!(s.tenure, Tenure::Stopped { node: by, .. } if by == node))
+    }
+}

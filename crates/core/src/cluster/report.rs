@@ -1,0 +1,43 @@
+//! What each node says of itself in its heartbeat.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Versioned;
+use crate::{NameHash, NodeEpoch};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The node has tried its neighbours, so `unreachable` means something.
+    pub settled: bool,
+    /// Peers that have not answered for a while.
+    pub unreachable: Vec<NodeEpoch>,
+    /// For how long the node has wanted something of the store and not got it.
+    pub stalled: Duration,
+    pub loads: Vec<ShardLoad>,
+}
+
+impl Versioned for Report {
+    const VERSION: u8 = 1;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    pub shard: NameHash,
+    /// Requests a second, averaged over some seconds. Large ones count as several.
+    pub ops_per_s: u32,
+    /// What a merge of all of its runs would read.
+    pub run_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Heartbeat {
+    /// By the database's clock.
+    pub age: Duration,
+    pub report: Report,
+}
+
+/// Every node's latest heartbeat.
+pub type Survey = BTreeMap<NodeEpoch, Heartbeat>;

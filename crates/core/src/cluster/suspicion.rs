@@ -1,0 +1,105 @@
+//! When to seal a node. A wrong suspicion costs time and never data, so these are only policy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::{ClusterMap, Survey};
+use crate::NodeEpoch;
+
+/// A node is stalled once the store has given it nothing for this long.
+pub const STALL: Duration = Duration::from_millis(1200);
+
+/// How often a node beats: ten times a second, until the whole cluster would pass 2,000.
+pub fn beat_interval(map: &ClusterMap) -> Duration {
+    Duration::from_micros(500 * map.members.len() as u64).max(Duration::from_millis(100))
+}
+
+/// What one node has seen for itself.
+#[derive(Clone, Debug, Default)]
+pub struct Observer {
+    pub node: NodeEpoch,
+    /// For how long its own heartbeats have got through without a break. Silence from before
+    /// that does not count, or the end of an outage of the database would seal everyone.
+    pub in_contact: Duration,
+    /// For how long the store has answered its probes while others were stalled.
+    pub store_well: Duration,
+    /// Peers at whose address nobody listens, or somebody else does.
+    pub refused: BTreeSet<NodeEpoch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// Its process is gone.
+    Dead,
+    /// It is paused, or cut off from the database.
+    Silent,
+    /// It is cut off from the store, which works.
+    Stalled,
+    /// It is cut off from its peers.
+    Isolated,
+}
+
+pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(NodeEpoch, Cause)> {
+    let beat = beat_interval(map);
+    let isolated = most_isolated(map, survey, beat);
+    let cause = |node| {
+        let heartbeat = survey.get(&node)?;
+        let silence = heartbeat.age.min(observer.in_contact);
+        if node == observer.node {
+            (isolated == Some(node)).then_some(Cause::Isolated)
+        } else if observer.refused.contains(&node) && silence > beat * 5 / 2 {
+            Some(Cause::Dead)
+        } else if silence > beat * 3 + Duration::from_millis(1500) {
+            Some(Cause::Silent)
+        } else if heartbeat.report.stalled > STALL && observer.store_well > STALL / 2 + beat {
+            map.shards_of(node).next().map(|_| Cause::Stalled)
+        } else {
+            (isolated == Some(node)).then_some(Cause::Isolated)
+        }
+    };
+    map.live().filter_map(|(node, _)| Some((node, cause(node)?))).collect()
+}
+
+/// Whether `node` can be given shards: it beats, reaches the store, and is in no broken pair.
+pub fn fit_nodes(map: &ClusterMap, survey: &Survey) -> BTreeSet<NodeEpoch> {
+    let beat = beat_interval(map);
+    let broken = broken_pairs(map, survey, beat);
+    // Of a broken pair, the one that is worse off is unfit. The other may be all that is left.
+    let blamed: BTreeSet<_> = broken.iter().map(|&pair| blame(pair, &broken)).collect();
+    let fit = |node: &NodeEpoch| {
+        survey.get(node).is_some_and(|heartbeat| {
+            let report = &heartbeat.report;
+            heartbeat.age < beat * 5 && report.settled && report.stalled < STALL
+        })
+    };
+    map.live().map(|(node, _)| node).filter(|node| fit(node) && !blamed.contains(node)).collect()
+}
+
+/// The owner of shards that is to blame for the most broken pairs.
+fn most_isolated(map: &ClusterMap, survey: &Survey, beat: Duration) -> Option<NodeEpoch> {
+    let broken = broken_pairs(map, survey, beat);
+    let mut blames = BTreeMap::<NodeEpoch, usize>::new();
+    for &pair in &broken {
+        *blames.entry(blame(pair, &broken)).or_default() += 1;
+    }
+    blames.retain(|&node, _| map.shards_of(node).next().is_some());
+    blames.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
+}
+
+type Pair = (NodeEpoch, NodeEpoch);
+
+/// Pairs of beating nodes of which one cannot reach the other.
+fn broken_pairs(map: &ClusterMap, survey: &Survey, beat: Duration) -> BTreeSet<Pair> {
+    let beats = |node| map.is_live(node) && survey.get(&node).is_some_and(|h| h.age < beat * 5);
+    let complaints = survey.iter().flat_map(|(&node, heartbeat)| {
+        heartbeat.report.unreachable.iter().map(move |&peer| (node.min(peer), node.max(peer)))
+    });
+    complaints.filter(|&(older, younger)| beats(older) && beats(younger)).collect()
+}
+
+/// The one in more broken pairs, or else the younger: a node that is sealed comes back as the
+/// youngest, and so cannot go on to bring the others down.
+fn blame((older, younger): Pair, broken: &BTreeSet<Pair>) -> NodeEpoch {
+    let pairs = |node| broken.iter().filter(|&&(a, b)| a == node || b == node).count();
+    if pairs(older) > pairs(younger) { older } else { younger }
+}

@@ -1,0 +1,49 @@
+//! The one encoding of everything that Freshet stores or sends to itself.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the bytes are malformed")]
+    Malformed,
+    #[error("format version {0} is unknown to this release; upgrade this node")]
+    Version(u8),
+}
+
+/// A value that outlives the release that wrote it, and so begins with its format's version.
+pub trait Versioned: Serialize + for<'de> Deserialize<'de> {
+    const VERSION: u8;
+
+    fn to_bytes(&self) -> Bytes {
+        let mut bytes = vec![Self::VERSION];
+        encode(self, &mut bytes);
+        bytes.into()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes.split_first() {
+            Some((&version, rest)) if version == Self::VERSION => decode(rest),
+            Some((&version, _)) => Err(DecodeError::Version(version)),
+            None => Err(DecodeError::Malformed),
+        }
+    }
+}
+
+/// Adds `value` to the end of `bytes`.
+pub fn encode<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("a vector takes any value of known length");
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, DecodeError> {
+    let value = take(&mut bytes)?;
+    if bytes.is_empty() { Ok(value) } else { Err(DecodeError::Malformed) }
+}
+
+/// Decodes the value at the front of `bytes`, and steps past it.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| DecodeError::Malformed)?;
+    *bytes = rest;
+    Ok(value)
+}

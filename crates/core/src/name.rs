@@ -1,0 +1,156 @@
+//! Stream names, and the hashes that place them in shards.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+/// A valid stream name. Cheap to clone.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub struct StreamName(Arc<str>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadName {
+    #[error("give the stream a name")]
+    Empty,
+    #[error("use a stream name of at most {} bytes", StreamName::MAX_BYTES)]
+    TooLong,
+    #[error("remove the control characters from the stream name")]
+    Control,
+    #[error("remove the empty, `.` or `..` segments from the stream name")]
+    Segment,
+    #[error("the protocol reserves names that begin with `__ds`; choose another")]
+    Reserved,
+}
+
+impl StreamName {
+    pub const MAX_BYTES: usize = 512;
+
+    pub fn new(name: &str) -> Result<Self, BadName> {
+        if name.is_empty() {
+            Err(BadName::Empty)
+        } else if name.len() > Self::MAX_BYTES {
+            Err(BadName::TooLong)
+        } else if name.bytes().any(|byte| byte.is_ascii_control()) {
+            Err(BadName::Control)
+        } else if name.as_bytes().split(|&b| b == b'/').any(|s| matches!(s, b"" | b"." | b"..")) {
+            // Proxies rewrite these, so the name that arrives need not be the name that was meant.
+            Err(BadName::Segment)
+        } else if name == "__ds" || name.starts_with("__ds/") {
+            Err(BadName::Reserved)
+        } else {
+            Ok(Self(name.into()))
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for StreamName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Debug for StreamName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl<'de> Deserialize<'de> for StreamName {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Name;
+        impl de::Visitor<'_> for Name {
+            type Value = StreamName;
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("a stream name")
+            }
+            fn visit_str<E: de::Error>(self, name: &str) -> Result<StreamName, E> {
+                StreamName::new(name).map_err(E::custom)
+            }
+        }
+        deserializer.deserialize_str(Name)
+    }
+}
+
+/// Drawn once per cluster, so that nobody can prepare names that crowd into one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HashSeed(pub u64);
+
+impl HashSeed {
+    pub fn hash(self, name: &StreamName) -> NameHash {
+        NameHash(xxhash_rust::xxh3::xxh3_64_with_seed(name.0.as_bytes(), self.0))
+    }
+}
+
+/// Where a name falls among the shards. A shard is known by the first hash in its range.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NameHash(pub u64);
+
+impl fmt::Display for NameHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Debug for NameHash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// The hashes from `start` to `last`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HashRange {
+    pub start: NameHash,
+    pub last: NameHash,
+}
+
+impl HashRange {
+    pub const ALL: Self = Self { start: NameHash(0), last: NameHash(u64::MAX) };
+
+    pub fn contains(self, hash: NameHash) -> bool {
+        (self.start..=self.last).contains(&hash)
+    }
+
+    /// The part of all hashes that this range holds, from 0 to 1.
+    pub fn share(self) -> f64 {
+        (self.last.0.saturating_sub(self.start.0) as f64 + 1.0) / (u64::MAX as f64)
+    }
+
+    /// The two halves, unless this is a single hash.
+    pub fn halves(self) -> Option<[Self; 2]> {
+        (self.start < self.last).then(|| {
+            let middle = self.start.0.midpoint(self.last.0);
+            [Self { last: NameHash(middle), ..self }, Self { start: NameHash(middle + 1), ..self }]
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_a_proxy_could_rewrite_are_refused() {
+        for name in ["a//b", "/a", "a/", "a/../b", "."] {
+            assert_eq!(StreamName::new(name), Err(BadName::Segment), "{name}");
+        }
+        assert!(StreamName::new("chats/7/..and more").is_ok());
+    }
+
+    #[test]
+    fn the_length_limit_is_inclusive() {
+        assert!(StreamName::new(&"n".repeat(512)).is_ok());
+        assert_eq!(StreamName::new(&"n".repeat(513)), Err(BadName::TooLong));
+    }
+
+    #[test]
+    fn the_hash_of_a_name_never_changes() {
+        let hash = HashSeed(7).hash(&StreamName::new("orders/42").unwrap());
+        assert_eq!(hash.to_string(), "f99ff5f8595b0a21");
+    }
+}

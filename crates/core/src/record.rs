@@ -1,0 +1,164 @@
+//! Records, kept in the groups in which they were appended so that none needs an allocation.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, DecodeError};
+use crate::{Seq, Timestamp};
+
+/// The bodies of the records of one append, packed into one buffer. Cheap to clone.
+///
+/// Each record is a byte of flags, kept as room for headers, then a length and the body.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Bytes", into = "Bytes")]
+pub struct Bodies {
+    count: u32,
+    packed: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("split the record: at most {} bytes fit in one", Bodies::MAX_RECORD_BYTES)]
+pub struct RecordTooLarge;
+
+const NO_FLAGS: u8 = 0;
+
+impl Bodies {
+    pub const MAX_RECORD_BYTES: usize = 1 << 20;
+    /// The most that one append may hold, in all of its records.
+    pub const MAX_APPEND_BYTES: usize = 8 << 20;
+
+    pub fn one(body: &[u8]) -> Result<Self, RecordTooLarge> {
+        Self::new(&[body])
+    }
+
+    pub fn new(bodies: &[impl AsRef<[u8]>]) -> Result<Self, RecordTooLarge> {
+        let packed_bytes = |body: &[u8]| match body.len() {
+            length @ ..0x80 => 2 + length,
+            length @ ..0x4000 => 3 + length,
+            length => 4 + length,
+        };
+        let mut packed = Vec::with_capacity(bodies.iter().map(|b| packed_bytes(b.as_ref())).sum());
+        for body in bodies.iter().map(AsRef::as_ref) {
+            if body.len() > Self::MAX_RECORD_BYTES {
+                return Err(RecordTooLarge);
+            }
+            codec::encode(&(NO_FLAGS, body.len()), &mut packed);
+            packed.extend_from_slice(body);
+        }
+        let count = u32::try_from(bodies.len()).map_err(|_| RecordTooLarge)?;
+        Ok(Self { count, packed: packed.into() })
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count.into()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The packed form, from which `try_from` makes the same bodies again.
+    pub fn packed(&self) -> &Bytes {
+        &self.packed
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.packed[..];
+        std::iter::from_fn(move || take_body(&mut rest).ok())
+    }
+
+    /// Drops the first `count` records.
+    fn skip(self, count: u64) -> Self {
+        let count = count.min(self.count()) as u32;
+        let mut rest = &self.packed[..];
+        for _ in 0..count {
+            take_body(&mut rest).expect("bodies are checked when they are made");
+        }
+        Self { count: self.count - count, packed: self.packed.slice_ref(rest) }
+    }
+}
+
+fn take_body<'a>(packed: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
+    match codec::take(packed)? {
+        (NO_FLAGS, body) => Ok(body),
+        _ => Err(DecodeError::Malformed),
+    }
+}
+
+impl TryFrom<Bytes> for Bodies {
+    type Error = DecodeError;
+
+    fn try_from(packed: Bytes) -> Result<Self, DecodeError> {
+        let (mut rest, mut count) = (&packed[..], 0u32);
+        while !rest.is_empty() {
+            take_body(&mut rest)?;
+            count = count.checked_add(1).ok_or(DecodeError::Malformed)?;
+        }
+        Ok(Self { count, packed })
+    }
+}
+
+impl From<Bodies> for Bytes {
+    fn from(bodies: Bodies) -> Self {
+        bodies.packed
+    }
+}
+
+/// Consecutive records of one stream that share a timestamp.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub first: Seq,
+    pub timestamp: Timestamp,
+    pub bodies: Bodies,
+}
+
+impl Span {
+    /// The number that follows the last record.
+    pub fn end(&self) -> Seq {
+        self.first + self.bodies.count()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bodies.packed.len()
+    }
+
+    /// The records numbered `from` and later, if there are any.
+    pub fn starting_at(self, from: Seq) -> Option<Self> {
+        if from <= self.first {
+            return (!self.bodies.is_empty()).then_some(self);
+        }
+        (from < self.end()).then(|| Self {
+            first: from,
+            timestamp: self.timestamp,
+            bodies: self.bodies.skip(from - self.first),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_span_can_be_entered_at_any_record(
+            bodies in vec(vec(any::<u8>(), 0..300), 0..8),
+            skip in 0usize..10,
+        ) {
+            let packed = Bodies::new(&bodies).unwrap().packed;
+            let span = Span { first: Seq(5), timestamp: Timestamp(1), bodies: packed.try_into()? };
+            let rest = span.starting_at(Seq(5 + skip as u64));
+            let found: Vec<_> = rest.iter().flat_map(|span| span.bodies.iter()).collect();
+            prop_assert_eq!(found, bodies.iter().skip(skip).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn a_record_may_be_one_mebibyte_and_no_more() {
+        assert!(Bodies::one(&vec![0; 1 << 20]).is_ok());
+        assert_eq!(Bodies::one(&vec![0; (1 << 20) + 1]), Err(RecordTooLarge));
+    }
+}

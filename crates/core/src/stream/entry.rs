@@ -1,0 +1,75 @@
+//! What the write-ahead log holds: changes that have been decided, each complete in itself.
+//!
+//! No entry needs an earlier one to be understood. That is why any node can turn a dead node's log
+//! into a checkpoint without loading a single stream.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Settings, Stamp};
+use crate::{Moment, Seq, Span, StreamId, StreamName, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: StreamName,
+    pub stream: StreamId,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Write(Write),
+    /// Records before `before` are gone.
+    Trim {
+        before: Seq,
+        at: Timestamp,
+    },
+    /// Somebody read a stream that expires when it is left alone.
+    Touch {
+        at: Timestamp,
+    },
+    /// `cleared` is the first moment after this deletion.
+    Delete {
+        cleared: Moment,
+        at: Timestamp,
+    },
+}
+
+/// Any of a creation, some records and a closing, which take effect together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub birth: Option<Box<Birth>>,
+    pub span: Span,
+    pub stamp: Option<Stamp>,
+    pub writer_seq: Option<Bytes>,
+    pub close: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Birth {
+    pub settings: Settings,
+    /// Every earlier stream of this name was deleted before this moment.
+    pub cleared: Moment,
+}
+
+impl Change {
+    /// The records that this change adds.
+    pub fn records(&self) -> Option<&Span> {
+        match self {
+            Self::Write(write) if !write.span.bodies.is_empty() => Some(&write.span),
+            _ => None,
+        }
+    }
+
+    /// Whether nothing that came before this change matters after it.
+    pub fn is_fresh_start(&self) -> bool {
+        matches!(self, Self::Delete { .. } | Self::Write(Write { birth: Some(_), .. }))
+    }
+}
+
+impl Entry {
+    /// Roughly the memory that the entry takes, with all that it points to.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.name.as_str().len() + self.change.records().map_or(0, Span::bytes)
+    }
+}

@@ -1,0 +1,141 @@
+//! A stream's state apart from its records.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Birth, Change, Entry, Expiry, Info, Producers, Settings};
+use crate::{Moment, Seq, StreamEpoch, StreamId, Timestamp};
+
+/// What a stretch of a name's entries adds up to.
+///
+/// A run stores the head of its own stretch only, so a checkpoint costs what changed and not what
+/// exists. The heads of consecutive stretches [`absorb`](Self::absorb) each other, and the sum of
+/// all of them is the stream's state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub id: StreamId,
+    pub origin: Origin,
+    /// The first record that has not been trimmed away.
+    pub first: Seq,
+    pub next: Seq,
+    pub closed: bool,
+    /// The time of the latest entry. It never goes back, and so neither do records' timestamps.
+    pub touched: Timestamp,
+    pub writer_seq: Option<Bytes>,
+    pub producers: Producers,
+}
+
+/// The last creation or deletion in a stretch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// There was none. In the sum of all stretches, the name is unused.
+    #[default]
+    Earlier,
+    Created(Birth),
+    /// A tombstone.
+    Deleted {
+        cleared: Moment,
+    },
+}
+
+impl Head {
+    pub fn apply(&mut self, entry: &Entry) {
+        if entry.change.is_fresh_start() {
+            *self = Self::default();
+        }
+        self.id = entry.stream;
+        let at = match &entry.change {
+            Change::Write(write) => {
+                if let Some(birth) = &write.birth {
+                    self.origin = Origin::Created(Birth::clone(birth));
+                }
+                self.next = write.span.end();
+                self.closed |= write.close;
+                if write.writer_seq.is_some() {
+                    self.writer_seq.clone_from(&write.writer_seq);
+                }
+                if let Some(stamp) = &write.stamp {
+                    self.producers.record(stamp, write.span.first..self.next);
+                }
+                write.span.timestamp
+            }
+            &Change::Trim { before, at } => {
+                self.first = self.first.max(before);
+                at
+            }
+            &Change::Touch { at } => at,
+            &Change::Delete { cleared, at } => {
+                self.origin = Origin::Deleted { cleared };
+                at
+            }
+        };
+        self.touched = self.touched.max(at);
+    }
+
+    /// Adds the head of the stretch that follows this one.
+    pub fn absorb(&mut self, newer: Self) {
+        if newer.is_fresh_start() {
+            *self = newer;
+            return;
+        }
+        self.id = newer.id;
+        self.first = self.first.max(newer.first);
+        self.next = self.next.max(newer.next);
+        self.closed |= newer.closed;
+        self.touched = self.touched.max(newer.touched);
+        self.writer_seq = newer.writer_seq.or(self.writer_seq.take());
+        self.producers.absorb(newer.producers);
+    }
+
+    /// Whether nothing that came before this stretch matters.
+    pub fn is_fresh_start(&self) -> bool {
+        self.origin != Origin::Earlier
+    }
+
+    /// The stream's settings, if it exists.
+    pub fn settings(&self) -> Option<&Settings> {
+        match &self.origin {
+            Origin::Created(birth) => Some(&birth.settings),
+            Origin::Earlier | Origin::Deleted { .. } => None,
+        }
+    }
+
+    pub fn info(&self, epoch: StreamEpoch) -> Option<Info> {
+        let Self { id, first, next, closed, .. } = *self;
+        Some(Info { id, settings: self.settings()?.clone(), first, next, closed, epoch })
+    }
+
+    /// A moment that follows every deletion of this name, if the head knows of one.
+    pub fn cleared(&self) -> Option<Moment> {
+        match self.origin {
+            Origin::Created(Birth { cleared, .. }) | Origin::Deleted { cleared } => Some(cleared),
+            Origin::Earlier => None,
+        }
+    }
+
+    /// When the stream expires, unless it is touched before.
+    pub fn deadline(&self) -> Option<Timestamp> {
+        match self.settings()?.expiry {
+            Expiry::Never => None,
+            Expiry::At(deadline) => Some(deadline),
+            Expiry::Idle { seconds } => {
+                Some(self.touched + Duration::from_secs(seconds) + touch_slack(seconds))
+            }
+        }
+    }
+
+    /// Whether a use of the stream at `now` must be logged to keep it alive long enough.
+    pub(super) fn needs_touch(&self, now: Timestamp) -> bool {
+        match self.settings().map(|settings| settings.expiry) {
+            Some(Expiry::Idle { seconds }) => now > self.touched + touch_slack(seconds),
+            _ => false,
+        }
+    }
+}
+
+/// Reads this soon after an entry are not logged. The stream lives this much longer to make up.
+fn touch_slack(idle_seconds: u64) -> Duration {
+    (Duration::from_secs(idle_seconds) / 16).min(Duration::from_secs(600))
+}

@@ -1,0 +1,20 @@
+//! One stream: what may be asked of it, the rules that decide, and the state that results.
+//!
+//! An [`Op`] meets the stream's [`Head`] in [`decide`]. If it changes anything, the result is an
+//! [`Entry`] for the write-ahead log. Heads are nothing but sums of entries.
+
+mod answer;
+mod entry;
+mod head;
+mod op;
+mod producer;
+mod rules;
+mod settings;
+
+pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal};
+pub use entry::{Birth, Change, Entry, Write};
+pub use head::{Head, Origin};
+pub use op::{Append, Create, Op, Read, Start};
+pub use producer::{BadProducerId, ProducerId, Producers, Stamp};
+pub use rules::{Context, Decision, decide, lapse};
+pub use settings::{BadContentType, ContentType, Expiry, Settings};

@@ -1,0 +1,90 @@
+//! What can be asked of a stream.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ContentType, Expiry, Settings, Stamp};
+use crate::{Bodies, Seq, StreamId, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    Create(Create),
+    Append(Append),
+    Read(Read),
+    /// Asks for the stream's state, and does not count as a use of it.
+    Inspect,
+    Trim {
+        before: Seq,
+    },
+    Delete,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Create {
+    pub settings: Settings,
+    pub bodies: Bodies,
+    pub closed: bool,
+}
+
+/// Adds records, closes the stream, or both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    /// Must be the stream's, unless there are no records.
+    pub content_type: ContentType,
+    pub bodies: Bodies,
+    pub stamp: Option<Stamp>,
+    /// The writer's own mark, which must sort after the last one that the stream accepted.
+    pub writer_seq: Option<Bytes>,
+    /// Append only if the first record would get this number.
+    pub if_next: Option<Seq>,
+    /// Create the stream, with this expiry, if it does not exist.
+    pub or_create: Option<Expiry>,
+    pub close: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub from: Start,
+    /// Read only this stream, and not a later one of the same name.
+    pub stream: Option<StreamId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// The oldest record that is kept.
+    Oldest,
+    At(Seq),
+    /// This many records before the tail; 0 is the tail itself.
+    Last(u64),
+    /// The first record with this timestamp or a later one.
+    Time(Timestamp),
+}
+
+impl Op {
+    pub fn read(from: Start) -> Self {
+        Self::Read(Read { from, stream: None })
+    }
+
+    /// Whether the op may change what a reader sees.
+    pub fn is_change(&self) -> bool {
+        !matches!(self, Self::Read(_) | Self::Inspect)
+    }
+
+    /// Whether one stream can take the op twice with the effect and the answer of once.
+    pub fn is_repeatable(&self) -> bool {
+        match self {
+            Self::Append(append) => append.stamp.is_some() || append.bodies.is_empty(),
+            _ => true,
+        }
+    }
+
+    /// The size of the records that the op brings.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Create(Create { bodies, .. }) | Self::Append(Append { bodies, .. }) => {
+                bodies.packed().len()
+            }
+            _ => 0,
+        }
+    }
+}

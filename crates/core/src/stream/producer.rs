@@ -1,0 +1,181 @@
+//! What a stream remembers of its producers, so that a retry is never stored twice.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Seq;
+
+/// How many of a producer's latest appends can be answered again with their own numbers.
+const REMEMBERED_APPENDS: u32 = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ProducerId(Arc<str>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("use a producer ID of 1 to {} bytes", ProducerId::MAX_BYTES)]
+pub struct BadProducerId;
+
+impl ProducerId {
+    pub const MAX_BYTES: usize = 256;
+
+    pub fn new(id: &str) -> Result<Self, BadProducerId> {
+        (1..=Self::MAX_BYTES).contains(&id.len()).then(|| Self(id.into())).ok_or(BadProducerId)
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Names one append for good: the counter starts at 0 in each of the producer's epochs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub producer: ProducerId,
+    pub epoch: u64,
+    pub counter: u64,
+}
+
+/// How a stamp relates to what its producer has sent before.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Next,
+    Duplicate { records: Option<Range<Seq>>, highest: u64 },
+    Early { expected: u64 },
+    EarlyInNewEpoch,
+    Stale { epoch: u64 },
+}
+
+/// `appends` appends in a row, of `records` records each, with no other writer's between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Streak {
+    first: Seq,
+    records: u32,
+    appends: u32,
+}
+
+impl Streak {
+    fn start_of(self, append: u32) -> Seq {
+        self.first + u64::from(append) * u64::from(self.records)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Producer {
+    epoch: u64,
+    counter: u64,
+    /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak.
+    latest: SmallVec<[Streak; 1]>,
+}
+
+impl Producer {
+    fn records_of(&self, counter: u64) -> Option<Range<Seq>> {
+        let mut back = u32::try_from(self.counter - counter).ok()?;
+        for streak in self.latest.iter().rev() {
+            if back < streak.appends {
+                let append = streak.appends - 1 - back;
+                return Some(streak.start_of(append)..streak.start_of(append + 1));
+            }
+            back -= streak.appends;
+        }
+        None
+    }
+
+    fn remembered(&self) -> u32 {
+        self.latest.iter().fold(0, |sum, streak| sum.saturating_add(streak.appends))
+    }
+
+    fn absorb(&mut self, newer: Self) {
+        let follows = newer.counter.checked_sub(newer.remembered().into()) == Some(self.counter);
+        if newer.epoch != self.epoch || !follows {
+            *self = newer;
+            return;
+        }
+        self.counter = newer.counter;
+        for streak in newer.latest {
+            match self.latest.last_mut() {
+                Some(last)
+                    if last.records == streak.records
+                        && last.start_of(last.appends) == streak.first =>
+                {
+                    last.appends = last.appends.saturating_add(streak.appends);
+                }
+                _ => self.latest.push(streak),
+            }
+        }
+        while let excess @ 1.. = self.remembered().saturating_sub(REMEMBERED_APPENDS) {
+            let oldest = &mut self.latest[0];
+            if excess >= oldest.appends {
+                self.latest.remove(0);
+            } else {
+                (oldest.first, oldest.appends) = (oldest.start_of(excess), oldest.appends - excess);
+            }
+        }
+    }
+}
+
+/// Every producer that has written to a stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Producers {
+    /// Most streams only ever have one, and a tree's first node is ten times its size.
+    first: Option<(ProducerId, Producer)>,
+    others: BTreeMap<ProducerId, Producer>,
+}
+
+impl Producers {
+    pub fn count(&self) -> usize {
+        usize::from(self.first.is_some()) + self.others.len()
+    }
+
+    pub(super) fn standing(&self, stamp: &Stamp) -> Standing {
+        let known = match &self.first {
+            Some((id, producer)) if *id == stamp.producer => Some(producer),
+            _ => self.others.get(&stamp.producer),
+        };
+        match known {
+            Some(known) if stamp.epoch < known.epoch => Standing::Stale { epoch: known.epoch },
+            Some(known) if stamp.epoch == known.epoch => {
+                match stamp.counter.checked_sub(known.counter) {
+                    None | Some(0) => Standing::Duplicate {
+                        records: known.records_of(stamp.counter),
+                        highest: known.counter,
+                    },
+                    Some(1) => Standing::Next,
+                    Some(_) => Standing::Early { expected: known.counter + 1 },
+                }
+            }
+            _ if stamp.counter == 0 => Standing::Next,
+            Some(_) => Standing::EarlyInNewEpoch,
+            None => Standing::Early { expected: 0 },
+        }
+    }
+
+    pub(super) fn record(&mut self, stamp: &Stamp, records: Range<Seq>) {
+        let count = (records.end - records.start) as u32;
+        let latest = [Streak { first: records.start, records: count, appends: 1 }].into();
+        self.update(
+            &stamp.producer,
+            Producer { epoch: stamp.epoch, counter: stamp.counter, latest },
+        );
+    }
+
+    pub(super) fn absorb(&mut self, newer: Self) {
+        for (id, producer) in newer.first.into_iter().chain(newer.others) {
+            self.update(&id, producer);
+        }
+    }
+
+    fn update(&mut self, id: &ProducerId, newer: Producer) {
+        match &mut self.first {
+            None => self.first = Some((id.clone(), newer)),
+            Some((first, known)) if first == id => known.absorb(newer),
+            Some(_) => match self.others.get_mut(id) {
+                Some(known) => known.absorb(newer),
+                None => drop(self.others.insert(id.clone(), newer)),
+            },
+        }
+    }
+}

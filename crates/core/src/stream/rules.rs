@@ -1,0 +1,172 @@
+//! The rules of a stream, as pure functions of its head.
+//!
+//! The head includes changes that are accepted but not yet durable. Whoever calls these functions
+//! must hold back the answer until everything that it rests on is.
+
+use super::producer::Standing;
+use super::{
+    Ack, Answer, Append, Birth, Change, Create, Expiry, Head, Info, Op, Outcome, Read, Refusal,
+    Settings, Write,
+};
+use crate::{Moment, Seq, Span, StreamId, Timestamp};
+
+/// What the rules need to know of the world.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    pub now: Timestamp,
+    /// The first moment after any change that is decided now.
+    pub after: Moment,
+    /// Every deletion that the shard has forgotten came before this moment.
+    pub forgotten: Moment,
+    /// The ID for a stream that is created now.
+    pub fresh_id: StreamId,
+    /// For a change that is sent again: a moment no later than its first sending.
+    pub first_sent: Option<Moment>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Log this change to the stream with this ID, then give the answer.
+    Log(StreamId, Change, Answer),
+    /// Nothing changes.
+    Answer(Outcome),
+    /// Answer with records.
+    Read(Read, Info),
+    /// The append has overtaken its predecessor. If that does not turn up, refuse it so.
+    Early(Append, Refusal),
+}
+
+/// What time has done to the stream, to be logged before any op is decided.
+///
+/// Expiry is a deletion like any other, so no clock can bring back a stream that was seen gone.
+/// `in_use` says that the op is a read, and `tailed` that readers are waiting on the stream.
+pub fn lapse(head: &Head, in_use: bool, tailed: bool, context: &Context) -> Option<Change> {
+    let at = context.now;
+    let expired = head.deadline()? <= at;
+    let kept_alive = tailed && matches!(head.settings()?.expiry, Expiry::Idle { seconds: 1.. });
+    if expired && !kept_alive {
+        Some(Change::Delete { cleared: context.after, at })
+    } else {
+        (expired || in_use && head.needs_touch(at)).then_some(Change::Touch { at })
+    }
+}
+
+pub fn decide(head: &Head, op: Op, context: &Context) -> Decision {
+    // The first sending may have gone to a stream that has since been deleted.
+    if op.is_change() && context.first_sent.is_some_and(|sent| sent < cleared(head, context)) {
+        return refuse(Refusal::Unknown);
+    }
+    match (op, head.info(context.after.epoch)) {
+        (Op::Create(create), None) => self::create(head, create, context),
+        (Op::Create(create), Some(info)) => {
+            let same = create.settings == info.settings && create.closed == info.closed;
+            Decision::Answer(if same { Ok(Answer::Found(info)) } else { Err(Refusal::Exists) })
+        }
+        (Op::Append(append), None) => create_by_append(head, append, context),
+        (Op::Append(append), Some(info)) => self::append(head, &info.settings, append, context),
+        (_, None) => refuse(Refusal::NotFound),
+        (Op::Read(read), Some(info)) if read.stream.is_some_and(|id| id != info.id) => {
+            refuse(Refusal::NotFound)
+        }
+        (Op::Read(read), Some(info)) => Decision::Read(read, info),
+        (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
+        (Op::Trim { before }, Some(info)) => trim(info, before, context.now),
+        (Op::Delete, Some(info)) => {
+            let change = Change::Delete { cleared: context.after, at: context.now };
+            Decision::Log(info.id, change, Answer::Deleted)
+        }
+    }
+}
+
+fn refuse(refusal: Refusal) -> Decision {
+    Decision::Answer(Err(refusal))
+}
+
+fn cleared(head: &Head, context: &Context) -> Moment {
+    head.cleared().unwrap_or(context.forgotten)
+}
+
+fn create(head: &Head, create: Create, context: &Context) -> Decision {
+    let Create { settings, bodies, closed } = create;
+    let span = Span { first: Seq(0), timestamp: context.now, bodies };
+    let birth = Birth { settings: settings.clone(), cleared: cleared(head, context) };
+    let (id, epoch) = (context.fresh_id, context.after.epoch);
+    let info = Info { id, settings, first: Seq(0), next: span.end(), closed, epoch };
+    let birth = Some(Box::new(birth));
+    let write = Write { birth, span, stamp: None, writer_seq: None, close: closed };
+    Decision::Log(id, Change::Write(write), Answer::Created(info))
+}
+
+fn create_by_append(head: &Head, append: Append, context: &Context) -> Decision {
+    let Some(expiry) = append.or_create else { return refuse(Refusal::NotFound) };
+    let settings = Settings { content_type: append.content_type.clone(), expiry };
+    let newborn = Head { id: context.fresh_id, ..Head::default() };
+    let mut decision = self::append(&newborn, &settings, append, context);
+    if let Decision::Log(_, Change::Write(write), _) = &mut decision {
+        write.birth = Some(Box::new(Birth { settings, cleared: cleared(head, context) }));
+    }
+    decision
+}
+
+fn append(head: &Head, settings: &Settings, append: Append, context: &Context) -> Decision {
+    let (next, epoch) = (head.next, context.after.epoch);
+    let duplicate = |records, highest_counter| {
+        let closed_at = head.closed.then_some(next);
+        let ack = Ack { records, duplicate: true, highest_counter, closed_at, epoch };
+        Decision::Answer(Ok(Answer::Appended(ack)))
+    };
+    let received = append.stamp.as_ref().map(|stamp| stamp.counter);
+    let standing = append.stamp.as_ref().map(|stamp| head.producers.standing(stamp));
+    match standing {
+        Some(Standing::Stale { epoch }) => return refuse(Refusal::StaleProducer { epoch }),
+        // Before the check for closing: an append that was stored must never be told otherwise.
+        Some(Standing::Duplicate { records, highest }) => return duplicate(records, Some(highest)),
+        None if head.closed && append.bodies.is_empty() => {
+            return duplicate(Some(next..next), None);
+        }
+        _ if head.closed => return refuse(Refusal::Closed { next }),
+        _ if !append.bodies.is_empty() && append.content_type != settings.content_type => {
+            return refuse(Refusal::WrongContentType { expected: settings.content_type.clone() });
+        }
+        Some(Standing::Early { expected }) => {
+            let received = received.unwrap_or_default();
+            return Decision::Early(append, Refusal::ProducerGap { expected, received });
+        }
+        Some(Standing::EarlyInNewEpoch) => {
+            return Decision::Early(append, Refusal::EpochStartsLate);
+        }
+        Some(Standing::Next) | None => {}
+    }
+    if append.writer_seq.is_some() && append.writer_seq <= head.writer_seq {
+        return refuse(Refusal::WriterSeqRegressed);
+    }
+    if append.if_next.is_some_and(|wanted| wanted != next) {
+        return refuse(Refusal::NotNext { next });
+    }
+    let Append { bodies, stamp, writer_seq, close, .. } = append;
+    let span = Span { first: next, timestamp: context.now.max(head.touched), bodies };
+    let ack = Ack {
+        records: Some(next..span.end()),
+        duplicate: false,
+        highest_counter: received,
+        closed_at: close.then(|| span.end()),
+        epoch,
+    };
+    let write = Write { birth: None, span, stamp, writer_seq, close };
+    Decision::Log(head.id, Change::Write(write), Answer::Appended(ack))
+}
+
+fn trim(info: Info, before: Seq, at: Timestamp) -> Decision {
+    if before > info.next {
+        refuse(Refusal::BeyondTail { next: info.next })
+    } else if before <= info.first {
+        Decision::Answer(Ok(Answer::Found(info)))
+    } else {
+        let id = info.id;
+        Decision::Log(
+            id,
+            Change::Trim { before, at },
+            Answer::Found(Info { first: before, ..info }),
+        )
+    }
+}

@@ -1,0 +1,96 @@
+//! What is fixed when a stream is created.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+use crate::Timestamp;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub content_type: ContentType,
+    pub expiry: Expiry,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    #[default]
+    Never,
+    /// The stream ends once nobody has read or written it for this long.
+    Idle {
+        seconds: u64,
+    },
+    At(Timestamp),
+}
+
+/// A media type with its parameters, as the stream's creator wrote it. Valid as a header's value.
+#[derive(Clone, Debug, Serialize)]
+pub struct ContentType(Cow<'static, str>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("send a Content-Type of the form type/subtype, in at most 256 characters of ASCII")]
+pub struct BadContentType;
+
+impl ContentType {
+    pub const BINARY: Self = Self(Cow::Borrowed("application/octet-stream"));
+    pub const JSON: Self = Self(Cow::Borrowed("application/json"));
+    pub const TEXT: Self = Self(Cow::Borrowed("text/plain"));
+
+    pub fn new(text: &str) -> Result<Self, BadContentType> {
+        // Nearly every stream has one of these, and then neither it nor a request allocates.
+        if let Some(usual) = [Self::BINARY, Self::JSON, Self::TEXT].iter().find(|t| t.0 == text) {
+            return Ok(usual.clone());
+        }
+        let this = Self(Cow::Owned(text.trim().to_owned()));
+        let printable = text.bytes().all(|byte| matches!(byte, b' '..=b'~' | b'\t'));
+        match this.essence().split_once('/') {
+            Some(("", _) | (_, "")) | None => Err(BadContentType),
+            Some(_) if text.len() > 256 || !printable => Err(BadContentType),
+            Some(_) => Ok(this),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn is_json(&self) -> bool {
+        *self == Self::JSON
+    }
+
+    pub fn is_text(&self) -> bool {
+        self.0.get(..5).is_some_and(|kind| kind.eq_ignore_ascii_case("text/"))
+    }
+
+    fn essence(&self) -> &str {
+        self.0.split(';').next().unwrap_or_default().trim()
+    }
+}
+
+impl Default for ContentType {
+    fn default() -> Self {
+        Self::BINARY
+    }
+}
+
+/// Case and parameters make no difference.
+impl PartialEq for ContentType {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0 || self.essence().eq_ignore_ascii_case(other.essence())
+    }
+}
+
+impl Eq for ContentType {}
+
+impl fmt::Display for ContentType {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl<'de> Deserialize<'de> for ContentType {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::new(<&str>::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
