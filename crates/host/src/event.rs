@@ -1,0 +1,69 @@
+//! The paths through a node that are rare, or worth counting. Operators watch them, and the
+//! simulation fails if it never reaches one.
+
+macro_rules! events {
+    ($($(#[$doc:meta])* $event:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Event {
+            $($(#[$doc])* $event,)*
+        }
+
+        impl Event {
+            pub const ALL: &[Self] = &[$(Self::$event,)*];
+        }
+    };
+}
+
+events! {
+    /// A batch became durable through an object other than its own.
+    BatchCarried,
+    /// A batch was cut only to carry an overdue one.
+    BatchHedged,
+    WindowFull,
+    /// "Already exists" turned out to be the writer's own earlier attempt.
+    SlotFoundOwn,
+    SlotFoundTorn,
+    SlotFoundFenced,
+    /// A fence lost to data that the sealer had not seen.
+    FenceLost,
+    /// The durable prefix moved while a sealer was fencing.
+    FencedAgain,
+    SealedDead,
+    SealedSilent,
+    SealedStalled,
+    SealedIsolated,
+    RecoveryFinished,
+    /// Another node finished the same recovery first.
+    RecoveryOvertaken,
+    Rejoined,
+    CommitSentAgain,
+    Checkpointed,
+    Merged,
+    /// The shard moved or split while its runs were being merged.
+    MergeAbandoned,
+    StreamObjectWritten,
+    StreamObjectsJoined,
+    ShardAdopted,
+    ShardReleased,
+    ShardSplit,
+    SnapshotSaved,
+    SnapshotLoaded,
+    OrphanCollected,
+    StreamLoaded,
+    StreamEvicted,
+    StreamExpired,
+    /// An object was merged away under a reader.
+    ReadReloaded,
+    GetHedged,
+    ChecksumFailed,
+    AppendWaited,
+    CallHeld,
+    CallSentAgain,
+    OutcomeUnknown,
+    /// The database was slow, so ownership was confirmed through the write-ahead log.
+    ConfirmedByBatch,
+    /// The database could not be reached, so the cluster map came from a peer.
+    MapFromPeer,
+    ReaderLagged,
+    Overloaded,
+}

@@ -1,0 +1,77 @@
+//! The real machine, on tokio.
+#![allow(clippy::disallowed_methods, reason = "this is where the ambient world is let in")]
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use freshet_core::Timestamp;
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Handle};
+
+use crate::{Instant, Lane, Machine};
+
+pub struct RealMachine {
+    started: tokio::time::Instant,
+    live: Handle,
+    bulk: Handle,
+    spare: Handle,
+}
+
+impl RealMachine {
+    /// Runs every lane on the current runtime, and follows its clock if a test has paused that.
+    pub fn on_current_runtime() -> Self {
+        let live = Handle::current();
+        Self { started: tokio::time::Instant::now(), bulk: live.clone(), spare: live.clone(), live }
+    }
+
+    /// Runs the live lane on the current runtime, and each other lane on `threads` of its own.
+    pub fn with_lanes(threads: usize) -> io::Result<Self> {
+        let (bulk, spare) = (lane("bulk", threads, 0)?, lane("spare", threads, 10)?);
+        Ok(Self { bulk, spare, ..Self::on_current_runtime() })
+    }
+}
+
+/// Starts threads that last as long as the process.
+fn lane(name: &str, threads: usize, niceness: i32) -> io::Result<Handle> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        .on_thread_start(move || be_nice(niceness))
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
+}
+
+/// Only Linux gives each thread a priority of its own.
+fn be_nice(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(niceness);
+    }
+}
+
+impl Machine for RealMachine {
+    fn now(&self) -> Instant {
+        Instant(self.started.elapsed())
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        // Every timer belongs to the live lane, whose threads are never too busy to fire it.
+        let _live = self.live.enter();
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
+        match lane {
+            Lane::Live => self.live.spawn(task),
+            Lane::Bulk => self.bulk.spawn(task),
+            Lane::Spare => self.spare.spawn(task),
+        };
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+}

@@ -1,0 +1,164 @@
+//! What Freshet asks of its database.
+//!
+//! Every method is atomic, sees one snapshot, and takes one round trip: no lock outlives a
+//! statement, so a paused node stalls nobody, and no state lives in a session, so any pooler will
+//! do. The database stores commands, tables and reports without understanding them.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch, ObjectId};
+
+/// The call failed. It may have taken effect, or may take effect later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the database did not answer: {0}")]
+pub struct Unavailable(pub String);
+
+pub type Answered<T> = Result<T, Unavailable>;
+
+/// Methods that take `seen` are given the last position that the caller has read. If the log ends
+/// before that, the database has lost history: they change nothing and say [`Written::Behind`].
+#[async_trait]
+pub trait Database: Send + Sync + 'static {
+    /// Makes the schema if need be, and returns the cluster's identity: `fresh`, if it had none.
+    async fn identify(&self, fresh: Bytes) -> Answered<Bytes>;
+
+    /// The commands after `after`. If some have been dropped, the snapshot and those after that.
+    async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp>;
+
+    /// Keeps `map` as the snapshot, unless there is a later one or the log ends before `at`, and
+    /// then drops the commands up to and including `drop_through`, which is at most `at`.
+    async fn save_snapshot(
+        &self,
+        at: LogPosition,
+        map: Bytes,
+        drop_through: LogPosition,
+    ) -> Answered<()>;
+
+    /// Appends a command that needs no guard.
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written>;
+
+    /// Appends `command` and starts a node epoch, numbered by the command's position, with a first
+    /// heartbeat and an empty report. If an epoch with this `nonce` exists, changes nothing and
+    /// returns that epoch's position.
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written>;
+
+    /// Makes the change if the node's epoch is unsealed and has made exactly `commit.number - 1`
+    /// commits. With `commit.number` already made, it is `Done` and changes nothing; with fewer,
+    /// `Behind`; sealed, finished or with more, `Refused`.
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written>;
+
+    /// Seals the epoch and appends `command`. `Refused` if it is sealed or finished already.
+    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written>;
+
+    /// Adds `tables`, appends `command`, and forgets the epoch and its heartbeat. `Refused` unless
+    /// the epoch is there and sealed.
+    async fn finish(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        tables: &[TableRow],
+        command: Bytes,
+    ) -> Answered<Written>;
+
+    /// Every unfinished epoch, and the tables that `wanted` selects.
+    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger>;
+
+    /// Does nothing for an epoch that is finished. It need not survive a crash of the database.
+    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
+
+    /// The latest heartbeat of every unfinished epoch.
+    async fn survey(&self) -> Answered<Vec<Beat>>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Written {
+    /// The change is durable. Its command, if it has one, is at or before this position.
+    Done(LogPosition),
+    Refused,
+    Behind,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CatchUp {
+    /// The position of the last command in the log.
+    pub end: LogPosition,
+    pub snapshot: Option<Bytes>,
+    /// In order and without gaps, up to `end`.
+    pub commands: Vec<Bytes>,
+}
+
+/// One step of one node epoch: a checkpoint, a merge, a split or a release.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Commit {
+    pub node: NodeEpoch,
+    /// 1 for the epoch's first commit.
+    pub number: u64,
+    pub trim: BatchNo,
+    pub floor: u64,
+    /// No key is both removed and added.
+    pub remove: Vec<TableKey>,
+    pub add: Vec<TableRow>,
+    pub command: Option<Bytes>,
+}
+
+/// A shard's rows are its manifest, and an object's rows are the references to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TableRow {
+    pub key: TableKey,
+    pub table: Bytes,
+}
+
+/// Hashes and serials use all 64 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TableKey {
+    pub shard: NameHash,
+    pub object: ObjectId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    /// The manifests of these shards, and of their epochs only this one's row.
+    Shards(NodeEpoch, Vec<NameHash>),
+    /// The references to these objects, and of the epochs only this one's row.
+    Objects(NodeEpoch, Vec<ObjectId>),
+    /// Every epoch, and no tables.
+    Epochs,
+    Everything,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ledger {
+    pub end: LogPosition,
+    /// In the order of their epochs.
+    pub epochs: Vec<EpochRow>,
+    /// In no particular order.
+    pub tables: Vec<TableRow>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EpochRow {
+    pub node: NodeEpoch,
+    pub sealed: bool,
+    pub commits: u64,
+    /// Every batch before this one is in a committed checkpoint.
+    pub trim: BatchNo,
+    /// No future commit of this epoch adds an object with a lower serial, unless it is referred to
+    /// already.
+    pub floor: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Beat {
+    pub node: NodeEpoch,
+    /// By the database's clock, and zero if that has gone back.
+    pub age: Duration,
+    pub report: Bytes,
+}
+
+impl Ledger {
+    pub fn epoch(&self, node: NodeEpoch) -> Option<&EpochRow> {
+        self.epochs.binary_search_by_key(&node, |row| row.node).ok().map(|at| &self.epochs[at])
+    }
+}

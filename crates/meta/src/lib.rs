@@ -1,0 +1,5 @@
+//! What lives in SQL: the command log, the manifests and the heartbeats.
+
+mod database;
+
+pub use database::*;
