@@ -1,0 +1,198 @@
+//! An open-loop load of appends and tailers that checks every answer.
+//!
+//! A load is prepared, begun, measured for a while and finished. Each worker is a thread with its
+//! own runtime, streams, connections and tally, so the generator scales with cores and machines.
+
+mod arrivals;
+mod channel;
+mod check;
+mod content;
+mod latencies;
+mod nodes;
+mod plan;
+mod producer;
+mod protocol;
+mod reader;
+mod script;
+mod sse;
+mod stream;
+mod tally;
+mod worker;
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, ensure};
+use http::{Uri, uri::Authority};
+use tokio::sync::{Barrier, SetOnce, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+
+pub use self::{
+    latencies::Latencies,
+    plan::{Crowd, Http, Plan, Share, Sizes, Workload},
+    protocol::Setback,
+    tally::{Second, Tally},
+};
+use self::{
+    script::{Part, Script},
+    stream::{CROWDED, Stream},
+    worker::Worker,
+};
+
+/// What all the workers of a load share.
+struct Run {
+    plan: Plan,
+    addresses: watch::Sender<Vec<Authority>>,
+    start: SetOnce<Instant>,
+    measured_from: OnceLock<Instant>,
+    /// No more appends become due.
+    stopped: CancellationToken,
+    all_stopped: Barrier,
+    /// An answer was wrong, or the load was dropped. The workers leave at once.
+    failed: CancellationToken,
+    acknowledged: AtomicU64,
+    /// One moment on both clocks.
+    origin: (Instant, SystemTime),
+}
+
+impl Run {
+    fn measures(&self, due: Instant) -> bool {
+        self.measured_from.get().is_some_and(|&from| due >= from)
+    }
+
+    fn unix_second(&self, moment: Instant) -> u64 {
+        let time = self.origin.1 + (moment - self.origin.0);
+        time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+    }
+}
+
+/// A running load. Dropping it ends its workers.
+pub struct Load {
+    run: Arc<Run>,
+    tallies: Vec<oneshot::Receiver<Tally>>,
+}
+
+impl Load {
+    /// Creates the streams and attaches the tailers, on the nodes at these `http://host:port`s.
+    pub async fn prepare(plan: Plan, urls: &[String]) -> anyhow::Result<Self> {
+        ensure!(plan.workers > 0 && plan.pipeline > 0, "a load needs a worker and a pipeline");
+        let parts = parts(&plan);
+        let run = Arc::new(Run {
+            plan,
+            addresses: watch::Sender::new(addresses(urls)?),
+            start: SetOnce::new(),
+            measured_from: OnceLock::new(),
+            stopped: CancellationToken::new(),
+            all_stopped: Barrier::new(parts.len()),
+            failed: CancellationToken::new(),
+            acknowledged: AtomicU64::new(0),
+            origin: (Instant::now(), SystemTime::now()),
+        });
+        let mut load = Self { run, tallies: Vec::new() };
+        let readiness: Vec<_> = parts.into_iter().map(|part| load.spawn_worker(part)).collect();
+        for ready in readiness {
+            if ready?.await.is_err() {
+                load.finish().await?.verdict()?;
+                anyhow::bail!("a worker left before it was ready");
+            }
+        }
+        Ok(load)
+    }
+
+    fn spawn_worker(&mut self, part: Part) -> anyhow::Result<oneshot::Receiver<()>> {
+        let ((ready, is_ready), (done, tally)) = (oneshot::channel(), oneshot::channel());
+        let run = self.run.clone();
+        std::thread::Builder::new().name("load".into()).spawn(move || {
+            // However this thread ends, the others must not wait for it.
+            let leaving = run.failed.clone().drop_guard();
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().build_local(Default::default());
+            runtime.expect("a runtime for the worker").block_on(async {
+                let worker = Worker::start(run.clone());
+                let script = Script::play(worker.clone(), part, || _ = ready.send(()));
+                run.failed.run_until_cancelled(script).await;
+                _ = done.send(std::mem::take(&mut *worker.tally()));
+            });
+            leaving.disarm();
+        })?;
+        self.tallies.push(tally);
+        Ok(is_ready)
+    }
+
+    /// Starts the appends.
+    pub fn begin(&self) {
+        _ = self.run.start.set(Instant::now());
+    }
+
+    /// Ends the warm-up: appends that are due from now on count in the latencies.
+    pub fn measure(&self) {
+        _ = self.run.measured_from.set(Instant::now());
+    }
+
+    /// Changes the nodes that new requests go to, as a load balancer would.
+    pub fn route_to(&self, urls: &[String]) -> anyhow::Result<()> {
+        self.run.addresses.send_replace(addresses(urls)?);
+        Ok(())
+    }
+
+    /// How many appends have been acknowledged so far.
+    pub fn acknowledged(&self) -> u64 {
+        self.run.acknowledged.load(Ordering::Relaxed)
+    }
+
+    /// Lets the load run for this long, or until an answer is wrong.
+    pub async fn run_for(&self, duration: Duration) {
+        self.run.failed.run_until_cancelled(tokio::time::sleep(duration)).await;
+    }
+
+    /// Whether a wrong answer has ended the load. [`Self::finish`] says which.
+    pub fn has_failed(&self) -> bool {
+        self.run.failed.is_cancelled()
+    }
+
+    /// Stops appending, waits until all is acknowledged and delivered, and reads every stream
+    /// back. The tally's [verdict](Tally::verdict) says whether every answer was right.
+    pub async fn finish(mut self) -> anyhow::Result<Tally> {
+        self.run.stopped.cancel();
+        let measured_for = self.run.measured_from.get().map(Instant::elapsed).unwrap_or_default();
+        self.begin();
+        let mut total = Tally { measured_for, ..Tally::default() };
+        for tally in &mut self.tallies {
+            total += tally.await.context("a worker of the load panicked")?;
+        }
+        Ok(total)
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.run.failed.cancel();
+    }
+}
+
+fn parts(plan: &Plan) -> Vec<Part> {
+    let streams = |worker| Part::Streams(plan.share.part(worker, plan.workers));
+    let mut parts = Vec::from_iter((0..plan.workers).map(streams));
+    // The crowd stays on one machine, so that one clock times all of it.
+    if let Some(crowd) = plan.crowd.filter(|_| plan.share.index == 0) {
+        let stream = Arc::new(Stream::new(plan, CROWDED, crowd.readers));
+        let readers = |worker| Share::WHOLE.part(worker, crowd.workers);
+        parts.extend((0..crowd.workers).map(|n| Part::Crowd(crowd, stream.clone(), readers(n))));
+    }
+    parts
+}
+
+fn addresses(urls: &[String]) -> anyhow::Result<Vec<Authority>> {
+    ensure!(!urls.is_empty(), "a load needs a node to go to");
+    let address = |url: &String| {
+        let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("http"));
+        let address = uri.and_then(|uri| uri.into_parts().authority);
+        address.filter(|it| it.port().is_some()).context(format!("{url} is not http://host:port"))
+    };
+    urls.iter().map(address).collect()
+}

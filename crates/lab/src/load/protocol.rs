@@ -1,0 +1,183 @@
+//! The Durable Streams requests that a load sends, and the meaning of the answers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{
+    HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri,
+    header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    check::{Ack, Position, Wrong},
+    nodes::Reply,
+};
+
+const TEXT: HeaderValue = HeaderValue::from_static("text/plain");
+const OFFSET_PREFIX: &str = "0000000000000000_";
+
+static PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
+static PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
+static PRODUCER_SEQ: HeaderName = HeaderName::from_static("producer-seq");
+static EXPECTED_SEQ: HeaderName = HeaderName::from_static("producer-expected-seq");
+static NEXT_OFFSET: HeaderName = HeaderName::from_static("stream-next-offset");
+static UP_TO_DATE: HeaderName = HeaderName::from_static("stream-up-to-date");
+static CLOSED: HeaderName = HeaderName::from_static("stream-closed");
+static FIRST_SEQ: HeaderName = HeaderName::from_static("freshet-first-seq");
+static RECORD_COUNT: HeaderName = HeaderName::from_static("freshet-record-count");
+static STREAM_EPOCH: HeaderName = HeaderName::from_static("freshet-stream-epoch");
+
+/// A reason to send a request again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Setback {
+    /// No node took the request. A load balancer would have hidden this from its client.
+    Unsent,
+    /// The connection failed, or was given up on, before the answer was complete.
+    Broken,
+    /// 503.
+    Unavailable,
+    /// 429.
+    Throttled,
+    /// 409: an append arrived too long before its predecessor.
+    Overtook,
+}
+
+/// Why a request did not succeed.
+pub enum Failure {
+    Retry { setback: Setback, after: Duration },
+    Wrong(Wrong),
+}
+
+impl From<Setback> for Failure {
+    /// The pause is short because it is counted in the time for which a stream was unavailable.
+    fn from(setback: Setback) -> Self {
+        Self::Retry { setback, after: Duration::from_millis(50) }
+    }
+}
+
+impl From<Wrong> for Failure {
+    fn from(wrong: Wrong) -> Self {
+        Self::Wrong(wrong)
+    }
+}
+
+/// How a read waits for records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    CatchUp,
+    LongPoll,
+    Sse,
+}
+
+pub fn stream_uri(name: &str) -> Uri {
+    Uri::try_from(format!("/v1/stream/{name}")).expect("a load's names need no escaping")
+}
+
+fn request(method: Method, uri: Uri, body: Bytes) -> Request<Bytes> {
+    let mut request = Request::new(body);
+    (*request.method_mut(), *request.uri_mut()) = (method, uri);
+    request
+}
+
+pub fn create(stream: Uri) -> Request<Bytes> {
+    let mut request = request(Method::PUT, stream, Bytes::new());
+    request.headers_mut().insert(CONTENT_TYPE, TEXT);
+    request
+}
+
+pub fn append(stream: Uri, counter: u64, record: Vec<u8>) -> Request<Bytes> {
+    let length = record.len();
+    let mut request = request(Method::POST, stream, record.into());
+    let headers = request.headers_mut();
+    headers.insert(CONTENT_TYPE, TEXT);
+    headers.insert(CONTENT_LENGTH, length.into());
+    headers.insert(&PRODUCER_ID, HeaderValue::from_static("load"));
+    headers.insert(&PRODUCER_EPOCH, HeaderValue::from_static("0"));
+    headers.insert(&PRODUCER_SEQ, counter.into());
+    request
+}
+
+pub fn close(stream: Uri) -> Request<Bytes> {
+    let mut request = request(Method::POST, stream, Bytes::new());
+    request.headers_mut().insert(&CLOSED, HeaderValue::from_static("true"));
+    request
+}
+
+pub fn read(stream: &Uri, from: u64, mode: Mode) -> Request<Bytes> {
+    let live = match mode {
+        Mode::CatchUp => "",
+        Mode::LongPoll => "&live=long-poll",
+        Mode::Sse => "&live=sse",
+    };
+    let uri = format!("{}?offset={OFFSET_PREFIX}{from:016}{live}", stream.path());
+    request(Method::GET, uri.try_into().expect("a valid path and query"), Bytes::new())
+}
+
+/// Sorts an answer that is not a success into those worth a retry and those that are wrong.
+pub async fn refusal(mut reply: Reply) -> Failure {
+    let explanation = reply.whole_body().await.unwrap_or_default();
+    match (reply.status, number(&reply.headers, &RETRY_AFTER)) {
+        // Another node may well be able to serve at once.
+        (StatusCode::SERVICE_UNAVAILABLE, Some(_)) => Setback::Unavailable.into(),
+        (StatusCode::TOO_MANY_REQUESTS, Some(seconds)) => {
+            Failure::Retry { setback: Setback::Throttled, after: Duration::from_secs(seconds) }
+        }
+        (StatusCode::CONFLICT, _) if reply.headers.contains_key(&EXPECTED_SEQ) => {
+            Setback::Overtook.into()
+        }
+        (status, _) => {
+            let explanation = String::from_utf8_lossy(&explanation);
+            Wrong::Protocol(format!("got {status} {:?}: {explanation}", reply.headers)).into()
+        }
+    }
+}
+
+pub fn ack(reply: &Reply) -> Ack {
+    Ack {
+        duplicate: reply.status == StatusCode::NO_CONTENT,
+        first: number(&reply.headers, &FIRST_SEQ),
+        count: number(&reply.headers, &RECORD_COUNT),
+        next: text(&reply.headers, &NEXT_OFFSET).and_then(offset),
+        stream_epoch: number(&reply.headers, &STREAM_EPOCH),
+    }
+}
+
+/// The position in the headers of the answer to a create, a close or a read.
+pub fn position(reply: &Reply) -> Result<Position, Wrong> {
+    let headers = &reply.headers;
+    let malformed = || Wrong::Protocol(format!("no valid next offset in {headers:?}"));
+    Ok(Position {
+        next: text(headers, &NEXT_OFFSET).and_then(offset).ok_or_else(malformed)?,
+        up_to_date: text(headers, &UP_TO_DATE) == Some("true"),
+        closed: text(headers, &CLOSED) == Some("true"),
+    })
+}
+
+/// The position in an SSE control event.
+pub fn control_position(json: &[u8]) -> Result<Position, Wrong> {
+    #[derive(Default, Deserialize)]
+    #[serde(default, rename_all = "camelCase")]
+    struct Control<'a> {
+        stream_next_offset: &'a str,
+        up_to_date: bool,
+        stream_closed: bool,
+    }
+    let malformed = || Wrong::Protocol(format!("bad control event {}", json.escape_ascii()));
+    let control: Control = serde_json::from_slice(json).map_err(|_| malformed())?;
+    let next = offset(control.stream_next_offset).ok_or_else(malformed)?;
+    Ok(Position { next, up_to_date: control.up_to_date, closed: control.stream_closed })
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}
+
+fn number(headers: &HeaderMap, name: &HeaderName) -> Option<u64> {
+    text(headers, name)?.parse().ok()
+}
+
+fn offset(text: &str) -> Option<u64> {
+    text.strip_prefix(OFFSET_PREFIX).filter(|digits| digits.len() == 16)?.parse().ok()
+}
