@@ -1,0 +1,73 @@
+//! What the lab asks a node's admin port.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+/// One node's idea of the cluster: its answer to `/cluster`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ClusterView {
+    pub position: u64,
+    /// The epoch of the node that answered, once it has joined.
+    pub node_epoch: Option<u64>,
+    pub balanced: bool,
+    pub nodes: Vec<NodeView>,
+    pub shards: Vec<ShardView>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct NodeView {
+    pub epoch: u64,
+    pub url: String,
+    pub peer_address: String,
+    pub sealed: bool,
+    pub shards: usize,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct ShardView {
+    pub start: String,
+    pub stream_epoch: u64,
+    pub owner: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct Admin {
+    http: reqwest::Client,
+}
+
+impl Admin {
+    pub fn new() -> Result<Self> {
+        Ok(Self {
+            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?,
+        })
+    }
+
+    pub async fn ready(&self, admin_url: &str) -> Result<()> {
+        self.http.get(format!("{admin_url}/ready")).send().await?.error_for_status()?;
+        Ok(())
+    }
+
+    pub async fn view(&self, admin_url: &str) -> Result<ClusterView> {
+        let response = self.http.get(format!("{admin_url}/cluster")).send().await?;
+        Ok(response.error_for_status()?.json().await?)
+    }
+}
+
+/// Checks that the nodes who gave `views` agree that they, and no others, share all shards fairly.
+pub fn ensure_balanced(views: &[ClusterView]) -> Result<()> {
+    let serving: BTreeSet<_> = views.iter().map(|view| view.node_epoch).collect();
+    for view in views {
+        let who = view.node_epoch;
+        let live = view.nodes.iter().filter(|node| !node.sealed);
+        let live: BTreeSet<_> = live.map(|node| Some(node.epoch)).collect();
+        ensure!(live == serving, "{who:?} takes epochs {live:?} for live, not {serving:?}");
+        for ShardView { start, owner, .. } in &view.shards {
+            ensure!(live.contains(owner), "{who:?} sees no live owner of shard {start}");
+        }
+        ensure!(view.balanced, "{who:?} still expects shards to move");
+    }
+    Ok(())
+}

@@ -1,0 +1,258 @@
+//! A whole cluster of real processes on loopback, and the ways to hurt it.
+
+mod admin;
+mod balancer;
+mod logs;
+mod network;
+mod node;
+mod port;
+mod process;
+mod programs;
+mod proxy;
+mod sql;
+mod state;
+mod store_server;
+mod wait;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use nix::sys::signal::Signal;
+
+pub use admin::{ClusterView, NodeView, ShardView};
+pub use network::{Direction, Link};
+pub use sql::{Backup, Postgres};
+pub use state::{NodeState, State};
+pub use store_server::StoreChoice;
+
+use crate::store::StoreControl;
+use admin::Admin;
+use balancer::Balancer;
+use logs::Logs;
+use network::Network;
+use node::Node;
+use store_server::StoreServer;
+use wait::Patience;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub nodes: usize,
+    /// Added to every `freshet serve`.
+    pub node_flags: Vec<String>,
+    pub store: StoreChoice,
+    /// Put PgBouncer, in transaction mode, in front of PostgreSQL.
+    pub pgbouncer: bool,
+    /// Spread connections to [`State::balancer_url`] over the nodes.
+    pub balancer: bool,
+    /// Send the nodes' traffic through proxies in this process, for [`Cluster::cut`].
+    pub cuttable: bool,
+    /// Where to keep the logs. By default they are kept only after a failure.
+    pub log_dir: Option<PathBuf>,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            nodes: 3,
+            node_flags: Vec::new(),
+            store: StoreChoice::default(),
+            pgbouncer: false,
+            balancer: false,
+            cuttable: false,
+            log_dir: None,
+        }
+    }
+}
+
+/// PostgreSQL, a store and nodes numbered from 0. None of them outlives this value or the lab.
+///
+/// A cluster that is dropped without [`Cluster::stop`] has failed, and shows the ends of its logs.
+pub struct Cluster {
+    // Fields are dropped in this order: first the nodes, then what they need, and the logs last.
+    nodes: Vec<Node>,
+    balancer: Option<Balancer>,
+    network: Option<Network>,
+    store: StoreServer,
+    sql: Postgres,
+    admin: Admin,
+    node_flags: Vec<String>,
+    logs: Logs,
+}
+
+impl Cluster {
+    /// Returns when every node is ready. Shards may still be moving: see [`Self::wait_balanced`].
+    pub async fn start(options: ClusterOptions) -> Result<Self> {
+        let logs = Logs::new(options.log_dir.as_deref())?;
+        let (sql_log, store_log) = (logs.file("sql"), logs.file("store"));
+        let (sql, store) = tokio::try_join!(
+            Postgres::start(&sql_log, options.pgbouncer),
+            StoreServer::start(options.store, &store_log),
+        )?;
+        let admin = Admin::new()?;
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            balancer: options.balancer.then(Balancer::open).transpose()?,
+            network: options.cuttable.then(|| Network::new(admin.clone())),
+            store,
+            sql,
+            admin,
+            node_flags: options.node_flags,
+            logs,
+        };
+        for _ in 0..options.nodes {
+            cluster.spawn_new_node()?;
+        }
+        for node in 0..options.nodes {
+            cluster.wait_ready(node).await?;
+        }
+        Ok(cluster)
+    }
+
+    /// The addresses in it never change, and no cut affects them.
+    pub fn state(&self) -> State {
+        State {
+            nodes: self.nodes.iter().map(Node::state).collect(),
+            store_url: format!("http://{}", self.store.address()),
+            store_pid: self.store.process.pid(),
+            sql_url: self.sql.url(),
+            sql_pid: self.sql.pid(),
+            balancer_url: self.balancer.as_ref().map(Balancer::url),
+        }
+    }
+
+    /// Holds `node-N.log`, `sql.log` and `store.log`.
+    pub fn log_dir(&self) -> &Path {
+        self.logs.dir()
+    }
+
+    pub fn sql(&mut self) -> &mut Postgres {
+        &mut self.sql
+    }
+
+    /// The store's counts and faults. SeaweedFS has neither.
+    pub fn store_control(&self) -> Option<&StoreControl> {
+        self.store.control.as_ref()
+    }
+
+    pub async fn view(&self, node: usize) -> Result<ClusterView> {
+        self.admin.view(&self.nodes[node].state().admin_url).await
+    }
+
+    /// kill -9. Returns when the process is gone.
+    pub async fn kill(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].end(Some(Signal::SIGKILL)).await.map(drop).with_context(about(node))
+    }
+
+    /// SIGTERM. Returns when the node has handed over its shards and exited with success.
+    pub async fn terminate(&mut self, node: usize) -> Result<()> {
+        let status = self.nodes[node].end(Some(Signal::SIGTERM)).await.with_context(about(node))?;
+        ensure!(status.success(), "node {node} answered SIGTERM with {status}");
+        Ok(())
+    }
+
+    /// Waits for a node that is expected to give up by itself.
+    pub async fn wait_exit(&mut self, node: usize) -> Result<ExitStatus> {
+        self.nodes[node].end(None).await.with_context(about(node))
+    }
+
+    /// SIGSTOP.
+    pub fn pause(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].set_paused(true).with_context(about(node))
+    }
+
+    /// SIGCONT.
+    pub fn resume(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].set_paused(false).with_context(about(node))
+    }
+
+    /// [`Self::spawn`], then [`Self::wait_ready`].
+    pub async fn restart(&mut self, node: usize) -> Result<()> {
+        self.spawn(node).await?;
+        self.wait_ready(node).await
+    }
+
+    /// Starts a node anew, on its ports and in an empty directory. If it still runs, kills it first.
+    pub async fn spawn(&mut self, node: usize) -> Result<()> {
+        if self.nodes[node].is_up() {
+            self.kill(node).await?;
+        }
+        self.nodes[node].spawn(&self.node_flags).with_context(about(node))
+    }
+
+    pub async fn wait_ready(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].wait_ready(&self.admin).await.with_context(about(node))
+    }
+
+    /// Starts one more node, and returns its number when it is ready.
+    pub async fn add_node(&mut self) -> Result<usize> {
+        let node = self.spawn_new_node()?;
+        self.wait_ready(node).await?;
+        Ok(node)
+    }
+
+    /// Black-holes a link of `node`, on top of its other cuts.
+    pub fn cut(&self, node: usize, link: Link, direction: Direction) -> Result<()> {
+        let network = self.network.as_ref().context("the cluster was not started as cuttable")?;
+        network.cut(node, link, direction);
+        Ok(())
+    }
+
+    /// Ends every cut of `node`.
+    pub fn heal(&self, node: usize) {
+        if let Some(network) = &self.network {
+            network.heal(node);
+        }
+    }
+
+    /// Waits until the nodes that are neither down, paused nor cut share all shards fairly.
+    pub async fn wait_balanced(&mut self) -> Result<()> {
+        let patience = Patience::new();
+        loop {
+            self.ensure_no_crash()?;
+            let is_cut = |node| self.network.as_ref().is_some_and(|network| network.is_cut(node));
+            let well = (0..self.nodes.len()).filter(|&n| self.nodes[n].is_awake() && !is_cut(n));
+            let views = try_join_all(well.map(|node| self.view(node))).await;
+            match views.and_then(|views| admin::ensure_balanced(&views)) {
+                Ok(()) => return Ok(()),
+                Err(why) => patience.pause(why).await.context("the cluster is not balanced")?,
+            }
+        }
+    }
+
+    /// Fails if a node or the store has ended although the lab did not end it.
+    pub fn ensure_no_crash(&mut self) -> Result<()> {
+        for (number, node) in self.nodes.iter_mut().enumerate() {
+            node.ensure_no_crash().with_context(about(number))?;
+        }
+        self.store.process.ensure_running()
+    }
+
+    /// Ends every process and removes all data. Fails if anything had crashed.
+    pub async fn stop(mut self) -> Result<()> {
+        self.ensure_no_crash()?;
+        Ok(tokio::task::spawn_blocking(|| self.discard()).await?)
+    }
+
+    /// Ends every process and removes all data, whatever became of them.
+    pub fn discard(mut self) {
+        self.logs.dismiss();
+    }
+
+    fn spawn_new_node(&mut self) -> Result<usize> {
+        let number = self.nodes.len();
+        let log = self.logs.file(&format!("node-{number}"));
+        let node = Node::new(self.sql.address(), self.store.address(), self.network.as_ref(), log)?;
+        if let Some(balancer) = &self.balancer {
+            balancer.add(node.address());
+        }
+        self.nodes.push(node);
+        self.nodes[number].spawn(&self.node_flags).with_context(about(number))?;
+        Ok(number)
+    }
+}
+
+fn about(node: usize) -> impl FnOnce() -> String {
+    move || format!("node {node}")
+}

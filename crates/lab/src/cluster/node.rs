@@ -1,0 +1,129 @@
+//! One place in a cluster: fixed ports, and the `freshet serve` process that now fills it, if any.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitStatus;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+
+use super::admin::Admin;
+use super::network::{Network, Routes};
+use super::port::Port;
+use super::process::{Launch, Process};
+use super::proxy::Proxy;
+use super::state::NodeState;
+use super::{programs, sql};
+use crate::store;
+
+pub struct Node {
+    life: Option<Life>,
+    pid: u32,
+    client_port: Port,
+    admin_port: Port,
+    peer_port: Port,
+    /// The ways in and out through proxies, in a cluster whose links can be cut.
+    routes: Option<Routes>,
+    sql: SocketAddr,
+    store: SocketAddr,
+    log: PathBuf,
+}
+
+/// What begins and ends with one process.
+struct Life {
+    process: Process,
+    paused: bool,
+    /// Ends with the process, so that peers find a dead node's port closed.
+    peer_proxy: Option<Proxy>,
+    _dir: TempDir,
+}
+
+impl Node {
+    pub fn new(
+        sql: SocketAddr,
+        store: SocketAddr,
+        network: Option<&Network>,
+        log: PathBuf,
+    ) -> Result<Self> {
+        let (client_port, admin_port, peer_port) = (Port::claim()?, Port::claim()?, Port::claim()?);
+        let attach = |it: &Network| it.attach(admin_port.url(), peer_port.address(), sql, store);
+        let routes = network.map(attach).transpose()?;
+        let (sql, store) = routes.as_ref().map_or((sql, store), |it| (it.sql(), it.store()));
+        Ok(Self { life: None, pid: 0, client_port, admin_port, peer_port, routes, sql, store, log })
+    }
+
+    pub fn state(&self) -> NodeState {
+        NodeState { url: self.client_port.url(), admin_url: self.admin_port.url(), pid: self.pid }
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.client_port.address()
+    }
+
+    /// Started, and not ended by the lab.
+    pub fn is_up(&self) -> bool {
+        self.life.is_some()
+    }
+
+    /// Started, and neither ended nor paused by the lab.
+    pub fn is_awake(&self) -> bool {
+        self.life.as_ref().is_some_and(|life| !life.paused)
+    }
+
+    /// Starts a process in a new, empty directory.
+    pub fn spawn(&mut self, flags: &[String]) -> Result<()> {
+        let dir = TempDir::with_prefix("freshet-node-")?;
+        let peer_proxy = self.routes.as_ref().map(Routes::open_to_peers).transpose()?;
+        let process = Launch::new(&programs::freshet()?)
+            .args(["serve", "--sql", &sql::url(self.sql)])
+            .args(["--store", &format!("s3://{}", store::BUCKET)])
+            .args(["--listen", &self.client_port.address().to_string()])
+            .args(["--admin-listen", &self.admin_port.address().to_string()])
+            .args(["--peer-listen", &self.peer_port.address().to_string()])
+            .args(peer_proxy.iter().flat_map(|it| ["--advertise".into(), it.address().to_string()]))
+            .args(flags)
+            .without_env("AWS_")
+            .env("AWS_ENDPOINT_URL", &format!("http://{}", self.store))
+            .env("AWS_ACCESS_KEY_ID", store::ACCESS_KEY)
+            .env("AWS_SECRET_ACCESS_KEY", store::SECRET_KEY)
+            .env("AWS_REGION", store::REGION)
+            .spawn(dir.path(), &self.log)?;
+        self.pid = process.pid();
+        self.life = Some(Life { process, paused: false, peer_proxy, _dir: dir });
+        Ok(())
+    }
+
+    pub async fn wait_ready(&mut self, admin: &Admin) -> Result<()> {
+        let url = self.admin_port.url();
+        self.life()?.process.wait_ready(|| admin.ready(&url)).await
+    }
+
+    /// Fails if the process has ended although the lab did not end it.
+    pub fn ensure_no_crash(&mut self) -> Result<()> {
+        self.life.as_mut().map_or(Ok(()), |life| life.process.ensure_running())
+    }
+
+    pub fn set_paused(&mut self, paused: bool) -> Result<()> {
+        let life = self.life()?;
+        life.paused = paused;
+        life.process.signal(if paused { Signal::SIGSTOP } else { Signal::SIGCONT })
+    }
+
+    /// Sends `signal`, if any, and waits for the process to end.
+    pub async fn end(&mut self, signal: Option<Signal>) -> Result<ExitStatus> {
+        let life = self.life()?;
+        if let Some(signal) = signal {
+            life.process.signal(signal)?;
+        }
+        let status = life.process.wait_exit().await?;
+        if let Some(proxy) = self.life.take().and_then(|life| life.peer_proxy) {
+            proxy.close().await;
+        }
+        Ok(status)
+    }
+
+    fn life(&mut self) -> Result<&mut Life> {
+        self.life.as_mut().context("the node is down")
+    }
+}

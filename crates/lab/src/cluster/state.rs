@@ -1,0 +1,22 @@
+//! The addresses and process IDs of a cluster, as `freshet-lab up` writes them to its state file.
+
+use serde::{Deserialize, Serialize};
+
+/// A process ID is the latest that the part had, even if it has been killed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub nodes: Vec<NodeState>,
+    pub store_url: String,
+    pub store_pid: u32,
+    pub sql_url: String,
+    pub sql_pid: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub balancer_url: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeState {
+    pub url: String,
+    pub admin_url: String,
+    pub pid: u32,
+}

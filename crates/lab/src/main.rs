@@ -1,0 +1,25 @@
+//! The `freshet-lab` command line.
+
+use clap::Parser;
+use freshet_lab::{store, up};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Local clusters, a stand-in store, workloads and faults for Freshet.
+#[derive(Parser)]
+#[command(name = "freshet-lab", version)]
+enum Command {
+    /// Serve an in-memory S3 that is as slow and unreliable as the real one.
+    Store(store::Args),
+    /// Run PostgreSQL, a store and some nodes on loopback until SIGINT or SIGTERM.
+    Up(up::Args),
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
+    match Command::parse() {
+        Command::Store(args) => store::run(args).await,
+        Command::Up(args) => up::run(args).await,
+    }
+}

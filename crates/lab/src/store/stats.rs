@@ -1,0 +1,68 @@
+//! The counts behind `GET /stats`, from which a run's bill is worked out.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// Requests count when they arrive, failed ones too. A bulk delete is one request.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    pub put: u64,
+    pub get: u64,
+    pub head: u64,
+    pub list: u64,
+    pub delete: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    pub objects: u64,
+    pub bytes_stored: u64,
+    /// By the first segment of the key, such as `log/`. Keys without a slash are under `""`.
+    pub prefixes: BTreeMap<String, PrefixStats>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PrefixStats {
+    pub put: u64,
+    pub get: u64,
+    pub bytes_in: u64,
+    pub bytes_out: u64,
+    pub objects: u64,
+    pub bytes_stored: u64,
+}
+
+/// The first segment of `key`, with its slash.
+pub(super) fn top_prefix(key: &str) -> &str {
+    key.find('/').map_or("", |slash| &key[..=slash])
+}
+
+impl Stats {
+    pub(super) fn count_put(&mut self, key: &str, bytes: usize) {
+        self.put += 1;
+        self.bytes_in += bytes as u64;
+        let prefix = self.prefix(key);
+        prefix.put += 1;
+        prefix.bytes_in += bytes as u64;
+    }
+
+    pub(super) fn count_get(&mut self, key: &str) {
+        self.get += 1;
+        self.prefix(key).get += 1;
+    }
+
+    pub(super) fn count_sent(&mut self, key: &str, bytes: usize) {
+        self.bytes_out += bytes as u64;
+        self.prefix(key).bytes_out += bytes as u64;
+    }
+
+    pub(super) fn count_stored(&mut self, prefix: &str, objects: u64, bytes: u64) {
+        self.objects += objects;
+        self.bytes_stored += bytes;
+        let prefix = self.prefix(prefix);
+        prefix.objects += objects;
+        prefix.bytes_stored += bytes;
+    }
+
+    fn prefix(&mut self, key: &str) -> &mut PrefixStats {
+        self.prefixes.entry(top_prefix(key).to_owned()).or_default()
+    }
+}

@@ -1,0 +1,92 @@
+//! `freshet-lab up`: a cluster in the foreground, described by a state file.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::cluster::{Cluster, ClusterOptions, State, StoreChoice};
+use crate::store::Conditions;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// How many nodes to start.
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    /// Where to write addresses and process IDs, as JSON, once all is ready.
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Keep the logs in this directory [default: a temporary one, kept only after a failure].
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+    /// Put PgBouncer, in transaction mode, in front of PostgreSQL.
+    #[arg(long)]
+    pgbouncer: bool,
+    /// Spread connections to `balancer_url` over the nodes.
+    #[arg(long)]
+    balancer: bool,
+    /// Use SeaweedFS instead of the in-memory store.
+    #[arg(long, conflicts_with_all = ["latency", "bandwidth_mb_s", "put_failure_rate"])]
+    seaweedfs: bool,
+    #[command(flatten)]
+    conditions: Conditions,
+    /// Flags for each `freshet serve`.
+    #[arg(last = true)]
+    node_flags: Vec<String>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut told_to_stop = async || {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    };
+
+    let cluster = tokio::select! {
+        cluster = start(&args) => cluster?,
+        () = told_to_stop() => return Ok(()),
+    };
+    announce(&cluster.state(), args.state.as_deref())?;
+    eprintln!("Ready. Logs are in {}. Ctrl-C stops everything.", cluster.log_dir().display());
+
+    told_to_stop().await;
+    // Whoever reads the state file is free to kill nodes, so a dead one is no failure here.
+    cluster.discard();
+    Ok(())
+}
+
+async fn start(args: &Args) -> Result<Cluster> {
+    let store = match args.seaweedfs {
+        true => StoreChoice::SeaweedFs,
+        false => StoreChoice::Lab(args.conditions),
+    };
+    let mut cluster = Cluster::start(ClusterOptions {
+        nodes: args.nodes,
+        node_flags: args.node_flags.clone(),
+        store,
+        pgbouncer: args.pgbouncer,
+        balancer: args.balancer,
+        log_dir: args.logs.clone(),
+        ..ClusterOptions::default()
+    })
+    .await?;
+    cluster.wait_balanced().await?;
+    Ok(cluster)
+}
+
+fn announce(state: &State, file: Option<&Path>) -> Result<()> {
+    let json = serde_json::to_string_pretty(state)? + "\n";
+    if let Some(file) = file {
+        // Scripts wait for the file to exist, so it must appear whole.
+        let partial = file.with_added_extension("partial");
+        fs::write(&partial, &json)
+            .and_then(|()| fs::rename(&partial, file))
+            .with_context(|| format!("writing {}", file.display()))?;
+    }
+    print!("{json}");
+    Ok(())
+}
