@@ -1,0 +1,58 @@
+//! Checks what clients sent and got back against Freshet's five promises.
+//!
+//! It shares no code with the server. A history is a list of [`Operation`]s in any order, so the
+//! histories of several machines are merged by joining their lines of JSON. It must hold every
+//! change that was ever sent to its streams; reads may be left out.
+//!
+//! [`check`] finds what no timing could excuse, and [`check_timing`] measures the two time bounds.
+//! Neither searches for an order of events: unique records and sequence numbers give it away, so
+//! both take about as long as sorting the history.
+
+mod appends;
+mod breach;
+mod earlier;
+mod lives;
+mod operation;
+mod progress;
+mod records;
+mod sighting;
+mod succession;
+mod tails;
+mod timing;
+
+use std::collections::HashMap;
+
+pub use breach::{Breach, Promise};
+pub use operation::{Append, Expiry, Mark, Micros, Operation, Reply, Request, Stamp, View};
+pub use timing::{DELIVERY_LIMIT, OUTAGE_LIMIT, Timing, check_timing};
+
+/// The first breach found in each stream, in the order of the streams' names.
+pub fn check(history: &[Operation]) -> Vec<Breach> {
+    by_stream(history).iter().filter_map(|operations| check_stream(operations).err()).collect()
+}
+
+fn check_stream(operations: &[&Operation]) -> Result<(), Breach> {
+    let appends = appends::Appends::new(operations);
+    let sightings: Vec<_> = operations.iter().filter_map(|op| sighting::Sighting::of(op)).collect();
+    let lives = lives::tell_apart(operations, &sightings, &appends)?;
+    succession::check(operations, &lives)?;
+    records::check(&lives, &appends)?;
+    lives.iter().try_for_each(progress::check_life)?;
+    progress::check_causes(operations, &sightings)?;
+    progress::check_epochs(&sightings)?;
+    tails::check(operations)
+}
+
+/// Each stream's operations, in the order of their starts and then their ends.
+fn by_stream(history: &[Operation]) -> Vec<Vec<&Operation>> {
+    let mut streams = HashMap::<&str, Vec<&Operation>>::new();
+    for operation in history {
+        streams.entry(&operation.stream).or_default().push(operation);
+    }
+    let mut streams: Vec<_> = streams.into_values().collect();
+    streams.sort_unstable_by_key(|operations| &operations[0].stream);
+    for operations in &mut streams {
+        operations.sort_by_key(|op| (op.start, op.end));
+    }
+    streams
+}

@@ -1,0 +1,171 @@
+//! What a client sent and got back.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// Microseconds, on a clock that all clients share.
+pub type Micros = u64;
+
+/// Stands for a record's body: a number in it, or a hash of it. No two records of a stream's name
+/// share one, except that a producer's retry has the marks of its first attempt.
+pub type Mark = u64;
+
+/// One attempt. A retry is an operation of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operation {
+    pub stream: Arc<str>,
+    /// No later than the sending of the request.
+    pub start: Micros,
+    /// No earlier than the arrival of the reply, or when the client gave up.
+    pub end: Micros,
+    pub request: Request,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Create {
+        marks: Vec<Mark>,
+        closed: bool,
+        expiry: Expiry,
+    },
+    Append(Append),
+    /// `from` is `None` if the server chooses where to begin.
+    Read {
+        from: Option<u64>,
+    },
+    /// One delivery to a tailing reader. All of a tail's deliveries have the same `reader`, `from`
+    /// and `start`, which is when it was opened. A last one with [`Reply::Unknown`] says how long
+    /// the reader stayed.
+    Tail {
+        reader: u64,
+        from: Option<u64>,
+    },
+    Inspect,
+    Trim {
+        before: u64,
+    },
+    Delete,
+}
+
+/// Adds records, closes the stream, or both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub marks: Vec<Mark>,
+    /// A stamp always goes with the same marks, even after the stream is deleted.
+    pub stamp: Option<Stamp>,
+    pub close: bool,
+    pub or_create: Option<Expiry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub producer: u64,
+    pub epoch: u64,
+    pub counter: u64,
+}
+
+/// How soon a stream may expire, less whatever the servers' clocks may be off by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expiry {
+    #[default]
+    Never,
+    At(Micros),
+    Idle(Micros),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Created(View),
+    /// To an inspect, a trim, or a create of a stream that was there already.
+    Found(View),
+    /// `records` is `None` if the reply had no numbers.
+    Appended {
+        records: Option<Range<u64>>,
+        duplicate: bool,
+        view: View,
+    },
+    /// Consecutive records, of which the first has the number `start`.
+    Records {
+        start: u64,
+        marks: Vec<Mark>,
+        view: View,
+    },
+    Deleted,
+    NotFound,
+    /// Refused because of the state of a stream that exists: closed, trimmed, of other settings.
+    Conflict(View),
+    /// Refused because the producer's append with this counter must come first.
+    ProducerGap {
+        expected: u64,
+    },
+    /// Refused for a reason that says nothing about the stream.
+    Rejected,
+    /// Not served, and certainly not applied.
+    Unavailable,
+    /// No reply, or one that leaves the outcome open. The request may take effect at any time.
+    Unknown,
+}
+
+/// As much of the stream's state as a reply gave away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Anything that differs between two creations of one name.
+    pub id: Option<u64>,
+    /// The oldest record that is kept.
+    pub first: Option<u64>,
+    /// The stream's tail. The end of a read is that only if the read was up to date.
+    pub next: Option<u64>,
+    pub closed: Option<bool>,
+    pub epoch: Option<u64>,
+}
+
+impl Operation {
+    /// Allows for a client whose clock may be off by `error`.
+    pub fn blur(&mut self, error: Micros) {
+        self.start = self.start.saturating_sub(error);
+        self.end = self.end.saturating_add(error);
+    }
+
+    /// The records that the request brought.
+    pub(crate) fn marks_sent(&self) -> &[Mark] {
+        match &self.request {
+            Request::Create { marks, .. } | Request::Append(Append { marks, .. }) => marks,
+            _ => &[],
+        }
+    }
+
+    pub(crate) fn stamp(&self) -> Option<Stamp> {
+        match &self.request {
+            Request::Append(append) => append.stamp,
+            _ => None,
+        }
+    }
+
+    /// The expiry of the stream that this operation may have created.
+    pub(crate) fn may_create(&self) -> Option<Expiry> {
+        match self.request {
+            _ if !self.may_apply() => None,
+            Request::Create { expiry, .. } => Some(expiry),
+            Request::Append(Append { or_create, .. }) => or_create,
+            _ => None,
+        }
+    }
+
+    /// Even a reply that says "done before" may be about this very request, if a relay repeated it.
+    pub(crate) fn may_apply(&self) -> bool {
+        use Reply::*;
+        !matches!(self.reply, NotFound | Conflict(_) | ProducerGap { .. } | Rejected | Unavailable)
+    }
+
+    pub(crate) fn is_served(&self) -> bool {
+        !matches!(self.reply, Reply::Unavailable | Reply::Unknown)
+    }
+
+    /// The last moment at which the request can have taken effect.
+    pub(crate) fn settled(&self) -> Micros {
+        if self.reply == Reply::Unknown { Micros::MAX } else { self.end }
+    }
+}
