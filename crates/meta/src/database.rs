@@ -4,6 +4,8 @@
 //! statement, so a paused node stalls nobody, and no state lives in a session, so any pooler will
 //! do. The database stores commands, tables and reports without understanding them.
 
+use std::error::Error;
+use std::iter::successors;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,6 +16,14 @@ use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch, ObjectId};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the database did not answer: {0}")]
 pub struct Unavailable(pub String);
+
+impl Unavailable {
+    /// Drivers keep what is worth knowing in an error's sources.
+    pub(crate) fn because(error: impl Error) -> Self {
+        let causes = successors(Some(&error as &dyn Error), |&cause| cause.source());
+        Self(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+    }
+}
 
 pub type Answered<T> = Result<T, Unavailable>;
 
@@ -46,7 +56,8 @@ pub trait Database: Send + Sync + 'static {
 
     /// Makes the change if the node's epoch is unsealed and has made exactly `commit.number - 1`
     /// commits. With `commit.number` already made, it is `Done` and changes nothing; with fewer,
-    /// `Behind`; sealed, finished or with more, `Refused`.
+    /// `Behind`; with more, `Refused`. Once sealed or finished it is always `Refused`, which
+    /// does not say that an earlier attempt failed. Adding a key that exists replaces its table.
     async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written>;
 
     /// Seals the epoch and appends `command`. `Refused` if it is sealed or finished already.
@@ -155,6 +166,21 @@ pub struct Beat {
     /// By the database's clock, and zero if that has gone back.
     pub age: Duration,
     pub report: Bytes,
+}
+
+impl Commit {
+    /// The answer to give instead of making this commit, if its epoch's row is not ready for it.
+    pub(crate) fn preempted(&self, row: Option<&EpochRow>, end: LogPosition) -> Option<Written> {
+        match row {
+            Some(row) if !row.sealed => match self.number.checked_sub(row.commits) {
+                None => Some(Written::Refused),
+                Some(0) => Some(Written::Done(end)),
+                Some(1) => None,
+                Some(_) => Some(Written::Behind),
+            },
+            _ => Some(Written::Refused),
+        }
+    }
 }
 
 impl Ledger {

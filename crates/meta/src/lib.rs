@@ -1,5 +1,40 @@
 //! What lives in SQL: the command log, the manifests and the heartbeats.
 
+mod columns;
 mod database;
+mod memory;
+mod postgres;
+mod sqlite;
+
+use std::sync::Arc;
 
 pub use database::*;
+pub use memory::{Backup, Memory};
+pub use postgres::Postgres;
+pub use sqlite::Sqlite;
+
+/// Trying again will not help. No message repeats a URL, since that may hold a password.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the database's URL must start with postgres://, postgresql:// or sqlite:")]
+    Scheme,
+    #[error("the PostgreSQL URL is malformed, or has an option that is not supported")]
+    Url,
+    #[error("cannot set up TLS for PostgreSQL: {0}")]
+    Tls(String),
+    #[error("cannot open the SQLite database: {0}")]
+    Sqlite(String),
+}
+
+/// Opens `postgres://...`, `postgresql://...` or `sqlite:PATH`. No server needs to be up yet.
+pub async fn open(url: &str) -> Result<Arc<dyn Database>, OpenError> {
+    match url.split_once(':') {
+        Some(("postgres" | "postgresql", rest)) if rest.starts_with("//") => {
+            Ok(Arc::new(Postgres::new(url)?))
+        }
+        Some(("sqlite", path)) if !path.is_empty() => {
+            Ok(Arc::new(Sqlite::open(path.strip_prefix("//").unwrap_or(path)).await?))
+        }
+        _ => Err(OpenError::Scheme),
+    }
+}

@@ -1,0 +1,211 @@
+//! The database as plain values: deterministic, for simulations, and the contract at its shortest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::{LogPosition, NodeEpoch};
+use parking_lot::Mutex;
+
+use crate::database::*;
+
+/// Every call takes effect when it is first polled, and none fails.
+pub struct Memory {
+    clock: Box<dyn Fn() -> Duration + Send + Sync>,
+    state: Mutex<State>,
+}
+
+/// All that a [`Memory`] held at one moment. The default is an empty database.
+#[derive(Clone, Debug, Default)]
+pub struct Backup(State);
+
+#[derive(Clone, Debug, Default)]
+struct State {
+    identity: Option<Bytes>,
+    snapshot: Option<(LogPosition, Bytes)>,
+    /// `commands` starts just after this.
+    dropped: LogPosition,
+    commands: VecDeque<Bytes>,
+    epochs: BTreeMap<NodeEpoch, Epoch>,
+    tables: BTreeMap<TableKey, Bytes>,
+}
+
+#[derive(Clone, Debug)]
+struct Epoch {
+    row: EpochRow,
+    nonce: u64,
+    beat_at: Duration,
+    report: Bytes,
+}
+
+impl Memory {
+    /// `clock` gives the time since any fixed moment. Heartbeats age by it.
+    pub fn new(clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { clock: Box::new(clock), state: Mutex::default() }
+    }
+
+    pub fn backup(&self) -> Backup {
+        Backup(self.state.lock().clone())
+    }
+
+    pub fn restore(&self, backup: Backup) {
+        *self.state.lock() = backup.0;
+    }
+
+    fn write(&self, seen: LogPosition, change: impl FnOnce(&mut State) -> Written) -> Written {
+        let mut state = self.state.lock();
+        if state.end() < seen { Written::Behind } else { change(&mut state) }
+    }
+}
+
+impl State {
+    fn end(&self) -> LogPosition {
+        self.dropped + self.commands.len() as u64
+    }
+
+    fn append(&mut self, command: Option<Bytes>) -> Written {
+        self.commands.extend(command);
+        Written::Done(self.end())
+    }
+
+    fn add(&mut self, tables: &[TableRow]) {
+        self.tables.extend(tables.iter().map(|row| (row.key, row.table.clone())));
+    }
+
+    fn row(&self, node: NodeEpoch) -> Option<&EpochRow> {
+        self.epochs.get(&node).map(|epoch| &epoch.row)
+    }
+
+    fn tables_where(&self, wanted: impl Fn(&TableKey) -> bool) -> Vec<TableRow> {
+        let rows = self.tables.iter().filter(|(key, _)| wanted(key));
+        rows.map(|(&key, table)| TableRow { key, table: table.clone() }).collect()
+    }
+}
+
+#[async_trait]
+impl Database for Memory {
+    async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
+        Ok(self.state.lock().identity.get_or_insert(fresh).clone())
+    }
+
+    async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
+        let state = self.state.lock();
+        let (after, snapshot) = match &state.snapshot {
+            Some((at, map)) if after < state.dropped => (*at, Some(map.clone())),
+            _ => (after, None),
+        };
+        let commands = state.commands.iter().skip((after - state.dropped) as usize);
+        Ok(CatchUp { end: state.end(), snapshot, commands: commands.cloned().collect() })
+    }
+
+    async fn save_snapshot(
+        &self,
+        at: LogPosition,
+        map: Bytes,
+        drop_through: LogPosition,
+    ) -> Answered<()> {
+        let mut state = self.state.lock();
+        if at <= state.end() && state.snapshot.as_ref().is_none_or(|(kept, _)| *kept <= at) {
+            state.snapshot = Some((at, map));
+            let count = drop_through.min(at) - state.dropped;
+            state.commands.drain(..count as usize);
+            state.dropped = state.dropped + count;
+        }
+        Ok(())
+    }
+
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+        Ok(self.write(seen, |state| state.append(Some(command))))
+    }
+
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+        let beat_at = (self.clock)();
+        Ok(self.write(seen, |state| {
+            if let Some(epoch) = state.epochs.values().find(|epoch| epoch.nonce == nonce) {
+                return Written::Done(LogPosition(epoch.row.node.0));
+            }
+            let row = EpochRow { node: NodeEpoch(state.end().0 + 1), ..EpochRow::default() };
+            state.epochs.insert(row.node, Epoch { row, nonce, beat_at, report: Bytes::new() });
+            state.append(Some(command))
+        }))
+    }
+
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+        let &Commit { node, number, trim, floor, .. } = commit;
+        Ok(self.write(seen, |state| {
+            if let Some(answer) = commit.preempted(state.row(node), state.end()) {
+                return answer;
+            }
+            let row = EpochRow { node, sealed: false, commits: number, trim, floor };
+            state.epochs.entry(node).and_modify(|epoch| epoch.row = row);
+            for key in &commit.remove {
+                state.tables.remove(key);
+            }
+            state.add(&commit.add);
+            state.append(commit.command.clone())
+        }))
+    }
+
+    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+        Ok(self.write(seen, |state| match state.epochs.get_mut(&node) {
+            Some(epoch) if !epoch.row.sealed => {
+                epoch.row.sealed = true;
+                state.append(Some(command))
+            }
+            _ => Written::Refused,
+        }))
+    }
+
+    async fn finish(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        tables: &[TableRow],
+        command: Bytes,
+    ) -> Answered<Written> {
+        Ok(self.write(seen, |state| {
+            if !state.row(node).is_some_and(|row| row.sealed) {
+                return Written::Refused;
+            }
+            state.epochs.remove(&node);
+            state.add(tables);
+            state.append(Some(command))
+        }))
+    }
+
+    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+        let state = self.state.lock();
+        let only = |node: &NodeEpoch| state.row(*node).into_iter().copied().collect();
+        let all = || state.epochs.values().map(|epoch| epoch.row).collect();
+        let (epochs, tables) = match wanted {
+            Wanted::Shards(node, shards) => {
+                (only(node), state.tables_where(|key| shards.contains(&key.shard)))
+            }
+            Wanted::Objects(node, objects) => {
+                (only(node), state.tables_where(|key| objects.contains(&key.object)))
+            }
+            Wanted::Epochs => (all(), Vec::new()),
+            Wanted::Everything => (all(), state.tables_where(|_| true)),
+        };
+        Ok(Ledger { end: state.end(), epochs, tables })
+    }
+
+    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+        let now = (self.clock)();
+        if let Some(epoch) = self.state.lock().epochs.get_mut(&node) {
+            (epoch.beat_at, epoch.report) = (now, report);
+        }
+        Ok(())
+    }
+
+    async fn survey(&self) -> Answered<Vec<Beat>> {
+        let now = (self.clock)();
+        let beat = |epoch: &Epoch| Beat {
+            node: epoch.row.node,
+            age: now.saturating_sub(epoch.beat_at),
+            report: epoch.report.clone(),
+        };
+        Ok(self.state.lock().epochs.values().map(beat).collect())
+    }
+}

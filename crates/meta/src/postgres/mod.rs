@@ -1,0 +1,189 @@
+//! The database on PostgreSQL: each method calls one function of the `.sql` files beside this one.
+
+mod lane;
+mod literal;
+mod server;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::{LogPosition, NodeEpoch};
+use tokio_postgres::Row;
+use tokio_postgres::types::{FromSql, Type};
+
+use self::lane::Lane;
+use self::literal::Literal;
+use self::server::Server;
+use crate::OpenError;
+use crate::columns::count;
+use crate::database::*;
+
+/// Of the tables and of the functions.
+const SCHEMA_VERSION: u32 = 1;
+
+/// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
+pub struct Postgres {
+    /// For the calls by which a node lives, which wait neither for the disk nor for each other.
+    urgent: Lane,
+    /// For the writes that wait for the disk, and for locks.
+    durable: Lane,
+    /// For what may be large.
+    bulk: Lane,
+}
+
+impl Postgres {
+    /// Connects only when it is first asked something.
+    pub fn new(url: &str) -> Result<Self, OpenError> {
+        let server = Arc::new(Server::parse(url)?);
+        let lane = || Lane::new(server.clone());
+        Ok(Self { urgent: lane(), durable: lane(), bulk: lane() })
+    }
+
+    async fn guarded(&self, function: &str, arguments: &[&dyn Literal]) -> Answered<Written> {
+        Ok(match self.durable.write(&call(function, arguments)).await?.as_str() {
+            "refused" => Written::Refused,
+            "behind" => Written::Behind,
+            position => Written::Done(LogPosition(position.parse().map_err(Unavailable::because)?)),
+        })
+    }
+}
+
+#[async_trait]
+impl Database for Postgres {
+    async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
+        let sql = format!(
+            include_str!("identify.sql"),
+            schema = include_str!("schema.sql"),
+            reads = include_str!("reads.sql"),
+            writes = include_str!("writes.sql"),
+            version = SCHEMA_VERSION,
+            fresh = fresh.sql(),
+        );
+        let found = self.durable.write(&sql).await?;
+        let (version, identity) = found.split_once(' ').ok_or_else(malformed)?;
+        if version != SCHEMA_VERSION.to_string() {
+            return Err(Unavailable(format!(
+                "its schema has version {version}, and this program needs {SCHEMA_VERSION}"
+            )));
+        }
+        Ok(hex::decode(identity).map_err(Unavailable::because)?.into())
+    }
+
+    async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
+        let sql = "select * from freshet.catch_up($1)";
+        let rows = self.urgent.read(sql, &[(&count(after.0), Type::INT8)]).await?;
+        let row = rows.first().ok_or_else(malformed)?;
+        Ok(CatchUp {
+            end: LogPosition(get::<i64>(row, 0)?.cast_unsigned()),
+            snapshot: get::<Option<Vec<u8>>>(row, 1)?.map(Bytes::from),
+            commands: get::<Vec<Vec<u8>>>(row, 2)?.into_iter().map(Bytes::from).collect(),
+        })
+    }
+
+    async fn save_snapshot(
+        &self,
+        at: LogPosition,
+        map: Bytes,
+        drop_through: LogPosition,
+    ) -> Answered<()> {
+        let sql = call("save_snapshot", &[&at, &map, &drop_through.min(at)]);
+        self.bulk.write(&sql).await.map(drop)
+    }
+
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+        self.guarded("propose", &[&seen, &command]).await
+    }
+
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+        self.guarded("join", &[&seen, &nonce.cast_signed(), &command]).await
+    }
+
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+        let Commit { node, number, trim, floor, remove, add, command } = commit;
+        let (number, trim, floor) = (count(*number), trim.0.cast_signed(), floor.cast_signed());
+        let (remove, add) = (remove.as_slice(), add.as_slice());
+        self.guarded("commit", &[&seen, node, &number, &trim, &floor, &remove, &add, command]).await
+    }
+
+    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+        self.guarded("seal", &[&seen, &node, &command]).await
+    }
+
+    async fn finish(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        tables: &[TableRow],
+        command: Bytes,
+    ) -> Answered<Written> {
+        self.guarded("finish", &[&seen, &node, &tables, &command]).await
+    }
+
+    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+        let (node, shards, objects) = match wanted {
+            Wanted::Shards(node, shards) => (Some(count(node.0)), &shards[..], &[][..]),
+            Wanted::Objects(node, objects) => (Some(count(node.0)), &[][..], &objects[..]),
+            Wanted::Epochs | Wanted::Everything => (None, &[][..], &[][..]),
+        };
+        let shards: Vec<_> = shards.iter().map(|shard| shard.0.cast_signed()).collect();
+        let (nodes, serials): (Vec<_>, Vec<_>) =
+            objects.iter().map(|id| (id.node.0.cast_signed(), id.serial.cast_signed())).unzip();
+        let all_tables = *wanted == Wanted::Everything;
+        let sql = "select * from freshet.ledger($1, $2, $3, $4, $5)";
+        let arguments = [
+            (&node as _, Type::INT8),
+            (&all_tables as _, Type::BOOL),
+            (&shards as _, Type::INT8_ARRAY),
+            (&nodes as _, Type::INT8_ARRAY),
+            (&serials as _, Type::INT8_ARRAY),
+        ];
+
+        let mut ledger = Ledger::default();
+        for row in &self.bulk.read(sql, &arguments).await? {
+            match (get(row, 0)?, &get::<Vec<i64>>(row, 1)?[..]) {
+                ("end", &[end]) => ledger.end = LogPosition(end.cast_unsigned()),
+                ("epoch", &[node, commits, trim, floor]) => {
+                    let numbers = [node, commits, trim, floor];
+                    ledger.epochs.push(EpochRow::from_columns(get(row, 2)?, numbers));
+                }
+                ("table", &[shard, node, serial]) => ledger.tables.push(TableRow {
+                    key: TableKey::from_columns([shard, node, serial]),
+                    table: get::<Vec<u8>>(row, 3)?.into(),
+                }),
+                _ => return Err(malformed()),
+            }
+        }
+        Ok(ledger)
+    }
+
+    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+        let sql = call("beat", &[&node, &report]);
+        self.urgent.write(&sql).await.map(drop)
+    }
+
+    async fn survey(&self) -> Answered<Vec<Beat>> {
+        let beat = |row| {
+            Ok(Beat {
+                node: NodeEpoch(get::<i64>(row, 0)?.cast_unsigned()),
+                age: Duration::from_micros(get::<i64>(row, 1)?.cast_unsigned()),
+                report: get::<Vec<u8>>(row, 2)?.into(),
+            })
+        };
+        self.urgent.read("select * from freshet.survey()", &[]).await?.iter().map(beat).collect()
+    }
+}
+
+fn call(function: &str, arguments: &[&dyn Literal]) -> String {
+    let arguments: Vec<_> = arguments.iter().map(|argument| argument.sql()).collect();
+    format!("select freshet.{function}({})", arguments.join(","))
+}
+
+fn get<'a, T: FromSql<'a>>(row: &'a Row, column: usize) -> Answered<T> {
+    row.try_get(column).map_err(Unavailable::because)
+}
+
+fn malformed() -> Unavailable {
+    Unavailable("its answer has a shape that this program does not know".into())
+}

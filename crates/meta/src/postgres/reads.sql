@@ -1,0 +1,49 @@
+-- The reads. All statements of a stable function see the snapshot of the query that called it.
+
+create function freshet.catch_up(
+    _after bigint, out _end bigint, out _snapshot bytea, out _commands bytea[]
+) stable language plpgsql as $$
+begin
+    select last into strict _end from freshet.log;
+    _commands := '{}';
+    if _end <= _after then return; end if;
+
+    if _after < (select dropped from freshet.snapshot) then
+        select at, map into strict _after, _snapshot from freshet.snapshot;
+    end if;
+    _commands := array(
+        select command from freshet.commands where position > _after order by position
+    );
+end $$;
+
+-- One epoch's row, or all of them for null; the tables of some shards, of some objects, or all.
+-- The first column says what each row is.
+create function freshet.ledger(
+    _node bigint, _all_tables boolean, _shards bigint[], _nodes bigint[], _serials bigint[]
+) returns table (kind text, numbers bigint[], is_sealed boolean, bytes bytea)
+stable language plpgsql as $$
+begin
+    return query select 'end', array[last], null::boolean, null::bytea from freshet.log;
+    return query
+        select 'epoch', array[node, commits, trim, floor], sealed, null::bytea
+        from freshet.epochs
+        where node between coalesce(_node, 0) and coalesce(_node, 9223372036854775807)
+        order by node;
+    return query
+        select 'table', array[shard, node, serial], null::boolean, body from (
+            select * from freshet.tables where _all_tables
+            union all
+            select * from freshet.tables where shard = any (_shards)
+            union all
+            select * from freshet.tables
+            where (node, serial) in (select * from unnest(_nodes, _serials))
+        ) as wanted;
+end $$;
+
+create function freshet.survey() returns table (_node bigint, _age_us bigint, _report bytea)
+stable language plpgsql as $$
+begin
+    return query
+        select node, greatest(0, extract(epoch from clock_timestamp() - at) * 1e6)::bigint, report
+        from freshet.heartbeats order by node;
+end $$;

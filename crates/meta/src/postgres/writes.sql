@@ -1,0 +1,126 @@
+-- The writes. A guarded one returns a position in the log, 'refused' or 'behind'.
+--
+-- Each statement in these functions takes a new snapshot, so what is read after a lock was granted
+-- includes all that its last holder did. Locks are taken in one order: an epoch, its tables, its
+-- heartbeat, the log.
+
+-- Leaves a setting that also waits for standbys as it is.
+create function freshet.make_durable() returns void language plpgsql as $$
+begin
+    if current_setting('synchronous_commit') = 'off' then
+        perform set_config('synchronous_commit', 'on', true);
+    end if;
+end $$;
+
+-- The log only grows, so this needs no lock.
+create function freshet.log_end() returns bigint language plpgsql as $$
+begin
+    return (select last from freshet.log);
+end $$;
+
+create function freshet.append(_command bytea) returns bigint language plpgsql as $$
+declare
+    _position bigint;
+begin
+    perform freshet.make_durable();
+    update freshet.log set last = last + 1 returning last into strict _position;
+    insert into freshet.commands values (_position, _command);
+    return _position;
+end $$;
+
+create function freshet.add_tables(_rows freshet.tables[]) returns void language plpgsql as $$
+declare
+    _row freshet.tables;
+begin
+    foreach _row in array _rows loop
+        insert into freshet.tables values (_row.*)
+        on conflict (shard, node, serial) do update set body = excluded.body;
+    end loop;
+end $$;
+
+create function freshet.save_snapshot(_at bigint, _map bytea, _drop_through bigint)
+returns void language plpgsql as $$
+begin
+    perform freshet.make_durable();
+    update freshet.snapshot set at = _at, map = _map, dropped = greatest(dropped, _drop_through)
+    where at <= _at and _at <= freshet.log_end();
+    if found then
+        delete from freshet.commands where position <= _drop_through;
+    end if;
+end $$;
+
+create function freshet.propose(_seen bigint, _command bytea)
+returns text language plpgsql as $$
+begin
+    if freshet.log_end() < _seen then return 'behind'; end if;
+    return freshet.append(_command);
+end $$;
+
+create function freshet.join(_seen bigint, _nonce bigint, _command bytea)
+returns text language plpgsql as $$
+declare
+    _node bigint;
+begin
+    if freshet.log_end() < _seen then return 'behind'; end if;
+    -- Two attempts with one nonce take turns here. This keeps to the order of locks, since only
+    -- new rows are written afterwards.
+    perform from freshet.log for update;
+    select node into _node from freshet.epochs where nonce = _nonce;
+    if not found then
+        _node := freshet.append(_command);
+        insert into freshet.epochs (node, nonce) values (_node, _nonce);
+        insert into freshet.heartbeats values (_node, clock_timestamp(), '');
+    end if;
+    return _node;
+end $$;
+
+create function freshet.commit(
+    _seen bigint, _node bigint, _number bigint, _trim bigint, _floor bigint,
+    _remove freshet.table_key[], _add freshet.tables[], _command bytea
+) returns text language plpgsql as $$
+declare
+    _epoch freshet.epochs;
+    _key   freshet.table_key;
+begin
+    if freshet.log_end() < _seen then return 'behind'; end if;
+    select * into _epoch from freshet.epochs where node = _node for update;
+    if not found or _epoch.sealed or _epoch.commits > _number then return 'refused'; end if;
+    if _epoch.commits = _number then return freshet.log_end(); end if;
+    if _epoch.commits < _number - 1 then return 'behind'; end if;
+
+    perform freshet.make_durable();
+    update freshet.epochs set commits = _number, trim = _trim, floor = _floor where node = _node;
+    foreach _key in array _remove loop
+        delete from freshet.tables
+        where shard = _key.shard and node = _key.node and serial = _key.serial;
+    end loop;
+    perform freshet.add_tables(_add);
+    if _command is null then return freshet.log_end(); end if;
+    return freshet.append(_command);
+end $$;
+
+create function freshet.seal(_seen bigint, _node bigint, _command bytea)
+returns text language plpgsql as $$
+begin
+    if freshet.log_end() < _seen then return 'behind'; end if;
+    update freshet.epochs set sealed = true where node = _node and not sealed;
+    if not found then return 'refused'; end if;
+    return freshet.append(_command);
+end $$;
+
+create function freshet.finish(_seen bigint, _node bigint, _add freshet.tables[], _command bytea)
+returns text language plpgsql as $$
+begin
+    if freshet.log_end() < _seen then return 'behind'; end if;
+    delete from freshet.epochs where node = _node and sealed;
+    if not found then return 'refused'; end if;
+    perform freshet.add_tables(_add);
+    delete from freshet.heartbeats where node = _node;
+    return freshet.append(_command);
+end $$;
+
+create function freshet.beat(_node bigint, _report bytea) returns void language plpgsql as $$
+begin
+    perform set_config('synchronous_commit', 'off', true);
+    update freshet.heartbeats set at = clock_timestamp(), report = _report where node = _node;
+end $$;

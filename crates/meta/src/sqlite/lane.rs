@@ -1,0 +1,83 @@
+//! One connection to the file, which runs one transaction at a time on a blocking thread.
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rusqlite::{Connection, TransactionBehavior};
+use tokio::sync::Mutex;
+
+use crate::{Answered, Unavailable};
+
+const SCHEMA_VERSION: u32 = 1;
+/// How long to wait for another process that has the same file open.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Lane(Arc<Mutex<Connection>>);
+
+#[derive(Clone, Copy)]
+pub enum Access {
+    Read,
+    /// On the disk before it returns, and before any reader sees it.
+    Durable,
+    /// A crash may undo it.
+    Unsynced,
+}
+
+impl Lane {
+    /// Makes the file and the schema if need be. It blocks.
+    pub fn open(path: &Path) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        if let Some(folder) = path.parent() {
+            std::fs::create_dir_all(folder)?;
+        }
+        let mut connection = Connection::open(path)?;
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        connection.set_prepared_statement_cache_capacity(32);
+        connection.execute_batch("pragma journal_mode = wal; pragma fullfsync = on")?;
+        match transact(&mut connection, Access::Durable, install)? {
+            SCHEMA_VERSION => Ok(Self(Arc::new(Mutex::new(connection)))),
+            other => {
+                Err(format!("its schema has version {other}; this program needs {SCHEMA_VERSION}"))?
+            }
+        }
+    }
+
+    /// Once begun, the transaction runs to its end even if the call is dropped.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        access: Access,
+        work: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Answered<T> {
+        let mut connection = self.0.clone().lock_owned().await;
+        let done = tokio::task::spawn_blocking(move || transact(&mut connection, access, work));
+        done.await.map_err(Unavailable::because)?.map_err(Unavailable::because)
+    }
+}
+
+fn transact<T>(
+    connection: &mut Connection,
+    access: Access,
+    work: impl FnOnce(&Connection) -> rusqlite::Result<T>,
+) -> rusqlite::Result<T> {
+    let (behavior, pragma) = match access {
+        Access::Read => (TransactionBehavior::Deferred, ""),
+        Access::Durable => (TransactionBehavior::Immediate, "pragma synchronous = full"),
+        Access::Unsynced => (TransactionBehavior::Immediate, "pragma synchronous = normal"),
+    };
+    connection.execute_batch(pragma)?;
+    let transaction = connection.transaction_with_behavior(behavior)?;
+    let result = work(&transaction)?;
+    transaction.commit()?;
+    Ok(result)
+}
+
+/// Returns the version of the schema that is there afterwards.
+fn install(sql: &Connection) -> rusqlite::Result<u32> {
+    let version = || sql.pragma_query_value(None, "user_version", |row| row.get(0));
+    if version()? == 0 {
+        sql.execute_batch(include_str!("schema.sql"))?;
+        sql.pragma_update(None, "user_version", SCHEMA_VERSION)?;
+    }
+    version()
+}

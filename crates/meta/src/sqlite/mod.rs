@@ -1,0 +1,206 @@
+//! The database in one SQLite file, for a cluster that lives on one machine.
+
+mod lane;
+mod rows;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::{LogPosition, NodeEpoch};
+use rusqlite::Connection;
+
+use self::lane::{Access, Lane};
+use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
+use self::rows::{select, tables};
+use crate::OpenError;
+use crate::columns::count;
+use crate::database::*;
+
+/// Needs a tokio runtime.
+pub struct Sqlite {
+    /// SQLite has one writer at a time, which its readers never wait for.
+    writer: Lane,
+    urgent: Lane,
+    bulk: Lane,
+}
+
+impl Sqlite {
+    /// Makes the file, and the folders above it, if need be.
+    pub async fn open(path: impl Into<PathBuf>) -> Result<Self, OpenError> {
+        let path = path.into();
+        let opened = tokio::task::spawn_blocking(move || {
+            let lane = || Lane::open(&path).map_err(|error| OpenError::Sqlite(error.to_string()));
+            Ok(Self { writer: lane()?, urgent: lane()?, bulk: lane()? })
+        });
+        opened.await.map_err(|error| OpenError::Sqlite(error.to_string()))?
+    }
+
+    async fn guarded(
+        &self,
+        seen: LogPosition,
+        work: impl FnOnce(&Connection) -> rusqlite::Result<Written> + Send + 'static,
+    ) -> Answered<Written> {
+        let work =
+            move |sql: &_| if log_end(sql)? < seen { Ok(Written::Behind) } else { work(sql) };
+        self.writer.run(Access::Durable, work).await
+    }
+}
+
+#[async_trait]
+impl Database for Sqlite {
+    async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
+        let keep = "update cluster set identity = coalesce(identity, ?) returning identity";
+        let work = move |sql: &Connection| sql.query_one(keep, [&fresh[..]], |row| bytes(row, 0));
+        self.writer.run(Access::Durable, work).await
+    }
+
+    async fn catch_up(&self, mut after: LogPosition) -> Answered<CatchUp> {
+        let work = move |sql: &_| {
+            let mut news = CatchUp { end: log_end(sql)?, ..CatchUp::default() };
+            if after < news.end {
+                let query = "select at, map from snapshot, cluster where ? < dropped";
+                let read = |row: &rusqlite::Row| Ok((position(row)?, bytes(row, 1)?));
+                if let Some((at, map)) = select(sql, query, [count(after.0)], read)?.pop() {
+                    (after, news.snapshot) = (at, Some(map));
+                }
+                let query = "select command from commands where position > ? order by position";
+                news.commands = select(sql, query, [count(after.0)], |row| bytes(row, 0))?;
+            }
+            Ok(news)
+        };
+        self.urgent.run(Access::Read, work).await
+    }
+
+    async fn save_snapshot(
+        &self,
+        at: LogPosition,
+        map: Bytes,
+        drop_through: LogPosition,
+    ) -> Answered<()> {
+        let through = count(drop_through.min(at).0);
+        let work = move |sql: &_| {
+            let keep = "update snapshot set at = ?1, map = ?2 where at <= ?1";
+            if at <= log_end(sql)? && change(sql, keep, (count(at.0), &map[..]))? {
+                change(sql, "update cluster set dropped = max(dropped, ?)", [through])?;
+                change(sql, "delete from commands where position <= ?", [through])?;
+            }
+            Ok(())
+        };
+        self.writer.run(Access::Durable, work).await
+    }
+
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+        self.guarded(seen, move |sql| append(sql, &command).map(Written::Done)).await
+    }
+
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+        let nonce = nonce.cast_signed();
+        let work = move |sql: &_| {
+            let query = "select node from epochs where nonce = ?";
+            if let Some(node) = select(sql, query, [nonce], position)?.pop() {
+                return Ok(Written::Done(node));
+            }
+            let node = append(sql, &command)?;
+            let start = "insert into epochs (node, nonce, beat_at_us) values (?, ?, ?)";
+            change(sql, start, [count(node.0), nonce, now_us()])?;
+            Ok(Written::Done(node))
+        };
+        self.guarded(seen, work).await
+    }
+
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+        let commit = commit.clone();
+        let work = move |sql: &_| {
+            let Commit { node, number, trim, floor, .. } = commit;
+            let end = log_end(sql)?;
+            if let Some(answer) = commit.preempted(epochs(sql, Some(node))?.first(), end) {
+                return Ok(answer);
+            }
+            let step = "update epochs set commits = ?, trim = ?, floor = ? where node = ?";
+            change(sql, step, [number, trim.0, floor, node.0].map(u64::cast_signed))?;
+            for key in &commit.remove {
+                let remove = "delete from tables where shard = ? and node = ? and serial = ?";
+                change(sql, remove, key.to_columns())?;
+            }
+            add_tables(sql, &commit.add)?;
+            commit.command.map_or(Ok(end), |command| append(sql, &command)).map(Written::Done)
+        };
+        self.guarded(seen, work).await
+    }
+
+    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+        let work = move |sql: &_| {
+            let seal = "update epochs set sealed = true where node = ? and not sealed";
+            if !change(sql, seal, [count(node.0)])? {
+                return Ok(Written::Refused);
+            }
+            append(sql, &command).map(Written::Done)
+        };
+        self.guarded(seen, work).await
+    }
+
+    async fn finish(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        tables: &[TableRow],
+        command: Bytes,
+    ) -> Answered<Written> {
+        let tables = tables.to_vec();
+        let work = move |sql: &_| {
+            if !change(sql, "delete from epochs where node = ? and sealed", [count(node.0)])? {
+                return Ok(Written::Refused);
+            }
+            add_tables(sql, &tables)?;
+            append(sql, &command).map(Written::Done)
+        };
+        self.guarded(seen, work).await
+    }
+
+    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+        let wanted = wanted.clone();
+        let work = move |sql: &_| {
+            let (mut only, mut found) = (None, Vec::new());
+            match wanted {
+                Wanted::Shards(node, shards) => {
+                    only = Some(node);
+                    for shard in BTreeSet::from_iter(shards) {
+                        found.extend(tables(sql, "shard = ?", [shard.0.cast_signed()])?);
+                    }
+                }
+                Wanted::Objects(node, objects) => {
+                    only = Some(node);
+                    for object in BTreeSet::from_iter(objects) {
+                        let id = [object.node.0, object.serial].map(u64::cast_signed);
+                        found.extend(tables(sql, "node = ? and serial = ?", id)?);
+                    }
+                }
+                Wanted::Epochs => {}
+                Wanted::Everything => found = tables(sql, "true", [])?,
+            }
+            Ok(Ledger { end: log_end(sql)?, epochs: epochs(sql, only)?, tables: found })
+        };
+        self.bulk.run(Access::Read, work).await
+    }
+
+    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+        let beat = "update epochs set beat_at_us = ?, report = ? where node = ?";
+        let work = move |sql: &_| change(sql, beat, (now_us(), &report[..], count(node.0)));
+        self.writer.run(Access::Unsynced, work).await.map(drop)
+    }
+
+    async fn survey(&self) -> Answered<Vec<Beat>> {
+        let query = "select node, max(0, ? - beat_at_us), report from epochs order by node";
+        let beat = |row: &rusqlite::Row| {
+            Ok(Beat {
+                node: NodeEpoch(row.get(0).map(i64::cast_unsigned)?),
+                age: Duration::from_micros(row.get(1).map(i64::cast_unsigned)?),
+                report: bytes(row, 2)?,
+            })
+        };
+        self.urgent.run(Access::Read, move |sql| select(sql, query, [now_us()], beat)).await
+    }
+}

@@ -1,0 +1,73 @@
+//! The statements that SQLite's transactions share.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use freshet_core::{LogPosition, NodeEpoch};
+use rusqlite::{Connection, Params, Result, Row};
+
+use crate::columns::count;
+use crate::{EpochRow, TableKey, TableRow};
+
+pub fn select<T>(
+    sql: &Connection,
+    query: &str,
+    arguments: impl Params,
+    read: impl FnMut(&Row) -> Result<T>,
+) -> Result<Vec<T>> {
+    sql.prepare_cached(query)?.query_map(arguments, read)?.collect()
+}
+
+/// Says whether any row changed.
+pub fn change(sql: &Connection, statement: &str, arguments: impl Params) -> Result<bool> {
+    Ok(sql.prepare_cached(statement)?.execute(arguments)? > 0)
+}
+
+pub fn bytes(row: &Row, column: usize) -> Result<Bytes> {
+    row.get::<_, Vec<u8>>(column).map(Bytes::from)
+}
+
+pub fn position(row: &Row) -> Result<LogPosition> {
+    row.get(0).map(i64::cast_unsigned).map(LogPosition)
+}
+
+pub fn log_end(sql: &Connection) -> Result<LogPosition> {
+    sql.prepare_cached("select last from cluster")?.query_row([], position)
+}
+
+pub fn append(sql: &Connection, command: &[u8]) -> Result<LogPosition> {
+    change(sql, "update cluster set last = last + 1", [])?;
+    change(sql, "insert into commands select last, ? from cluster", [command])?;
+    log_end(sql)
+}
+
+/// One epoch's row, or all of them.
+pub fn epochs(sql: &Connection, only: Option<NodeEpoch>) -> Result<Vec<EpochRow>> {
+    let query = "select sealed, node, commits, trim, floor from epochs
+                 where node = coalesce(?, node) order by node";
+    select(sql, query, [only.map(|node| count(node.0))], |row| {
+        let (sealed, node, commits, trim, floor) = row.try_into()?;
+        Ok(EpochRow::from_columns(sealed, [node, commits, trim, floor]))
+    })
+}
+
+pub fn tables(sql: &Connection, filter: &str, arguments: impl Params) -> Result<Vec<TableRow>> {
+    let query = format!("select shard, node, serial, body from tables where {filter}");
+    select(sql, &query, arguments, |row| {
+        let key = TableKey::from_columns([row.get(0)?, row.get(1)?, row.get(2)?]);
+        Ok(TableRow { key, table: bytes(row, 3)? })
+    })
+}
+
+pub fn add_tables(sql: &Connection, rows: &[TableRow]) -> Result<()> {
+    rows.iter().try_for_each(|row| {
+        let [shard, node, serial] = row.key.to_columns();
+        let values = (shard, node, serial, &row.table[..]);
+        change(sql, "replace into tables values (?, ?, ?, ?)", values).map(drop)
+    })
+}
+
+pub fn now_us() -> i64 {
+    let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    i64::try_from(since.as_micros()).unwrap_or(i64::MAX)
+}
