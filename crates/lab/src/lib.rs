@@ -1,5 +1,6 @@
 //! A laboratory for Freshet: local clusters, a stand-in store, workloads and faults.
 
+pub mod bench;
 pub mod cluster;
 pub mod load;
 pub mod store;

@@ -1,7 +1,7 @@
 //! The `freshet-lab` command line.
 
 use clap::Parser;
-use freshet_lab::{store, up};
+use freshet_lab::{bench, store, up};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -14,6 +14,9 @@ enum Command {
     Store(store::Args),
     /// Run PostgreSQL, a store and some nodes on loopback until SIGINT or SIGTERM.
     Up(up::Args),
+    /// Put a cluster under a load that checks every answer, and report latency and cost.
+    #[command(subcommand)]
+    Bench(Box<bench::Bench>),
 }
 
 #[tokio::main]
@@ -21,5 +24,6 @@ async fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Store(args) => store::run(args).await,
         Command::Up(args) => up::run(args).await,
+        Command::Bench(bench) => bench.run().await,
     }
 }

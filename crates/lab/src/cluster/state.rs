@@ -14,6 +14,13 @@ pub struct State {
     pub balancer_url: Option<String>,
 }
 
+impl State {
+    /// Where clients reach each node.
+    pub fn urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.url.clone()).collect()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeState {
     pub url: String,

@@ -1,0 +1,56 @@
+//! One measured run of a load. Every benchmark is made of these.
+
+use std::time::SystemTime;
+
+use anyhow::Context;
+
+use super::{
+    options::Timing,
+    process,
+    report::{NodeUse, Report},
+    store_meter::StoreMeter,
+    target::Target,
+};
+use crate::load::{Load, Plan, Share};
+
+/// Runs a load to its end. Wrong answers are in the report, and are not an error here.
+pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Result<Report> {
+    let Plan { seed, workload, appends_per_s, streams, tailers, share, .. } = plan;
+    eprintln!(
+        "{workload:?}: {appends_per_s} appends/s, {streams} streams, {tailers} tailers, {} nodes, \
+         seed {seed}",
+        target.urls.len()
+    );
+    let store_meter = match &target.store_url {
+        Some(url) => {
+            let unmetered = |error: &_| eprintln!("The store's requests are not counted: {error}");
+            StoreMeter::connect(url).await.inspect_err(unmetered).ok()
+        }
+        None => None,
+    };
+    let load = Load::prepare(plan, &target.urls).await?;
+    if let Some(time) = timing.begin_at {
+        let wait = time.duration_since(SystemTime::now());
+        load.run_for(wait.context("the streams were not ready by --begin-at")?).await;
+    }
+    load.begin();
+    load.run_for(timing.warm_up).await;
+
+    let cpu_before = process::cpu_time(&target.pids);
+    load.measure();
+    let period = load.run_for(timing.duration);
+    let store = match store_meter {
+        Some(meter) => Some(meter.during(period).await?),
+        None => {
+            period.await;
+            None
+        }
+    };
+    // A node that was killed on the way leaves these figures unknown, and the run still counts.
+    let nodes = cpu_before.and_then(|before| {
+        let cpu_s = process::cpu_time(&target.pids)?.saturating_sub(before).as_secs_f64();
+        Ok(NodeUse { cpu_s, resident_bytes: target.resident_bytes()? })
+    });
+    let nodes = nodes.ok().filter(|_| !target.pids.is_empty() && share == Share::WHOLE);
+    Ok(Report { seed, tally: load.finish().await?, nodes, store })
+}

@@ -1,0 +1,140 @@
+//! `freshet-lab bench`: puts a cluster under a checked load, and reports latency and cost.
+
+mod bare_server;
+mod cpu;
+mod fanout;
+mod measure;
+mod options;
+mod process;
+mod report;
+mod store_meter;
+mod target;
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use serde_json::{Map, Value};
+
+use self::{
+    cpu::CpuOptions,
+    fanout::CrowdOptions,
+    options::LoadOptions,
+    report::Report,
+    target::{Target, TargetOptions},
+};
+use crate::load::Workload;
+
+/// Each benchmark checks every answer, and fails on a wrong one.
+#[derive(Debug, Subcommand)]
+pub enum Bench {
+    /// Single appends to long-lived streams, with tailers
+    Steady(Run),
+    /// Streams that are created, tailed, written in bursts, closed and replayed
+    Conversations(Run),
+    /// The steady load, with and without a crowd of readers on one more stream
+    Fanout {
+        #[command(flatten)]
+        run: Run,
+        #[command(flatten)]
+        crowd: CrowdOptions,
+    },
+    /// CPU per append at the owner and when relayed, against a bare HTTP server
+    Cpu(CpuOptions),
+    /// Reports on a load from the files that its shares saved
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// The bare HTTP server that `cpu` starts
+    #[command(hide = true)]
+    BareServer,
+}
+
+/// A load, where to send it, and how to report on it.
+#[derive(Args, Debug)]
+pub struct Run {
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    target: TargetOptions,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+/// Where a report goes.
+#[derive(Args, Debug)]
+pub struct Output {
+    /// End with the figures as one line of JSON
+    #[arg(long)]
+    json: bool,
+    /// Keep the whole histograms in this file, for `bench merge`
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+}
+
+impl Bench {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Steady(run) => run.once(Workload::Steady).await,
+            Self::Conversations(run) => run.once(Workload::Conversations).await,
+            Self::Fanout { run: Run { output, target, load }, crowd } => {
+                target.with(async |target| fanout::run(target, &load, &crowd, &output).await).await
+            }
+            Self::Cpu(options) => cpu::run(options).await,
+            Self::Merge { files, output } => output.publish(&merge(&files)?, Map::new()),
+            Self::BareServer => bare_server::serve().await,
+        }
+    }
+}
+
+impl Run {
+    async fn once(self, workload: Workload) -> anyhow::Result<()> {
+        let Self { output, target, load } = self;
+        let run = async |target: &Target| {
+            let plan = load.plan(workload, target.urls.len());
+            output.publish(&measure::measure(target, plan, load.timing).await?, Map::new())
+        };
+        target.with(run).await
+    }
+}
+
+impl Output {
+    /// Prints a report and some further figures, and then fails if an answer was wrong.
+    fn publish(&self, report: &Report, mut further: Map<String, Value>) -> anyhow::Result<()> {
+        print!("{report}");
+        print_figures(&further);
+        if let Some(file) = &self.save {
+            fs::write(file, serde_json::to_vec(report)?)
+                .with_context(|| format!("writing {}", file.display()))?;
+        }
+        if self.json {
+            further.append(&mut report.json());
+            println!("{}", Value::from(further));
+        }
+        report.tally.verdict()
+    }
+}
+
+fn print_figures(figures: &Map<String, Value>) {
+    for (name, value) in figures {
+        if let Some(number) = value.as_f64() {
+            println!("{:<32}{number:.2}", name.replace('_', " "));
+        }
+    }
+}
+
+/// All shares saw the same store, so its figures are taken from one of them.
+fn merge(files: &[PathBuf]) -> anyhow::Result<Report> {
+    let mut whole = Report::default();
+    for file in files {
+        let saved = fs::read(file).with_context(|| format!("reading {}", file.display()))?;
+        let share: Report = serde_json::from_slice(&saved)?;
+        whole.seed = share.seed;
+        whole.tally += share.tally;
+        whole.store = whole.store.or(share.store);
+    }
+    Ok(whole)
+}

@@ -1,0 +1,85 @@
+//! The flags that describe a load, and how long to run it.
+
+use std::time::{Duration, SystemTime};
+
+use clap::Args;
+
+use crate::load::{Http, Plan, Share, Sizes, Workload};
+
+/// Quantities are for the whole cluster and for all shares together.
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Load")]
+pub struct LoadOptions {
+    /// Appends per second [default: 3,125 per node]
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// Tailing readers, dealt out to the busiest streams first [default: 3,750 per node]
+    #[arg(long)]
+    pub tailers: Option<u64>,
+    /// Streams being written [default: 25,000 per node; for conversations, one per tailer]
+    #[arg(long)]
+    pub streams: Option<u64>,
+    /// Percentage of tailers that use SSE; the others long-poll
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub sse_percent: u8,
+    /// Exponent of the Zipf distribution over the streams; 0 is uniform
+    #[arg(long, default_value_t = 0.8)]
+    pub zipf: f64,
+    /// Sizes of the records
+    #[arg(long, value_enum, default_value_t = Sizes::Small)]
+    pub sizes: Sizes,
+    /// Most appends in flight on one stream
+    #[arg(long, default_value_t = 512)]
+    pub pipeline: usize,
+    /// Version of HTTP; with 1.1, every tailer and append in flight takes a connection
+    #[arg(long, value_enum, default_value_t = Http::V2)]
+    pub http: Http,
+    /// Threads that generate the load
+    #[arg(long, default_value_t = 4)]
+    pub workers: usize,
+    /// Decides the streams' names and contents [default: fresh]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// This machine's part of a load that several generate, as in 0/4; see `bench merge`
+    #[arg(long, default_value = "0/1")]
+    pub share: Share,
+    #[command(flatten)]
+    pub timing: Timing,
+}
+
+/// When a load begins, and which part of it counts.
+#[derive(Args, Clone, Copy, Debug)]
+pub struct Timing {
+    /// Time under load before measuring starts
+    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    pub warm_up: Duration,
+    /// Time to measure for
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// Begin at this time (as in 2027-01-04T10:30:00Z), so that shares begin together
+    #[arg(long, value_parser = humantime::parse_rfc3339)]
+    pub begin_at: Option<SystemTime>,
+}
+
+impl LoadOptions {
+    pub fn plan(&self, workload: Workload, nodes: usize) -> Plan {
+        let usual = Plan::for_nodes(nodes);
+        let tailers = self.tailers.unwrap_or(usual.tailers);
+        let one_each = (workload == Workload::Conversations && tailers > 0).then_some(tailers);
+        Plan {
+            seed: self.seed.unwrap_or(usual.seed),
+            workload,
+            appends_per_s: self.rate.unwrap_or(usual.appends_per_s),
+            streams: self.streams.or(one_each).unwrap_or(usual.streams),
+            tailers,
+            sse_fraction: f64::from(self.sse_percent) / 100.0,
+            zipf_exponent: self.zipf,
+            sizes: self.sizes,
+            pipeline: self.pipeline,
+            http: self.http,
+            share: self.share,
+            workers: self.workers,
+            ..usual
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! A run's figures, for people and as JSON.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+
+use super::store_meter::StoreUse;
+use crate::load::{Latencies, Tally};
+
+const PERCENTILES: [(&str, f64); 5] =
+    [("p50", 50.0), ("p90", 90.0), ("p99", 99.0), ("p999", 99.9), ("max", 100.0)];
+
+/// All that was measured in one run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub seed: u64,
+    pub tally: Tally,
+    /// Known if the nodes are on this machine and carry no other share of the load.
+    pub nodes: Option<NodeUse>,
+    /// Known if the store is the stand-in.
+    pub store: Option<StoreUse>,
+}
+
+/// What the nodes used while the load was measured.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeUse {
+    pub cpu_s: f64,
+    /// Of each node, at the end.
+    pub resident_bytes: Vec<u64>,
+}
+
+impl Report {
+    pub fn appends_per_s(&self) -> f64 {
+        self.tally.ack.count() as f64 / self.tally.measured_for.as_secs_f64()
+    }
+
+    /// The nodes' CPU time for a million appends, and for the reads that went with them.
+    pub fn cpu_s_per_million(&self) -> Option<f64> {
+        Some(self.nodes.as_ref()?.cpu_s * 1e6 / self.tally.ack.count() as f64)
+    }
+
+    fn delivery_p99_over_bare_put(&self) -> Option<f64> {
+        let bare_put = self.store.as_ref()?.bare_put.percentile_ms(99.0)?;
+        Some(self.tally.delivery.percentile_ms(99.0)? / bare_put)
+    }
+
+    fn resident_mib(&self) -> Option<Vec<u64>> {
+        Some(self.nodes.as_ref()?.resident_bytes.iter().map(|bytes| bytes >> 20).collect())
+    }
+
+    fn latencies(&self) -> impl Iterator<Item = (&str, &Latencies)> {
+        let tally = &self.tally;
+        let bare_put = self.store.as_ref().map(|store| ("bare_put", &store.bare_put));
+        [("ack", &tally.ack), ("delivery", &tally.delivery), ("create", &tally.create)]
+            .into_iter()
+            .chain([
+                ("crowd_delivery", &tally.crowd_delivery),
+                ("crowd_spread", &tally.crowd_spread),
+            ])
+            .chain(bare_put)
+            .chain([("generator_lag", &tally.lag)])
+            .filter(|(_, latencies)| latencies.count() > 0)
+    }
+
+    /// The figures by name. What was not measured is null or absent.
+    pub fn json(&self) -> Map<String, Value> {
+        let (tally, store) = (&self.tally, self.store.as_ref());
+        let timeline = tally.timeline.iter().map(|(unix_second, second)| {
+            json!({
+                "unix_second": unix_second,
+                "appends": second.ack.count(),
+                "ack_p99_ms": second.ack.percentile_ms(99.0),
+                "delivery_p99_ms": second.delivery.percentile_ms(99.0),
+            })
+        });
+        let mut figures = figures([
+            // As text, since JavaScript and jq would round it.
+            ("seed", json!(self.seed.to_string())),
+            ("measured_s", json!(tally.measured_for.as_secs_f64())),
+            ("appends_per_s", json!(self.appends_per_s())),
+            ("delivery_p99_over_bare_put", json!(self.delivery_p99_over_bare_put())),
+            ("cpu_s_per_million", json!(self.cpu_s_per_million())),
+            ("node_rss_mib", json!(self.resident_mib())),
+            ("put_per_s", json!(store.map(|store| store.per_s.put))),
+            ("store_requests_per_s", json!(store.map(|store| store.per_s))),
+            ("dollars_per_month", json!(store.map(|store| store.per_s.dollars_per_month()))),
+            ("longest_unavailable_ms", json!(tally.longest_unavailable.as_millis())),
+            ("retries", json!(tally.retries)),
+            ("conversations", json!(tally.conversations)),
+            ("records_replayed", json!(tally.records_replayed)),
+            ("wrong_answers", json!(tally.wrong_answers)),
+            ("timeline", timeline.collect()),
+        ]);
+        for (name, latencies) in self.latencies() {
+            figures.insert(format!("{name}_count"), latencies.count().into());
+            for (label, percent) in PERCENTILES {
+                figures
+                    .insert(format!("{name}_{label}_ms"), latencies.percentile_ms(percent).into());
+            }
+        }
+        figures
+    }
+}
+
+pub fn figures<const N: usize>(named: [(&str, Value); N]) -> Map<String, Value> {
+    named.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let tally = &self.tally;
+        write!(out, "{:<16}{:>10}", "ms", "count")?;
+        PERCENTILES.iter().try_for_each(|(label, _)| write!(out, "{label:>9}"))?;
+        for (name, latencies) in self.latencies() {
+            write!(out, "\n{:<16}{:>10}", name.replace('_', " "), latencies.count())?;
+            for (_, percent) in PERCENTILES {
+                write!(out, "{:>9.1}", latencies.percentile_ms(percent).unwrap_or_default())?;
+            }
+        }
+        writeln!(out, "\n")?;
+
+        let mut line = |name: &str, text: String| writeln!(out, "{name:<16}{text}");
+        let seconds = tally.measured_for.as_secs_f64();
+        line("appends", format!("{:.0} a second for {seconds:.0} s", self.appends_per_s()))?;
+        if let Some(ratio) = self.delivery_p99_over_bare_put() {
+            line("delivery p99", format!("{ratio:.2} times a bare PUT's"))?;
+        }
+        let p99s = tally.timeline.values().filter_map(|second| second.delivery.percentile_ms(99.0));
+        if let Some(worst) = p99s.reduce(f64::max) {
+            line("worst second", format!("delivery p99 of {worst:.0} ms"))?;
+        }
+        line("unavailable", format!("{} ms at most", tally.longest_unavailable.as_millis()))?;
+        if !tally.retries.is_empty() {
+            line("retries", format!("{:?}", tally.retries))?;
+        }
+        if let (Some(cpu), Some(resident)) = (self.cpu_s_per_million(), self.resident_mib()) {
+            line("nodes", format!("{cpu:.1} CPU-seconds per million appends, {resident:?} MiB"))?;
+        }
+        if let Some(StoreUse { per_s, .. }) = &self.store {
+            line("store", format!("{per_s}: ${:.0} a month", per_s.dollars_per_month()))?;
+        }
+        if tally.conversations > 0 {
+            line("conversations", format!("{} closed and replayed", tally.conversations))?;
+        }
+        line("read back", format!("{} records (seed {})", tally.records_replayed, self.seed))
+    }
+}

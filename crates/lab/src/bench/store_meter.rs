@@ -1,0 +1,106 @@
+//! Counts the nodes' requests to the stand-in store, and times bare PUTs to it in the meantime.
+
+use std::{
+    fmt,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use object_store::{ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    load::Latencies,
+    store::{Stats, StoreControl, client_builder},
+};
+
+/// A thousand samples in ten seconds, of which ten lie beyond the p99.
+const PROBE_EVERY: Duration = Duration::from_millis(10);
+const PROBE_PREFIX: &str = "bare-put/";
+const PROBE_BODY: &[u8] = &[0; 1024];
+
+/// What the store did while the load was measured.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreUse {
+    /// The bare PUTs are not among these.
+    pub per_s: Requests,
+    /// Of those that succeeded at the first attempt.
+    pub bare_put: Latencies,
+}
+
+/// Requests by kind.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Requests {
+    pub put: f64,
+    pub get: f64,
+    pub head: f64,
+    pub list: f64,
+    pub delete: f64,
+}
+
+impl Requests {
+    /// What this many requests a second cost at S3's list prices, under which deleting is free.
+    pub fn dollars_per_month(self) -> f64 {
+        let millions_of_seconds = 30.0 * 86_400.0 / 1e6;
+        ((self.put + self.list) * 5.0 + (self.get + self.head) * 0.4) * millions_of_seconds
+    }
+}
+
+impl fmt::Display for Requests {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { put, get, head, list, delete } = self;
+        write!(out, "{put:.1} PUT, {get:.1} GET, {head:.1} HEAD, {list:.1} LIST, ")?;
+        write!(out, "{delete:.1} DELETE a second")
+    }
+}
+
+pub struct StoreMeter {
+    control: StoreControl,
+    client: AmazonS3,
+}
+
+impl StoreMeter {
+    /// Fails unless the store at this URL is the stand-in.
+    pub async fn connect(url: &str) -> anyhow::Result<Self> {
+        let control = StoreControl::new(url)?;
+        control.stats().await?;
+        let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        // A bucket of its own, so that the cluster's holds nothing foreign.
+        let client =
+            client_builder(url).with_bucket_name("probe").with_retry(no_retries).build()?;
+        Ok(Self { control, client })
+    }
+
+    /// Measures for as long as `period` takes.
+    pub async fn during(&self, period: impl Future<Output = ()>) -> anyhow::Result<StoreUse> {
+        let (before, began) = (self.control.stats().await?, Instant::now());
+        let mut period = std::pin::pin!(period);
+        let mut ticks = tokio::time::interval(PROBE_EVERY);
+        let (mut in_flight, mut bare_put) = (FuturesUnordered::new(), Latencies::default());
+        loop {
+            tokio::select! {
+                () = &mut period => break,
+                _ = ticks.tick() => in_flight.push(self.probe()),
+                Some(outcome) = in_flight.next() => if let Ok(latency) = outcome {
+                    bare_put.record(latency);
+                },
+            }
+        }
+        let (after, seconds) = (self.control.stats().await?, began.elapsed().as_secs_f64());
+        let rate = |count: fn(&Stats) -> u64| (count(&after) - count(&before)) as f64 / seconds;
+        let per_s = Requests {
+            put: rate(|stats| stats.put - stats.prefixes.get(PROBE_PREFIX).map_or(0, |it| it.put)),
+            get: rate(|stats| stats.get),
+            head: rate(|stats| stats.head),
+            list: rate(|stats| stats.list),
+            delete: rate(|stats| stats.delete),
+        };
+        Ok(StoreUse { per_s, bare_put })
+    }
+
+    async fn probe(&self) -> object_store::Result<Duration> {
+        let (key, began) = (format!("{PROBE_PREFIX}probe").into(), Instant::now());
+        self.client.put(&key, PutPayload::from_static(PROBE_BODY)).await?;
+        Ok(began.elapsed())
+    }
+}

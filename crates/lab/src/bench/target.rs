@@ -1,0 +1,117 @@
+//! The cluster under test: one that the benchmark starts, or one that is already running.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::Context;
+use clap::Args;
+
+use super::process;
+use crate::{
+    cluster::{Cluster, ClusterOptions, State, StoreChoice},
+    store::Conditions,
+};
+
+const OWN_CLUSTER_ONLY: [&str; 6] =
+    ["nodes", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "node_flags"];
+
+#[derive(Args, Debug)]
+#[command(next_help_heading = "Cluster")]
+pub struct TargetOptions {
+    /// Drive these nodes, each given as http://host:port
+    #[arg(long, value_delimiter = ',', conflicts_with_all = OWN_CLUSTER_ONLY)]
+    urls: Vec<String>,
+    /// The `freshet-lab store` behind --urls, to count its requests and time bare PUTs
+    #[arg(long, value_name = "URL", requires = "urls")]
+    store_url: Option<String>,
+    /// Drive the cluster of a `freshet-lab up` that wrote this file
+    #[arg(long, value_name = "FILE", conflicts_with = "urls", conflicts_with_all = OWN_CLUSTER_ONLY)]
+    state: Option<PathBuf>,
+    /// Otherwise, start a cluster of this many nodes
+    #[arg(long, default_value_t = 3)]
+    nodes: usize,
+    #[command(flatten)]
+    own: OwnCluster,
+}
+
+/// The settings of a cluster that a benchmark starts.
+#[derive(Args, Clone, Debug)]
+pub struct OwnCluster {
+    /// Keep the cluster's logs in this directory
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+    #[command(flatten)]
+    conditions: Conditions,
+    /// Flags for each `freshet serve`
+    #[arg(last = true)]
+    pub node_flags: Vec<String>,
+}
+
+/// Where to send a load, and what can be observed besides. What is unknown is empty.
+#[derive(Default)]
+pub struct Target {
+    pub urls: Vec<String>,
+    pub admin_urls: Vec<String>,
+    pub pids: Vec<u32>,
+    pub store_url: Option<String>,
+}
+
+impl TargetOptions {
+    pub async fn with(
+        self,
+        benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        if let Some(file) = self.state {
+            let state = fs::read(&file).with_context(|| format!("reading {}", file.display()))?;
+            benchmark(&serde_json::from_slice::<State>(&state)?.into()).await
+        } else if !self.urls.is_empty() {
+            benchmark(&Target { urls: self.urls, store_url: self.store_url, ..Target::default() })
+                .await
+        } else {
+            self.own.with(self.nodes, benchmark).await
+        }
+    }
+}
+
+impl OwnCluster {
+    pub async fn with(
+        self,
+        nodes: usize,
+        benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut cluster = Cluster::start(ClusterOptions {
+            nodes,
+            node_flags: self.node_flags,
+            store: StoreChoice::Lab(self.conditions),
+            log_dir: self.logs,
+            ..ClusterOptions::default()
+        })
+        .await?;
+        cluster.wait_balanced().await?;
+        let target = cluster.state().into();
+        tokio::select! {
+            outcome = benchmark(&target) => outcome?,
+            _ = tokio::signal::ctrl_c() => {
+                cluster.discard();
+                anyhow::bail!("interrupted");
+            }
+        }
+        cluster.stop().await
+    }
+}
+
+impl Target {
+    pub fn resident_bytes(&self) -> anyhow::Result<Vec<u64>> {
+        self.pids.iter().copied().map(process::resident_bytes).collect()
+    }
+}
+
+impl From<State> for Target {
+    fn from(state: State) -> Self {
+        Self {
+            urls: state.urls(),
+            admin_urls: state.nodes.iter().map(|node| node.admin_url.clone()).collect(),
+            pids: state.nodes.iter().map(|node| node.pid).collect(),
+            store_url: Some(state.store_url),
+        }
+    }
+}
