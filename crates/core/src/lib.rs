@@ -1,6 +1,7 @@
 //! What Freshet knows without doing any I/O: names, records, the rules of a stream, the cluster
 //! map, and the decisions that are taken from them.
 
+pub mod batch;
 pub mod cluster;
 pub mod codec;
 mod name;

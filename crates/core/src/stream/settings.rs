@@ -13,6 +13,13 @@ pub struct Settings {
     pub expiry: Expiry,
 }
 
+/// A stream of this type that never expires.
+impl From<ContentType> for Settings {
+    fn from(content_type: ContentType) -> Self {
+        Self { content_type, expiry: Expiry::Never }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
     #[default]

@@ -1,0 +1,205 @@
+//! Sends items to their owners, and sends again what failed where that can do no harm.
+
+use std::collections::HashSet;
+
+use freshet_core::batch::{self, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
+use freshet_core::stream::{Answer, Op, Outcome, Refusal};
+use futures::future::join_all;
+use http::Method;
+
+use crate::link::{Failure, Link};
+use crate::{Client, Error};
+
+/// More than all of an item but its records can take: a name, a content type, a stamp and so on.
+const ITEM_BYTES: usize = 1400;
+
+impl Client {
+    /// Does each item and returns their results, in order. One stream's items are done in order
+    /// too, but nothing is atomic: each succeeds or fails alone.
+    ///
+    /// An item is retried only if that can neither store it twice nor put it after a later one.
+    pub async fn batch(&self, items: impl IntoIterator<Item = Item>) -> Vec<Result<Answer, Error>> {
+        let (mut results, mut valid) = (Vec::new(), Vec::new());
+        for (index, item) in items.into_iter().enumerate() {
+            match batch::check_op(&item.op) {
+                Ok(()) => valid.push((index, item)),
+                Err(invalid) => results.push((index, Err(invalid.into()))),
+            }
+        }
+        let groups = Vec::from_iter(self.router.view().group(valid, |(_, item)| &item.name));
+        let settled = join_all(groups.into_iter().map(|group| async {
+            let (indexes, items): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+            indexes.into_iter().zip(self.settle(&items).await)
+        }));
+        results.extend(settled.await.into_iter().flatten());
+        results.sort_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    /// Does valid items that have one owner, in as many requests as it takes, one after another.
+    pub(crate) async fn settle(&self, mut items: &[Item]) -> Vec<Result<Answer, Error>> {
+        let mut results = Vec::with_capacity(items.len());
+        while !items.is_empty() {
+            let (request, rest) = items.split_at(fitting(items));
+            results.extend(self.persist(request).await);
+            items = rest;
+        }
+        results
+    }
+
+    async fn persist(&self, items: &[Item]) -> impl Iterator<Item = Result<Answer, Error>> {
+        let mut slots = Vec::from_iter(items.iter().map(Slot::new));
+        let (mut backoff, mut failed) = (self.backoff(), None);
+        loop {
+            let open = Vec::from_iter(slots.iter().filter(|slot| slot.open).map(|slot| slot.item));
+            let link = self.router.view().pick(&open[0].name, failed.as_ref());
+            let answers = exchange(&link, &open).await;
+            let sent = slots.iter_mut().filter(|slot| slot.open);
+            match answers {
+                Ok(outcomes) => sent.zip(outcomes).for_each(|(slot, outcome)| slot.answer(outcome)),
+                Err(failure) => sent.for_each(|slot| slot.fail(&failure)),
+            }
+            keep_order(&mut slots);
+            let Some(first) = slots.iter().find(|slot| slot.open) else { break };
+            // Any other node would only relay to the one that is overloaded.
+            failed = (first.result != Err(Refusal::Overloaded.into())).then_some(link);
+            if !backoff.pause().await {
+                break;
+            }
+        }
+        slots.into_iter().map(Slot::finish)
+    }
+}
+
+/// How many of `items` fit in one request.
+fn fitting(items: &[Item]) -> usize {
+    let (mut bytes, mut reads) = (0, 0);
+    let fits = |item: &&Item| {
+        bytes += ITEM_BYTES + item.op.bytes();
+        reads += usize::from(matches!(item.op, Op::Read(_)));
+        bytes <= MAX_REQUEST_BYTES && reads <= MAX_READS
+    };
+    items.iter().take(MAX_ITEMS).take_while(fits).count()
+}
+
+async fn exchange(link: &Link, items: &[&Item]) -> Result<Vec<Outcome>, Failure> {
+    let mut request = Vec::with_capacity(items.iter().map(|item| 96 + item.op.bytes()).sum());
+    batch::encode(items, &mut request);
+    let response = link.call(Method::POST, "/v1/batch", request.into()).await?;
+    let outcomes: Vec<Outcome> = batch::decode(&response).map_err(|error| link.broken(error))?;
+    if outcomes.len() == items.len() {
+        Ok(outcomes)
+    } else {
+        Err(link.broken("results are missing"))
+    }
+}
+
+/// An item, and how it has fared so far.
+struct Slot<'a> {
+    item: &'a Item,
+    result: Result<Answer, Error>,
+    /// Some attempt may have changed the stream.
+    in_doubt: bool,
+    /// It is to be sent.
+    open: bool,
+}
+
+impl<'a> Slot<'a> {
+    fn new(item: &'a Item) -> Self {
+        Self { item, result: Err(Refusal::Unavailable.into()), in_doubt: false, open: true }
+    }
+
+    fn answer(&mut self, outcome: Outcome) {
+        let in_doubt = matches!(outcome, Err(Refusal::Unknown));
+        self.note(outcome.map_err(Error::from), in_doubt);
+    }
+
+    fn fail(&mut self, failure: &Failure) {
+        self.note(Err(failure.error.clone()), failure.in_doubt);
+    }
+
+    fn note(&mut self, result: Result<Answer, Error>, in_doubt: bool) {
+        self.in_doubt |= in_doubt && self.item.op.is_change();
+        let harmless = !self.in_doubt || self.item.op.is_repeatable();
+        self.open = harmless && result.as_ref().is_err_and(Error::is_transient);
+        self.result = result;
+    }
+
+    /// Only the stream's own answer can end a doubt.
+    fn finish(self) -> Result<Answer, Error> {
+        self.result.map_err(|error| match error {
+            Error::Refused(_) if !error.is_transient() => error,
+            _ if self.in_doubt => Error::UNKNOWN,
+            _ => error,
+        })
+    }
+}
+
+/// Gives up on the items that a retry could put after a later change to their stream, or run
+/// again after one. Appends of a producer are exempt, as their counters hold them in order.
+fn keep_order(slots: &mut [Slot]) {
+    if !slots.iter().any(|slot| slot.open) {
+        return;
+    }
+    let stamped = |op: &Op| matches!(op, Op::Append(append) if append.stamp.is_some());
+    let (mut passed, mut passed_unstamped) = (HashSet::new(), HashSet::new());
+    for slot in slots.iter_mut().rev() {
+        let Item { name, op } = slot.item;
+        slot.open &= !if stamped(op) { &passed_unstamped } else { &passed }.contains(name);
+        if slot.in_doubt || slot.result.is_ok() {
+            passed.insert(name);
+            if !stamped(op) {
+                passed_unstamped.insert(name);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_core::stream::{Append, ProducerId, Stamp};
+    use freshet_core::{Bodies, StreamName};
+
+    use super::*;
+
+    fn append(name: &str, counter: Option<u64>) -> Item {
+        let producer = ProducerId::new("p").unwrap();
+        let stamp = counter.map(|counter| Stamp { producer, epoch: 0, counter });
+        let append = Append { bodies: Bodies::one(b"x").unwrap(), stamp, ..Append::default() };
+        Item { name: StreamName::new(name).unwrap(), op: Op::Append(append) }
+    }
+
+    fn retried<const N: usize>(attempt: [(Item, Outcome); N]) -> [bool; N] {
+        let mut slots = attempt.each_ref().map(|(item, outcome)| {
+            let mut slot = Slot::new(item);
+            slot.answer(outcome.clone());
+            slot
+        });
+        keep_order(&mut slots);
+        slots.map(|slot| slot.open)
+    }
+
+    #[test]
+    fn an_append_in_doubt_is_retried_only_with_a_stamp() {
+        let doubted = |name, counter| (append(name, counter), Err(Refusal::Unknown));
+        let attempt = [doubted("a", None), doubted("b", Some(0)), doubted("b", Some(1))];
+        assert_eq!(retried(attempt), [false, true, true]);
+    }
+
+    #[test]
+    fn an_item_is_not_retried_after_a_later_one_of_its_stream_was_done() {
+        let refused = |name| (append(name, None), Err(Refusal::Overloaded));
+        let deleted = (Item { op: Op::Delete, ..append("a", None) }, Ok(Answer::Deleted));
+        let attempt = [refused("a"), refused("b"), deleted, refused("b"), refused("a")];
+        assert_eq!(retried(attempt), [false, true, false, true, true]);
+    }
+
+    #[test]
+    fn a_refused_retry_does_not_end_a_doubt() {
+        let item = append("a", Some(0));
+        let mut slot = Slot::new(&item);
+        slot.answer(Err(Refusal::Unknown));
+        slot.answer(Err(Refusal::Unavailable));
+        assert_eq!(slot.finish(), Err(Error::UNKNOWN));
+    }
+}

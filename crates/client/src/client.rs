@@ -1,0 +1,79 @@
+//! The handle on a cluster, from which every call starts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::StreamName;
+use tokio::time::{Instant, sleep};
+
+use crate::router::Router;
+use crate::{Error, Producer, ProducerConfig, Stream};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a call is retried for, and how long a tail may go without a working connection.
+    pub patience: Duration,
+    /// Whether to go straight to owners, rather than only to the URLs that were given.
+    pub direct: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { patience: Duration::from_secs(60), direct: true }
+    }
+}
+
+/// A connection to a cluster. Cheap to clone, and needs a tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) router: Arc<Router>,
+    patience: Duration,
+}
+
+impl Client {
+    /// Connects through any of `urls`: a load balancer, or some of the nodes.
+    pub async fn connect(urls: impl IntoIterator<Item: Into<String>>) -> Result<Self, Error> {
+        Self::connect_with(urls, Config::default()).await
+    }
+
+    pub async fn connect_with(
+        urls: impl IntoIterator<Item: Into<String>>,
+        config: Config,
+    ) -> Result<Self, Error> {
+        let urls = urls.into_iter().map(Into::into).collect();
+        let router = Arc::new(Router::connect(urls, config.direct).await?);
+        Ok(Self { router, patience: config.patience })
+    }
+
+    /// A handle on the stream called `name`, which need not exist yet. Nothing is sent.
+    pub fn stream(&self, name: &str) -> Result<Stream, Error> {
+        Ok(Stream::new(self.clone(), StreamName::new(name)?))
+    }
+
+    /// Starts a producer, which appends to any number of streams, each record exactly once.
+    pub fn producer(&self, config: ProducerConfig) -> Producer {
+        Producer::start(self.clone(), config)
+    }
+
+    pub(crate) fn backoff(&self) -> Backoff {
+        Backoff { pause: Duration::from_millis(20), deadline: Instant::now() + self.patience }
+    }
+}
+
+/// The growing pauses between the attempts of one call.
+pub(crate) struct Backoff {
+    pause: Duration,
+    deadline: Instant,
+}
+
+impl Backoff {
+    /// Waits for the next attempt, or says that there is to be none.
+    pub async fn pause(&mut self) -> bool {
+        if Instant::now() >= self.deadline {
+            return false;
+        }
+        sleep(self.pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        self.pause = (self.pause * 2).min(Duration::from_secs(1));
+        true
+    }
+}

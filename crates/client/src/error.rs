@@ -1,0 +1,39 @@
+//! Why a call failed, once the client has stopped trying.
+
+use freshet_core::batch::Invalid;
+use freshet_core::stream::Refusal;
+use freshet_core::{BadName, RecordTooLarge};
+
+/// After any of these but [`Error::UNKNOWN`], the call has had no effect and will have none.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Name(#[from] BadName),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    #[error("give at least one URL, each of the form http://host:port")]
+    Url,
+    #[error("no node answered; check the URLs and try again ({0})")]
+    Unreachable(String),
+    #[error("the node rejected the request with status {status}: {message}")]
+    Rejected { status: u16, message: String },
+}
+
+impl Error {
+    /// The change may or may not have been stored.
+    pub const UNKNOWN: Self = Self::Refused(Refusal::Unknown);
+
+    /// Whether the same call may well succeed later.
+    pub fn is_transient(&self) -> bool {
+        use Refusal::{Overloaded, Unavailable, Unknown};
+        matches!(self, Self::Unreachable(_) | Self::Refused(Overloaded | Unavailable | Unknown))
+    }
+}
+
+impl From<RecordTooLarge> for Error {
+    fn from(error: RecordTooLarge) -> Self {
+        Self::Invalid(error.into())
+    }
+}

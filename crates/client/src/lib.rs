@@ -1,0 +1,46 @@
+//! A client for Freshet that batches, pipelines, retries, and goes straight to a stream's owner.
+//!
+//! ```no_run
+//! use freshet_client::{Client, ContentType, ProducerConfig, Start};
+//! use futures::TryStreamExt;
+//!
+//! # async fn example() -> Result<(), freshet_client::Error> {
+//! let client = Client::connect(["http://127.0.0.1:4437"]).await?;
+//! let order = client.stream("orders/42")?;
+//! order.create(ContentType::JSON).await?;
+//!
+//! let producer = client.producer(ProducerConfig::of(ContentType::JSON));
+//! producer.append(order.name(), r#"{"status":"paid"}"#).await?;
+//! producer.append(order.name(), r#"{"status":"shipped"}"#).await?;
+//! producer.flush().await?;
+//!
+//! let mut tail = order.tail(Start::Oldest);
+//! while let Some(chunk) = tail.try_next().await? {
+//!     for record in chunk.bodies() {
+//!         println!("{}", String::from_utf8_lossy(record));
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod batch;
+mod client;
+mod error;
+mod link;
+mod producer;
+mod router;
+mod stream;
+mod tail;
+
+pub use freshet_core::batch::{Invalid, Item};
+pub use freshet_core::stream::{
+    Ack, Answer, Append, Chunk, ContentType, Create, Expiry, Info, Op, ProducerId, Read, Refusal,
+    Settings, Stamp, Start,
+};
+pub use freshet_core::{Bodies, Seq, Span, StreamName, Timestamp};
+
+pub use self::client::{Client, Config};
+pub use self::error::Error;
+pub use self::producer::{Producer, ProducerConfig, Receipt};
+pub use self::stream::Stream;

@@ -1,0 +1,226 @@
+//! One stream's unsettled records: what may be sent next, and what each answer means.
+//!
+//! A lane lasts only while it has records, and each has a producer epoch above all before it. So
+//! counters can start at 0 every time, and a producer keeps nothing about a stream that is idle.
+
+use std::collections::VecDeque;
+
+use freshet_core::Bodies;
+use freshet_core::stream::{Answer, Refusal};
+
+use super::{Record, Waiter};
+use crate::Error;
+
+/// A stream remembers the numbers of this many of a producer's appends, so a retry gets its own.
+const WINDOW: usize = 32;
+/// An append takes no more records once it has this much.
+const APPEND_BYTES: usize = 256 << 10;
+
+pub struct Lane {
+    pub epoch: u64,
+    /// Not yet part of an append.
+    records: Vec<Record>,
+    /// From the oldest append that is not settled, whose counter is `front`.
+    appends: VecDeque<Pending>,
+    front: u64,
+}
+
+/// An append's records are fixed for good, as its counter stands for them.
+struct Pending {
+    bodies: Bodies,
+    waiters: Vec<Waiter>,
+    state: State,
+}
+
+enum State {
+    /// `leading` says that every earlier append had been acknowledged by then.
+    Sent {
+        leading: bool,
+    },
+    /// It arrived before its predecessor, and goes again once that is acknowledged.
+    Early,
+    Stored,
+    /// Counts only at the front, since an earlier append may yet succeed.
+    Failed(Error),
+}
+
+impl Lane {
+    pub fn new(epoch: u64) -> Self {
+        Self {
+            epoch,
+            records: Vec::with_capacity(1),
+            appends: VecDeque::with_capacity(1),
+            front: 0,
+        }
+    }
+
+    pub fn push(&mut self, record: Record) {
+        self.records.push(record);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.appends.is_empty()
+    }
+
+    pub fn has_something_to_send(&self) -> bool {
+        self.is_repeating() || !self.records.is_empty() && self.has_room()
+    }
+
+    fn is_repeating(&self) -> bool {
+        self.appends.front().is_some_and(|append| matches!(append.state, State::Early))
+    }
+
+    fn has_room(&self) -> bool {
+        let well = |append: &Pending| matches!(append.state, State::Sent { .. } | State::Stored);
+        self.appends.len() < WINDOW && self.appends.iter().all(well)
+    }
+
+    /// Gives `send` the counter and the records of each append that is to go now.
+    pub fn drain(&mut self, mut send: impl FnMut(u64, Bodies)) {
+        if self.is_repeating() {
+            for (counter, append) in (self.front..).zip(&mut self.appends) {
+                if matches!(append.state, State::Early) {
+                    append.state = State::Sent { leading: counter == self.front };
+                    send(counter, append.bodies.clone());
+                }
+            }
+        }
+        while !self.records.is_empty() && self.has_room() {
+            let mut bytes = 0;
+            let fits = |record: &&Record| {
+                let had_room = bytes < APPEND_BYTES;
+                bytes += record.body.len();
+                had_room
+            };
+            let count = self.records.iter().take_while(fits).count();
+            let (bodies, waiters): (Vec<_>, _) =
+                self.records.drain(..count).map(|record| (record.body, record.waiter)).unzip();
+            let bodies = Bodies::new(&bodies).expect("records are checked when they are taken");
+            send(self.front + self.appends.len() as u64, bodies.clone());
+            let state = State::Sent { leading: self.appends.is_empty() };
+            self.appends.push_back(Pending { bodies, waiters, state });
+        }
+    }
+
+    /// Takes the result of the append with this counter. After a failure the lane is empty.
+    pub fn answer(&mut self, counter: u64, result: Result<Answer, Error>) {
+        let append = &mut self.appends[(counter - self.front) as usize];
+        append.state = match result {
+            Ok(Answer::Appended(ack)) => {
+                let first = ack.records.map(|records| records.start).ok_or(Error::UNKNOWN);
+                for (waiter, place) in append.waiters.drain(..).zip(0..) {
+                    waiter.settle(first.clone().map(|first| first + place));
+                }
+                State::Stored
+            }
+            Ok(_) => State::Failed(Error::UNKNOWN),
+            Err(Error::Refused(Refusal::ProducerGap { .. } | Refusal::EpochStartsLate)) => {
+                match append.state {
+                    // Only a later stream of the same name can have forgotten what it acknowledged.
+                    State::Sent { leading: true } => State::Failed(Refusal::NotFound.into()),
+                    _ => State::Early,
+                }
+            }
+            Err(error) => State::Failed(error),
+        };
+        while self.appends.pop_front_if(|append| matches!(append.state, State::Stored)).is_some() {
+            self.front += 1;
+        }
+        if let Some(Pending { state: State::Failed(error), .. }) = self.appends.front() {
+            let error = error.clone();
+            let sent = self.appends.drain(..).flat_map(|append| append.waiters);
+            let unsent = self.records.drain(..).map(|record| record.waiter);
+            sent.chain(unsent).for_each(|waiter| waiter.settle(Err(error.clone())));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_core::stream::Ack;
+    use freshet_core::{Seq, StreamEpoch};
+    use futures::FutureExt;
+    use tokio::sync::{Semaphore, oneshot};
+
+    use super::*;
+    use crate::producer::{Buffer, Receipt, Room};
+
+    fn push(lane: &mut Lane) -> Receipt {
+        let buffer = Buffer { bytes: 1, room: Semaphore::new(0), first_error: None.into() };
+        let (reply, receipt) = oneshot::channel();
+        let waiter = Waiter { reply, room: Room { buffer: Arc::new(buffer), bytes: 1 } };
+        lane.push(Record { body: "x".into(), waiter });
+        Receipt(receipt)
+    }
+
+    fn sent(lane: &mut Lane) -> Vec<u64> {
+        let mut counters = Vec::new();
+        lane.drain(|counter, _| counters.push(counter));
+        counters
+    }
+
+    /// A lane with `N` appends of one record in flight.
+    fn flying<const N: usize>() -> (Lane, [Receipt; N]) {
+        let mut lane = Lane::new(0);
+        let receipts = std::array::from_fn(|counter| {
+            let receipt = push(&mut lane);
+            assert_eq!(sent(&mut lane), [counter as u64]);
+            receipt
+        });
+        (lane, receipts)
+    }
+
+    fn stored(at: u64) -> Result<Answer, Error> {
+        let (records, epoch) = (Some(Seq(at)..Seq(at + 1)), StreamEpoch(1));
+        let ack = Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch };
+        Ok(Answer::Appended(ack))
+    }
+
+    fn gap() -> Result<Answer, Error> {
+        Err(Refusal::ProducerGap { expected: 0, received: 1 }.into())
+    }
+
+    #[test]
+    fn the_window_moves_only_with_its_oldest_append() {
+        let (mut lane, _) = flying::<WINDOW>();
+        push(&mut lane);
+        lane.answer(1, stored(1));
+        assert!(sent(&mut lane).is_empty());
+        lane.answer(0, stored(0));
+        assert_eq!(sent(&mut lane), [WINDOW as u64]);
+    }
+
+    #[test]
+    fn appends_that_overtook_go_again_after_their_predecessor_and_before_new_ones() {
+        let (mut lane, _) = flying::<3>();
+        lane.answer(2, gap());
+        lane.answer(1, gap());
+        push(&mut lane);
+        assert!(sent(&mut lane).is_empty());
+        lane.answer(0, stored(0));
+        assert_eq!(sent(&mut lane), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_failure_takes_the_later_records_with_it_and_spares_the_earlier() {
+        let (mut lane, receipts) = flying::<3>();
+        let closed = Error::from(Refusal::Closed { next: Seq(8) });
+        lane.answer(1, Err(closed.clone()));
+        lane.answer(0, stored(7));
+        let results = receipts.map(|receipt| receipt.now_or_never().unwrap());
+        assert_eq!(results, [Ok(Seq(7)), Err(closed.clone()), Err(closed)]);
+        assert!(lane.is_empty());
+    }
+
+    #[test]
+    fn a_stream_that_was_replaced_is_not_retried_for_ever() {
+        let (mut lane, [_, second]) = flying::<2>();
+        lane.answer(0, stored(0));
+        lane.answer(1, gap());
+        assert_eq!(sent(&mut lane), [1]);
+        lane.answer(1, gap());
+        assert_eq!(second.now_or_never(), Some(Err(Refusal::NotFound.into())));
+    }
+}

@@ -1,0 +1,164 @@
+//! Chooses the node for a request: the stream's owner if it answers, and otherwise any that does.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_core::StreamName;
+use freshet_core::batch::Routes;
+use futures::future::select_ok;
+use http::Method;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::Error;
+use crate::link::Link;
+
+const REFRESH_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Router {
+    view: Arc<Mutex<Arc<View>>>,
+    /// Ends with the router.
+    _refreshing: JoinSet<Infallible>,
+}
+
+/// The cluster, as some node last described it.
+#[derive(Default)]
+pub struct View {
+    routes: Routes,
+    /// The nodes that the client was given, then the other owners.
+    nodes: Vec<(String, Arc<Link>)>,
+    given: usize,
+    /// For each shard, its owner's place in `nodes`.
+    owners: Vec<Option<usize>>,
+}
+
+impl Router {
+    pub async fn connect(urls: Vec<String>, direct: bool) -> Result<Self, Error> {
+        let nodes = Option::<Vec<_>>::from_iter(urls.into_iter().map(node));
+        let nodes = nodes.filter(|nodes| !nodes.is_empty()).ok_or(Error::Url)?;
+        let (routes, _) = select_ok(nodes.iter().map(|(_, link)| Box::pin(ask(link)))).await?;
+        let given = View { given: nodes.len(), nodes, ..View::default() };
+        let view = Arc::new(Mutex::new(Arc::new(if direct { given.with(routes) } else { given })));
+        let mut refreshing = JoinSet::new();
+        refreshing.spawn(refresh(view.clone(), direct));
+        Ok(Self { view, _refreshing: refreshing })
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.view.lock().clone()
+    }
+}
+
+impl View {
+    /// Sorts `things` into one group for each owner, keeping their order within a group.
+    pub fn group<T>(
+        &self,
+        things: impl IntoIterator<Item = T>,
+        name: impl Fn(&T) -> &StreamName,
+    ) -> impl Iterator<Item = Vec<T>> {
+        let mut groups = BTreeMap::<_, Vec<T>>::new();
+        for thing in things {
+            groups.entry(self.owner(name(&thing))).or_default().push(thing);
+        }
+        groups.into_values()
+    }
+
+    /// The node to ask about `name`. It is not `failed` if any other is answering.
+    pub fn pick(&self, name: &StreamName, failed: Option<&Arc<Link>>) -> Arc<Link> {
+        let fit =
+            |link: &Arc<Link>| link.is_answering() && failed.is_none_or(|f| !Arc::ptr_eq(f, link));
+        let owner = self.owner(name).map(|owner| &self.nodes[owner].1);
+        owner.filter(|owner| fit(owner)).cloned().unwrap_or_else(|| self.any(fit))
+    }
+
+    fn owner(&self, name: &StreamName) -> Option<usize> {
+        self.owners[self.routes.index_of(name)?]
+    }
+
+    fn links(&self) -> impl Iterator<Item = &Arc<Link>> {
+        self.nodes.iter().map(|(_, link)| link)
+    }
+
+    /// Prefers the given nodes, since the others may be out of this client's reach.
+    fn any(&self, fit: impl Fn(&Arc<Link>) -> bool) -> Arc<Link> {
+        let rng = &mut rand::rng();
+        let link = (self.links().take(self.given).filter(|link| fit(link)).choose(rng))
+            .or_else(|| self.links().filter(|link| fit(link)).choose(rng))
+            .or_else(|| self.links().filter(|link| link.is_answering()).choose(rng))
+            .or_else(|| self.links().take(self.given).choose(rng));
+        link.expect("a client is given at least one node").clone()
+    }
+
+    /// The view that follows this one, with the connections that are still of use.
+    fn with(&self, routes: Routes) -> Self {
+        let mut nodes = self.nodes[..self.given].to_vec();
+        let mut place = |url: &String| {
+            nodes.iter().position(|(known, _)| known == url).or_else(|| {
+                let kept = self.nodes.iter().find(|(known, _)| known == url).cloned();
+                nodes.push(kept.or_else(|| node(url.clone()))?);
+                Some(nodes.len() - 1)
+            })
+        };
+        let owners = routes.shards.iter().map(|shard| place(shard.url.as_ref()?)).collect();
+        Self { routes, nodes, given: self.given, owners }
+    }
+}
+
+fn node(url: String) -> Option<(String, Arc<Link>)> {
+    Link::new(&url).map(|link| (url, Arc::new(link)))
+}
+
+async fn ask(link: &Link) -> Result<Routes, Error> {
+    let body = link.call(Method::GET, "/v1/map", Bytes::new()).await.map_err(|f| f.error)?;
+    serde_json::from_slice(&body).map_err(|error| link.broken(error).error)
+}
+
+/// Follows the map, and tries the nodes that have failed, so that no request has to.
+async fn refresh(shared: Arc<Mutex<Arc<View>>>, direct: bool) -> Infallible {
+    let mut probes = JoinSet::new();
+    loop {
+        sleep(REFRESH_EVERY).await;
+        let view = shared.lock().clone();
+        while probes.try_join_next().is_some() {}
+        if probes.is_empty() {
+            for link in view.links().filter(|link| !link.is_answering()) {
+                let link = link.clone();
+                probes.spawn(async move { drop(ask(&link).await) });
+            }
+        }
+        if direct
+            && let Ok(routes) = ask(&view.any(|link| link.is_answering())).await
+            && routes.position > view.routes.position
+        {
+            *shared.lock() = Arc::new(view.with(routes));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_core::batch::Route;
+
+    use super::*;
+
+    #[test]
+    fn a_request_goes_to_the_owner_unless_that_has_failed() {
+        let nodes = Vec::from_iter(node("http://balancer".into()));
+        let shards = vec![Route { start: 0, url: Some("http://owner:4437".into()) }];
+        let given = View { given: 1, nodes, ..View::default() };
+        let view = given.with(Routes { shards, ..Routes::default() });
+        let [(_, balancer), (_, owner)] = &view.nodes[..] else { panic!("two nodes") };
+        let name = StreamName::new("s").unwrap();
+
+        assert!(Arc::ptr_eq(&view.pick(&name, None), owner));
+        assert!(Arc::ptr_eq(&view.pick(&name, Some(owner)), balancer));
+        owner.broken("refused");
+        let refreshed = view.with(view.routes.clone());
+        assert!(Arc::ptr_eq(&refreshed.pick(&name, None), balancer));
+    }
+}

@@ -1,0 +1,115 @@
+//! The calls on one stream.
+
+use std::ops::Range;
+
+use freshet_core::batch::Item;
+use freshet_core::stream::{Ack, Answer, Append, Chunk, ContentType, Create, Info, Op, Refusal};
+use freshet_core::stream::{Settings, Start};
+use freshet_core::{Bodies, Seq, StreamName};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::{Client, Error};
+
+/// A handle on one stream. Cheap to clone.
+#[derive(Clone)]
+pub struct Stream {
+    client: Client,
+    name: StreamName,
+}
+
+impl Stream {
+    pub(crate) fn new(client: Client, name: StreamName) -> Self {
+        Self { client, name }
+    }
+
+    pub fn name(&self) -> &StreamName {
+        &self.name
+    }
+
+    /// Creates the stream, from a [`ContentType`] or whole [`Settings`]. It is no error if the
+    /// stream already exists just so.
+    pub async fn create(&self, settings: impl Into<Settings>) -> Result<Info, Error> {
+        self.describe(Op::Create(Create { settings: settings.into(), ..Create::default() })).await
+    }
+
+    pub async fn info(&self) -> Result<Info, Error> {
+        self.describe(Op::Inspect).await
+    }
+
+    /// Appends the records together, and returns their numbers once they are durable.
+    ///
+    /// If the node fails meanwhile, the result is [`Error::UNKNOWN`]. A [`crate::Producer`] can
+    /// find out, and is much faster for many records.
+    pub async fn append(
+        &self,
+        content_type: ContentType,
+        records: &[impl AsRef<[u8]>],
+    ) -> Result<Range<Seq>, Error> {
+        let append = Append { content_type, bodies: Bodies::new(records)?, ..Append::default() };
+        self.append_with(append).await?.records.ok_or(Error::UNKNOWN)
+    }
+
+    /// Appends with a condition, a stamp of the caller's own, or any other option.
+    pub async fn append_with(&self, append: Append) -> Result<Ack, Error> {
+        match self.call(Op::Append(append)).await? {
+            Answer::Appended(ack) => Ok(ack),
+            _ => Err(Error::UNKNOWN),
+        }
+    }
+
+    /// Ends the stream for good, and returns the number that follows its last record.
+    pub async fn close(&self) -> Result<Seq, Error> {
+        let ack = self.append_with(Append { close: true, ..Append::default() }).await?;
+        ack.closed_at.ok_or(Error::UNKNOWN)
+    }
+
+    /// Drops the records numbered below `before`.
+    pub async fn trim(&self, before: Seq) -> Result<Info, Error> {
+        self.describe(Op::Trim { before }).await
+    }
+
+    /// Deletes the stream. It is no error if there is none, as after an attempt that got through.
+    pub async fn delete(&self) -> Result<(), Error> {
+        match self.call(Op::Delete).await {
+            Ok(_) | Err(Error::Refused(Refusal::NotFound)) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads one chunk, without waiting for records that are not there yet.
+    pub async fn read(&self, from: Start) -> Result<Chunk, Error> {
+        match self.call(Op::read(from)).await? {
+            Answer::Read(chunk) => Ok(chunk),
+            _ => Err(Error::UNKNOWN),
+        }
+    }
+
+    /// Reads from `from` on, at least as far as the stream reached when the reading began.
+    pub fn replay(&self, from: Start) -> BoxStream<'static, Result<Chunk, Error>> {
+        let chunks = stream::try_unfold(Some((self.tail(from), None)), |reading| async move {
+            let Some((mut tail, goal)) = reading else { return Ok(None) };
+            let Some(chunk) = tail.try_next().await? else { return Ok(None) };
+            let goal = goal.unwrap_or(chunk.info.next);
+            let rest = (chunk.end() < goal).then_some((tail, Some(goal)));
+            Ok(Some((chunk, rest)))
+        });
+        chunks.boxed()
+    }
+
+    /// Reads from `from` on and waits for more, until the stream is closed or an error ends it.
+    pub fn tail(&self, from: Start) -> BoxStream<'static, Result<Chunk, Error>> {
+        self.client.tail([(self.name.clone(), from)]).map(|(_, chunk)| chunk).boxed()
+    }
+
+    async fn describe(&self, op: Op) -> Result<Info, Error> {
+        match self.call(op).await? {
+            Answer::Created(info) | Answer::Found(info) => Ok(info),
+            _ => Err(Error::UNKNOWN),
+        }
+    }
+
+    async fn call(&self, op: Op) -> Result<Answer, Error> {
+        self.client.batch([Item { name: self.name.clone(), op }]).await.remove(0)
+    }
+}

@@ -1,0 +1,156 @@
+//! What a batch must be like before a node sees any of it. A client applies the same checks, so
+//! that one bad record does not spoil a batch of good ones.
+
+use serde::de::IgnoredAny;
+
+use super::{Item, MAX_READS};
+use crate::stream::{Append, BadProducerId, ContentType, Create, Expiry, Op, ProducerId};
+use crate::{Bodies, RecordTooLarge};
+
+/// The protocol's numbers must be exact in JavaScript.
+const MAX_NUMBER: u64 = (1 << 53) - 1;
+/// The end of the year 9999, the last time that a header can state.
+const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
+const MAX_WRITER_SEQ_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error(transparent)]
+    RecordTooLarge(#[from] RecordTooLarge),
+    #[error(transparent)]
+    ProducerId(#[from] BadProducerId),
+    #[error("put at least one byte in each record")]
+    EmptyRecord,
+    #[error("make each record of a JSON stream one valid JSON value")]
+    NotJson,
+    #[error("send at least one record, or close the stream")]
+    EmptyAppend,
+    #[error("split the append: at most {} bytes fit in one", Bodies::MAX_APPEND_BYTES)]
+    AppendTooLarge,
+    #[error("use a producer epoch and counter of at most {MAX_NUMBER}")]
+    ProducerNumber,
+    #[error("use a writer's sequence of 1 to {MAX_WRITER_SEQ_BYTES} bytes")]
+    WriterSeq,
+    #[error("use an expiry before the year 10000")]
+    Expiry,
+    #[error("split the batch: at most {MAX_READS} reads fit in one")]
+    TooManyReads,
+}
+
+/// Finds the first item that is at fault.
+pub fn check(items: &[Item]) -> Result<(), (usize, Invalid)> {
+    let mut reads = 0;
+    items.iter().enumerate().try_for_each(|(index, Item { op, .. })| {
+        reads += usize::from(matches!(op, Op::Read(_)));
+        let checked = if reads > MAX_READS { Err(Invalid::TooManyReads) } else { check_op(op) };
+        checked.map_err(|invalid| (index, invalid))
+    })
+}
+
+pub fn check_op(op: &Op) -> Result<(), Invalid> {
+    match op {
+        Op::Create(Create { settings, bodies, .. }) => {
+            check_expiry(settings.expiry)?;
+            check_bodies(bodies, &settings.content_type)
+        }
+        Op::Append(append) => check_append(append),
+        Op::Read(_) | Op::Inspect | Op::Trim { .. } | Op::Delete => Ok(()),
+    }
+}
+
+fn check_append(append: &Append) -> Result<(), Invalid> {
+    require(append.close || !append.bodies.is_empty(), Invalid::EmptyAppend)?;
+    if let Some(stamp) = &append.stamp {
+        let fits = (1..=ProducerId::MAX_BYTES).contains(&stamp.producer.as_str().len());
+        require(fits, BadProducerId.into())?;
+        require(stamp.epoch.max(stamp.counter) <= MAX_NUMBER, Invalid::ProducerNumber)?;
+    }
+    if let Some(mark) = &append.writer_seq {
+        require((1..=MAX_WRITER_SEQ_BYTES).contains(&mark.len()), Invalid::WriterSeq)?;
+    }
+    append.or_create.map_or(Ok(()), check_expiry)?;
+    check_bodies(&append.bodies, &append.content_type)
+}
+
+fn check_expiry(expiry: Expiry) -> Result<(), Invalid> {
+    match expiry {
+        Expiry::Never => Ok(()),
+        Expiry::Idle { seconds } => require(seconds <= MAX_NUMBER, Invalid::Expiry),
+        Expiry::At(time) => require(time.0 <= MAX_TIMESTAMP_MS, Invalid::Expiry),
+    }
+}
+
+fn check_bodies(bodies: &Bodies, content_type: &ContentType) -> Result<(), Invalid> {
+    require(bodies.packed().len() <= Bodies::MAX_APPEND_BYTES, Invalid::AppendTooLarge)?;
+    let json = content_type.is_json();
+    bodies.iter().try_for_each(|record| check_record(record, json))
+}
+
+pub fn check_record(record: &[u8], json: bool) -> Result<(), Invalid> {
+    require(!record.is_empty(), Invalid::EmptyRecord)?;
+    require(record.len() <= Bodies::MAX_RECORD_BYTES, RecordTooLarge.into())?;
+    let is_json = |text| serde_json::from_str::<IgnoredAny>(text).is_ok();
+    require(!json || str::from_utf8(record).is_ok_and(is_json), Invalid::NotJson)
+}
+
+fn require(holds: bool, otherwise: Invalid) -> Result<(), Invalid> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::stream::{Stamp, Start};
+    use crate::{StreamName, Timestamp, codec};
+
+    /// Makes a value as the wire would, past the checks of its constructor.
+    fn smuggled<T: serde::de::DeserializeOwned>(value: impl serde::Serialize) -> T {
+        let mut bytes = Vec::new();
+        codec::encode(&value, &mut bytes);
+        codec::decode(&bytes).unwrap()
+    }
+
+    #[test]
+    fn what_decodes_but_breaks_a_limit_is_refused() {
+        let good = || Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() };
+        let with = |bodies| Append { bodies, ..good() };
+        let stamped = |id: &str, counter| Append {
+            stamp: Some(Stamp { producer: smuggled(id), epoch: 0, counter }),
+            ..good()
+        };
+        let mut oversized = Vec::new();
+        codec::encode(&(0u8, Bytes::from(vec![1; Bodies::MAX_RECORD_BYTES + 1])), &mut oversized);
+        let cases = [
+            (with(Bodies::default()), Invalid::EmptyAppend),
+            (with(Bodies::one(b"").unwrap()), Invalid::EmptyRecord),
+            (with(smuggled(Bytes::from(oversized))), RecordTooLarge.into()),
+            (with(Bodies::new(&vec![vec![1; 1 << 20]; 9]).unwrap()), Invalid::AppendTooLarge),
+            (stamped("", 0), BadProducerId.into()),
+            (stamped(&"p".repeat(257), 0), BadProducerId.into()),
+            (stamped("p", 1 << 53), Invalid::ProducerNumber),
+            (Append { writer_seq: Some(vec![1; 257].into()), ..good() }, Invalid::WriterSeq),
+            (Append { or_create: Some(Expiry::At(Timestamp(1 << 48))), ..good() }, Invalid::Expiry),
+        ];
+        assert_eq!(check_op(&Op::Append(stamped("p", MAX_NUMBER))), Ok(()));
+        for (append, invalid) in cases {
+            assert_eq!(check_op(&Op::Append(append)), Err(invalid));
+        }
+    }
+
+    #[test]
+    fn a_json_record_is_exactly_one_value_in_utf8() {
+        assert_eq!(check_record(br#"{"a":[1,"b"]}"#, true), Ok(()));
+        for record in [&b"1,2"[..], b"1 2", b"{", b" ", b"\"\xff\""] {
+            assert_eq!(check_record(record, true), Err(Invalid::NotJson));
+            assert_eq!(check_record(record, false), Ok(()));
+        }
+    }
+
+    #[test]
+    fn the_read_that_is_one_too_many_is_named() {
+        let read = Item { name: StreamName::new("s").unwrap(), op: Op::read(Start::Oldest) };
+        assert_eq!(check(&vec![read; MAX_READS + 5]), Err((MAX_READS, Invalid::TooManyReads)));
+    }
+}

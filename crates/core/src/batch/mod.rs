@@ -1,0 +1,188 @@
+//! The batch calls as they travel between a client and a node: many streams in one request.
+//!
+//! The binary encoding is a version byte followed by these types in [`crate::codec`]'s form.
+
+mod check;
+mod routes;
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+pub use self::check::{Invalid, check, check_op, check_record};
+pub use self::routes::{Route, Routes};
+use crate::StreamName;
+use crate::codec::{self, DecodeError};
+use crate::stream::{Chunk, Op, Refusal, Start};
+
+/// The `Content-Type` of the binary encoding.
+pub const MEDIA_TYPE: &str = "application/vnd.freshet.batch";
+const VERSION: u8 = 1;
+
+/// The most items in one batch, and the most streams in one tail.
+pub const MAX_ITEMS: usize = 10_000;
+/// The most reads among a batch's items. Each may bring a whole chunk into the answer.
+pub const MAX_READS: usize = 64;
+pub const MAX_REQUEST_BYTES: usize = 16 << 20;
+
+/// One step of a batch. Its answer is a [`crate::stream::Outcome`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    pub name: StreamName,
+    pub op: Op,
+}
+
+/// One of the streams of a tail.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follow {
+    pub name: StreamName,
+    pub from: Start,
+}
+
+/// What a tail says about the stream at `index` in its request. A refusal is its last word on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub index: usize,
+    pub chunk: Result<Chunk, Refusal>,
+}
+
+/// The list in a request. Decoding stops at [`MAX_ITEMS`], since an item takes far more room in
+/// memory than on the wire.
+#[derive(Debug)]
+pub struct Bounded<T>(pub Vec<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Bounded<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct List<T>(PhantomData<T>);
+        impl<'de, T: Deserialize<'de>> de::Visitor<'de> for List<T> {
+            type Value = Vec<T>;
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "a list of at most {MAX_ITEMS} items")
+            }
+            fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<Vec<T>, A::Error> {
+                let mut items = Vec::with_capacity(list.size_hint().unwrap_or(0).min(MAX_ITEMS));
+                while let Some(item) = list.next_element()? {
+                    if items.len() == MAX_ITEMS {
+                        return Err(de::Error::invalid_length(MAX_ITEMS + 1, &self));
+                    }
+                    items.push(item);
+                }
+                Ok(items)
+            }
+        }
+        deserializer.deserialize_seq(List(PhantomData)).map(Self)
+    }
+}
+
+/// Adds a message to the end of `bytes`.
+pub fn encode<T: Serialize + ?Sized>(message: &T, bytes: &mut Vec<u8>) {
+    codec::encode(&(VERSION, message), bytes);
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        Some((&VERSION, message)) => codec::decode(message),
+        Some((&version, _)) => Err(DecodeError::Version(version)),
+        None => Err(DecodeError::Malformed),
+    }
+}
+
+/// A frame with nothing in it, which shows that a quiet tail is alive.
+pub const KEEP_ALIVE: [u8; 4] = [0; 4];
+
+impl Delivery {
+    /// Adds the delivery to a tail's answer as a frame: a length in four bytes, then a message.
+    pub fn frame(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        bytes.extend(KEEP_ALIVE);
+        encode(self, bytes);
+        let (length, message) = bytes[start..].split_at_mut(KEEP_ALIVE.len());
+        length.copy_from_slice(&(message.len() as u32).to_le_bytes());
+    }
+
+    /// Takes the first delivery off the front of `bytes`, if all of it has arrived.
+    pub fn unframe(bytes: &mut &[u8]) -> Result<Option<Self>, DecodeError> {
+        while let Some((&length, rest)) = bytes.split_first_chunk() {
+            let length = u32::from_le_bytes(length) as usize;
+            let Some((message, rest)) = rest.split_at_checked(length) else { break };
+            *bytes = rest;
+            if !message.is_empty() {
+                return decode(message).map(Some);
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::stream::{Append, ContentType, ProducerId, Stamp};
+    use crate::{Bodies, Seq};
+
+    fn encoded<T: Serialize>(message: &T) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        encode(message, &mut bytes);
+        bytes
+    }
+
+    fn item(op: Op) -> Item {
+        Item { name: StreamName::new("s").unwrap(), op }
+    }
+
+    #[test]
+    fn what_a_released_client_sends_keeps_its_meaning() {
+        let append = Append {
+            content_type: ContentType::TEXT,
+            bodies: Bodies::one(b"hi").unwrap(),
+            stamp: Some(Stamp { producer: ProducerId::new("p").unwrap(), epoch: 2, counter: 3 }),
+            ..Append::default()
+        };
+        let items = vec![item(Op::Append(append)), item(Op::Trim { before: Seq(7) })];
+        let sent =
+            b"\x01\x02\x01s\x01\x0atext/plain\x04\0\x02hi\x01\x01p\x02\x03\0\0\0\0\x01s\x04\x07";
+        assert_eq!(encoded(&items), sent);
+        assert_eq!(decode::<Bounded<Item>>(sent).unwrap().0, items);
+    }
+
+    #[test]
+    fn a_list_may_have_the_most_items_and_no_more() {
+        let list = |count| decode::<Bounded<Item>>(&encoded(&vec![item(Op::Inspect); count]));
+        assert!(list(MAX_ITEMS).is_ok());
+        assert!(list(MAX_ITEMS + 1).is_err());
+    }
+
+    proptest! {
+        #[test]
+        fn deliveries_come_out_whole_however_the_bytes_arrive(piece in 1usize..40) {
+            let delivery = |index| Delivery { index, chunk: Err(Refusal::Damaged("x".repeat(index))) };
+            let sent = Vec::from_iter((0..20).map(delivery));
+            let mut wire = Vec::new();
+            for delivery in &sent {
+                delivery.frame(&mut wire);
+                wire.extend(KEEP_ALIVE);
+            }
+            let (mut arrived, mut received) = (Vec::new(), Vec::new());
+            for piece in wire.chunks(piece) {
+                arrived.extend(piece);
+                let mut rest = &arrived[..];
+                while let Some(delivery) = Delivery::unframe(&mut rest)? {
+                    received.push(delivery);
+                }
+                arrived = rest.to_vec();
+            }
+            prop_assert_eq!(received, sent);
+        }
+
+        #[test]
+        fn no_request_causes_a_panic(bytes in vec(0u8..6, 0..60)) {
+            if let Ok(Bounded(items)) = decode(&[&[VERSION], &bytes[..]].concat()) {
+                _ = check(&items);
+            }
+        }
+    }
+}
