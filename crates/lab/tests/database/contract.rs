@@ -1,0 +1,157 @@
+//! What each method promises to a caller that is alone.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch};
+use freshet_meta::Written::{Behind, Refused};
+use freshet_meta::{CatchUp, Commit, EpochRow, Ledger, TableRow, Wanted};
+
+use crate::rig::{Rig, START, bytes, done, join, row, step};
+
+pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig) -> Result<()> {
+    let db = rig.node().await?;
+    assert_eq!(db.catch_up(START).await?, CatchUp::default());
+    for n in 1..=6 {
+        assert_eq!(db.propose(LogPosition(n - 1), bytes(n)).await?, done(n));
+    }
+    let news = |snapshot: Option<&str>, from: u64| CatchUp {
+        end: LogPosition(6),
+        snapshot: snapshot.map(bytes),
+        commands: (from..=6).map(bytes).collect(),
+    };
+    let after = |position| db.catch_up(LogPosition(position));
+    let save = |at, map, drop| db.save_snapshot(LogPosition(at), bytes(map), LogPosition(drop));
+    assert_eq!(after(0).await?, news(None, 1));
+    for nothing_new in [6, 7, u64::MAX] {
+        assert_eq!(after(nothing_new).await?, news(None, 7));
+    }
+
+    save(4, "four", 2).await?;
+    save(3, "older", 3).await?;
+    save(7, "beyond the end", 7).await?;
+    assert_eq!(after(1).await?, news(Some("four"), 5));
+    assert_eq!(after(2).await?, news(None, 3));
+
+    save(5, "five", 0).await?;
+    assert_eq!(after(1).await?, news(Some("five"), 6));
+    save(6, "", 6).await?;
+    assert_eq!(after(5).await?, news(Some(""), 7));
+
+    assert_eq!(db.propose(START, Bytes::new()).await?, done(7));
+    assert_eq!(after(6).await?.commands, [Bytes::new()]);
+    Ok(())
+}
+
+pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig) -> Result<()> {
+    let db = rig.node().await?;
+    let node = join(&*db, u64::MAX).await?;
+    let release = Commit { command: Some(bytes("release")), ..step(node, 2) };
+    assert_eq!(db.commit(START, &release).await?, Behind);
+    assert_eq!(db.commit(START, &step(node, 1)).await?, done(1));
+    assert_eq!(db.commit(START, &release).await?, done(2));
+    let same_number = Commit { add: vec![row(9, 9)], floor: 9, ..release };
+    assert_eq!(db.commit(START, &same_number).await?, done(2));
+    assert_eq!(db.commit(START, &step(node, 1)).await?, Refused);
+    assert_eq!(db.join(START, u64::MAX, bytes("again")).await?, done(1));
+    assert_eq!(db.finish(START, node, &[row(9, 9)], bytes("early")).await?, Refused);
+
+    assert_eq!(db.seal(START, node, bytes("seal")).await?, done(3));
+    assert_eq!(db.seal(START, node, bytes("again")).await?, Refused);
+    for number in 1..=4 {
+        assert_eq!(db.commit(START, &step(node, number)).await?, Refused);
+    }
+    let epoch = EpochRow { node, sealed: true, commits: 2, trim: BatchNo(20), floor: 200 };
+    let sealed = Ledger { end: LogPosition(3), epochs: vec![epoch], tables: vec![row(1, 2)] };
+    assert_eq!(db.ledger(&Wanted::Everything).await?, sealed);
+
+    assert_eq!(db.finish(START, node, &[row(1, 3)], bytes("finish")).await?, done(4));
+    assert_eq!(db.finish(START, node, &[row(9, 9)], bytes("again")).await?, Refused);
+    assert_eq!(db.seal(START, node, bytes("late")).await?, Refused);
+    assert_eq!(db.commit(START, &step(node, 3)).await?, Refused);
+    let finished = db.ledger(&Wanted::Everything).await?;
+    assert_eq!(finished.epochs, []);
+    assert_eq!(sorted(finished.tables), [row(1, 2), row(1, 3)]);
+    assert_eq!(db.catch_up(START).await?.commands, ["join", "release", "seal", "finish"]);
+    Ok(())
+}
+
+pub async fn a_database_that_lost_history_changes_nothing(rig: &Rig) -> Result<()> {
+    let db = rig.node().await?;
+    let (live, sealed) = (join(&*db, 1).await?, join(&*db, 2).await?);
+    db.seal(START, sealed, bytes("seal")).await?;
+    let before = db.ledger(&Wanted::Everything).await?;
+    for seen in [before.end + 1, LogPosition(u64::MAX)] {
+        assert_eq!(db.propose(seen, bytes("")).await?, Behind);
+        assert_eq!(db.join(seen, 1, bytes("")).await?, Behind);
+        assert_eq!(db.join(seen, 3, bytes("")).await?, Behind);
+        assert_eq!(db.commit(seen, &step(live, 1)).await?, Behind);
+        assert_eq!(db.commit(seen, &step(NodeEpoch(4), 1)).await?, Behind);
+        assert_eq!(db.seal(seen, live, bytes("")).await?, Behind);
+        assert_eq!(db.finish(seen, sealed, &[row(1, 1)], bytes("")).await?, Behind);
+    }
+    assert_eq!(db.ledger(&Wanted::Everything).await?, before);
+    Ok(())
+}
+
+pub async fn the_ledger_selects_by_shard_and_by_object_with_all_64_bits(rig: &Rig) -> Result<()> {
+    const HALF: u64 = 1 << 63;
+    let db = rig.node().await?;
+    let (first, second) = (join(&*db, 1).await?, join(&*db, 2).await?);
+    let every_byte = TableRow { table: (0..=255).cycle().take(1 << 20).collect(), ..row(HALF, 1) };
+    let rows = [row(0, u64::MAX), every_byte, row(HALF, HALF), row(u64::MAX, u64::MAX)];
+    let add = [&[row(HALF, 1)], &rows[..]].concat();
+    db.commit(START, &Commit { add, floor: u64::MAX, ..step(first, 1) }).await?;
+
+    let select = async |wanted| -> Result<_> {
+        let ledger = db.ledger(&wanted).await?;
+        assert_eq!(ledger.end, LogPosition(2));
+        let epochs: Vec<_> = ledger.epochs.iter().map(|row| (row.node, row.floor)).collect();
+        Ok((epochs, sorted(ledger.tables)))
+    };
+    let epochs = [(first, u64::MAX), (second, 0)];
+    assert_eq!(select(Wanted::Everything).await?, (epochs.into(), rows.to_vec()));
+    assert_eq!(select(Wanted::Epochs).await?, (epochs.into(), vec![]));
+    let shards = Wanted::Shards(second, [HALF, 5, HALF].map(NameHash).into());
+    assert_eq!(select(shards).await?, (vec![epochs[1]], rows[1..3].to_vec()));
+    let objects = Wanted::Objects(first, [u64::MAX, 5, u64::MAX].map(object).into());
+    let shared = vec![rows[0].clone(), rows[3].clone()];
+    assert_eq!(select(objects).await?, (vec![epochs[0]], shared));
+    assert_eq!(select(Wanted::Shards(NodeEpoch(7), vec![])).await?, (vec![], vec![]));
+    Ok(())
+}
+
+pub async fn a_heartbeat_ages_until_the_next(rig: &Rig) -> Result<()> {
+    let db = rig.node().await?;
+    let (beating, silent) = (join(&*db, 1).await?, join(&*db, 2).await?);
+    let aged = async {
+        while db.survey().await?[1].age < Duration::from_millis(20) {
+            tokio::task::yield_now().await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(Duration::from_secs(10), aged).await??;
+
+    // Being sealed does not end an epoch's heartbeats.
+    db.seal(START, beating, bytes("seal")).await?;
+    db.beat(beating, bytes("well")).await?;
+    let beats = db.survey().await?;
+    let reports: Vec<_> = beats.iter().map(|beat| (beat.node, beat.report.clone())).collect();
+    assert_eq!(reports, [(beating, bytes("well")), (silent, Bytes::new())]);
+    assert!(beats[0].age < beats[1].age);
+
+    db.finish(START, beating, &[], bytes("finish")).await?;
+    db.beat(beating, bytes("a ghost")).await?;
+    assert_eq!(db.survey().await?.iter().map(|beat| beat.node).collect::<Vec<_>>(), [silent]);
+    Ok(())
+}
+
+fn object(serial: u64) -> freshet_core::ObjectId {
+    row(0, serial).key.object
+}
+
+fn sorted(mut rows: Vec<TableRow>) -> Vec<TableRow> {
+    rows.sort_by_key(|row| row.key);
+    rows
+}
