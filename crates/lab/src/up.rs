@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, ClusterOptions, State, StoreChoice};
 use crate::store::Conditions;
@@ -46,16 +48,25 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
 
-    let cluster = tokio::select! {
+    let mut cluster = tokio::select! {
         cluster = start(&args) => cluster?,
         () = told_to_stop() => return Ok(()),
     };
     announce(&cluster.state(), args.state.as_deref())?;
     eprintln!("Ready. Logs are in {}. Ctrl-C stops everything.", cluster.log_dir().display());
 
-    told_to_stop().await;
-    // Whoever reads the state file is free to kill nodes, so a dead one is no failure here.
-    cluster.discard();
+    // Whoever reads the state file is free to kill nodes, so a dead one is news but no failure.
+    let mut all_lasted = true;
+    while timeout(Duration::from_millis(50), told_to_stop()).await.is_err() {
+        for (node, status) in cluster.reap() {
+            eprintln!("Node {node} ended with {status}.");
+            all_lasted = false;
+        }
+    }
+    // Dropping the cluster stops it too, but shows its logs and keeps them.
+    if all_lasted && let Err(crash) = cluster.stop().await {
+        eprintln!("{crash:#}");
+    }
     Ok(())
 }
 

@@ -229,15 +229,17 @@ impl Cluster {
         self.store.process.ensure_running()
     }
 
+    /// The nodes that have ended by themselves or by another's hand. They count as down from now.
+    pub fn reap(&mut self) -> Vec<(usize, ExitStatus)> {
+        let nodes = self.nodes.iter_mut().enumerate();
+        nodes.filter_map(|(number, node)| Some((number, node.reap()?))).collect()
+    }
+
     /// Ends every process and removes all data. Fails if anything had crashed.
     pub async fn stop(mut self) -> Result<()> {
         self.ensure_no_crash()?;
-        Ok(tokio::task::spawn_blocking(|| self.discard()).await?)
-    }
-
-    /// Ends every process and removes all data, whatever became of them.
-    pub fn discard(mut self) {
         self.logs.dismiss();
+        Ok(tokio::task::spawn_blocking(|| drop(self)).await?)
     }
 
     fn spawn_new_node(&mut self) -> Result<usize> {

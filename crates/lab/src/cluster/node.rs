@@ -104,6 +104,13 @@ impl Node {
         self.life.as_mut().map_or(Ok(()), |life| life.process.ensure_running())
     }
 
+    /// Takes the node for down if its process has ended, and then says how it did.
+    pub fn reap(&mut self) -> Option<ExitStatus> {
+        let status = self.life.as_mut()?.process.exit_status().ok()??;
+        self.life = None;
+        Some(status)
+    }
+
     pub fn set_paused(&mut self, paused: bool) -> Result<()> {
         let life = self.life()?;
         life.paused = paused;

@@ -108,8 +108,13 @@ impl Process {
         Ok(kill(Pid::from_raw(self.pid() as i32), signal)?)
     }
 
+    /// Reaps the process if it has ended.
+    pub fn exit_status(&mut self) -> Result<Option<ExitStatus>> {
+        Ok(self.child.try_wait()?)
+    }
+
     pub fn ensure_running(&mut self) -> Result<()> {
-        match self.child.try_wait()? {
+        match self.exit_status()? {
             None => Ok(()),
             Some(status) => bail!("{} ended unasked, with {status}", self.name),
         }
@@ -131,7 +136,7 @@ impl Process {
     pub async fn wait_exit(&mut self) -> Result<ExitStatus> {
         let exit = async {
             loop {
-                if let Some(status) = self.child.try_wait()? {
+                if let Some(status) = self.exit_status()? {
                     return Ok(status);
                 }
                 tokio::time::sleep(Duration::from_millis(2)).await;

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::Result;
 use object_store::{ObjectStoreExt, RetryConfig};
 use serde_json::json;
-use tempfile::TempDir;
+use tempfile::{TempDir, TempPath};
 
 use super::port::Port;
 use super::process::{Launch, Process};
@@ -33,6 +33,7 @@ pub struct StoreServer {
     pub control: Option<StoreControl>,
     port: Port,
     _inner_ports: Vec<Port>,
+    _sockets: Vec<TempPath>,
     _dir: TempDir,
 }
 
@@ -56,7 +57,14 @@ impl StoreServer {
             .spawn(dir.path(), log)?;
         let control = StoreControl::new(&port.url())?;
         process.wait_ready(|| control.set_conditions(conditions)).await?;
-        Ok(Self { process, control: Some(control), port, _inner_ports: Vec::new(), _dir: dir })
+        Ok(Self {
+            process,
+            control: Some(control),
+            port,
+            _inner_ports: Vec::new(),
+            _sockets: Vec::new(),
+            _dir: dir,
+        })
     }
 
     async fn start_seaweedfs(dir: TempDir, log: &Path) -> Result<Self> {
@@ -76,19 +84,19 @@ impl StoreServer {
             .args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.port.lance=0"])
             .args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"])
             .args([format!("-s3.port={}", port.number())]);
-        let mut inner_ports = Vec::new();
-        for flag in [
-            "master.port",
-            "master.port.grpc",
-            "volume.port",
-            "volume.port.grpc",
-            "filer.port",
-            "filer.port.grpc",
-            "s3.port.grpc",
-        ] {
-            let inner = Port::claim()?;
-            launch = launch.args([format!("-{flag}={}", inner.number())]);
-            inner_ports.push(inner);
+        let (mut inner_ports, mut sockets) = (Vec::new(), Vec::new());
+        for part in ["master", "volume", "filer"] {
+            let http = Port::claim()?;
+            launch = launch.args([format!("-{part}.port={}", http.number())]);
+            inner_ports.push(http);
+        }
+        for part in ["master", "volume", "filer", "s3"] {
+            let grpc = Port::claim()?;
+            launch = launch.args([format!("-{part}.port.grpc={}", grpc.number())]);
+            // No flag moves this socket, and a killed server leaves it behind.
+            let socket = format!("/tmp/seaweedfs-{part}-grpc-{}.sock", grpc.number());
+            sockets.push(TempPath::try_from_path(socket)?);
+            inner_ports.push(grpc);
         }
         let mut process = launch.spawn(dir.path(), log)?;
 
@@ -101,6 +109,13 @@ impl StoreServer {
             Ok(client.delete(&key).await?)
         };
         process.wait_ready(probe).await?;
-        Ok(Self { process, control: None, port, _inner_ports: inner_ports, _dir: dir })
+        Ok(Self {
+            process,
+            control: None,
+            port,
+            _inner_ports: inner_ports,
+            _sockets: sockets,
+            _dir: dir,
+        })
     }
 }

@@ -84,11 +84,11 @@ impl S3 for Api {
         &self,
         mut request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
+        let conditions = self.conditions();
         let body = upload::receive(&mut request.input).await?;
         self.0.stats.lock().count_put(&request.input.key, body.len());
         upload::verify(&request, &body)?;
 
-        let conditions = self.conditions();
         let fate = conditions.draw_put_fate();
         let mut lead = conditions.transfer_time(body.len());
         if let PutFate::LandsAfter(hang) = fate {

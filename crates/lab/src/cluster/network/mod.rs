@@ -189,3 +189,6 @@ impl Routes {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,103 @@
+//! The lab's own promises: a database that can be hurt, and no process left behind.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use freshet_lab::cluster::{Cluster, ClusterOptions, State};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// An orphan that has ended stays a zombie where nobody reaps it, but has no program any more.
+fn runs(pid: u32) -> bool {
+    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|command| !command.is_empty())
+}
+
+/// `freshet-lab up`, with all its temporary files in `dir`.
+fn up(dir: &tempfile::TempDir) -> (Child, State) {
+    let file = dir.path().join("state.json");
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_freshet-lab"))
+        .args(["up", "--nodes", "0", "--state"])
+        .arg(&file)
+        .env("TMPDIR", dir.path())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    wait_until("the state file is there", || file.exists() || lab.try_wait().unwrap().is_some());
+    let state: State = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+    assert!(runs(state.sql_pid) && runs(state.store_pid));
+    (lab, state)
+}
+
+#[test]
+fn up_stops_everything_and_removes_its_files_on_sigint_and_sigterm() {
+    for signal in [Signal::SIGINT, Signal::SIGTERM] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut lab, state) = up(&dir);
+        kill(Pid::from_raw(lab.id() as i32), signal).unwrap();
+        assert!(lab.wait().unwrap().success());
+        assert!(!runs(state.sql_pid) && !runs(state.store_pid));
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 1, "only the state file is left");
+    }
+}
+
+#[test]
+fn no_process_outlives_a_lab_that_is_killed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut lab, state) = up(&dir);
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    wait_until("all have ended", || !runs(state.sql_pid) && !runs(state.store_pid));
+}
+
+#[tokio::test]
+async fn stopping_reports_a_process_that_had_crashed() {
+    let logs = tempfile::tempdir().unwrap();
+    let options =
+        ClusterOptions { nodes: 0, log_dir: Some(logs.path().into()), ..Default::default() };
+    let mut cluster = Cluster::start(options).await.unwrap();
+    kill(Pid::from_raw(cluster.state().store_pid as i32), Signal::SIGKILL).unwrap();
+    wait_until("the crash shows", || cluster.ensure_no_crash().is_err());
+    cluster.stop().await.unwrap_err();
+}
+
+#[tokio::test]
+async fn the_database_survives_a_kill_goes_back_to_a_backup_and_can_be_wiped() {
+    const ROWS: &str = "select count(*) from t";
+    let options = ClusterOptions { nodes: 0, ..Default::default() };
+    let mut cluster = Cluster::start(options).await.unwrap();
+    let sql = cluster.sql();
+    sql.query("create table t as select 1").await.unwrap();
+    let backup = sql.backup().await.unwrap();
+    sql.query("insert into t values (2)").await.unwrap();
+
+    sql.kill().await.unwrap();
+    sql.query(ROWS).await.unwrap_err();
+    sql.restart().await.unwrap();
+    assert_eq!(sql.query(ROWS).await.unwrap(), "2");
+
+    sql.restore(&backup).await.unwrap();
+    assert_eq!(sql.query(ROWS).await.unwrap(), "1");
+
+    sql.wipe().await.unwrap();
+    assert_eq!(sql.query("select to_regclass('t') is null").await.unwrap(), "t");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn behind_pgbouncer_clients_share_one_session() {
+    let options = ClusterOptions { nodes: 0, pgbouncer: true, ..Default::default() };
+    let mut cluster = Cluster::start(options).await.unwrap();
+    // Only transaction mode leaves one client's session state to the next.
+    cluster.sql().query("set lab.left_behind = 'yes'").await.unwrap();
+    assert_eq!(cluster.sql().query("show lab.left_behind").await.unwrap(), "yes");
+    cluster.stop().await.unwrap();
+}
