@@ -238,8 +238,12 @@ impl Cluster {
     /// Ends every process and removes all data. Fails if anything had crashed.
     pub async fn stop(mut self) -> Result<()> {
         self.ensure_no_crash()?;
+        Ok(tokio::task::spawn_blocking(|| self.discard()).await?)
+    }
+
+    /// Ends every process and removes all data, whatever became of them.
+    pub fn discard(mut self) {
         self.logs.dismiss();
-        Ok(tokio::task::spawn_blocking(|| drop(self)).await?)
     }
 
     fn spawn_new_node(&mut self) -> Result<usize> {
