@@ -1,6 +1,6 @@
 //! Which shard should go where, and which should be split.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use super::{ClusterMap, Heir, Order, Plan, Shard, ShardLoad, Survey};
 use crate::{NameHash, NodeEpoch};
@@ -21,16 +21,19 @@ struct Scales<'a> {
     map: &'a ClusterMap,
     reported: BTreeMap<NameHash, ShardLoad>,
     nodes: BTreeMap<NodeEpoch, Pan>,
+    /// The nodes of each weight, by load. Only the first of each can be the lightest.
+    ranks: BTreeMap<u16, BTreeSet<(i64, NodeEpoch)>>,
 }
 
+#[derive(Clone, Copy)]
 struct Pan {
-    weight: f64,
-    load: f64,
+    weight: u16,
+    load: i64,
 }
 
 impl Pan {
-    fn level_with(&self, extra: f64) -> f64 {
-        (self.load + extra) / self.weight
+    fn level(self) -> f64 {
+        self.load as f64 / f64::from(self.weight)
     }
 }
 
@@ -41,15 +44,17 @@ impl<'a> Scales<'a> {
         let mut scales = Self {
             map,
             reported: reported.map(|load| (load.shard, *load)).collect(),
-            nodes: nodes
-                .map(|(node, m)| (node, Pan { weight: m.weight.into(), load: 0.0 }))
-                .collect(),
+            nodes: nodes.map(|(node, m)| (node, Pan { weight: m.weight, load: 0 })).collect(),
+            ranks: BTreeMap::new(),
         };
         for shard in map.shards() {
             let load = scales.load_of(shard);
             if let Some(pan) = destination(shard).and_then(|node| scales.nodes.get_mut(&node)) {
                 pan.load += load;
             }
+        }
+        for (&node, pan) in &scales.nodes {
+            scales.ranks.entry(pan.weight).or_default().insert((pan.load, node));
         }
         scales
     }
@@ -63,22 +68,30 @@ impl<'a> Scales<'a> {
         shard.range.share() * self.nodes.len() as f64
     }
 
-    fn load_of(&self, shard: &Shard) -> f64 {
-        self.width_of(shard) * RESTING_OPS_PER_S + f64::from(self.reported(shard).ops_per_s)
+    fn load_of(&self, shard: &Shard) -> i64 {
+        let resting = (self.width_of(shard) * RESTING_OPS_PER_S).ceil() as i64;
+        resting + i64::from(self.reported(shard).ops_per_s)
     }
 
     fn total(&self) -> f64 {
-        self.map.shards().iter().map(|shard| self.load_of(shard)).sum()
+        self.map.shards().iter().map(|shard| self.load_of(shard)).sum::<i64>() as f64
     }
 
     /// The node that would be least loaded with `extra` on it, and how loaded that is.
-    fn lightest(&self, extra: f64) -> Option<(NodeEpoch, f64)> {
-        let levels = self.nodes.iter().map(|(&node, pan)| (node, pan.level_with(extra)));
+    fn lightest(&self, extra: i64) -> Option<(NodeEpoch, f64)> {
+        let levels = self.ranks.iter().filter_map(|(&weight, rank)| {
+            let &(load, node) = rank.first()?;
+            Some((node, Pan { weight, load: load + extra }.level()))
+        });
         levels.min_by(|a, b| a.1.total_cmp(&b.1))
     }
 
-    fn add(&mut self, node: NodeEpoch, load: f64) {
-        self.nodes.entry(node).and_modify(|pan| pan.load += load);
+    fn add(&mut self, node: NodeEpoch, load: i64) {
+        let Some(pan) = self.nodes.get_mut(&node) else { return };
+        let rank = self.ranks.entry(pan.weight).or_default();
+        rank.remove(&(pan.load, node));
+        pan.load += load;
+        rank.insert((pan.load, node));
     }
 
     fn place(&mut self, shard: &Shard) -> Option<NodeEpoch> {
@@ -105,7 +118,7 @@ pub fn heirs<'a>(
 ) -> Vec<Heir> {
     let mut scales = Scales::new(map, survey, fit);
     let mut shards: Vec<_> = shards.into_iter().collect();
-    shards.sort_by(|a, b| scales.load_of(b).total_cmp(&scales.load_of(a)));
+    shards.sort_by_cached_key(|shard| -scales.load_of(shard));
     let heir = |shard: &Shard| Some(Heir { shard: shard.id(), node: scales.place(shard)? });
     shards.into_iter().filter_map(heir).collect()
 }
@@ -127,7 +140,10 @@ pub fn orders(map: &ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> V
         }
     }
     let splits = splits(&scales, idle.values().flatten().copied());
-    if !splits.is_empty() || map.shards().iter().any(|shard| shard.plan == Some(Plan::Split)) {
+    let splitting = |shard: &Shard| {
+        shard.plan == Some(Plan::Split) && shard.owner().is_some_and(|owner| fit.contains(&owner))
+    };
+    if !splits.is_empty() || map.shards().iter().any(splitting) {
         orders.extend(splits);
         return orders;
     }
@@ -142,7 +158,7 @@ pub fn orders(map: &ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> V
 fn splits<'a>(scales: &Scales, shards: impl Iterator<Item = &'a Shard>) -> Vec<Order> {
     let fair = scales.total() / scales.nodes.len() as f64;
     let due = |shard: &&Shard| {
-        let hot = scales.load_of(shard) > fair * LARGEST_SHARD;
+        let hot = scales.load_of(shard) as f64 > fair * LARGEST_SHARD;
         let divisible = scales.width_of(shard) > NARROWEST_SHARD;
         // A lone node gains nothing from setting a hot stream apart.
         hot && divisible && scales.nodes.len() > 1
@@ -152,34 +168,32 @@ fn splits<'a>(scales: &Scales, shards: impl Iterator<Item = &'a Shard>) -> Vec<O
 }
 
 fn moves(scales: &mut Scales, mut idle: BTreeMap<NodeEpoch, Vec<&Shard>>) -> Vec<Order> {
-    let fair = scales.total() / scales.nodes.values().map(|pan| pan.weight).sum::<f64>();
-    let uneven = |pan: &Pan| (pan.level_with(0.0) / fair - 1.0).abs() > TOLERANCE;
+    let fair = scales.total() / scales.nodes.values().map(|pan| f64::from(pan.weight)).sum::<f64>();
+    let uneven = |pan: &Pan| (pan.level() / fair - 1.0).abs() > TOLERANCE;
     let mut orders = Vec::new();
     if !scales.nodes.values().any(uneven) {
         return orders;
     }
     idle.retain(|node, _| scales.nodes.contains_key(node));
-    let level = |scales: &Scales, node: &NodeEpoch| scales.nodes[node].level_with(0.0);
-    while let Some(&from) = idle.keys().max_by(|a, b| level(scales, a).total_cmp(&level(scales, b)))
-    {
+    for shards in idle.values_mut() {
+        shards.sort_by_cached_key(|shard| scales.load_of(shard));
+    }
+    // Levels are never negative, so their bits sort as they do.
+    let queued = |scales: &Scales, node| (scales.nodes[&node].level().to_bits(), node);
+    let mut heaviest: BinaryHeap<_> = idle.keys().map(|&node| queued(scales, node)).collect();
+    while let Some((_, from)) = heaviest.pop() {
         // Only a move that leaves its target clearly below where its source was is worth making,
         // so a shard that is hot enough to sink any node stays, and its neighbours leave.
-        let ceiling = level(scales, &from) - fair * TOLERANCE / 10.0;
-        let shards = idle.entry(from).or_default();
-        shards.sort_by(|a, b| scales.load_of(a).total_cmp(&scales.load_of(b)));
-        let movable = shards.iter().enumerate().rev().find_map(|(at, shard)| {
-            let (to, level) = scales.lightest(scales.load_of(shard))?;
-            (level < ceiling).then_some((at, to))
-        });
-        let Some((at, to)) = movable else {
-            idle.remove(&from);
-            continue;
+        let ceiling = scales.nodes[&from].level() - fair * TOLERANCE / 10.0;
+        let fits = |shard: &&Shard| {
+            scales.lightest(scales.load_of(shard)).is_some_and(|(_, level)| level < ceiling)
         };
-        let shard = shards.remove(at);
-        let load = scales.load_of(shard);
-        scales.add(from, -load);
-        scales.add(to, load);
-        orders.push(shard.order(Some(Plan::Move(to))));
+        let shards = idle.entry(from).or_default();
+        let Some(largest) = shards.partition_point(fits).checked_sub(1) else { continue };
+        let shard = shards.remove(largest);
+        orders.extend(scales.place(shard).map(|to| shard.order(Some(Plan::Move(to)))));
+        scales.add(from, -scales.load_of(shard));
+        heaviest.push(queued(scales, from));
     }
     orders
 }

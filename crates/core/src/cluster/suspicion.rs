@@ -63,25 +63,23 @@ pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(
 /// Whether `node` can be given shards: it beats, reaches the store, and is in no broken pair.
 pub fn fit_nodes(map: &ClusterMap, survey: &Survey) -> BTreeSet<NodeEpoch> {
     let beat = beat_interval(map);
-    let broken = broken_pairs(map, survey, beat);
     // Of a broken pair, the one that is worse off is unfit. The other may be all that is left.
-    let blamed: BTreeSet<_> = broken.iter().map(|&pair| blame(pair, &broken)).collect();
+    let blames = blames(&broken_pairs(map, survey, beat));
     let fit = |node: &NodeEpoch| {
         survey.get(node).is_some_and(|heartbeat| {
             let report = &heartbeat.report;
             heartbeat.age < beat * 5 && report.settled && report.stalled < STALL
         })
     };
-    map.live().map(|(node, _)| node).filter(|node| fit(node) && !blamed.contains(node)).collect()
+    map.live()
+        .map(|(node, _)| node)
+        .filter(|node| fit(node) && !blames.contains_key(node))
+        .collect()
 }
 
 /// The owner of shards that is to blame for the most broken pairs.
 fn most_isolated(map: &ClusterMap, survey: &Survey, beat: Duration) -> Option<NodeEpoch> {
-    let broken = broken_pairs(map, survey, beat);
-    let mut blames = BTreeMap::<NodeEpoch, usize>::new();
-    for &pair in &broken {
-        *blames.entry(blame(pair, &broken)).or_default() += 1;
-    }
+    let mut blames = blames(&broken_pairs(map, survey, beat));
     blames.retain(|&node, _| map.shards_of(node).next().is_some());
     blames.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
 }
@@ -97,9 +95,20 @@ fn broken_pairs(map: &ClusterMap, survey: &Survey, beat: Duration) -> BTreeSet<P
     complaints.filter(|&(older, younger)| beats(older) && beats(younger)).collect()
 }
 
-/// The one in more broken pairs, or else the younger: a node that is sealed comes back as the
+/// For how many of the pairs each node is to blame.
+///
+/// It is the one in more broken pairs, or else the younger: a node that is sealed comes back as the
 /// youngest, and so cannot go on to bring the others down.
-fn blame((older, younger): Pair, broken: &BTreeSet<Pair>) -> NodeEpoch {
-    let pairs = |node| broken.iter().filter(|&&(a, b)| a == node || b == node).count();
-    if pairs(older) > pairs(younger) { older } else { younger }
+fn blames(broken: &BTreeSet<Pair>) -> BTreeMap<NodeEpoch, usize> {
+    let pairs = tally(broken.iter().flat_map(|&(older, younger)| [older, younger]));
+    let blame = |&(older, younger): &Pair| {
+        if pairs[&older] > pairs[&younger] { older } else { younger }
+    };
+    tally(broken.iter().map(blame))
+}
+
+fn tally(nodes: impl Iterator<Item = NodeEpoch>) -> BTreeMap<NodeEpoch, usize> {
+    let mut counts = BTreeMap::new();
+    nodes.for_each(|node| *counts.entry(node).or_default() += 1);
+    counts
 }

@@ -1,0 +1,137 @@
+//! What stays true of the map whatever lands in the log, however stale.
+
+use freshet_core::cluster::{ClusterMap, Command, Heir, Plan, Shard, Tenure};
+use freshet_core::codec::Versioned;
+use freshet_core::{NameHash, NodeEpoch};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::fleet::{Fleet, member};
+
+/// The makings of a command, which mean something only beside a map.
+type Dice = (u8, [Index; 3]);
+
+fn command(map: &ClusterMap, (kind, [shard, node, heir]): Dice) -> Command {
+    let nodes: Vec<_> = map.members.keys().copied().chain([NodeEpoch(1)]).collect();
+    let (shard, heir) = (shard.get(map.shards()), *heir.get(&nodes));
+    let anyone = *node.get(&nodes);
+    let node = shard.owner().filter(|_| node.index(4) > 0).unwrap_or(anyone);
+    let shards = vec![shard.id()];
+    let heirs = vec![Heir { shard: shard.id(), node: heir }];
+    match kind {
+        0 | 1 => Command::Join(member(1)),
+        2 => Command::Reweigh { node, weight: 2 },
+        3 => Command::Seal(anyone),
+        4 => Command::Finish { node, heirs, damage: None },
+        5 => Command::Finish { node, heirs, damage: Some("lost".into()) },
+        6 => Command::Release { node, shards, heirs },
+        7 => Command::Split { node, shards },
+        8 => Command::Order(vec![shard.order(Some(Plan::Move(heir)))]),
+        9 => Command::Order(vec![shard.order(Some(Plan::Split))]),
+        10 => Command::Resume(match shard.tenure {
+            Tenure::Stopped { node, .. } => node,
+            _ => node,
+        }),
+        _ => Command::Assign(heirs),
+    }
+}
+
+fn assert_well_formed(map: &ClusterMap) {
+    let shards = map.shards();
+    assert_eq!(shards[0].id(), NameHash(0));
+    assert_eq!(shards[shards.len() - 1].range.last, NameHash(u64::MAX));
+    assert!(shards.windows(2).all(|pair| pair[0].range.last.0 + 1 == pair[1].id().0));
+    for shard in shards {
+        assert_eq!(map.shard_of(shard.id()), shard);
+        assert_eq!(map.shard_of(shard.range.last), shard);
+        assert!(shard.owner().is_none_or(|owner| map.members.contains_key(&owner)));
+        assert!(shard.plan.is_none() || shard.owner().is_some());
+        if let Some(Plan::Move(to)) = shard.plan {
+            assert!(map.is_live(to) && shard.owner() != Some(to));
+        }
+    }
+}
+
+/// `was` held the hashes of `is` in `before`, the map to which `command` was applied.
+fn assert_lawful(before: &ClusterMap, command: &Command, was: &Shard, is: &Shard) {
+    if is.range != was.range {
+        assert!(was.range.halves().unwrap().contains(&is.range));
+        let by_owner = |&node: &NodeEpoch| was.owner() == Some(node) && before.is_live(node);
+        assert!(matches!(command, Command::Split { node, .. } if by_owner(node)));
+    }
+    if (&is.tenure, is.epoch) == (&was.tenure, was.epoch) {
+        return;
+    }
+    assert_eq!(is.epoch, was.epoch + u64::from(is.owner().is_some()));
+    assert!(is.owner().is_none_or(|heir| before.is_live(heir)));
+    match (&was.tenure, command) {
+        (Tenure::Free, _) => {}
+        (Tenure::Owned(owner), Command::Release { node, shards, .. }) => {
+            assert!(owner == node && before.is_live(*node) && shards.contains(&was.id()));
+        }
+        (Tenure::Owned(owner), Command::Finish { node, damage, .. }) => {
+            assert!(owner == node && before.members[node].sealed);
+            assert_eq!(matches!(is.tenure, Tenure::Stopped { .. }), damage.is_some());
+        }
+        (Tenure::Stopped { node, .. }, Command::Resume(resumed)) => assert_eq!(node, resumed),
+        _ => panic!("{command:?} took {was:?}"),
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_shard_leaves_its_owner_only_by_release_or_seal_and_a_new_owner_raises_its_epoch(
+        throws in vec(((0u8..14, any::<[Index; 3]>()), prop::option::weighted(0.3, any::<Index>())), 0..200),
+    ) {
+        let mut maps = vec![ClusterMap::default()];
+        for (dice, stale) in throws {
+            let before = maps.last().unwrap();
+            let command = command(stale.map_or(before, |stale| stale.get(&maps)), dice);
+            let mut after = before.clone();
+            after.apply(Command::from_bytes(&command.to_bytes())?);
+
+            assert_eq!(after.position, before.position + 1);
+            assert_well_formed(&after);
+            for shard in after.shards() {
+                assert_lawful(before, &command, before.shard_of(shard.id()), shard);
+            }
+            for (node, _) in after.live() {
+                assert!(before.is_live(node) || node.0 == after.position.0);
+            }
+            assert_eq!(ClusterMap::from_bytes(&after.to_bytes())?, after);
+            maps.push(after);
+        }
+    }
+}
+
+#[test]
+fn an_order_for_a_shard_that_has_since_moved_or_split_is_ignored() {
+    let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
+    let map = Fleet::of([1, 1]).map;
+    let shard = map.shards_of(node).next().unwrap();
+    let (shards, heirs) = (vec![shard.id()], vec![Heir { shard: shard.id(), node: heir }]);
+    let split = Command::Split { node, shards: shards.clone() };
+    for overtaking in [split, Command::Release { node, shards, heirs }] {
+        let mut map = map.clone();
+        map.apply(overtaking);
+        map.apply(Command::Order(vec![shard.order(Some(Plan::Split))]));
+        assert_eq!(map.shard_of(shard.id()).plan, None);
+    }
+}
+
+#[test]
+fn damaged_shards_go_to_nobody_until_an_operator_resumes_them() {
+    let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
+    let mut map = Fleet::of([1, 1]).map;
+    let heirs: Vec<_> = map.shards_of(node).map(|s| Heir { shard: s.id(), node: heir }).collect();
+    map.apply(Command::Seal(node));
+    map.apply(Command::Finish { node, heirs: heirs.clone(), damage: Some("lost".into()) });
+    map.apply(Command::Assign(heirs.clone()));
+    assert!(map.has_stopped(node));
+    assert!(heirs.iter().all(|heir| map.shard_of(heir.shard).owner().is_none()));
+
+    map.apply(Command::Resume(node));
+    map.apply(Command::Assign(heirs));
+    assert_eq!(map.shards_of(heir).count(), map.shards().len());
+}

@@ -1,0 +1,114 @@
+//! Nodes that do as they are told, under a load that a test chooses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_core::cluster::placement::{heirs, orders};
+use freshet_core::cluster::suspicion::fit_nodes;
+use freshet_core::cluster::*;
+use freshet_core::{NameHash, NodeEpoch};
+
+/// Far more rounds of orders than any change needs.
+const ROUNDS: usize = 40;
+
+#[derive(Default)]
+pub struct Fleet {
+    pub map: ClusterMap,
+    /// Requests a second that are spread evenly over the hashes.
+    pub even_ops_per_s: f64,
+    /// Streams that are busy by themselves, and their requests a second.
+    pub hot: Vec<(NameHash, u32)>,
+}
+
+pub fn member(weight: u16) -> Member {
+    Member { url: String::new(), peer_address: String::new(), weight, window: 32, sealed: false }
+}
+
+impl Fleet {
+    /// At rest, with the nodes numbered from 1.
+    pub fn of(weights: impl IntoIterator<Item = u16>) -> Self {
+        let mut fleet = Self::default();
+        fleet.join(weights);
+        fleet.settle();
+        fleet
+    }
+
+    pub fn join(&mut self, weights: impl IntoIterator<Item = u16>) {
+        weights.into_iter().for_each(|weight| self.map.apply(Command::Join(member(weight))));
+    }
+
+    pub fn survey(&self) -> Survey {
+        let report = Report { settled: true, ..Report::default() };
+        let well = Heartbeat { report, ..Heartbeat::default() };
+        let mut survey: Survey = self.map.live().map(|(node, _)| (node, well.clone())).collect();
+        for shard in self.map.shards() {
+            let hot = self.hot.iter().filter(|(hash, _)| shard.range.contains(*hash));
+            let even = (self.even_ops_per_s * shard.range.share()) as u32;
+            let ops_per_s = hot.fold(even, |sum, (_, ops_per_s)| sum + ops_per_s);
+            if let Some(heartbeat) = shard.owner().and_then(|owner| survey.get_mut(&owner)) {
+                heartbeat.report.loads.push(ShardLoad {
+                    shard: shard.id(),
+                    ops_per_s,
+                    run_bytes: 0,
+                });
+            }
+        }
+        survey
+    }
+
+    pub fn fit(&self) -> BTreeSet<NodeEpoch> {
+        fit_nodes(&self.map, &self.survey())
+    }
+
+    pub fn orders(&self) -> Vec<Order> {
+        orders(&self.map, &self.survey(), &self.fit())
+    }
+
+    /// Follows orders until there are none, and returns the part of all hashes that was moved.
+    pub fn settle(&mut self) -> f64 {
+        let free = self.map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
+        self.map.apply(Command::Assign(heirs(&self.map, &self.survey(), &self.fit(), free)));
+        let mut moved = 0.0;
+        for _ in 0..ROUNDS {
+            let orders = self.orders();
+            if orders.is_empty() {
+                return moved;
+            }
+            self.map.apply(Command::Order(orders));
+            moved += self.obey();
+        }
+        panic!("placement does not come to rest");
+    }
+
+    fn obey(&mut self) -> f64 {
+        let mut moved = 0.0;
+        for shard in self.map.shards().to_vec() {
+            let (Some(node), Some(plan)) = (shard.owner(), shard.plan) else { continue };
+            let shards = vec![shard.id()];
+            self.map.apply(match plan {
+                Plan::Split => Command::Split { node, shards },
+                Plan::Move(to) => {
+                    moved += shard.range.share();
+                    let heirs = vec![Heir { shard: shard.id(), node: to }];
+                    Command::Release { node, shards, heirs }
+                }
+            });
+        }
+        moved
+    }
+
+    /// Each node's part of the hashes, against what its weight entitles it to.
+    pub fn levels(&self) -> BTreeMap<NodeEpoch, f64> {
+        let weights: f64 = self.map.live().map(|(_, member)| f64::from(member.weight)).sum();
+        let level = |(node, member): (NodeEpoch, &Member)| {
+            let share: f64 = self.map.shards_of(node).map(|shard| shard.range.share()).sum();
+            (node, share * weights / f64::from(member.weight))
+        };
+        self.map.live().filter(|(_, member)| member.weight > 0).map(level).collect()
+    }
+
+    pub fn assert_balanced(&self) {
+        for (node, level) in self.levels() {
+            assert!((0.79..1.21).contains(&level), "node {node} has {level} of its share");
+        }
+    }
+}

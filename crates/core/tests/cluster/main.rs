@@ -1,0 +1,6 @@
+//! The cluster map, and the policies that choose its commands.
+
+mod commands;
+mod fleet;
+mod placement;
+mod suspicion;

@@ -1,0 +1,134 @@
+//! Placement comes to rest, near balance, without moving much more than it must.
+
+use std::iter::repeat_n;
+
+use freshet_core::cluster::placement::{heirs, orders};
+use freshet_core::cluster::{Command, Plan};
+use freshet_core::{NameHash, NodeEpoch};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::fleet::Fleet;
+
+#[test]
+fn a_cluster_grows_to_a_thousand_nodes_and_moves_only_the_newcomers_share() {
+    let mut fleet = Fleet::of([1]);
+    assert_eq!(fleet.map.shards().len(), 16);
+    for (before, after) in [(1, 3), (3, 80), (80, 1000)] {
+        fleet.join(repeat_n(1, after - before));
+        let moved = fleet.settle();
+        fleet.assert_balanced();
+        assert!(moved <= 1.05 * (after - before) as f64 / after as f64, "{moved} moved");
+        assert!((9 * after..=18 * after).contains(&fleet.map.shards().len()));
+    }
+}
+
+#[test]
+fn nodes_that_join_one_by_one_each_get_a_share_and_disturb_little_else() {
+    let mut fleet = Fleet::of([1]);
+    for nodes in 2..=80 {
+        fleet.join([1]);
+        let moved = fleet.settle();
+        fleet.assert_balanced();
+        assert!(moved <= 1.2 / f64::from(nodes), "{moved} moved for node {nodes}");
+    }
+}
+
+#[test]
+fn shares_follow_weights() {
+    for weights in [&[1, 2, 4][..], &[1, 1, 8], &[100, 100, 100, 25], &[1, 2, 3].repeat(27)] {
+        Fleet::of(weights.iter().copied()).assert_balanced();
+    }
+}
+
+#[test]
+fn a_node_of_no_weight_gives_up_everything_unless_nobody_could_take_it() {
+    let mut fleet = Fleet::of([1, 1]);
+    fleet.map.apply(Command::Reweigh { node: NodeEpoch(1), weight: 0 });
+    fleet.settle();
+    assert_eq!(fleet.map.shards_of(NodeEpoch(1)).count(), 0);
+    fleet.map.apply(Command::Reweigh { node: NodeEpoch(2), weight: 0 });
+    assert_eq!(fleet.orders(), []);
+}
+
+#[test]
+fn a_hot_stream_stays_where_it_is_and_its_neighbours_leave() {
+    let mut fleet = Fleet::of([1; 8]);
+    let hot = NameHash(0x1234_5678_9abc_def0);
+    let owner = fleet.map.shard_of(hot).owner().unwrap();
+    fleet.hot.push((hot, 200_000));
+    fleet.settle();
+    assert!(fleet.map.shards_of(owner).eq([fleet.map.shard_of(hot)]));
+    assert!(fleet.levels()[&owner] <= 1.0 / 128.0);
+    assert!(fleet.map.shards().len() <= 18 * 8);
+
+    fleet.hot.clear();
+    fleet.settle();
+    fleet.assert_balanced();
+}
+
+#[test]
+fn light_or_even_traffic_moves_nothing() {
+    let mut fleet = Fleet::of([1; 8]);
+    fleet.hot.push((NameHash(7), 300));
+    assert_eq!(fleet.orders(), []);
+    fleet.even_ops_per_s = 1e6;
+    assert_eq!(fleet.orders(), []);
+}
+
+#[test]
+fn orders_that_are_under_way_are_not_given_again() {
+    let mut fleet = Fleet::of([1; 8]);
+    fleet.join([1; 4]);
+    fleet.map.apply(Command::Order(fleet.orders()));
+    assert!(fleet.map.shards().iter().any(|shard| matches!(shard.plan, Some(Plan::Move(_)))));
+    assert_eq!(fleet.orders(), []);
+}
+
+#[test]
+fn a_move_to_a_node_that_has_become_unfit_is_withdrawn() {
+    let mut fleet = Fleet::of([1; 8]);
+    let fit = fleet.fit();
+    fleet.join([1]);
+    fleet.map.apply(Command::Order(fleet.orders()));
+    assert!(fleet.map.shards().iter().any(|shard| shard.plan.is_some()));
+    fleet.map.apply(Command::Order(orders(&fleet.map, &fleet.survey(), &fit)));
+    assert!(fleet.map.shards().iter().all(|shard| shard.plan.is_none()));
+}
+
+#[test]
+fn a_split_that_an_unfit_node_owes_holds_up_no_move() {
+    let mut fleet = Fleet::of([1; 8]);
+    let stuck = fleet.map.shards()[0].clone();
+    fleet.map.apply(Command::Order(vec![stuck.order(Some(Plan::Split))]));
+    fleet.join([1; 2]);
+    let mut fit = fleet.fit();
+    fit.remove(&stuck.owner().unwrap());
+    assert_ne!(orders(&fleet.map, &fleet.survey(), &fit), []);
+}
+
+#[test]
+fn the_shards_of_dead_nodes_are_spread_so_that_none_need_move_again() {
+    let mut fleet = Fleet::of([1; 80]);
+    let dead = (1..=8).map(NodeEpoch);
+    dead.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
+    for node in dead {
+        let heirs = heirs(&fleet.map, &fleet.survey(), &fleet.fit(), fleet.map.shards_of(node));
+        fleet.map.apply(Command::Finish { node, heirs, damage: None });
+    }
+    fleet.assert_balanced();
+    assert_eq!(fleet.orders(), []);
+}
+
+proptest! {
+    #[test]
+    fn placement_comes_to_rest_under_any_weights_and_hot_streams(
+        weights in vec(0u16..10, 1..20),
+        hot in vec((any::<u64>().prop_map(NameHash), 0u32..300_000), 0..10),
+        even_ops_per_s in 0.0..1e6,
+    ) {
+        let mut fleet = Fleet::of(weights);
+        (fleet.hot, fleet.even_ops_per_s) = (hot, even_ops_per_s);
+        fleet.settle();
+    }
+}

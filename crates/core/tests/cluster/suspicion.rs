@@ -1,0 +1,141 @@
+//! Who is suspected of what, and above all who is not.
+
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::suspicion::{Cause, Observer, beat_interval, fit_nodes, suspects};
+use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Survey};
+
+use crate::fleet::Fleet;
+
+const LONG: Duration = Duration::from_secs(60);
+
+/// A healthy cluster, as node 1 sees it.
+struct Scene {
+    map: ClusterMap,
+    survey: Survey,
+    observer: Observer,
+}
+
+impl Scene {
+    fn of(weights: &[u16]) -> Self {
+        let fleet = Fleet::of(weights.iter().copied());
+        let observer = Observer { node: NodeEpoch(1), in_contact: LONG, ..Observer::default() };
+        Self { survey: fleet.survey(), map: fleet.map, observer }
+    }
+
+    fn node(&mut self, node: u64) -> &mut Heartbeat {
+        self.survey.get_mut(&NodeEpoch(node)).unwrap()
+    }
+
+    fn cannot_reach(&mut self, node: u64, peer: u64) {
+        self.node(node).report.unreachable.push(NodeEpoch(peer));
+    }
+
+    fn suspects(&self) -> Vec<(u64, Cause)> {
+        let suspects = suspects(&self.map, &self.survey, &self.observer);
+        suspects.into_iter().map(|(node, cause)| (node.0, cause)).collect()
+    }
+
+    fn unfit(&self) -> Vec<u64> {
+        let fit = fit_nodes(&self.map, &self.survey);
+        self.map.live().filter(|(node, _)| !fit.contains(node)).map(|(node, _)| node.0).collect()
+    }
+}
+
+#[test]
+fn silence_is_suspected_in_time_for_a_handoff_and_a_refusal_shortens_the_wait() {
+    for nodes in [3, 1000] {
+        let mut scene = Scene::of(&vec![1; nodes]);
+        let beat = beat_interval(&scene.map);
+        assert!(nodes as f64 / beat.as_secs_f64() <= 2000.0);
+        scene.observer.refused.insert(NodeEpoch(3));
+        for (age, expected) in [
+            (beat * 2, &[][..]),
+            (beat * 3, &[(3, Cause::Dead)]),
+            (Duration::from_secs(4), &[(2, Cause::Silent), (3, Cause::Dead)]),
+        ] {
+            (scene.node(2).age, scene.node(3).age) = (age, age);
+            assert_eq!(scene.suspects(), expected);
+        }
+    }
+}
+
+#[test]
+fn the_end_of_an_outage_of_the_database_seals_nobody() {
+    let mut scene = Scene::of(&[1; 3]);
+    scene.survey.values_mut().for_each(|heartbeat| heartbeat.age = LONG);
+    scene.observer.in_contact = Duration::from_secs(1);
+    assert_eq!(scene.suspects(), []);
+    scene.observer.in_contact = LONG;
+    assert_eq!(scene.suspects(), [(2, Cause::Silent), (3, Cause::Silent)]);
+}
+
+#[test]
+fn a_node_that_is_sealed_or_not_yet_surveyed_is_left_alone_and_given_nothing() {
+    let mut scene = Scene::of(&[1; 3]);
+    scene.node(2).age = LONG;
+    scene.map.apply(Command::Seal(NodeEpoch(2)));
+    scene.survey.remove(&NodeEpoch(3));
+    assert_eq!(scene.suspects(), []);
+    assert_eq!(scene.unfit(), [3]);
+    scene.node(1).report.settled = false;
+    assert_eq!(scene.unfit(), [1, 3]);
+}
+
+#[test]
+fn a_stalled_owner_is_suspected_only_while_the_store_works_for_others() {
+    let mut scene = Scene::of(&[1, 1, 0]);
+    (scene.node(2).report.stalled, scene.node(3).report.stalled) = (LONG, LONG);
+    assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![2, 3]));
+    scene.observer.store_well = LONG;
+    assert_eq!(scene.suspects(), [(2, Cause::Stalled)]);
+}
+
+#[test]
+fn a_node_cut_from_its_peers_is_blamed_whichever_side_complains() {
+    for complains in [true, false] {
+        let mut scene = Scene::of(&[1; 4]);
+        for peer in 2..=4 {
+            if complains { scene.cannot_reach(1, peer) } else { scene.cannot_reach(peer, 1) }
+        }
+        assert_eq!((scene.suspects(), scene.unfit()), (vec![(1, Cause::Isolated)], vec![1]));
+    }
+}
+
+#[test]
+fn of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other() {
+    let mut scene = Scene::of(&[1; 3]);
+    scene.cannot_reach(2, 3);
+    scene.cannot_reach(3, 2);
+    assert_eq!(scene.suspects(), [(3, Cause::Isolated)]);
+
+    let mut rejoined = Scene::of(&[1, 1, 0]);
+    rejoined.cannot_reach(3, 2);
+    assert_eq!((rejoined.suspects(), rejoined.unfit()), (vec![], vec![3]));
+}
+
+#[test]
+fn failing_to_reach_the_dead_is_not_held_against_a_node() {
+    let mut scene = Scene::of(&[1; 4]);
+    for dead in [2, 3] {
+        scene.node(dead).age = Duration::from_secs(1);
+        scene.cannot_reach(4, dead);
+    }
+    assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![2, 3]));
+}
+
+#[test]
+fn a_cluster_cut_in_two_keeps_one_side_fit() {
+    for side in [&[1, 2][..], &[1, 4], &[2, 3], &[1], &[1, 3, 4]] {
+        let mut scene = Scene::of(&[1; 4]);
+        let other: Vec<_> = (1..=4).filter(|node| !side.contains(node)).collect();
+        for &node in side {
+            other.iter().for_each(|&peer| scene.cannot_reach(node, peer));
+        }
+        let unfit = scene.unfit();
+        assert!(unfit.len() < 4);
+        assert!([side, &other].iter().any(|side| side.iter().all(|node| unfit.contains(node))));
+        assert_eq!(scene.suspects().len(), 1);
+    }
+}

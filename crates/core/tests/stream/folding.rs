@@ -1,0 +1,112 @@
+//! Checkpoints and merges cut a log anywhere and join it in any grouping. The head must not care.
+
+use freshet_core::stream::{Append, Change, Expiry, Head, Op, Start};
+use freshet_core::{Seq, Timestamp, codec};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::owner::{Owner, create, records, stamped};
+
+const IDLE: Expiry = Expiry::Idle { seconds: 16 };
+
+#[derive(Clone, Debug)]
+enum Deed {
+    Burst {
+        producer: usize,
+        size: usize,
+        appends: usize,
+    },
+    Restart {
+        producer: usize,
+    },
+    Ask(Op),
+    /// The clock may also go back.
+    Wait {
+        ms: i64,
+    },
+}
+
+fn deed() -> impl Strategy<Value = Deed> {
+    let marked = |mark: u8| Append { writer_seq: Some(vec![mark].into()), ..records(1) };
+    prop_oneof![
+        12 => (0usize..3, 0usize..3, prop_oneof![1usize..3, 1usize..40])
+            .prop_map(|(producer, size, appends)| Deed::Burst { producer, size, appends }),
+        2 => (0usize..3).prop_map(|producer| Deed::Restart { producer }),
+        3 => any::<u8>().prop_map(move |mark| Deed::Ask(Op::Append(marked(mark)))),
+        3 => (0u64..60).prop_map(|before| Deed::Ask(Op::Trim { before: Seq(before) })),
+        3 => Just(Deed::Ask(Op::read(Start::Oldest))),
+        1 => Just(Deed::Ask(Op::Append(Append { close: true, ..records(0) }))),
+        1 => Just(Deed::Ask(Op::Delete)),
+        1 => Just(Deed::Ask(create(IDLE))),
+        4 => (-10_000i64..20_000).prop_map(|ms| Deed::Wait { ms }),
+    ]
+}
+
+fn history(deeds: Vec<Deed>) -> Owner {
+    let mut owner = Owner::with_stream(IDLE);
+    let mut producers = [(0, 0); 3];
+    for deed in deeds {
+        match deed {
+            Deed::Burst { producer, size, appends } => {
+                let (epoch, counter) = &mut producers[producer];
+                for _ in 0..appends {
+                    let append = stamped(producer, *epoch, *counter, size);
+                    let stored = owner.append(Append { or_create: Some(IDLE), ..append }).is_ok();
+                    *counter = if stored { *counter + 1 } else { 0 };
+                }
+            }
+            Deed::Restart { producer } => producers[producer] = (producers[producer].0 + 1, 0),
+            Deed::Ask(op) => drop(owner.ask(op)),
+            Deed::Wait { ms } => owner.now_ms = owner.now_ms.saturating_add_signed(ms),
+        }
+    }
+    owner
+}
+
+fn stored_and_loaded(head: &Head) -> Head {
+    let mut bytes = Vec::new();
+    codec::encode(head, &mut bytes);
+    codec::decode(&bytes).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn stretches_absorbed_in_any_grouping_equal_the_entries_applied_one_by_one(
+        deeds in vec(deed(), 0..40),
+        cuts_and_joins in vec(any::<(Index, Index)>(), 0..30),
+    ) {
+        let Owner { head, log, .. } = history(deeds);
+        let cuts: Vec<_> = cuts_and_joins.iter().map(|(cut, _)| cut.index(log.len())).collect();
+        let mut stretches = Vec::new();
+        for (at, entry) in log.iter().enumerate() {
+            if at == 0 || cuts.contains(&at) {
+                stretches.push(Head::default());
+            }
+            stretches.last_mut().unwrap().apply(entry);
+        }
+        for (_, join) in cuts_and_joins.iter().take(stretches.len() - 1) {
+            let older = join.index(stretches.len() - 1);
+            let newer = stored_and_loaded(&stretches.remove(older + 1));
+            stretches[older].absorb(newer);
+        }
+        prop_assert_eq!(stretches, [head]);
+    }
+
+    #[test]
+    fn numbers_have_no_gaps_and_timestamps_never_go_back(deeds in vec(deed(), 0..40)) {
+        let (mut next, mut latest) = (Seq(0), Timestamp(0));
+        for entry in history(deeds).log {
+            if entry.change.is_fresh_start() {
+                (next, latest) = (Seq(0), Timestamp(0));
+            }
+            if let Change::Write(write) = entry.change {
+                prop_assert_eq!(write.span.first, next);
+                prop_assert!(write.span.timestamp >= latest);
+                (next, latest) = (write.span.end(), write.span.timestamp);
+            }
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! The rules of a stream, and the heads that they read.
+
+mod folding;
+mod lifetime;
+mod owner;
+mod producers;
