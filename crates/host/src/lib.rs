@@ -2,6 +2,7 @@
 //!
 //! They are handed in, and lints ban the ambient ones, so the same node runs in a simulation.
 
+mod backoff;
 mod event;
 mod network;
 mod real;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use freshet_core::Timestamp;
 use futures::future::{BoxFuture, Either, select};
 
+pub use backoff::Backoff;
 pub use event::Event;
 pub use network::{Connection, Duplex, Network, Tcp};
 pub use real::RealMachine;

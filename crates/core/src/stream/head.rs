@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Birth, Change, Entry, Expiry, Info, Producers, Settings};
+use super::producer::Standing;
+use super::{Birth, Change, Entry, Expiry, Info, Producers, Settings, Stamp};
 use crate::{Moment, Seq, StreamEpoch, StreamId, Timestamp};
 
 /// What a stretch of a name's entries adds up to.
@@ -124,6 +125,12 @@ impl Head {
                 Some(self.touched + Duration::from_secs(seconds) + touch_slack(seconds))
             }
         }
+    }
+
+    /// Whether an append with this stamp has overtaken its predecessor.
+    pub fn awaits_predecessor_of(&self, stamp: &Stamp) -> bool {
+        let standing = self.producers.standing(stamp);
+        !self.closed && matches!(standing, Standing::Early { .. } | Standing::EarlyInNewEpoch)
     }
 
     /// Whether a use of the stream at `now` must be logged to keep it alive long enough.

@@ -18,7 +18,8 @@ pub struct Context {
     pub after: Moment,
     /// Every deletion that the shard has forgotten came before this moment.
     pub forgotten: Moment,
-    /// The ID for a stream that is created now.
+    /// The ID for a stream that the op creates. It is the same when the op is sent again, which is
+    /// how a create knows its own work.
     pub fresh_id: StreamId,
     /// For a change that is sent again: a moment no later than its first sending.
     pub first_sent: Option<Moment>,
@@ -58,6 +59,10 @@ pub fn decide(head: &Head, op: Op, context: &Context) -> Decision {
     }
     match (op, head.info(context.after.epoch)) {
         (Op::Create(create), None) => self::create(head, create, context),
+        (Op::Create(create), Some(info)) if info.id == context.fresh_id => {
+            let (first, next, closed) = (Seq(0), Seq(create.bodies.count()), create.closed);
+            Decision::Answer(Ok(Answer::Created(Info { first, next, closed, ..info })))
+        }
         (Op::Create(create), Some(info)) => {
             let same = create.settings == info.settings && create.closed == info.closed;
             Decision::Answer(if same { Ok(Answer::Found(info)) } else { Err(Refusal::Exists) })

@@ -1,0 +1,221 @@
+//! The store made dependable: timeouts, retries and hedges around its single attempts.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_core::ObjectId;
+use freshet_host::{Backoff, Event, Host, Instant};
+use futures::future::{Either, select, select_ok};
+use parking_lot::Mutex;
+
+use crate::{Lease, Listed, Put, Store, StoreError, keys};
+
+/// A reader that has had nothing but failures for this long is told so.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// Bits can flip on the way, too. Only bytes that are wrong this often are wrong at rest.
+pub(crate) const READS_BEFORE_DAMAGE: usize = 4;
+/// One GET in this many is slow enough to be sent again.
+const HEDGE_ONE_IN: u32 = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The reader's manifest is out of date, or else the object has been lost.
+    #[error("{0} is missing from the bucket")]
+    Gone(String),
+    #[error("{0}")]
+    Damaged(String),
+    #[error("the store does not answer: {0}")]
+    Unavailable(String),
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Bucket {
+    store: Arc<dyn Store>,
+    host: Host,
+    health: Arc<Mutex<Health>>,
+}
+
+struct Health {
+    /// When the first request since the last answer was sent.
+    waiting_since: Option<Instant>,
+    hedge_after: Duration,
+}
+
+impl Bucket {
+    pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
+        let health = Health { waiting_since: None, hedge_after: Duration::from_millis(200) };
+        Self { store, host, health: Arc::new(Mutex::new(health)) }
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// For how long requests have gone out and no answer has come back.
+    pub fn stalled(&self) -> Duration {
+        self.health.lock().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)
+    }
+
+    /// One request that moves about `bytes`. Each failure before it buys it more time, so that a
+    /// store that is merely slow is still served.
+    async fn attempt<T>(
+        &self,
+        bytes: u64,
+        failures: u32,
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        self.health.lock().waiting_since.get_or_insert(self.host.now());
+        let limit = (Duration::from_secs(1) + transfer_time(bytes) * 4) * (1 + failures.min(4));
+        let result = self.host.timeout(limit, request).await;
+        let result = result.unwrap_or_else(|| Err(StoreError::Failed("timed out".to_owned())));
+        if !matches!(result, Err(StoreError::Failed(_))) {
+            self.health.lock().waiting_since = None;
+        }
+        result
+    }
+
+    /// Repeats a request until the store answers it.
+    async fn insist<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        bytes: u64,
+        request: impl Fn() -> F,
+    ) -> Result<T, StoreError> {
+        let mut backoff = Backoff::new(&self.host, "a request to the store");
+        loop {
+            match self.attempt(bytes, backoff.failures(), request()).await {
+                Err(StoreError::Failed(error)) => backoff.wait(error).await,
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Whether this call stored the object. If not, something may be there, of anybody's making.
+    pub(crate) async fn put(&self, key: &str, body: &[Bytes], mode: Put) -> bool {
+        let put = || async {
+            // To a write, "not found" means the bucket itself.
+            self.store.put(key, body.to_vec(), mode).await.map_err(|error| match error {
+                StoreError::NotFound => StoreError::Failed("the bucket does not exist".to_owned()),
+                other => other,
+            })
+        };
+        self.insist(body.iter().map(|part| part.len() as u64).sum(), put).await.is_ok()
+    }
+
+    /// Stores `body` as a new object. Every attempt has an ID of its own, so one that was given up
+    /// on cannot land later, whole or torn, on top of the one that counted.
+    pub(crate) async fn upload(
+        &self,
+        lease: &Lease,
+        key_of: impl Fn(ObjectId) -> String,
+        body: &Bytes,
+    ) -> ObjectId {
+        let mut backoff = Backoff::new(&self.host, "an upload");
+        loop {
+            let object = lease.mint();
+            let key = key_of(object);
+            let put = self.store.put(&key, vec![body.clone()], Put::Overwrite);
+            let Err(error) = self.attempt(body.len() as u64, backoff.failures(), put).await else {
+                return object;
+            };
+            // One try is enough: whatever is left behind falls to the next sweep.
+            let this = self.clone();
+            self.host
+                .detach(async move { drop(this.attempt(0, 0, this.store.delete(&[key])).await) });
+            backoff.wait(error).await;
+        }
+    }
+
+    /// The whole object, however long that takes. `bytes` is a guess at its size.
+    pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
+        self.insist(bytes, || self.store.get(key, None)).await.ok()
+    }
+
+    /// A part of an object, as `check` decodes it. It returns `None` for bytes that are wrong.
+    pub(crate) async fn read<T>(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        check: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, ReadError> {
+        let (started, mut wrong) = (self.host.now(), 0);
+        let mut backoff = Backoff::new(&self.host, "a read from the store");
+        while wrong < READS_BEFORE_DAMAGE {
+            match self.hedged_get(key, range.clone(), backoff.failures()).await.map(&check) {
+                Ok(Some(value)) => return Ok(value),
+                Ok(None) => {
+                    self.host.note(Event::ChecksumFailed);
+                    wrong += 1;
+                }
+                Err(StoreError::NotFound) => return Err(ReadError::Gone(key.to_owned())),
+                Err(error) if self.host.now() - started < READ_PATIENCE => {
+                    backoff.wait(error).await
+                }
+                Err(error) => return Err(ReadError::Unavailable(error.to_string())),
+            }
+        }
+        Err(ReadError::Damaged(format!("bytes {range:?} of {key} fail their checksum")))
+    }
+
+    async fn hedged_get(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        failures: u32,
+    ) -> Result<Bytes, StoreError> {
+        let bytes = range.end - range.start;
+        let get = || self.attempt(bytes, failures, self.store.get(key, Some(range.clone())));
+        let overdue = self.host.sleep(self.health.lock().hedge_after + transfer_time(bytes));
+        // The delay creeps down and leaps up, and so comes to rest where one GET in so many is late.
+        match select(pin!(get()), overdue).await {
+            Either::Left((answer, _)) => {
+                let delay = &mut self.health.lock().hedge_after;
+                *delay = (*delay - *delay / 32 / HEDGE_ONE_IN).max(Duration::from_millis(10));
+                answer
+            }
+            Either::Right((_, first)) => {
+                self.host.note(Event::GetHedged);
+                {
+                    let delay = &mut self.health.lock().hedge_after;
+                    *delay = (*delay + *delay / 32).min(Duration::from_millis(500));
+                }
+                select_ok([first, pin!(get())]).await.map(|(bytes, _)| bytes)
+            }
+        }
+    }
+
+    pub(crate) async fn list(&self, folder: &str, keys: Range<&str>) -> Vec<Listed> {
+        let mut backoff = Backoff::new(&self.host, "a listing");
+        loop {
+            // A listing may have any number of pages, so its time limit has no ceiling.
+            let bytes = (1 << backoff.failures().min(14)) * 4_000_000;
+            match self.attempt(bytes, 0, self.store.list(folder, keys.clone())).await {
+                Ok(listed) => return listed,
+                Err(error) => backoff.wait(error).await,
+            }
+        }
+    }
+
+    pub(crate) async fn list_all(&self, folder: &str) -> Vec<Listed> {
+        self.list(folder, folder..keys::END).await
+    }
+
+    pub async fn delete(&self, keys: &[String]) {
+        for keys in keys.chunks(1000) {
+            let _ = self.insist(0, || self.store.delete(keys)).await;
+        }
+    }
+
+    /// Whether the store takes a write just now.
+    pub async fn probe(&self, key: &str) -> bool {
+        self.attempt(0, 0, self.store.put(key, Vec::new(), Put::Overwrite)).await.is_ok()
+    }
+}
+
+/// At 40 MB/s, half of what one request to S3 usually gets.
+fn transfer_time(bytes: u64) -> Duration {
+    Duration::from_nanos(bytes.saturating_mul(25))
+}

@@ -1,0 +1,93 @@
+//! A checkpoint: a stretch of one node's log, sorted into one new run for each shard, in one object.
+//!
+//! It is made from log entries and nothing else, by the node itself or by whoever seals it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::cluster::Shard;
+use freshet_core::stream::{Change, Entry, Head};
+use freshet_core::{BatchNo, HashSeed, Moment, NameHash, StreamName};
+
+use crate::run::{Piece, Sizes, Table, TableWriter, Written};
+use crate::{Bucket, Lease, keys};
+
+#[derive(Debug, thiserror::Error)]
+#[error("the log has an entry for {0}, whose shard the database does not give to that node")]
+pub struct ForeignEntry(pub StreamName);
+
+pub struct Checkpoint<'a> {
+    pub seed: HashSeed,
+    pub sizes: Sizes,
+    /// The node's shards, in order.
+    pub shards: &'a [Shard],
+    /// The first batch that is not included.
+    pub end: BatchNo,
+}
+
+impl Checkpoint<'_> {
+    /// Sorts, compresses and uploads `entries`, which are in the order of the log.
+    pub async fn write(
+        &self,
+        bucket: &Bucket,
+        lease: &Lease,
+        entries: impl Iterator<Item = &Entry>,
+    ) -> Result<Vec<Written>, ForeignEntry> {
+        let mut by_shard = vec![Vec::new(); self.shards.len()];
+        for entry in entries {
+            let hash = self.seed.hash(&entry.name);
+            let at = self.shards.partition_point(|shard| shard.range.last < hash);
+            if !self.shards.get(at).is_some_and(|shard| shard.range.contains(hash)) {
+                return Err(ForeignEntry(entry.name.clone()));
+            }
+            by_shard[at].push((hash, entry));
+        }
+
+        let (mut object, mut tables, now) = (Vec::new(), Vec::new(), bucket.host().wall());
+        for (shard, entries) in self.shards.iter().zip(by_shard).filter(|(_, e)| !e.is_empty()) {
+            let obsolete =
+                |entry: &Entry| matches!(entry.change, Change::Delete { .. } | Change::Trim { .. });
+            let obsoletes = entries.iter().any(|(_, entry)| obsolete(entry)).then_some(now);
+            let rank = Moment { epoch: shard.epoch, batch: self.end };
+            let (bytes, table, index) = self.sort(entries).finish(shard.range, rank, now);
+            tables.push((Table { offset: object.len() as u64, obsoletes, ..table }, index));
+            object.extend(bytes);
+        }
+        if tables.is_empty() {
+            return Ok(Vec::new());
+        }
+
+        let (object, shares_object) = (Bytes::from(object), tables.len() > 1);
+        let id = bucket.upload(lease, keys::run_object, &object).await;
+        let written = tables.into_iter().map(|(table, index)| Written {
+            table: Table { object: id, shares_object, ..table },
+            index: Arc::new(index),
+            object: object.clone(),
+        });
+        Ok(written.collect())
+    }
+
+    fn sort(&self, mut entries: Vec<(NameHash, &Entry)>) -> TableWriter {
+        // Gathering by hash first means that names, which are far away in memory, are compared
+        // once for each stream and not for each entry.
+        entries.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.name.cmp(&b.1.name)));
+        let mut streams: Vec<_> =
+            entries.chunk_by(|a, b| a.0 == b.0 && a.1.name == b.1.name).collect();
+        streams.sort_by_cached_key(|entries| entries[0].1.name.as_str());
+
+        let (mut writer, mut scratch) = (TableWriter::new(self.sizes), Vec::new());
+        for entries in streams {
+            let fresh_start = entries.iter().rposition(|(_, entry)| entry.change.is_fresh_start());
+            let mut head = Head::default();
+            for (_, entry) in &entries[fresh_start.unwrap_or(0)..] {
+                head.apply(entry);
+                if let Some(span) = entry.change.records() {
+                    writer.records.add(Piece::of_span(span, &mut scratch));
+                }
+            }
+            let (hash, entry) = entries[0];
+            writer.end_stream(entry.name.as_str(), hash, &head);
+        }
+        writer
+    }
+}

@@ -1,0 +1,145 @@
+//! Real stores, through the `object_store` crate: an S3 bucket, or a directory that stands in.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::local::LocalFileSystem;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig};
+use tokio::runtime::Handle;
+
+use crate::{Listed, Put, Store, StoreError};
+
+pub struct Cloud {
+    objects: Arc<dyn ObjectStore>,
+    lists_in_order: bool,
+    /// Requests run here whoever makes them, since they share one pool of connections.
+    runtime: Handle,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("give the store as s3://bucket/prefix or as a directory, not as {0}")]
+    Scheme(String),
+    #[error("cannot make the store's directory: {0}")]
+    Directory(#[from] std::io::Error),
+    #[error("cannot open the store: {0}")]
+    Store(#[from] object_store::Error),
+}
+
+impl Cloud {
+    /// Opens `s3://bucket/prefix`, with settings from the `AWS_` variables, or a directory.
+    pub fn open(location: &str) -> Result<Self, OpenError> {
+        match location.split_once("://") {
+            Some(("s3", path)) => Self::s3(AmazonS3Builder::from_env(), path),
+            Some(("file", path)) => Self::directory(path),
+            None => Self::directory(location),
+            Some(_) => Err(OpenError::Scheme(location.to_owned())),
+        }
+    }
+
+    pub fn in_memory() -> Self {
+        Self::new(InMemory::new(), true)
+    }
+
+    fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<Self, OpenError> {
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
+            // This guards an upload as well as signing it would, at a tenth of the cost.
+            builder =
+                builder.with_checksum_algorithm(Checksum::CRC64NVME).with_unsigned_payload(true);
+        }
+        // Callers retry and time out by themselves, since only they know what that means.
+        let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+        let client = AmazonS3ConfigKey::Client;
+        let longest = format!("{}s", LONGEST_REQUEST.as_secs());
+        let builder = builder
+            .with_bucket_name(bucket)
+            .with_retry(once)
+            .with_config(client(ClientConfigKey::AllowHttp), "true")
+            .with_config(client(ClientConfigKey::Timeout), longest);
+        Ok(Self::new(PrefixStore::new(builder.build()?, prefix), true))
+    }
+
+    fn directory(path: &str) -> Result<Self, OpenError> {
+        std::fs::create_dir_all(path)?;
+        Ok(Self::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true), false))
+    }
+
+    fn new(objects: impl ObjectStore, lists_in_order: bool) -> Self {
+        Self { objects: Arc::new(objects), lists_in_order, runtime: Handle::current() }
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        struct Abort(tokio::task::AbortHandle);
+        impl Drop for Abort {
+            fn drop(&mut self) {
+                self.0.abort();
+            }
+        }
+        let task = self.runtime.spawn(request);
+        let _abandon = Abort(task.abort_handle());
+        task.await.map_err(|error| StoreError::Failed(error.to_string()))?.map_err(Into::into)
+    }
+}
+
+const LONGEST_REQUEST: Duration = Duration::from_secs(600);
+
+impl From<object_store::Error> for StoreError {
+    fn from(error: object_store::Error) -> Self {
+        use object_store::Error::{AlreadyExists, NotFound, Precondition};
+        match error {
+            AlreadyExists { .. } | Precondition { .. } => Self::Exists,
+            NotFound { .. } => Self::NotFound,
+            other => Self::Failed(other.to_string()),
+        }
+    }
+}
+
+#[async_trait]
+impl Store for Cloud {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        let (objects, path) = (self.objects.clone(), Path::from(key));
+        let mode = if mode == Put::IfAbsent { PutMode::Create } else { PutMode::Overwrite };
+        let put =
+            async move { objects.put_opts(&path, body.into_iter().collect(), mode.into()).await };
+        self.run(put).await.map(drop)
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        let (objects, path) = (self.objects.clone(), Path::from(key));
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        self.run(async move { objects.get_opts(&path, options).await?.bytes().await }).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        let found = self.objects.list_with_offset(Some(&folder.into()), &keys.start.into());
+        let (end, in_order) = (keys.end.to_owned(), self.lists_in_order);
+        let found = found
+            .map_ok(|object| Listed { key: object.location.into(), bytes: object.size })
+            .try_take_while(move |listed| future::ok(!in_order || listed.key < end));
+        let mut found: Vec<_> = self.run(found.try_collect()).await?;
+        found.retain(|listed| keys.start < listed.key.as_str() && listed.key.as_str() < keys.end);
+        found.sort();
+        Ok(found)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let paths: Vec<_> = keys.iter().map(|key| Ok(Path::from(key.as_str()))).collect();
+        let results = self.objects.delete_stream(stream::iter(paths).boxed());
+        let absent = |error: &_| matches!(error, &object_store::Error::NotFound { .. });
+        let results =
+            results.filter(move |result| future::ready(!result.as_ref().is_err_and(absent)));
+        self.run(results.try_for_each(|_| future::ok(()))).await
+    }
+}

@@ -1,0 +1,129 @@
+//! Finding the objects that nothing refers to, and that no future commit can.
+//!
+//! A node deletes what its own commits let go of. The sweeps here find what was left behind: by a
+//! crash, a seal, or a request that landed after its sender had given up. Each lists first and
+//! judges afterwards, so whatever it sees was written before the state that it is judged by. Keys
+//! are never used again, so a deletion is still right however late it lands.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_core::cluster::ClusterMap;
+use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch};
+use freshet_meta::Ledger;
+use futures::future::{join_all, join3};
+
+use crate::keys::{self, Log};
+use crate::mark::Mark;
+use crate::run::{Archive, Manifest, Scan};
+use crate::{Bucket, Listed, Put, ReadError};
+
+/// All that is in the bucket, but for stream objects.
+pub struct Inventory {
+    pub marks: Vec<Mark>,
+    pub(crate) slots: Vec<Listed>,
+    pub(crate) runs: Vec<Listed>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Orphans {
+    pub delete: Vec<String>,
+    /// The last slots of finished logs that still hold records. They become fences.
+    pub empty: Vec<String>,
+}
+
+impl Inventory {
+    pub async fn take(bucket: &Bucket) -> Self {
+        let (slots, runs) = (bucket.list_all(keys::LOG), bucket.list_all(keys::RUNS));
+        let (marks, slots, runs) = join3(Mark::list(bucket), slots, runs).await;
+        Self { marks, slots, runs }
+    }
+
+    /// `ledger` has everything and was taken after the inventory, and `map` is no older than that.
+    pub fn orphans(&self, ledger: &Ledger, map: &ClusterMap) -> Orphans {
+        let mut orphans = Orphans::default();
+        self.judge_slots(ledger, map, &mut orphans);
+
+        let referred: BTreeSet<_> = ledger.tables.iter().map(|row| row.key.object).collect();
+        for listed in &self.runs {
+            let Some(object) = keys::parse_run_object(&listed.key) else { continue };
+            let settled = ledger.epoch(object.node).is_none_or(|row| object.serial < row.floor);
+            if settled && !referred.contains(&object) {
+                orphans.delete.push(listed.key.clone());
+            }
+        }
+
+        let outdone =
+            |mark: &Mark| self.marks.iter().any(|other| other != mark && other.covers(mark));
+        let spent =
+            self.marks.iter().filter(|mark| ledger.epoch(mark.node).is_none() || outdone(mark));
+        orphans.delete.extend(spent.map(Mark::to_string));
+        orphans
+    }
+
+    fn judge_slots(&self, ledger: &Ledger, map: &ClusterMap, orphans: &mut Orphans) {
+        let mut logs = BTreeMap::<Log, Vec<(BatchNo, &Listed)>>::new();
+        for listed in &self.slots {
+            if let Some((log, slot)) = Log::parse_slot(&listed.key) {
+                logs.entry(log).or_default().push((slot, listed));
+            }
+        }
+        for (log, slots) in logs.into_iter().filter(|(log, _)| !map.has_stopped(log.node)) {
+            let key = |(_, listed): &(BatchNo, &Listed)| listed.key.clone();
+            if let Some(row) = ledger.epoch(log.node) {
+                orphans.delete.extend(slots.iter().filter(|(slot, _)| *slot < row.trim).map(key));
+                continue;
+            }
+            // The last slots stop a writer that wakes up next year, so they are kept for ever. The
+            // listing may be older than the fences, in which case this keeps too much, not too little.
+            let (spent, last) = slots.split_at(slots.len().saturating_sub(log.window.into()));
+            orphans.delete.extend(spent.iter().map(key));
+            orphans.empty.extend(last.iter().filter(|(_, listed)| listed.bytes > 0).map(key));
+        }
+    }
+}
+
+impl Orphans {
+    pub fn count(&self) -> usize {
+        self.delete.len() + self.empty.len()
+    }
+
+    pub async fn clear(&self, bucket: &Bucket) {
+        bucket.delete(&self.delete).await;
+        for keys in self.empty.chunks(64) {
+            join_all(keys.iter().map(|key| bucket.put(key, &[], Put::Overwrite))).await;
+        }
+    }
+}
+
+/// The stream objects of the shard with this range.
+pub async fn list_stream_objects(bucket: &Bucket, range: HashRange) -> Vec<Listed> {
+    let start = format!("{}{}", keys::STREAMS, range.start);
+    let end = format!("{}{}{}", keys::STREAMS, range.last, keys::END);
+    bucket.list(keys::STREAMS, start.as_str()..end.as_str()).await
+}
+
+/// Those of a shard's stream objects that are orphans.
+///
+/// `owner` held the shard, with this manifest, at some moment after the listing; and `floor` was
+/// its floor before the listing. Whatever anybody else wrote, no commit of theirs can follow.
+pub async fn orphaned_stream_objects(
+    archive: &Archive,
+    seed: HashSeed,
+    manifest: &Manifest,
+    listed: Vec<Listed>,
+    (owner, floor): (NodeEpoch, u64),
+) -> Result<Vec<String>, ReadError> {
+    let settled = |key: &String| {
+        keys::parse_stream_object(key).is_some_and(|o| o.node != owner || o.serial < floor)
+    };
+    let mut orphans: BTreeSet<_> = listed.into_iter().map(|o| o.key).filter(settled).collect();
+    if !orphans.is_empty() {
+        let mut scan = Scan::open(archive, seed, manifest.range, &manifest.runs, false).await?;
+        while let Some(stream) = scan.next().await? {
+            for key in stream.object_keys().iter().chain(&stream.superseded) {
+                orphans.remove(key);
+            }
+        }
+    }
+    Ok(orphans.into_iter().collect())
+}

@@ -1,0 +1,60 @@
+//! The layout of the bucket. Numbers that are listed in order are padded.
+//!
+//! ```text
+//! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
+//! runs/{object}                                       checkpoints and parts of runs
+//! streams/{name hash}-{stream}-{object}               stream objects
+//! marks/{cluster}-{node epoch}-{commits}-{position}   how far the database has been
+//! ```
+
+use freshet_core::{BatchNo, NameHash, NodeEpoch, ObjectId, StreamId};
+
+pub const LOG: &str = "log/";
+pub const RUNS: &str = "runs/";
+pub const STREAMS: &str = "streams/";
+pub const MARKS: &str = "marks/";
+
+/// Sorts after every key.
+pub(crate) const END: &str = "~";
+
+/// One node epoch's write-ahead log. The window is in its keys because the collector must know how
+/// many slots to keep long after the cluster map has forgotten the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Log {
+    pub node: NodeEpoch,
+    pub window: u16,
+}
+
+impl Log {
+    pub fn folder(self) -> String {
+        format!("{LOG}{}-{}/", self.node, self.window)
+    }
+
+    pub fn slot(self, slot: BatchNo) -> String {
+        format!("{}{:012}", self.folder(), slot.0)
+    }
+
+    pub fn parse_slot(key: &str) -> Option<(Self, BatchNo)> {
+        let (log, slot) = key.strip_prefix(LOG)?.split_once('/')?;
+        let (node, window) = log.split_once('-')?;
+        let log = Self { node: NodeEpoch(node.parse().ok()?), window: window.parse().ok()? };
+        Some((log, BatchNo(slot.parse().ok()?)))
+    }
+}
+
+pub fn run_object(object: ObjectId) -> String {
+    format!("{RUNS}{object}")
+}
+
+pub fn parse_run_object(key: &str) -> Option<ObjectId> {
+    ObjectId::parse(key.strip_prefix(RUNS)?)
+}
+
+/// Keys begin with the name's hash, so that a shard's stream objects can be listed.
+pub fn stream_object(hash: NameHash, stream: StreamId, object: ObjectId) -> String {
+    format!("{STREAMS}{hash}-{stream}-{object}")
+}
+
+pub fn parse_stream_object(key: &str) -> Option<ObjectId> {
+    ObjectId::parse(key.strip_prefix(STREAMS)?.rsplit_once('-')?.1)
+}

@@ -1,0 +1,21 @@
+//! What lives in the bucket, in the order in which a record passes through it: the write-ahead
+//! log, checkpoints, runs and stream objects, and at last the collector.
+
+mod bucket;
+pub mod checkpoint;
+mod cloud;
+pub mod collect;
+pub mod frame;
+pub mod keys;
+pub mod mark;
+pub mod merge;
+mod mint;
+pub mod run;
+mod store;
+pub mod verify;
+pub mod wal;
+
+pub use bucket::{Bucket, ReadError};
+pub use cloud::{Cloud, OpenError};
+pub use mint::{Lease, Mint};
+pub use store::{Listed, Put, Store, StoreError};

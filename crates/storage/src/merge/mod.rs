@@ -1,0 +1,176 @@
+//! Compaction: several runs of a shard become one, and large streams get objects of their own.
+
+mod spill;
+mod tiers;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::stream::Origin;
+use freshet_core::{HashRange, HashSeed, Moment, StreamName, Timestamp};
+use freshet_host::{Lane, Task};
+
+use self::spill::Spill;
+pub use self::tiers::Tiers;
+use crate::run::{Archive, Run, Scan, Sizes, Stream, Table, TableWriter, Written};
+use crate::{Lease, ReadError, keys};
+
+/// Streams wait in order behind those whose objects are being uploaded, up to these limits.
+const WAITING_STREAMS: usize = 16_384;
+const PARALLEL_SPILLS: usize = 64;
+/// The rest are found by the next merge.
+const MOST_EXPIRED: usize = 1 << 20;
+
+pub struct Merge {
+    pub archive: Arc<Archive>,
+    pub lease: Arc<Lease>,
+    pub seed: HashSeed,
+    pub sizes: Sizes,
+    /// A stream with this much in the inputs' own blocks moves it to a stream object.
+    pub stream_object_bytes: usize,
+    pub range: HashRange,
+    /// Neighbours in the manifest, oldest first.
+    pub inputs: Vec<Run>,
+    /// The first input is the shard's oldest run, so the merge sees every stream whole.
+    pub from_oldest: bool,
+}
+
+#[derive(Default)]
+pub struct Merged {
+    pub tables: Vec<Table>,
+    /// Every object that was written: to be deleted if the merge is abandoned.
+    pub created: Vec<String>,
+    /// Stream objects that the output no longer refers to: to be deleted once it is committed.
+    pub retired: Vec<String>,
+    /// Streams that seem to have expired. Only their owner can tell, and it does so in its log.
+    pub expired: Vec<StreamName>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly every stream is the large variant")]
+enum Waiting {
+    Ready(Stream),
+    Spilling { bytes: usize, task: Task<Result<spill::Spilled, ReadError>> },
+}
+
+struct Output<'a> {
+    merge: &'a Merge,
+    now: Timestamp,
+    writer: TableWriter,
+    forgotten: Moment,
+    merged: Merged,
+}
+
+impl Merge {
+    pub async fn run(&self) -> Result<Merged, ReadError> {
+        let host = self.archive.bucket().host();
+        let mut scan = Scan::open(&self.archive, self.seed, self.range, &self.inputs, true).await?;
+        let mut output = Output {
+            merge: self,
+            now: host.wall(),
+            writer: TableWriter::new(self.sizes),
+            forgotten: self.inputs[0].tables()[0].forgotten,
+            merged: Merged::default(),
+        };
+        let (mut waiting, mut spills, mut spill_bytes) = (VecDeque::new(), 0, 0);
+        loop {
+            let stream = scan.next().await?;
+            let done = stream.is_none();
+            match stream.map(|mut stream| (spill::plan(self, &mut stream), stream)) {
+                Some((Some(rewritten), stream)) => {
+                    let spill = Spill::new(self, stream, rewritten);
+                    let bytes = spill.bytes();
+                    (spills, spill_bytes) = (spills + 1, spill_bytes + bytes);
+                    waiting.push_back(Waiting::Spilling {
+                        bytes,
+                        task: host.spawn(Lane::Spare, spill.run()),
+                    });
+                }
+                Some((None, stream)) => waiting.push_back(Waiting::Ready(stream)),
+                None => {}
+            }
+            loop {
+                let crowded = waiting.len() > WAITING_STREAMS
+                    || spills > PARALLEL_SPILLS
+                    || spill_bytes > 4 * self.sizes.object_bytes;
+                let due = |next: &mut Waiting| done || crowded || matches!(next, Waiting::Ready(_));
+                match waiting.pop_front_if(due) {
+                    Some(Waiting::Ready(stream)) => output.add(stream).await?,
+                    Some(Waiting::Spilling { bytes, task }) => {
+                        (spills, spill_bytes) = (spills - 1, spill_bytes - bytes);
+                        let spilled = task.await?;
+                        output.merged.created.extend(spilled.created);
+                        output.add(spilled.stream).await?;
+                    }
+                    None => break,
+                }
+            }
+            if done {
+                return Ok(output.finish().await);
+            }
+        }
+    }
+}
+
+impl Output<'_> {
+    async fn add(&mut self, mut stream: Stream) -> Result<(), ReadError> {
+        self.merged.retired.append(&mut stream.superseded);
+        if self.merge.from_oldest {
+            // No older run is left for a tombstone to hide.
+            if let Origin::Deleted { cleared } = stream.head.origin {
+                self.forgotten = self.forgotten.max(cleared);
+                return Ok(());
+            }
+            let expired = stream.head.deadline().is_some_and(|deadline| deadline <= self.now);
+            if expired && self.merged.expired.len() < MOST_EXPIRED {
+                self.merged.expired.push(stream.name.clone());
+            }
+        }
+        for source in stream.sources {
+            match &source.block {
+                Some(block) => {
+                    spill::copy(
+                        &source.extent,
+                        &block.raw()?,
+                        &stream.head,
+                        &mut self.writer.records,
+                    )?;
+                }
+                None => self.writer.records.refer(source.extent),
+            }
+        }
+        self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
+        if self.writer.is_full() {
+            self.end_table().await;
+        }
+        Ok(())
+    }
+
+    async fn end_table(&mut self) {
+        let Merge { archive, lease, sizes, range, inputs, .. } = self.merge;
+        let writer = std::mem::replace(&mut self.writer, TableWriter::new(*sizes));
+        let (bytes, table, index) =
+            writer.finish(*range, inputs[inputs.len() - 1].rank(), self.now);
+        let object = Bytes::from(bytes);
+        let id = archive.bucket().upload(lease, keys::run_object, &object).await;
+        let written =
+            Written { table: Table { object: id, ..table }, index: Arc::new(index), object };
+        archive.admit(&written);
+        self.merged.created.push(written.table.object_key());
+        self.merged.tables.push(written.table);
+    }
+
+    async fn finish(mut self) -> Merged {
+        // A run that holds nothing still has a table, to remember what has been forgotten.
+        if !self.writer.is_empty() || self.merged.tables.is_empty() {
+            self.end_table().await;
+        }
+        let inputs = self.merge.inputs.iter().flat_map(Run::tables);
+        let obsoletes = inputs.filter_map(|table| table.obsoletes).min();
+        for table in &mut self.merged.tables {
+            table.obsoletes = obsoletes.filter(|_| !self.merge.from_oldest);
+            table.forgotten = self.forgotten;
+        }
+        self.merged
+    }
+}

@@ -1,0 +1,137 @@
+//! Moving one stream's records into stream objects, and joining those that are small.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::ObjectId;
+use freshet_core::codec::DecodeError;
+use freshet_core::stream::Head;
+use freshet_host::Event;
+use futures::TryStreamExt;
+
+use super::Merge;
+use crate::run::{Extent, Piece, RecordBlocks, Sizes, Source, Stream, decode_spans, load};
+use crate::{Bucket, Lease, ReadError, keys};
+
+/// Small objects are joined once a stream has this many, so that a byte is rewritten about twice
+/// on its way into an object of full size.
+const JOIN_AT: usize = 8;
+
+pub(super) struct Spill {
+    bucket: Bucket,
+    lease: Arc<Lease>,
+    sizes: Sizes,
+    stream: Stream,
+    /// The stream objects to be rewritten, along with all that is still in tables.
+    rewritten: BTreeSet<ObjectId>,
+}
+
+pub(super) struct Spilled {
+    pub stream: Stream,
+    pub created: Vec<String>,
+}
+
+/// Drops the extents that have been trimmed away. If the stream needs a new object, says which of
+/// its old ones go into that.
+pub(super) fn plan(merge: &Merge, stream: &mut Stream) -> Option<BTreeSet<ObjectId>> {
+    let first = stream.head.first;
+    let (mut in_tables, mut objects) = (0, BTreeMap::<ObjectId, u64>::new());
+    let mut rewritten = BTreeSet::new();
+    for Source { extent, .. } in &stream.sources {
+        match extent.object {
+            None if extent.records.end > first => in_tables += extent.bytes(),
+            None => {}
+            Some(object) => {
+                *objects.entry(object).or_default() += u64::from(extent.block.stored_bytes);
+                rewritten.extend((extent.records.start < first).then_some(object));
+            }
+        }
+    }
+    objects.retain(|_, bytes| *bytes < merge.sizes.object_bytes as u64 / 4);
+    if objects.len() >= JOIN_AT {
+        merge.archive.bucket().host().note(Event::StreamObjectsJoined);
+        rewritten.extend(objects.into_keys());
+    }
+    stream.sources.retain(|source| source.extent.records.end > first);
+    (!rewritten.is_empty() || in_tables >= merge.stream_object_bytes.max(1)).then_some(rewritten)
+}
+
+impl Spill {
+    pub fn new(merge: &Merge, stream: Stream, rewritten: BTreeSet<ObjectId>) -> Self {
+        let (bucket, lease) = (merge.archive.bucket().clone(), merge.lease.clone());
+        Self { bucket, lease, sizes: merge.sizes, stream, rewritten }
+    }
+
+    fn moves(&self, source: &Source) -> bool {
+        source.extent.object.is_none_or(|object| self.rewritten.contains(&object))
+    }
+
+    /// How much it moves.
+    pub fn bytes(&self) -> usize {
+        self.stream.sources.iter().filter(|s| self.moves(s)).map(|s| s.extent.bytes()).sum()
+    }
+
+    pub async fn run(mut self) -> Result<Spilled, ReadError> {
+        let sources = std::mem::take(&mut self.stream.sources);
+        let (moving, mut placed): (Vec<_>, Vec<_>) =
+            sources.into_iter().partition(|s| self.moves(s));
+        let mut created = Vec::new();
+        let mut blocks = RecordBlocks::new(self.sizes.stream_block_bytes);
+        let mut loads = load(&self.bucket, self.stream.hash, self.stream.head.id, moving);
+        while let Some(group) = loads.try_next().await? {
+            for (extent, block) in group {
+                copy(&extent, &block, &self.stream.head, &mut blocks)?;
+            }
+            if blocks.bytes() >= self.sizes.object_bytes {
+                let full = std::mem::replace(
+                    &mut blocks,
+                    RecordBlocks::new(self.sizes.stream_block_bytes),
+                );
+                created.push(self.upload(full, &mut placed).await);
+            }
+        }
+        drop(loads);
+        if blocks.bytes() > 0 {
+            created.push(self.upload(blocks, &mut placed).await);
+        }
+
+        placed.sort_by_key(|source| source.extent.records.start);
+        let retired: Vec<_> = self.rewritten.iter().map(|&object| self.key(object)).collect();
+        self.stream.superseded.extend(retired);
+        Ok(Spilled { stream: Stream { sources: placed, ..self.stream }, created })
+    }
+
+    fn key(&self, object: ObjectId) -> String {
+        keys::stream_object(self.stream.hash, self.stream.head.id, object)
+    }
+
+    async fn upload(&self, blocks: RecordBlocks, placed: &mut Vec<Source>) -> String {
+        let (bytes, extents) = blocks.finish();
+        let object =
+            self.bucket.upload(&self.lease, |object| self.key(object), &bytes.into()).await;
+        self.bucket.host().note(Event::StreamObjectWritten);
+        let source =
+            |extent| Source { extent: Extent { object: Some(object), ..extent }, block: None };
+        placed.extend(extents.into_iter().map(source));
+        self.key(object)
+    }
+}
+
+/// Copies those of an extent's records that have not been trimmed away.
+pub(super) fn copy(
+    extent: &Extent,
+    block: &Bytes,
+    head: &Head,
+    to: &mut RecordBlocks,
+) -> Result<(), DecodeError> {
+    if extent.records.start >= head.first {
+        to.add(Piece::of_extent(extent, block)?);
+        return Ok(());
+    }
+    let mut scratch = Vec::new();
+    for span in decode_spans(extent, block)?.into_iter().filter_map(|s| s.starting_at(head.first)) {
+        to.add(Piece::of_span(&span, &mut scratch));
+    }
+    Ok(())
+}

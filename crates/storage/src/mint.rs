@@ -1,0 +1,68 @@
+//! Hands out object IDs, and knows which of them a future commit might still refer to.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshet_core::{NodeEpoch, ObjectId};
+use parking_lot::Mutex;
+
+pub struct Mint {
+    node: NodeEpoch,
+    state: Mutex<State>,
+}
+
+struct State {
+    next: u64,
+    /// Where each open lease began.
+    leases: BTreeSet<u64>,
+}
+
+/// The right to write objects and commit them. Hold it until the commit is settled.
+pub struct Lease {
+    mint: Arc<Mint>,
+    start: u64,
+}
+
+impl Mint {
+    pub fn new(node: NodeEpoch) -> Arc<Self> {
+        Self::starting_at(node, 0)
+    }
+
+    /// For writing a sealed node's last checkpoint. The objects are named as that node's, above
+    /// any floor of its own, so they are safe for exactly as long as the seal is unfinished.
+    pub fn on_behalf_of(node: NodeEpoch, random: u64) -> Arc<Self> {
+        Self::starting_at(node, 1 << 63 | random >> 2)
+    }
+
+    fn starting_at(node: NodeEpoch, next: u64) -> Arc<Self> {
+        Arc::new(Self { node, state: Mutex::new(State { next, leases: BTreeSet::new() }) })
+    }
+
+    pub fn lease(self: &Arc<Self>) -> Arc<Lease> {
+        let mut state = self.state.lock();
+        let start = state.next;
+        state.next += 1;
+        state.leases.insert(start);
+        Arc::new(Lease { mint: self.clone(), start })
+    }
+
+    /// Objects with lower serials have been committed already, or never will be.
+    pub fn floor(&self) -> u64 {
+        let state = self.state.lock();
+        state.leases.first().copied().unwrap_or(state.next)
+    }
+}
+
+impl Lease {
+    pub(crate) fn mint(&self) -> ObjectId {
+        let mut state = self.mint.state.lock();
+        state.next += 1;
+        ObjectId { node: self.mint.node, serial: state.next - 1 }
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.mint.state.lock().leases.remove(&self.start);
+    }
+}

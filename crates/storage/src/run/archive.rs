@@ -1,0 +1,279 @@
+//! Looking things up in runs, through caches that also join requests for the same bytes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use freshet_core::codec::DecodeError;
+use freshet_core::stream::Head;
+use freshet_core::{NameHash, ObjectId, StreamName};
+use freshet_host::Lane;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, try_join_all};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::{BlockRef, Index, Manifest, Row, Table, Written};
+use crate::{Bucket, ReadError};
+
+/// Each takes a connection, and after a failover every stream is cold at once.
+const PARALLEL_GETS: usize = 1024;
+/// Adjacent blocks are fetched together up to this size.
+const COALESCED_BYTES: u64 = 4 << 20;
+/// More than this takes too long to decompress among the requests.
+const LIVE_LANE_BYTES: u64 = 128 << 10;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CacheSizes {
+    pub index_bytes: usize,
+    pub block_bytes: usize,
+    /// For objects that this node has just written, which merges and readers want next.
+    pub fresh_bytes: usize,
+    /// For blocks that readers are waiting for.
+    pub reading_bytes: usize,
+}
+
+pub struct Archive {
+    pub(super) bucket: Bucket,
+    pub(super) sizes: CacheSizes,
+    indexes: Cache<Arc<Index>>,
+    blocks: Cache<Bytes>,
+    fresh: Mutex<Fresh>,
+    gets: Arc<Semaphore>,
+    /// A permit for each KiB that a reader is waiting for.
+    pub(super) reading: Semaphore,
+}
+
+/// A value that is cached from the moment that it is asked for.
+pub(super) type Fetch<T> = Shared<BoxFuture<'static, Result<T, ReadError>>>;
+
+/// By object and offset.
+struct Cache<T>(quick_cache::sync::Cache<(ObjectId, u64), (u32, Fetch<T>), Weigher, FixedState>);
+
+#[derive(Clone)]
+struct Weigher;
+
+impl<K, T> quick_cache::Weighter<K, (u32, T)> for Weigher {
+    fn weight(&self, _: &K, (bytes, _): &(u32, T)) -> u64 {
+        u64::from(*bytes) + 512
+    }
+}
+
+impl<T: Clone> Cache<T> {
+    fn new(bytes: usize) -> Self {
+        let options = quick_cache::OptionsBuilder::new()
+            .shards(4)
+            .weight_capacity(bytes as u64)
+            .estimated_items_capacity((bytes >> 16).max(128))
+            // What is read ahead has had no hit yet, and must last until it gets one.
+            .hot_allocation(0.6)
+            .build()
+            .expect("the options are valid");
+        let (hasher, lifecycle) = Default::default();
+        Self(quick_cache::sync::Cache::with_options(options, Weigher, hasher, lifecycle))
+    }
+
+    fn get(&self, key: (ObjectId, u64)) -> Option<Fetch<T>> {
+        let (_, fetch) = self.0.get(&key)?;
+        (!matches!(fetch.peek(), Some(Err(_)))).then_some(fetch)
+    }
+}
+
+#[derive(Default)]
+struct Fresh {
+    objects: BTreeMap<ObjectId, Bytes>,
+    bytes: usize,
+}
+
+/// A block, and the object that it is in.
+#[derive(Clone)]
+pub(super) struct Address {
+    pub key: Arc<str>,
+    pub object: ObjectId,
+    /// Where the block's own offset counts from.
+    pub base: u64,
+    pub block: BlockRef,
+}
+
+impl Address {
+    pub fn in_table(table: &Table, block: BlockRef) -> Self {
+        Self { key: table.object_key().into(), object: table.object, base: table.offset, block }
+    }
+
+    fn range(&self) -> Range<u64> {
+        self.base + self.block.range().start..self.base + self.block.range().end
+    }
+
+    fn cache_key(&self) -> (ObjectId, u64) {
+        (self.object, self.range().start)
+    }
+}
+
+impl From<DecodeError> for ReadError {
+    fn from(error: DecodeError) -> Self {
+        Self::Damaged(format!("a block passes its checksum, but {error}"))
+    }
+}
+
+impl Archive {
+    pub fn new(bucket: Bucket, sizes: CacheSizes) -> Self {
+        let (indexes, blocks) = (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes));
+        let gets = Arc::new(Semaphore::new(PARALLEL_GETS));
+        let reading = Semaphore::new(sizes.reading_bytes >> 10);
+        Self { bucket, sizes, indexes, blocks, fresh: Mutex::default(), gets, reading }
+    }
+
+    pub fn bucket(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.indexes.0.weight() + self.blocks.0.weight() + self.fresh.lock().bytes as u64
+    }
+
+    /// Keeps at hand what this node has just written.
+    pub fn admit(&self, written: &Written) {
+        let Written { table, index, object } = written;
+        let ready = futures::future::ok(index.clone()).boxed().shared();
+        let _ = ready.clone().now_or_never();
+        self.indexes.0.insert((table.object, table.offset), (table.index.raw_bytes, ready));
+
+        let fresh = &mut *self.fresh.lock();
+        if object.len() <= self.sizes.fresh_bytes / 4
+            && fresh.objects.insert(table.object, object.clone()).is_none()
+        {
+            fresh.bytes += object.len();
+        }
+        while fresh.bytes > self.sizes.fresh_bytes {
+            fresh.bytes -= fresh.objects.pop_first().map_or(0, |(_, oldest)| oldest.len());
+        }
+    }
+
+    /// Lets go of what is cached of a table, and of its object unless `object_in_use`.
+    pub fn forget(&self, table: &Table, object_in_use: bool) {
+        self.indexes.0.remove(&(table.object, table.offset));
+        if !object_in_use {
+            let fresh = &mut *self.fresh.lock();
+            fresh.bytes -= fresh.objects.remove(&table.object).map_or(0, |object| object.len());
+        }
+    }
+
+    /// Starts loading the shard's filters, as far as they fit.
+    pub async fn warm(&self, manifest: &Manifest) {
+        let mut room = self.sizes.index_bytes as u64
+            - self.indexes.0.weight().min(self.sizes.index_bytes as u64);
+        let fits = |table: &&Table| {
+            room.checked_sub(table.index.raw_bytes.into()).map(|left| room = left).is_some()
+        };
+        let loads: Vec<_> = manifest.tables().filter(fits).map(|table| self.index(table)).collect();
+        futures::future::join_all(loads).await;
+    }
+
+    /// Whether the filters in memory show, with no I/O, that no run knows the name.
+    pub fn rules_out(&self, manifest: &Manifest, name: &StreamName, hash: NameHash) -> bool {
+        manifest.tables_of(name).all(|table| {
+            let index = self.indexes.get((table.object, table.offset));
+            matches!(index.as_ref().and_then(Shared::peek), Some(Ok(i)) if i.block_of(name, hash).is_none())
+        })
+    }
+
+    /// The sum of all that the shard's runs know of a name.
+    pub async fn head(
+        &self,
+        manifest: &Manifest,
+        name: &StreamName,
+        hash: NameHash,
+    ) -> Result<Head, ReadError> {
+        let rows =
+            manifest.tables_of(name).map(|table| self.row(table, name, hash, |row| row.head()));
+        let mut head = Head::default();
+        try_join_all(rows).await?.into_iter().flatten().for_each(|newer| head.absorb(newer));
+        Ok(head)
+    }
+
+    /// Some part of the table's row for `name`, if it has one.
+    pub(super) async fn row<T>(
+        &self,
+        table: &Table,
+        name: &StreamName,
+        hash: NameHash,
+        part: impl FnOnce(Row) -> Result<T, DecodeError>,
+    ) -> Result<Option<T>, ReadError> {
+        let Some(block) = self.index(table).await?.block_of(name, hash) else { return Ok(None) };
+        let block = self.blocks(&[Address::in_table(table, block)]).remove(0).await?;
+        Ok(Row::find(&block, name.as_str())?.map(part).transpose()?)
+    }
+
+    fn index(&self, table: &Table) -> Fetch<Arc<Index>> {
+        let key = (table.object, table.offset);
+        self.indexes.get(key).unwrap_or_else(|| {
+            let fetch = self.fetch(vec![Address::in_table(table, table.index)]);
+            let decode = async move { Ok(Arc::new(Index::decode(&fetch.await?[0])?)) };
+            let index = decode.boxed().shared();
+            self.indexes.0.insert(key, (table.index.raw_bytes, index.clone()));
+            index
+        })
+    }
+
+    pub(super) fn is_cached(&self, address: &Address) -> bool {
+        self.blocks.get(address.cache_key()).is_some()
+    }
+
+    /// Starts fetching those of the blocks that are not cached, with one GET for neighbours.
+    pub(super) fn blocks(&self, addresses: &[Address]) -> Vec<Fetch<Bytes>> {
+        let mut fetches = Vec::with_capacity(addresses.len());
+        while let [first, rest @ ..] = &addresses[fetches.len()..] {
+            if let Some(cached) = self.blocks.get(first.cache_key()) {
+                fetches.push(cached);
+                continue;
+            }
+            let mut group = vec![first.clone()];
+            let mut range = first.range();
+            for next in rest {
+                let adjacent = next.object == first.object && next.range().start == range.end;
+                if !adjacent || range.end - range.start >= COALESCED_BYTES || self.is_cached(next) {
+                    break;
+                }
+                range.end = next.range().end;
+                group.push(next.clone());
+            }
+            let together = self.fetch(group.clone()).shared();
+            for (at, address) in group.iter().enumerate() {
+                let block = together.clone().map(move |all| Ok(all?[at].clone())).boxed().shared();
+                self.blocks.0.insert(address.cache_key(), (address.block.raw_bytes, block.clone()));
+                fetches.push(block);
+            }
+        }
+        fetches
+    }
+
+    /// Starts fetching adjacent blocks of one object.
+    fn fetch(&self, group: Vec<Address>) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
+        let range = group[0].range().start..group[group.len() - 1].range().end;
+        let raw_bytes: u64 = group.iter().map(|address| u64::from(address.block.raw_bytes)).sum();
+        let lane = if raw_bytes > LIVE_LANE_BYTES { Lane::Bulk } else { Lane::Live };
+        let (bucket, fresh) = (self.bucket.clone(), self.fresh(group[0].object, range.clone()));
+        let gets = self.gets.clone();
+        let fetch = async move {
+            let origin = group[0].block.range().start;
+            let open = |bytes: Bytes| group.iter().map(|a| a.block.open(&bytes, origin)).collect();
+            match fresh.and_then(open) {
+                Some(blocks) => Ok(blocks),
+                None => {
+                    let _turn = gets.acquire().await;
+                    bucket.read(&group[0].key, range, open).await
+                }
+            }
+        };
+        self.bucket.host().spawn(lane, fetch).boxed()
+    }
+
+    /// A part of an object that this node wrote not long ago.
+    pub(super) fn fresh(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        let fresh = self.fresh.lock();
+        let object = fresh.objects.get(&object)?;
+        Some(object.slice_ref(object.get(range.start as usize..range.end as usize)?))
+    }
+}

@@ -1,0 +1,57 @@
+//! Blocks: the unit of compression, of checksums and of caching.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
+
+const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Where a block lies in its table or stream object, and what it must hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockRef {
+    pub offset: u32,
+    pub stored_bytes: u32,
+    pub raw_bytes: u32,
+    pub checksum: u32,
+}
+
+impl BlockRef {
+    /// Compresses `raw` onto the end of `object`.
+    pub(super) fn write(raw: &[u8], object: &mut Vec<u8>) -> Self {
+        let stored = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw));
+        let stored = stored.expect("any bytes can be compressed");
+        let small = |bytes: usize| u32::try_from(bytes).expect("no table nears 4 GiB");
+        let offset = small(object.len());
+        object.extend_from_slice(&stored);
+        let checksum = crc32c::crc32c(&stored);
+        Self { offset, stored_bytes: small(stored.len()), raw_bytes: small(raw.len()), checksum }
+    }
+
+    pub(crate) fn range(self) -> Range<u64> {
+        self.offset.into()..u64::from(self.offset) + u64::from(self.stored_bytes)
+    }
+
+    /// Finds the block in `bytes`, which begin at `origin`, if it is there and sound.
+    pub(super) fn stored(self, bytes: &[u8], origin: u64) -> Option<&[u8]> {
+        let start = usize::try_from(u64::from(self.offset).checked_sub(origin)?).ok()?;
+        let stored = bytes.get(start..)?.get(..self.stored_bytes as usize)?;
+        (crc32c::crc32c(stored) == self.checksum).then_some(stored)
+    }
+
+    /// The same, decompressed.
+    pub fn open(self, bytes: &[u8], origin: u64) -> Option<Bytes> {
+        let stored = self.stored(bytes, origin)?;
+        let size = self.raw_bytes as usize;
+        let raw = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(stored, size)).ok()?;
+        (raw.len() == size).then(|| raw.into())
+    }
+}

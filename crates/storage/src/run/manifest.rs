@@ -1,0 +1,85 @@
+//! A shard's list of runs.
+
+use std::sync::Arc;
+
+use freshet_core::codec::{DecodeError, Versioned};
+use freshet_core::{HashRange, Moment, StreamName};
+use freshet_meta::TableRow;
+
+use super::Table;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Manifest {
+    pub range: HashRange,
+    /// Oldest first.
+    pub runs: Vec<Run>,
+}
+
+/// At least one table, in the order of their names. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run(Arc<[Table]>);
+
+impl Run {
+    pub fn new(tables: Vec<Table>) -> Self {
+        assert!(!tables.is_empty());
+        Self(tables.into())
+    }
+
+    pub fn tables(&self) -> &[Table] {
+        &self.0
+    }
+
+    pub fn rank(&self) -> Moment {
+        self.0[0].rank
+    }
+
+    /// About how much of it belongs to a shard with this range.
+    pub fn bytes_in(&self, range: HashRange) -> u64 {
+        let bytes: u64 = self.0.iter().map(Table::bytes).sum();
+        (bytes as f64 * range.share() / self.0[0].hashes.share()) as u64
+    }
+
+    fn table_of(&self, name: &StreamName) -> Option<&Table> {
+        let after = self.0.partition_point(|table| *table.first_name <= *name.as_str());
+        Some(&self.0[after.checked_sub(1)?])
+    }
+}
+
+impl Manifest {
+    /// Builds the manifest of the shard with this range from those of `rows` that are its own.
+    pub fn from_rows(range: HashRange, rows: &[TableRow]) -> Result<Self, DecodeError> {
+        let own = rows.iter().filter(|row| row.key.shard == range.start);
+        let mut tables =
+            own.map(|row| Table::from_bytes(&row.table)).collect::<Result<Vec<_>, _>>()?;
+        tables.sort_by(|a, b| (a.rank, &a.first_name).cmp(&(b.rank, &b.first_name)));
+        let runs = tables.chunk_by(|a, b| a.rank == b.rank).map(|run| Run::new(run.to_vec()));
+        Ok(Self { range, runs: runs.collect() })
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.runs.iter().flat_map(Run::tables)
+    }
+
+    /// The one table of each run that could hold `name`, oldest first.
+    pub(super) fn tables_of(&self, name: &StreamName) -> impl DoubleEndedIterator<Item = &Table> {
+        self.runs.iter().filter_map(move |run| run.table_of(name))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.bytes_in(self.range)).sum()
+    }
+
+    /// Every deletion that has left no tombstone came before this moment.
+    pub fn forgotten(&self) -> Moment {
+        self.runs.first().map(|oldest| oldest.0[0].forgotten).unwrap_or_default()
+    }
+
+    /// The manifest with `output` in the place of `inputs`, or at the end if there are none.
+    pub fn with(&self, inputs: &[Run], output: Run) -> Self {
+        let mut runs = self.runs.clone();
+        runs.retain(|run| !inputs.iter().any(|input| input.rank() == run.rank()));
+        runs.insert(runs.partition_point(|run| run.rank() < output.rank()), output);
+        assert!(runs.is_sorted_by(|a, b| a.rank() < b.rank()), "two runs share a rank");
+        Self { range: self.range, runs }
+    }
+}

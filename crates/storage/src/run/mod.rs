@@ -1,0 +1,38 @@
+//! Runs: immutable, sorted by name, each the sum of one stretch of a shard's log.
+//!
+//! A run is one or more *tables*, each for a range of names. A table is a part of an object:
+//!
+//! ```text
+//! record blocks | directory blocks | index
+//! ```
+//!
+//! The index holds a filter and the first name of each directory block. A directory row holds a
+//! stream's head and its *extents*, which say where its records are: in this table's record blocks,
+//! or in stream objects. Whatever points to a block also holds its checksum, from SQL downwards.
+
+mod archive;
+mod block;
+mod directory;
+mod index;
+mod manifest;
+mod records;
+mod replay;
+mod scan;
+mod source;
+mod table;
+mod writer;
+
+pub use archive::{Archive, CacheSizes};
+pub use block::BlockRef;
+pub use directory::{Extent, Row};
+pub use index::Index;
+pub use manifest::{Manifest, Run};
+pub use records::decode_spans;
+pub(crate) use records::{Piece, RecordBlocks};
+pub use replay::Replay;
+pub(crate) use scan::{Scan, Stream};
+use source::Block;
+pub(crate) use source::{Source, load};
+pub use table::Table;
+pub(crate) use writer::TableWriter;
+pub use writer::{Sizes, Written};

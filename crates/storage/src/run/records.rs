@@ -1,0 +1,115 @@
+//! Records in blocks. Each span is a timestamp and its bodies; its numbers are in the extent.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use freshet_core::codec::{self, DecodeError};
+use freshet_core::{Seq, Span, Timestamp};
+
+use super::{BlockRef, Extent};
+
+/// Encoded spans on their way from one block to another. They are moved without being decoded.
+pub(crate) struct Piece<'a> {
+    pub records: Range<Seq>,
+    pub latest: Timestamp,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Piece<'a> {
+    pub fn of_span(span: &Span, scratch: &'a mut Vec<u8>) -> Self {
+        scratch.clear();
+        codec::encode(&(span.timestamp, span.bodies.packed()), scratch);
+        Self { records: span.first..span.end(), latest: span.timestamp, bytes: scratch }
+    }
+
+    pub fn of_extent(extent: &Extent, block: &'a [u8]) -> Result<Self, DecodeError> {
+        let within = extent.within.start as usize..extent.within.end as usize;
+        let bytes = block.get(within).ok_or(DecodeError::Malformed)?;
+        Ok(Self { records: extent.records.clone(), latest: extent.latest, bytes })
+    }
+}
+
+/// The spans of an extent. They share the memory of `block`.
+pub fn decode_spans(extent: &Extent, block: &Bytes) -> Result<Vec<Span>, DecodeError> {
+    let mut rest = Piece::of_extent(extent, block)?.bytes;
+    let (mut spans, mut first) = (Vec::new(), extent.records.start);
+    while !rest.is_empty() {
+        let (timestamp, packed) = codec::take(&mut rest)?;
+        let span = Span { first, timestamp, bodies: block.slice_ref(packed).try_into()? };
+        first = span.end();
+        spans.push(span);
+    }
+    if first == extent.records.end { Ok(spans) } else { Err(DecodeError::Malformed) }
+}
+
+/// Packs pieces into blocks, for a table or for a stream object.
+pub(crate) struct RecordBlocks {
+    block_bytes: usize,
+    stored: Vec<u8>,
+    open: Vec<u8>,
+    extents: Vec<Extent>,
+    /// The extents from here on that have no object lie in the open block.
+    first_open: usize,
+    /// The extents from here on are the current stream's.
+    first_own: usize,
+}
+
+impl RecordBlocks {
+    pub fn new(block_bytes: usize) -> Self {
+        let (stored, open, extents) = Default::default();
+        Self { block_bytes, stored, open, extents, first_open: 0, first_own: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.stored.len() + self.open.len()
+    }
+
+    pub fn add(&mut self, piece: Piece) {
+        if !self.open.is_empty() && self.open.len() + piece.bytes.len() > self.block_bytes {
+            self.close_block();
+        }
+        let start = self.open.len() as u32;
+        self.open.extend_from_slice(piece.bytes);
+        let end = self.open.len() as u32;
+        match self.extents[self.first_open.max(self.first_own)..].last_mut() {
+            Some(last) if last.object.is_none() && last.records.end == piece.records.start => {
+                (last.records.end, last.latest, last.within.end) =
+                    (piece.records.end, piece.latest, end);
+            }
+            _ => self.extents.push(Extent {
+                records: piece.records,
+                latest: piece.latest,
+                object: None,
+                block: BlockRef::default(),
+                within: start..end,
+            }),
+        }
+    }
+
+    /// Lists records that stay where they are, in a stream object.
+    pub fn refer(&mut self, extent: Extent) {
+        assert!(extent.object.is_some());
+        self.extents.push(extent);
+    }
+
+    /// Ends the current stream, and says which of the finished extents are its own.
+    pub fn end_stream(&mut self) -> Range<usize> {
+        std::mem::replace(&mut self.first_own, self.extents.len())..self.extents.len()
+    }
+
+    pub fn finish(mut self) -> (Vec<u8>, Vec<Extent>) {
+        if !self.open.is_empty() {
+            self.close_block();
+        }
+        (self.stored, self.extents)
+    }
+
+    fn close_block(&mut self) {
+        let block = BlockRef::write(&self.open, &mut self.stored);
+        self.open.clear();
+        for extent in self.extents[self.first_open..].iter_mut().filter(|e| e.object.is_none()) {
+            extent.block = block;
+        }
+        self.first_open = self.extents.len();
+    }
+}

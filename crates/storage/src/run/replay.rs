@@ -1,0 +1,120 @@
+//! Reading a stream's records out of runs and stream objects.
+
+use std::ops::Range;
+
+use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp};
+use futures::future::try_join_all;
+
+use super::archive::Address;
+use super::{Archive, Extent, Manifest, Table, decode_spans};
+use crate::{ReadError, keys};
+
+/// Enough in flight to keep 400 MB/s coming from a store that takes 150 ms to answer.
+const READ_AHEAD_BYTES: usize = 64 << 20;
+/// A stream that was written a little at a time has a block in many runs.
+const MOST_BLOCKS: usize = 64;
+
+pub struct Replay<'a> {
+    pub manifest: &'a Manifest,
+    pub name: &'a StreamName,
+    pub hash: NameHash,
+    pub stream: StreamId,
+    /// The manifest must hold all of these.
+    pub records: Range<Seq>,
+    /// Skip the records that are older.
+    pub since: Timestamp,
+    /// Stop after about this much.
+    pub bytes: usize,
+}
+
+type Located<'a> = (&'a Table, Extent);
+
+impl<'a> Replay<'a> {
+    /// The first of the records. There are none only if all are older than `since`.
+    pub async fn read(&self, archive: &Archive) -> Result<Vec<Span>, ReadError> {
+        let mut extents = self.locate(archive).await?;
+        extents.retain(|(_, extent)| extent.latest >= self.since);
+        let (now, later) = extents.split_at(prefix(&extents, self.bytes));
+        let addresses = self.addresses(now);
+        let bytes: usize = now.iter().map(|(_, extent)| extent.block.raw_bytes as usize).sum();
+        let kibibytes = bytes.min(archive.sizes.reading_bytes) >> 10;
+        let _room = archive.reading.acquire_many(kibibytes as u32).await;
+
+        // Finding its first block waiting shows that a reader is working through the stream.
+        let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
+        let fetches = archive.blocks(&addresses);
+        let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
+        let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 8));
+        archive.blocks(&self.addresses(&later[..ahead]));
+
+        let mut spans = Vec::new();
+        for ((_, extent), block) in now.iter().zip(try_join_all(fetches).await?) {
+            let wanted =
+                |span: &Span| span.timestamp >= self.since && span.first < self.records.end;
+            let found = decode_spans(extent, &block)?.into_iter().filter(wanted);
+            spans.extend(found.filter_map(|span| span.starting_at(self.records.start)));
+        }
+        Ok(spans)
+    }
+
+    /// Where the records are, in order, with none missing.
+    async fn locate(&self, archive: &Archive) -> Result<Vec<Located<'a>>, ReadError> {
+        // A reader that is a little behind needs only the newest runs, which are still in memory.
+        let tables: Vec<_> = self.manifest.tables_of(self.name).collect();
+        let cold = tables.iter().rposition(|table| archive.fresh(table.object, 0..0).is_none());
+        let (older, newer) = tables.split_at(cold.map_or(0, |newest| newest + 1));
+        let mut extents = self.extents(archive, newer).await?;
+        if extents.first().is_none_or(|(_, oldest)| oldest.records.start > self.records.start) {
+            extents.splice(..0, self.extents(archive, older).await?);
+        }
+        let mut next = self.records.start;
+        for (_, extent) in &extents {
+            if extent.records.contains(&next) {
+                next = extent.records.end;
+            }
+        }
+        if next < self.records.end {
+            return Err(ReadError::Damaged(format!("no run holds record {next} of {}", self.name)));
+        }
+        Ok(extents)
+    }
+
+    async fn extents(
+        &self,
+        archive: &Archive,
+        tables: &[&'a Table],
+    ) -> Result<Vec<Located<'a>>, ReadError> {
+        let rows = tables.iter().map(|table| {
+            archive.row(table, self.name, self.hash, |row| {
+                if row.stream == self.stream { row.extents() } else { Ok(Vec::new()) }
+            })
+        });
+        let rows = tables.iter().zip(try_join_all(rows).await?);
+        let extents =
+            rows.flat_map(|(&table, row)| row.into_iter().flatten().map(move |e| (table, e)));
+        let Range { start, end } = self.records;
+        Ok(extents.filter(|(_, e)| start < e.records.end && e.records.start < end).collect())
+    }
+
+    fn addresses(&self, extents: &[Located]) -> Vec<Address> {
+        let address = |(table, extent): &Located| match extent.object {
+            None => Address::in_table(table, extent.block),
+            Some(object) => {
+                let key = keys::stream_object(self.hash, self.stream, object).into();
+                Address { key, object, base: 0, block: extent.block }
+            }
+        };
+        extents.iter().map(address).collect()
+    }
+}
+
+/// How many of the extents it takes to reach `bytes`.
+fn prefix(extents: &[Located], bytes: usize) -> usize {
+    let mut sum = 0;
+    let short = |(_, extent): &&Located| {
+        let before = sum;
+        sum += extent.bytes();
+        before < bytes
+    };
+    extents.iter().take(MOST_BLOCKS).take_while(short).count()
+}

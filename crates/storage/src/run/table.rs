@@ -1,0 +1,66 @@
+//! What SQL knows of a table: where it is, and enough to plan merges without reading it.
+
+use std::ops::Range;
+
+use freshet_core::codec::Versioned;
+use freshet_core::{HashRange, Moment, NameHash, ObjectId, Timestamp};
+use freshet_meta::{TableKey, TableRow};
+use serde::{Deserialize, Serialize};
+
+use super::BlockRef;
+use crate::keys;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    pub object: ObjectId,
+    /// Where the table begins in its object. Its blocks count from there.
+    pub offset: u64,
+    /// Where its directory begins.
+    pub directory: u32,
+    /// Its last block.
+    pub index: BlockRef,
+    /// Of all its bytes, for those who read it whole.
+    pub checksum: u32,
+    /// Where its run's stretch of the log ends. This tells runs apart, and orders them.
+    pub rank: Moment,
+    /// No name in it sorts before this one, and every name in the run's earlier tables does.
+    pub first_name: Box<str>,
+    /// The shard that it was written for, which may since have split.
+    pub hashes: HashRange,
+    pub written: Timestamp,
+    /// Other shards' tables lie in the same object.
+    pub shares_object: bool,
+    /// Since when its run has deleted or trimmed records that may still be stored.
+    pub obsoletes: Option<Timestamp>,
+    /// No stream that was created in it expires before this.
+    pub expires: Option<Timestamp>,
+    /// Every tombstone that has been dropped from its run came before this.
+    pub forgotten: Moment,
+}
+
+impl Versioned for Table {
+    const VERSION: u8 = 1;
+}
+
+impl Table {
+    pub fn bytes(&self) -> u64 {
+        self.index.range().end
+    }
+
+    pub fn key(&self, shard: NameHash) -> TableKey {
+        TableKey { shard, object: self.object }
+    }
+
+    pub fn row(&self, shard: NameHash) -> TableRow {
+        TableRow { key: self.key(shard), table: self.to_bytes() }
+    }
+
+    pub(crate) fn object_key(&self) -> String {
+        keys::run_object(self.object)
+    }
+
+    /// Where a part of the table lies in its object.
+    pub(crate) fn locate(&self, part: Range<u64>) -> Range<u64> {
+        self.offset.saturating_add(part.start)..self.offset.saturating_add(part.end)
+    }
+}

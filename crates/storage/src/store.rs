@@ -1,0 +1,44 @@
+//! What Freshet asks of an object store.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Each call is one attempt. A write that fails may have taken effect, or may take effect later.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError>;
+
+    /// A range that reaches past the end is cut short.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError>;
+
+    /// The objects in `folder` whose keys lie strictly between the ends of `keys`, in order.
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError>;
+
+    /// Keys that are absent are no error.
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Put {
+    IfAbsent,
+    Overwrite,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Listed {
+    pub key: String,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Proves nothing: clients also report a conflict that they gave up on in this way.
+    #[error("the object exists already")]
+    Exists,
+    #[error("the object does not exist")]
+    NotFound,
+    #[error("{0}")]
+    Failed(String),
+}

@@ -1,0 +1,84 @@
+//! Reading all of one shard, to see that every checksum holds and no stream has a gap.
+
+use std::collections::BTreeSet;
+
+use freshet_core::HashSeed;
+use freshet_core::stream::Origin;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::run::{Archive, Manifest, Scan, Stream, decode_spans, load};
+use crate::{Bucket, ReadError};
+
+const PARALLEL_STREAMS: usize = 32;
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub streams: u64,
+    pub records: u64,
+    /// The bodies of the records that can be read, before compression.
+    pub live_bytes: u64,
+    pub problems: Vec<String>,
+    /// The stream objects that the shard refers to.
+    pub stream_objects: BTreeSet<String>,
+}
+
+impl Findings {
+    pub fn add(&mut self, mut other: Self) {
+        self.streams += other.streams;
+        self.records += other.records;
+        self.live_bytes += other.live_bytes;
+        self.problems.append(&mut other.problems);
+        self.stream_objects.extend(other.stream_objects);
+    }
+}
+
+/// Fails with [`ReadError::Gone`] if a merge gets in the way.
+pub async fn shard(
+    archive: &Archive,
+    seed: HashSeed,
+    manifest: &Manifest,
+) -> Result<Findings, ReadError> {
+    let scan = Scan::open(archive, seed, manifest.range, &manifest.runs, true).await?;
+    let streams = stream::try_unfold(scan, |mut scan| async move {
+        Ok(scan.next().await?.map(|stream| (stream, scan)))
+    });
+    let checks = streams.map_ok(|stream| check(archive.bucket(), stream));
+    let mut checks = checks.try_buffer_unordered(PARALLEL_STREAMS).boxed();
+    let mut findings = Findings::default();
+    while let Some(found) = checks.try_next().await? {
+        findings.add(found);
+    }
+    Ok(findings)
+}
+
+async fn check(bucket: &Bucket, stream: Stream) -> Result<Findings, ReadError> {
+    let stream_objects = stream.object_keys().into_iter().chain(stream.superseded).collect();
+    let mut findings = Findings { stream_objects, ..Findings::default() };
+    let Stream { name, hash, head, sources, .. } = stream;
+    match head.origin {
+        Origin::Created(_) => findings.streams = 1,
+        Origin::Deleted { .. } => return Ok(findings),
+        Origin::Earlier => findings.problems.push(format!("{name} was never created")),
+    }
+    let (mut next, mut latest) = (head.first, Default::default());
+    let mut loads = load(bucket, hash, head.id, sources);
+    while let Some(group) = loads.try_next().await? {
+        for (extent, block) in group {
+            for span in
+                decode_spans(&extent, &block)?.into_iter().filter_map(|s| s.starting_at(head.first))
+            {
+                if span.first != next || span.timestamp < latest {
+                    findings.problems.push(format!("{name} is out of order at record {next}"));
+                }
+                (next, latest) = (span.end(), span.timestamp);
+                findings.records += span.bodies.count();
+                findings.live_bytes +=
+                    span.bodies.iter().map(|body| body.len() as u64).sum::<u64>();
+            }
+        }
+    }
+    if next != head.next {
+        findings.problems.push(format!("{name} ends at {next}, and should at {}", head.next));
+    }
+    Ok(findings)
+}

@@ -1,0 +1,14 @@
+//! The write-ahead log: one object per batch, each carrying the earlier batches still in doubt.
+//!
+//! The *durable prefix* is the first batch that no landed object covers. A writer never starts a
+//! slot a whole window past it, which is what lets a sealer stop the writer with that many fences.
+
+mod object;
+mod seal;
+mod slot;
+mod window;
+
+pub use object::{Contents, SlotObject, decode_batch, encode_batch};
+pub use seal::Inquest;
+pub use slot::{Landing, write_slot};
+pub use window::Window;

@@ -1,0 +1,128 @@
+//! The format of a write-ahead object: a preamble, a header and the batches, each in its own frame
+//! so that damage to one spares the others. A fence is an empty object.
+
+use bytes::Bytes;
+use freshet_core::codec::{self, DecodeError};
+use freshet_core::stream::Entry;
+use freshet_core::{BatchNo, NodeEpoch};
+use serde::{Deserialize, Serialize};
+
+use crate::frame;
+
+const MAGIC_AND_VERSION: [u8; 4] = *b"FWL1";
+/// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
+/// so that no flipped bit can make a whole object pass for a torn one.
+const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    node: NodeEpoch,
+    slot: BatchNo,
+    durable: BatchNo,
+    /// Each batch's number and the size of its frame.
+    batches: Vec<(BatchNo, usize)>,
+}
+
+/// The bytes for one slot. They are the same at every attempt.
+#[derive(Clone, Debug)]
+pub struct SlotObject {
+    pub slot: BatchNo,
+    pub covers: Vec<BatchNo>,
+    pub(super) body: Vec<Bytes>,
+}
+
+impl SlotObject {
+    pub(super) fn new(
+        node: NodeEpoch,
+        slot: BatchNo,
+        durable: BatchNo,
+        batches: Vec<(BatchNo, Bytes)>,
+    ) -> Self {
+        let sizes = batches.iter().map(|(number, frame)| (*number, frame.len())).collect();
+        let mut header = Vec::new();
+        frame::write(&mut header, |bytes| {
+            codec::encode(&Header { node, slot, durable, batches: sizes }, bytes);
+        });
+        let (covers, frames): (_, Vec<_>) = batches.into_iter().unzip();
+        let length = PREAMBLE_BYTES + header.len() + frames.iter().map(Bytes::len).sum::<usize>();
+        let mut front = Vec::with_capacity(PREAMBLE_BYTES + header.len());
+        frame::write(&mut front, |bytes| {
+            bytes.extend(MAGIC_AND_VERSION);
+            bytes.extend((length as u64).to_le_bytes());
+        });
+        front.extend(header);
+        Self { slot, covers, body: std::iter::once(front.into()).chain(frames).collect() }
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        self.body.concat().into()
+    }
+}
+
+/// What was found in a slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Contents {
+    Fence,
+    /// An upload that broke off. Its writer cannot have counted it, so it covers nothing.
+    Torn,
+    /// It may have covered any batch up to its own.
+    Unreadable,
+    Batches {
+        /// The writer's durable prefix when it cut this slot.
+        durable: BatchNo,
+        /// `None` for one that fails its checksum.
+        batches: Vec<(BatchNo, Option<Bytes>)>,
+    },
+}
+
+impl Contents {
+    pub fn parse(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Self {
+        match object.len() {
+            0 => Self::Fence,
+            1..PREAMBLE_BYTES => Self::Torn,
+            _ => Self::parse_whole(node, slot, object).unwrap_or(Self::Unreadable),
+        }
+    }
+
+    fn parse_whole(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Option<Self> {
+        let preamble = frame::read(&object.slice(..PREAMBLE_BYTES))?;
+        let length =
+            u64::from_le_bytes(preamble.strip_prefix(&MAGIC_AND_VERSION)?.try_into().ok()?);
+        if (object.len() as u64) < length {
+            return Some(Self::Torn);
+        }
+        let rest = object.slice(PREAMBLE_BYTES..);
+        let header: Header = codec::decode(&frame::read(&rest)?).ok()?;
+        let in_place = header.node == node && header.slot == slot && header.durable <= slot;
+        let mut rest = in_place.then_some(rest.slice(frame::size(&rest)?..))?;
+        let mut batches = Vec::new();
+        for (number, size) in header.batches {
+            let frame = (number <= slot && size <= rest.len()).then(|| rest.split_to(size))?;
+            batches.push((number, frame::read(&frame)));
+        }
+        Some(Self::Batches { durable: header.durable, batches })
+    }
+
+    pub(super) fn is_damaged(&self) -> bool {
+        match self {
+            Self::Fence | Self::Torn => false,
+            Self::Unreadable => true,
+            Self::Batches { batches, .. } => batches.iter().any(|(_, batch)| batch.is_none()),
+        }
+    }
+}
+
+/// The frame of a batch, made once however many objects carry it.
+pub fn encode_batch(entries: &[Entry]) -> Bytes {
+    let mut batch = Vec::with_capacity(entries.iter().map(Entry::bytes).sum());
+    frame::write(&mut batch, |bytes| entries.iter().for_each(|entry| codec::encode(entry, bytes)));
+    batch.into()
+}
+
+/// Adds the entries in the payload of a batch's frame to `entries`.
+pub fn decode_batch(mut batch: &[u8], entries: &mut Vec<Entry>) -> Result<(), DecodeError> {
+    while !batch.is_empty() {
+        entries.push(codec::take(&mut batch)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Reading a sealed node's log, and fencing it so that its end can never move again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use freshet_core::BatchNo;
+use freshet_core::stream::Entry;
+use freshet_host::{Backoff, Event};
+use futures::{StreamExt, stream};
+
+use super::{Contents, decode_batch};
+use crate::bucket::READS_BEFORE_DAMAGE;
+use crate::keys::{self, Log};
+use crate::{Bucket, Put};
+
+const PARALLEL_READS: usize = 512;
+
+/// What is known of a log, from its trim point on.
+#[derive(Clone)]
+pub struct Inquest {
+    log: Log,
+    trim: BatchNo,
+    slots: BTreeMap<BatchNo, Contents>,
+}
+
+impl Inquest {
+    /// Reads the slots that a listing shows. The listing only saves time: any slot that matters
+    /// and that it missed is found by [`fence`](Self::fence).
+    pub async fn open(bucket: &Bucket, log: Log, trim: BatchNo) -> Self {
+        let folder = log.folder();
+        let after = trim.0.checked_sub(1).map_or(folder.clone(), |slot| log.slot(BatchNo(slot)));
+        let listed = bucket.list(&folder, after.as_str()..keys::END).await;
+        let slots = listed.iter().filter_map(|o| Some((Log::parse_slot(&o.key)?.1, o.bytes)));
+        let mut this = Self { log, trim, slots: BTreeMap::new() };
+        this.read(bucket, slots.collect()).await;
+        this
+    }
+
+    /// Takes every slot that the writer could still use. Returns whether that turned up more data.
+    pub async fn fence(&mut self, bucket: &Bucket) -> bool {
+        let before = (self.end(), self.first_unreadable());
+        loop {
+            let (end, log) = (self.end(), self.log);
+            let open = (end.0..end.0 + u64::from(log.window)).map(BatchNo);
+            let open: Vec<_> = open.filter(|slot| !self.slots.contains_key(slot)).collect();
+            if open.is_empty() {
+                break;
+            }
+            let fences =
+                open.into_iter().map(|slot| async move { (slot, take(bucket, log, slot).await) });
+            self.slots.extend(futures::future::join_all(fences).await);
+            if self.end() > end {
+                bucket.host().note(Event::FencedAgain);
+            }
+        }
+        // Before calling a batch lost, ask for every object that could hold it.
+        let doubtful = self.first_unreadable().0..self.end().0;
+        let unread = doubtful.map(BatchNo).filter(|slot| !self.slots.contains_key(slot));
+        self.read(bucket, unread.map(|slot| (slot, 0)).collect()).await;
+        before != (self.end(), self.first_unreadable())
+    }
+
+    async fn read(&mut self, bucket: &Bucket, slots: Vec<(BatchNo, u64)>) {
+        let log = self.log;
+        let reads = stream::iter(slots).map(|(slot, bytes)| async move {
+            Some((slot, read(bucket, log, slot, bytes).await?))
+        });
+        let found: Vec<_> = reads.buffer_unordered(PARALLEL_READS).collect().await;
+        self.slots.extend(found.into_iter().flatten());
+    }
+
+    /// The durable prefix at its furthest: the writer cannot have acknowledged this batch.
+    pub fn end(&self) -> BatchNo {
+        let mut end = self.trim;
+        let mut covered = Vec::new();
+        for (&slot, contents) in &self.slots {
+            match contents {
+                Contents::Fence | Contents::Torn => {}
+                Contents::Unreadable => end = end.max(slot + 1),
+                Contents::Batches { durable, batches } => {
+                    end = end.max(*durable);
+                    covered.extend(batches.iter().map(|(number, _)| *number));
+                }
+            }
+        }
+        covered.sort_unstable();
+        covered.into_iter().fold(end, |end, batch| if batch == end { end + 1 } else { end })
+    }
+
+    /// The sound batches from the trim point on, up to the first that no object can supply.
+    fn batches(&self) -> Vec<&Bytes> {
+        let mut sound = BTreeMap::new();
+        for contents in self.slots.values() {
+            if let Contents::Batches { batches, .. } = contents {
+                sound.extend(batches.iter().filter_map(|(n, batch)| Some((n.0, batch.as_ref()?))));
+            }
+        }
+        (self.trim.0..).map_while(|number| sound.get(&number).copied()).collect()
+    }
+
+    fn first_unreadable(&self) -> BatchNo {
+        self.trim + self.batches().len() as u64
+    }
+
+    /// The entries that survive, and what is wrong if any that may have been acknowledged do not.
+    pub fn verdict(&self) -> (Vec<Entry>, Option<String>) {
+        let (mut entries, mut next) = (Vec::new(), self.trim);
+        for batch in self.batches() {
+            let whole = entries.len();
+            if decode_batch(batch, &mut entries).is_err() {
+                entries.truncate(whole);
+                break;
+            }
+            next = next + 1;
+        }
+        let damage = (next < self.end()).then(|| {
+            format!("{} is lost or unreadable, and may have been acknowledged", self.log.slot(next))
+        });
+        (entries, damage)
+    }
+}
+
+async fn read(bucket: &Bucket, log: Log, slot: BatchNo, bytes: u64) -> Option<Contents> {
+    let mut reads = 1;
+    loop {
+        let contents = Contents::parse(log.node, slot, &bucket.get(&log.slot(slot), bytes).await?);
+        if !contents.is_damaged() || reads == READS_BEFORE_DAMAGE {
+            return Some(contents);
+        }
+        bucket.host().note(Event::ChecksumFailed);
+        reads += 1;
+    }
+}
+
+/// Puts a fence into the slot, or else finds what got there first.
+async fn take(bucket: &Bucket, log: Log, slot: BatchNo) -> Contents {
+    let mut backoff = Backoff::new(bucket.host(), "a fence");
+    while !bucket.put(&log.slot(slot), &[], Put::IfAbsent).await {
+        match read(bucket, log, slot, 0).await {
+            Some(Contents::Fence) => break,
+            Some(contents) => {
+                bucket.host().note(Event::FenceLost);
+                return contents;
+            }
+            None => backoff.wait("the slot is taken, but does not read back").await,
+        }
+    }
+    Contents::Fence
+}

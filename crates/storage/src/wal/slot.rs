@@ -1,0 +1,39 @@
+//! Getting one object into its slot, and learning for certain whether it is there.
+
+use freshet_host::{Backoff, Event};
+
+use super::SlotObject;
+use crate::keys::Log;
+use crate::{Bucket, Put};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Landing {
+    Landed,
+    /// A torn upload has the slot. A later object must carry its batch.
+    Spoiled,
+    /// The node epoch has been sealed.
+    Fenced,
+}
+
+pub async fn write_slot(bucket: &Bucket, log: Log, object: &SlotObject) -> Landing {
+    let key = log.slot(object.slot);
+    let mut backoff = Backoff::new(bucket.host(), "a write to the log");
+    loop {
+        if bucket.put(&key, &object.body, Put::IfAbsent).await {
+            return Landing::Landed;
+        }
+        // "Already exists" may mean an earlier attempt, a torn one, a fence, or nothing at all.
+        let own = object.to_bytes();
+        let (event, landing) = match bucket.get(&key, own.len() as u64).await {
+            Some(found) if found == own => (Event::SlotFoundOwn, Landing::Landed),
+            Some(found) if found.is_empty() => (Event::SlotFoundFenced, Landing::Fenced),
+            Some(found) if found.len() < own.len() => (Event::SlotFoundTorn, Landing::Spoiled),
+            Some(_) | None => {
+                backoff.wait("the slot is taken, but does not read back").await;
+                continue;
+            }
+        };
+        bucket.host().note(event);
+        return landing;
+    }
+}
