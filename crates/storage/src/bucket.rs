@@ -210,8 +210,8 @@ impl Bucket {
     }
 
     /// Whether the store takes a write just now.
-    pub async fn probe(&self, key: &str) -> bool {
-        self.attempt(0, 0, self.store.put(key, Vec::new(), Put::Overwrite)).await.is_ok()
+    pub async fn probe(&self) -> bool {
+        self.attempt(0, 0, self.store.put(keys::PROBE, Vec::new(), Put::Overwrite)).await.is_ok()
     }
 }
 

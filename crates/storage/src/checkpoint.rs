@@ -26,15 +26,15 @@ pub struct Checkpoint<'a> {
 }
 
 impl Checkpoint<'_> {
-    /// Sorts, compresses and uploads `entries`, which are in the order of the log.
+    /// Sorts, compresses and uploads `batches`, which are in the order of the log.
     pub async fn write(
         &self,
         bucket: &Bucket,
         lease: &Lease,
-        entries: impl Iterator<Item = &Entry>,
+        batches: &[Vec<Entry>],
     ) -> Result<Vec<Written>, ForeignEntry> {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
-        for entry in entries {
+        for entry in batches.iter().flatten() {
             let hash = self.seed.hash(&entry.name);
             let at = self.shards.partition_point(|shard| shard.range.last < hash);
             if !self.shards.get(at).is_some_and(|shard| shard.range.contains(hash)) {

@@ -20,8 +20,8 @@ use crate::{Bucket, Listed, Put, ReadError};
 /// All that is in the bucket, but for stream objects.
 pub struct Inventory {
     pub marks: Vec<Mark>,
-    pub(crate) slots: Vec<Listed>,
-    pub(crate) runs: Vec<Listed>,
+    slots: Vec<Listed>,
+    runs: Vec<Listed>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -36,6 +36,10 @@ impl Inventory {
         let (slots, runs) = (bucket.list_all(keys::LOG), bucket.list_all(keys::RUNS));
         let (marks, slots, runs) = join3(Mark::list(bucket), slots, runs).await;
         Self { marks, slots, runs }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.slots.iter().chain(&self.runs).map(|listed| listed.bytes).sum()
     }
 
     /// `ledger` has everything and was taken after the inventory, and `map` is no older than that.
@@ -73,9 +77,11 @@ impl Inventory {
                 orphans.delete.extend(slots.iter().filter(|(slot, _)| *slot < row.trim).map(key));
                 continue;
             }
-            // The last slots stop a writer that wakes up next year, so they are kept for ever. The
-            // listing may be older than the fences, in which case this keeps too much, not too little.
-            let (spent, last) = slots.split_at(slots.len().saturating_sub(log.window.into()));
+            // The last slots stop a writer that wakes up next year, so they are kept for ever. Two
+            // windows of them, since a sealer that misread an object, and lost, may have fenced up to
+            // one window further. A listing that is older than the fences only keeps more.
+            let kept = 2 * usize::from(log.window);
+            let (spent, last) = slots.split_at(slots.len().saturating_sub(kept));
             orphans.delete.extend(spent.iter().map(key));
             orphans.empty.extend(last.iter().filter(|(_, listed)| listed.bytes > 0).map(key));
         }

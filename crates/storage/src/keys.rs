@@ -14,6 +14,9 @@ pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
 pub const MARKS: &str = "marks/";
 
+/// An empty object that is written to see whether the store works.
+pub(crate) const PROBE: &str = "probe";
+
 /// Sorts after every key.
 pub(crate) const END: &str = "~";
 

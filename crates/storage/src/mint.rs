@@ -46,6 +46,11 @@ impl Mint {
         Arc::new(Lease { mint: self.clone(), start })
     }
 
+    /// Every object so far has a lower serial.
+    pub fn ceiling(&self) -> u64 {
+        self.state.lock().next
+    }
+
     /// Objects with lower serials have been committed already, or never will be.
     pub fn floor(&self) -> u64 {
         let state = self.state.lock();

@@ -55,7 +55,7 @@ impl Table {
         TableRow { key: self.key(shard), table: self.to_bytes() }
     }
 
-    pub(crate) fn object_key(&self) -> String {
+    pub fn object_key(&self) -> String {
         keys::run_object(self.object)
     }
 

@@ -119,10 +119,7 @@ pub fn encode_batch(entries: &[Entry]) -> Bytes {
     batch.into()
 }
 
-/// Adds the entries in the payload of a batch's frame to `entries`.
-pub fn decode_batch(mut batch: &[u8], entries: &mut Vec<Entry>) -> Result<(), DecodeError> {
-    while !batch.is_empty() {
-        entries.push(codec::take(&mut batch)?);
-    }
-    Ok(())
+/// The entries in the payload of a batch's frame.
+pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+    std::iter::from_fn(|| (!batch.is_empty()).then(|| codec::take(&mut batch))).collect()
 }

@@ -102,21 +102,15 @@ impl Inquest {
         self.trim + self.batches().len() as u64
     }
 
-    /// The entries that survive, and what is wrong if any that may have been acknowledged do not.
-    pub fn verdict(&self) -> (Vec<Entry>, Option<String>) {
-        let (mut entries, mut next) = (Vec::new(), self.trim);
-        for batch in self.batches() {
-            let whole = entries.len();
-            if decode_batch(batch, &mut entries).is_err() {
-                entries.truncate(whole);
-                break;
-            }
-            next = next + 1;
-        }
+    /// The batches that survive, and what is wrong if any that may have been acknowledged do not.
+    pub fn verdict(&self) -> (Vec<Vec<Entry>>, Option<String>) {
+        let batches: Vec<_> =
+            self.batches().into_iter().map_while(|b| decode_batch(b).ok()).collect();
+        let next = self.trim + batches.len() as u64;
         let damage = (next < self.end()).then(|| {
             format!("{} is lost or unreadable, and may have been acknowledged", self.log.slot(next))
         });
-        (entries, damage)
+        (batches, damage)
     }
 }
 

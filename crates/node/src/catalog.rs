@@ -1,0 +1,138 @@
+//! The database made dependable. Each call is sent again, unchanged, until its outcome is known.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Member, Report, Survey};
+use freshet_core::codec::Versioned;
+use freshet_core::{LogPosition, NodeEpoch};
+use freshet_host::{Backoff, Event, Host};
+use freshet_meta::{Answered, Commit, Database, Ledger, TableRow, Unavailable, Wanted, Written};
+use tokio::sync::watch;
+
+use crate::base::{Brake, Fatal};
+
+pub(crate) struct Catalog {
+    host: Host,
+    database: Arc<dyn Database>,
+    maps: watch::Receiver<Arc<ClusterMap>>,
+    brake: Brake,
+}
+
+/// One call. Each failure before it buys it more time, so that a slow database is still served.
+pub(crate) async fn attempt<T>(
+    host: &Host,
+    failures: u32,
+    call: impl Future<Output = Answered<T>>,
+) -> Answered<T> {
+    let limit = Duration::from_secs(1 << (failures / 2).min(3));
+    host.timeout(limit, call).await.unwrap_or_else(|| Err(Unavailable("timed out".to_owned())))
+}
+
+impl Catalog {
+    pub fn new(
+        host: Host,
+        database: Arc<dyn Database>,
+        maps: watch::Receiver<Arc<ClusterMap>>,
+        brake: Brake,
+    ) -> Self {
+        Self { host, database, maps, brake }
+    }
+
+    fn seen(&self) -> LogPosition {
+        self.maps.borrow().position
+    }
+
+    async fn insist<T, F: Future<Output = Answered<T>>>(&self, mut call: impl FnMut() -> F) -> T {
+        let mut backoff = Backoff::new(&self.host, "a call to the database");
+        loop {
+            match attempt(&self.host, backoff.failures(), call()).await {
+                Ok(answer) => return answer,
+                Err(error) => backoff.wait(error).await,
+            }
+        }
+    }
+
+    /// The position that a write has reached, or `None` if it was refused.
+    async fn settle(&self, written: Written) -> Option<LogPosition> {
+        match written {
+            Written::Done(position) => Some(position),
+            Written::Refused => None,
+            Written::Behind => {
+                self.brake.pull(Fatal::behind("it has lost what this node saw")).await
+            }
+        }
+    }
+
+    pub async fn identify(&self, fresh: Bytes) -> Bytes {
+        self.insist(|| self.database.identify(fresh.clone())).await
+    }
+
+    pub async fn join(&self, member: Member) -> NodeEpoch {
+        let (nonce, command) = (self.host.random(), Command::Join(member).to_bytes());
+        let written = self.insist(|| self.database.join(self.seen(), nonce, command.clone())).await;
+        NodeEpoch(self.settle(written).await.expect("a join is never refused").0)
+    }
+
+    /// `None` means that the epoch is sealed, and says nothing of whether the commit was made.
+    pub async fn commit(&self, commit: &Commit) -> Option<LogPosition> {
+        let mut again = false;
+        let send = || {
+            if std::mem::replace(&mut again, true) {
+                self.host.note(Event::CommitSentAgain);
+            }
+            self.database.commit(self.seen(), commit)
+        };
+        self.settle(self.insist(send).await).await
+    }
+
+    pub async fn finish(
+        &self,
+        node: NodeEpoch,
+        tables: &[TableRow],
+        command: &Command,
+    ) -> Option<LogPosition> {
+        let finish = || self.database.finish(self.seen(), node, tables, command.to_bytes());
+        self.settle(self.insist(finish).await).await
+    }
+
+    pub async fn ledger(&self, wanted: &Wanted) -> Ledger {
+        let seen = self.seen();
+        let ledger = self.insist(|| self.database.ledger(wanted)).await;
+        if ledger.end < seen {
+            self.settle(Written::Behind).await;
+        }
+        ledger
+    }
+
+    // The calls below are tried once, since what they say would be stale by the end of an outage.
+
+    /// Whether it was this call that sealed the epoch.
+    pub async fn seal(&self, node: NodeEpoch) -> Answered<bool> {
+        let seal = self.database.seal(self.seen(), node, Command::Seal(node).to_bytes());
+        Ok(self.settle(attempt(&self.host, 0, seal).await?).await.is_some())
+    }
+
+    pub async fn propose(&self, command: &Command) -> Answered<LogPosition> {
+        let written =
+            attempt(&self.host, 2, self.database.propose(self.seen(), command.to_bytes()));
+        Ok(self.settle(written.await?).await.expect("a proposal is never refused"))
+    }
+
+    pub async fn save_snapshot(&self, map: &ClusterMap, drop_through: LogPosition) -> Answered<()> {
+        let save = self.database.save_snapshot(map.position, map.to_bytes(), drop_through);
+        attempt(&self.host, 4, save).await
+    }
+
+    pub async fn beat(&self, node: NodeEpoch, report: &Report) -> Answered<()> {
+        attempt(&self.host, 0, self.database.beat(node, report.to_bytes())).await
+    }
+
+    pub async fn survey(&self) -> Answered<Survey> {
+        let beats = attempt(&self.host, 0, self.database.survey()).await?.into_iter();
+        // A node that has yet to beat has an empty report, and so counts as not settled.
+        let report = |bytes: &[u8]| Report::from_bytes(bytes).unwrap_or_default();
+        Ok(beats.map(|b| (b.node, Heartbeat { age: b.age, report: report(&b.report) })).collect())
+    }
+}

@@ -1,0 +1,160 @@
+//! Follows the command log, and keeps this node's copy of the cluster map.
+//!
+//! One query is in flight at a time, and serves everybody who asked before it began.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::LogPosition;
+use freshet_core::cluster::{ClusterMap, Command};
+use freshet_core::codec::Versioned;
+use freshet_host::{Backoff, Event, Host, Instant};
+use freshet_meta::{CatchUp, Database};
+use tokio::sync::{Notify, watch};
+
+use crate::base::{Brake, Fatal, until};
+use crate::catalog::attempt;
+
+/// Past this, the write-ahead log is the quicker way to confirm ownership.
+const SLOW: Duration = Duration::from_millis(100);
+
+pub(crate) struct Follower {
+    host: Host,
+    database: Arc<dyn Database>,
+    brake: Brake,
+    map: watch::Sender<Arc<ClusterMap>>,
+    queries: watch::Sender<Queries>,
+    wanted: Notify,
+}
+
+#[derive(Default)]
+struct Queries {
+    begun: u64,
+    answered: u64,
+    /// When the first query since the last answer was sent.
+    waiting_since: Option<Instant>,
+}
+
+impl Follower {
+    pub fn new(host: Host, database: Arc<dyn Database>, brake: Brake) -> Self {
+        let (map, queries, wanted) = Default::default();
+        Self { host, database, brake, map, queries, wanted }
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    /// For a quick look, without holding on to the map.
+    pub fn peek<T>(&self, look: impl FnOnce(&ClusterMap) -> T) -> T {
+        look(&self.map.borrow())
+    }
+
+    pub fn maps(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.map.subscribe()
+    }
+
+    pub async fn wait_for(&self, test: impl Fn(&ClusterMap) -> bool) -> Arc<ClusterMap> {
+        until(&self.map, |map| test(map).then(|| map.clone())).await
+    }
+
+    /// Asks for a query as soon as the pace allows.
+    pub fn hurry(&self) {
+        self.wanted.notify_one();
+    }
+
+    pub async fn reach(&self, position: LogPosition) -> Arc<ClusterMap> {
+        if self.peek(|map| map.position < position) {
+            self.hurry();
+        }
+        self.wait_for(|map| map.position >= position).await
+    }
+
+    /// For how long the database has not answered.
+    pub fn silence(&self) -> Duration {
+        self.queries.borrow().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)
+    }
+
+    /// The map as of a query that begins after this call, unless the database is slow.
+    pub async fn current(&self) -> Option<Arc<ClusterMap>> {
+        let patience = (SLOW + self.pace()).checked_sub(self.silence())?;
+        let next = self.queries.borrow().begun + 1;
+        self.hurry();
+        let answered = until(&self.queries, |queries| (queries.answered >= next).then_some(()));
+        self.host.timeout(patience, answered).await.map(|()| self.map())
+    }
+
+    /// Takes a map that has come some other way, if it is news.
+    pub fn adopt(&self, map: ClusterMap) -> bool {
+        self.map.send_if_modified(|own| {
+            let newer = map.position > own.position;
+            if newer {
+                *own = Arc::new(map);
+            }
+            newer
+        })
+    }
+
+    /// The time between queries that holds the whole cluster to 10,000 a second.
+    fn pace(&self) -> Duration {
+        let nodes = self.peek(|map| map.members.len()) as u32;
+        (Duration::from_micros(100) * nodes).max(Duration::from_millis(4))
+    }
+
+    pub async fn run(&self) {
+        loop {
+            let paced = self.host.sleep(self.pace());
+            self.catch_up().await;
+            paced.await;
+            let unasked = (self.pace() * 10).max(Duration::from_millis(250));
+            self.host.timeout(unasked, self.wanted.notified()).await;
+        }
+    }
+
+    pub async fn catch_up(&self) {
+        let mut backoff = Backoff::new(&self.host, "reading the command log");
+        loop {
+            let (map, mut number) = (self.map(), 0);
+            self.queries.send_modify(|queries| {
+                queries.begun += 1;
+                number = queries.begun;
+                queries.waiting_since.get_or_insert(self.host.now());
+            });
+            match attempt(&self.host, backoff.failures(), self.database.catch_up(map.position))
+                .await
+            {
+                Ok(news) => {
+                    self.brake.unless(self.apply(&map, news)).await;
+                    return self
+                        .queries
+                        .send_modify(|q| (q.answered, q.waiting_since) = (number, None));
+                }
+                Err(error) => backoff.wait(error).await,
+            }
+        }
+    }
+
+    fn apply(&self, map: &ClusterMap, news: CatchUp) -> Result<(), Fatal> {
+        if news.end < map.position {
+            return Err(Fatal::behind(format!(
+                "its log ends at {}, not {}",
+                news.end, map.position
+            )));
+        }
+        if news.end > map.position {
+            let mut map = match news.snapshot {
+                Some(snapshot) => {
+                    self.host.note(Event::SnapshotLoaded);
+                    ClusterMap::from_bytes(&snapshot)?
+                }
+                None => map.clone(),
+            };
+            for command in news.commands {
+                map.apply(Command::from_bytes(&command)?);
+            }
+            assert_eq!(map.position, news.end, "the command log has a gap");
+            self.adopt(map);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,26 @@
+//! A Freshet node. It plays three parts:
+//!
+//! - the [`relay`] takes any request, and sees it through to the stream's owner, wherever that is;
+//! - the [`owner`] serves the shards of one node epoch, and is replaced when that epoch is sealed;
+//! - the [`watch`] looks after the cluster: it beats, seals, recovers, balances and sweeps.
+//!
+//! Relays reach owners over [`peer`] links.
+
+mod base;
+mod catalog;
+mod config;
+mod follower;
+mod node;
+mod owner;
+mod peer;
+mod relay;
+mod stripes;
+mod verify;
+mod watch;
+
+pub use base::{Fatal, World};
+pub use config::{Config, Tuning};
+pub use node::{Gauges, Node};
+pub use peer::wire;
+pub use relay::Tail;
+pub use verify::{Verification, verify};

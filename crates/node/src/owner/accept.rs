@@ -1,0 +1,213 @@
+//! From a call to its decision. Nothing here waits: a call that cannot be decided yet is set aside
+//! with its shard or its stream, and taken up again in its turn.
+
+use std::sync::Arc;
+
+use freshet_core::stream::{self, Change, Context, Decision, Entry, Op, Outcome, Refusal};
+use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
+use freshet_host::Event;
+use hashbrown::hash_table::Entry::{Occupied, Vacant};
+
+use super::holdings::Holding;
+use super::log::OpenBatch;
+use super::streams::{Resident, Stream, Stripe};
+use super::{Owner, Reply};
+use crate::peer::Caller;
+use crate::peer::wire::{Call, Errand, Ticket};
+use crate::stripes::table_hash;
+
+pub(super) struct Job {
+    pub call: Call,
+    pub reply: Reply,
+    /// It may still wait for a predecessor that it has overtaken.
+    pub patient: bool,
+}
+
+impl Job {
+    pub fn turn_back(self) {
+        if !matches!(self.call.errand, Errand::Unfollow) {
+            self.reply.send_elsewhere();
+        }
+    }
+}
+
+impl Owner {
+    pub fn submit(self: &Arc<Self>, call: Call, caller: &Caller) {
+        let ticket = Ticket { hash: self.base.hash(&call.name), serial: call.id.serial };
+        let job = Job {
+            call,
+            reply: Reply { caller: caller.clone(), ticket, share: None },
+            patient: true,
+        };
+        self.take_up(&mut self.streams.lock(ticket.hash), job);
+    }
+
+    /// Has the stream deleted, if it really has expired.
+    pub(super) fn expire(self: &Arc<Self>, name: StreamName, epoch: StreamEpoch) {
+        let (id, errand) = (StreamId::default(), Errand::Do(Op::Inspect));
+        self.submit(Call { id, name, epoch, first_sent: None, errand }, &Caller::Nobody);
+    }
+
+    pub(super) fn take_up(self: &Arc<Self>, stripe: &mut Stripe, job: Job) {
+        let (hash, name) = (job.reply.ticket.hash, &job.call.name);
+        let Stripe { holdings, table, bytes, parked } = stripe;
+        let holding = match holdings.find(hash) {
+            Some(holding) if holding.epoch == job.call.epoch && holding.open => holding,
+            Some(holding) if holding.epoch >= job.call.epoch => return job.turn_back(),
+            _ if self.is_over(hash, job.call.epoch) => return job.turn_back(),
+            _ => {
+                self.base.follower.hurry();
+                return parked.extend(self.let_wait(job));
+            }
+        };
+
+        let now = self.base.host.now();
+        let is_named = |resident: &Resident| resident.hash == hash && resident.stream.name == *name;
+        let mut entry = match table.entry(table_hash(hash), is_named, |r| table_hash(r.hash)) {
+            Occupied(entry) => entry,
+            Vacant(_) if matches!(job.call.errand, Errand::Unfollow) => return,
+            Vacant(entry) => {
+                let mut stream = Stream::new(name.clone());
+                if !self.base.archive.rules_out(&holding.manifest, name, hash) {
+                    stream.loading = Some(Vec::new());
+                    self.base.host.detach(self.clone().load(holding.clone(), name.clone(), hash));
+                }
+                *bytes += stream.bytes();
+                entry.insert(Resident { hash, used: now, stream })
+            }
+        };
+        let Resident { used, stream, .. } = entry.get_mut();
+        *used = now;
+        if let Some(waiting) = &mut stream.loading {
+            return waiting.extend(self.let_wait(job));
+        }
+        *bytes -= stream.bytes();
+        self.decide_in_turn(holding, stream, job);
+        if stream.head.is_fresh_start() || !stream.early.is_empty() {
+            *bytes += stream.bytes();
+        } else {
+            entry.remove();
+        }
+    }
+
+    /// Whether the map shows that a tenure has passed.
+    fn is_over(&self, hash: NameHash, epoch: StreamEpoch) -> bool {
+        self.base.follower.peek(|map| {
+            let shard = map.shard_of(hash);
+            shard.epoch > epoch || shard.epoch == epoch && shard.owner() != Some(self.epoch)
+        })
+    }
+
+    /// Gives the job back if there is room for it to wait, and refuses it otherwise.
+    pub(super) fn let_wait(&self, mut job: Job) -> Option<Job> {
+        job.reply.share = job.reply.share.or_else(|| self.waiting.take(job.call.errand.bytes()));
+        if job.reply.share.is_some() || matches!(job.call.errand, Errand::Unfollow) {
+            return Some(job);
+        }
+        self.overloaded(job.reply);
+        None
+    }
+
+    pub(super) fn overloaded(&self, reply: Reply) {
+        self.base.host.note(Event::Overloaded);
+        reply.send(Err(Refusal::Overloaded));
+    }
+
+    /// Decides the job, and then the early appends that it lets through.
+    pub(super) fn decide_in_turn(
+        self: &Arc<Self>,
+        holding: &Holding,
+        stream: &mut Stream,
+        job: Job,
+    ) {
+        let mut next = Some(job);
+        while let Some(job) = next {
+            self.decide(holding, stream, job);
+            next = stream.take_early_append();
+        }
+    }
+
+    fn decide(self: &Arc<Self>, holding: &Holding, stream: &mut Stream, job: Job) {
+        let Job { call: Call { id, name, epoch, first_sent, errand }, reply, patient } = job;
+        let (op, follow) = match errand {
+            Errand::Do(op) => (op, false),
+            Errand::Follow(read) => (Op::Read(read), true),
+            Errand::Unfollow => return stream.followers.retain(|other| *other != reply.caller),
+        };
+        holding.meter.count(op.bytes());
+        let now = self.base.host.wall();
+        let mut batch = self.log.open();
+        if op.is_change() && batch.is_full() {
+            return self.overloaded(reply);
+        }
+        let after = Moment { epoch, batch: batch.number() + 1 };
+        let context = Context {
+            now,
+            after,
+            forgotten: holding.manifest.forgotten(),
+            fresh_id: id,
+            first_sent,
+        };
+        self.let_time_pass(stream, &mut batch, op != Op::Inspect, &context);
+
+        match stream::decide(&stream.head, op, &context) {
+            Decision::Log(id, change, answer) => {
+                log(stream, &mut batch, id, change);
+                batch.hold(reply, Ok(answer));
+            }
+            Decision::Answer(outcome) => self.answer(stream, &mut batch, reply, outcome),
+            Decision::Read(read, info) => {
+                drop(batch);
+                if follow && !stream.followers.contains(&reply.caller) {
+                    stream.followers.push(reply.caller.clone());
+                }
+                self.read(holding, stream, read, info, reply);
+            }
+            Decision::Early(_, refusal) if !patient => {
+                self.answer(stream, &mut batch, reply, Err(refusal))
+            }
+            Decision::Early(append, _) => {
+                drop(batch);
+                let call =
+                    Call { id, name, epoch, first_sent, errand: Errand::Do(Op::Append(append)) };
+                self.set_aside(stream, Job { call, reply, patient });
+            }
+        }
+    }
+
+    fn let_time_pass(
+        &self,
+        stream: &mut Stream,
+        batch: &mut OpenBatch,
+        in_use: bool,
+        context: &Context,
+    ) {
+        let tailed = stream.head.deadline().is_some() && stream.is_followed();
+        if let Some(change) = stream::lapse(&stream.head, in_use, tailed, context) {
+            if change.is_fresh_start() {
+                self.base.host.note(Event::StreamExpired);
+            }
+            log(stream, batch, stream.head.id, change);
+        }
+    }
+
+    /// Sends an answer that logs nothing, once all that it rests on is certain.
+    fn answer(&self, stream: &Stream, batch: &mut OpenBatch, reply: Reply, outcome: Outcome) {
+        if stream.changed > self.durable() {
+            // A batch that is cut after the call came also proves that this is still the owner.
+            self.answer_after(batch, reply, outcome);
+        } else {
+            self.unconfirmed.push(reply, outcome);
+        }
+    }
+
+    pub(super) fn answer_after(&self, batch: &mut OpenBatch, reply: Reply, outcome: Outcome) {
+        if batch.is_oversized() { self.overloaded(reply) } else { batch.hold(reply, outcome) }
+    }
+}
+
+fn log(stream: &mut Stream, batch: &mut OpenBatch, id: StreamId, change: Change) {
+    let entry = Entry { name: stream.name.clone(), stream: id, change };
+    stream.apply(&entry, batch.number());
+    batch.add(entry);
+}

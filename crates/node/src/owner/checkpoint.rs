@@ -1,0 +1,96 @@
+//! The loop that folds the log into runs. Splits and releases happen in it too, so that a
+//! checkpoint's shards stay as they are between its writing and its commit.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::cluster::Command;
+use freshet_core::codec::Versioned;
+use freshet_core::{BatchNo, LogPosition};
+use freshet_host::Event;
+use freshet_meta::Commit;
+use freshet_storage::checkpoint::Checkpoint;
+use freshet_storage::run::Run;
+
+use super::Owner;
+use super::log::Stretch;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+impl Owner {
+    pub(super) async fn keep_checkpoints(self: Arc<Self>) {
+        let (host, config) = (&self.base.host, &self.base.config);
+        let mut maps = self.base.follower.maps();
+        loop {
+            self.split_as_planned().await;
+            self.release_as_planned().await;
+            let is_due = |(since, bytes)| {
+                host.now() - since >= config.checkpoint_every
+                    || bytes >= config.tuning.checkpoint_bytes.min(config.log_bytes() / 4)
+            };
+            if self.log.backlog().is_some_and(is_due) {
+                self.checkpoint(self.next_stretch(), None).await;
+            } else {
+                host.timeout(LOOK_EVERY, maps.changed()).await;
+            }
+        }
+    }
+
+    /// After an outage of the database, the backlog is worked off in parts.
+    pub(super) fn next_stretch(&self) -> Stretch {
+        self.log.take_stretch(4 * self.base.config.tuning.checkpoint_bytes)
+    }
+
+    /// Commits the stretch, together with `command`.
+    pub(super) async fn checkpoint(
+        self: &Arc<Self>,
+        stretch: Stretch,
+        command: Option<Command>,
+    ) -> LogPosition {
+        let base = &self.base;
+        let shards: Vec<_> =
+            self.holdings().shards.iter().map(|h| h.as_shard(self.epoch)).collect();
+        let (seed, sizes, end) = (base.identity.seed, base.config.sizes(), stretch.end);
+        let lease = self.mint.lease();
+        let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
+        let written = checkpoint.write(&base.bucket, &lease, &stretch.batches).await;
+        let written = written.expect("a shard is released only with all of its entries");
+
+        let mut turn = self.take_turn().await;
+        let trimmed = std::mem::replace(&mut *turn.trim, end)..end;
+        let add =
+            written.iter().map(|written| written.table.row(written.table.hashes.start)).collect();
+        let command = command.as_ref().map(Command::to_bytes);
+        let position = turn.commit(Commit { add, command, ..Commit::default() }).await;
+        written.iter().for_each(|written| base.archive.admit(written));
+        self.change_holdings(|holdings| {
+            holdings.checkpointed = end;
+            for table in written.into_iter().map(|written| written.table) {
+                let manifest = &mut holdings.get_mut(table.hashes.start).manifest;
+                *manifest = Arc::new(manifest.with(&[], Run::new(vec![table])));
+            }
+        });
+        drop(turn);
+
+        base.host.note(Event::Checkpointed);
+        let slots = (trimmed.start.0..trimmed.end.0).map(|slot| self.log_id().slot(BatchNo(slot)));
+        self.litter.add_keys(slots);
+        self.forget_records(&stretch);
+        self.log.retire(stretch);
+        position
+    }
+
+    fn forget_records(&self, stretch: &Stretch) {
+        for entry in
+            stretch.batches.iter().flatten().filter(|entry| entry.change.records().is_some())
+        {
+            let hash = self.base.hash(&entry.name);
+            if let Some(stream) = self.streams.lock(hash).find(&entry.name, hash) {
+                stream.recent.pop_front_if(|(batch, _)| *batch < stretch.end);
+                if stream.recent.is_empty() {
+                    stream.recent.shrink_to_fit();
+                }
+            }
+        }
+    }
+}

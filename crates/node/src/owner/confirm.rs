@@ -1,0 +1,52 @@
+//! Answers that log nothing wait here until a check, begun after their calls came, shows that this
+//! node epoch is still live. A node that was paused cannot tell by itself that it has been replaced.
+//!
+//! A shard leaves a live epoch only by its own release, so nothing else needs checking.
+
+use std::sync::Arc;
+
+use freshet_core::stream::Outcome;
+use freshet_host::Event;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{Owner, Reply};
+
+#[derive(Default)]
+pub(super) struct Unconfirmed {
+    answers: Mutex<Vec<(Reply, Outcome)>>,
+    added: Notify,
+}
+
+impl Unconfirmed {
+    pub fn push(&self, reply: Reply, outcome: Outcome) {
+        let mut answers = self.answers.lock();
+        answers.push((reply, outcome));
+        if answers.len() == 1 {
+            self.added.notify_one();
+        }
+    }
+}
+
+impl Owner {
+    pub(super) async fn confirm_ownership(self: Arc<Self>) {
+        loop {
+            self.unconfirmed.added.notified().await;
+            let answers = std::mem::take(&mut *self.unconfirmed.answers.lock());
+            match self.base.follower.current().await {
+                Some(map) if map.is_live(self.epoch) => {
+                    answers.into_iter().for_each(|(reply, outcome)| reply.send(outcome));
+                }
+                Some(_) => return,
+                // No heir starts before the log is fenced, and after that no new batch gets through.
+                None => {
+                    self.base.host.note(Event::ConfirmedByBatch);
+                    let mut batch = self.log.open();
+                    answers
+                        .into_iter()
+                        .for_each(|(reply, outcome)| self.answer_after(&mut batch, reply, outcome));
+                }
+            }
+        }
+    }
+}

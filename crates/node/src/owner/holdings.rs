@@ -1,0 +1,140 @@
+//! The shards that an owner holds. They know nothing of the streams in memory, which is why a
+//! split moves no state.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::cluster::{Shard, ShardLoad, Tenure};
+use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
+use freshet_host::Instant;
+use freshet_storage::run::Manifest;
+use parking_lot::Mutex;
+
+use super::Owner;
+
+/// A shard's load is first reported after this long, and is then an average over about that long.
+const FIRST_REPORT: Duration = Duration::from_millis(500);
+const AVERAGE_OVER: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Default)]
+pub(super) struct Holdings {
+    /// In order.
+    pub shards: Vec<Holding>,
+    /// The manifests hold every batch before this one.
+    pub checkpointed: BatchNo,
+}
+
+#[derive(Clone)]
+pub(super) struct Holding {
+    pub manifest: Arc<Manifest>,
+    pub epoch: StreamEpoch,
+    /// It takes calls. Once it has stopped, the only way on is to release it.
+    pub open: bool,
+    pub meter: Arc<Meter>,
+}
+
+impl Holding {
+    pub fn new(manifest: Manifest, epoch: StreamEpoch, now: Instant) -> Self {
+        let average = Mutex::new(Average { begun: now, read: now, ops_per_s: 0.0 });
+        let meter = Arc::new(Meter { ops: AtomicU64::new(0), average });
+        Self { manifest: Arc::new(manifest), epoch, open: true, meter }
+    }
+
+    pub fn range(&self) -> HashRange {
+        self.manifest.range
+    }
+
+    pub fn id(&self) -> NameHash {
+        self.range().start
+    }
+
+    pub fn as_shard(&self, owner: NodeEpoch) -> Shard {
+        Shard { range: self.range(), epoch: self.epoch, tenure: Tenure::Owned(owner), plan: None }
+    }
+}
+
+impl Holdings {
+    fn index_of(&self, hash: NameHash) -> Option<usize> {
+        let at = self.shards.partition_point(|holding| holding.range().last < hash);
+        self.shards.get(at)?.range().contains(hash).then_some(at)
+    }
+
+    pub fn find(&self, hash: NameHash) -> Option<&Holding> {
+        Some(&self.shards[self.index_of(hash)?])
+    }
+
+    pub fn get_mut(&mut self, hash: NameHash) -> &mut Holding {
+        let at = self.index_of(hash).expect("only the checkpoint loop takes shards away");
+        &mut self.shards[at]
+    }
+
+    /// The holding, if it is open and has neither split nor been away since `earlier`.
+    pub fn still(&self, earlier: &Holding) -> Option<&Holding> {
+        self.find(earlier.id())
+            .filter(|now| now.open && now.range() == earlier.range() && now.epoch == earlier.epoch)
+    }
+}
+
+pub(super) struct Meter {
+    ops: AtomicU64,
+    average: Mutex<Average>,
+}
+
+struct Average {
+    begun: Instant,
+    read: Instant,
+    ops_per_s: f64,
+}
+
+impl Meter {
+    pub fn count(&self, bytes: usize) {
+        self.ops.fetch_add(1 + bytes as u64 / 4096, Relaxed);
+    }
+
+    fn ops_per_s(&self, now: Instant) -> Option<u32> {
+        let average = &mut *self.average.lock();
+        let (age, step) = (now - average.begun, now - average.read);
+        if step >= FIRST_REPORT {
+            let rate = self.ops.swap(0, Relaxed) as f64 / step.as_secs_f64();
+            let weight = step.div_duration_f64(age.min(AVERAGE_OVER)).min(1.0);
+            average.ops_per_s += (rate - average.ops_per_s) * weight;
+            average.read = now;
+        }
+        (age >= FIRST_REPORT).then_some(average.ops_per_s as u32)
+    }
+}
+
+impl Owner {
+    pub(super) fn holdings(&self) -> Arc<Holdings> {
+        self.holdings.borrow().clone()
+    }
+
+    /// When this returns, no call is being decided under the holdings as they were.
+    pub(super) fn change_holdings(self: &Arc<Self>, change: impl FnOnce(&mut Holdings)) {
+        self.holdings.send_modify(|holdings| {
+            change(Arc::make_mut(holdings));
+            for mut stripe in self.streams.each() {
+                stripe.holdings = holdings.clone();
+                for job in std::mem::take(&mut stripe.parked) {
+                    self.take_up(&mut stripe, job);
+                }
+            }
+        });
+    }
+
+    pub fn loads(&self) -> Vec<ShardLoad> {
+        let now = self.base.host.now();
+        let load = |holding: &Holding| {
+            let ops_per_s = holding.meter.ops_per_s(now)?;
+            Some(ShardLoad { shard: holding.id(), ops_per_s, run_bytes: holding.manifest.bytes() })
+        };
+        self.holdings().shards.iter().filter_map(load).collect()
+    }
+
+    /// The numbers of shards and of their runs.
+    pub fn count_holdings(&self) -> (usize, usize) {
+        let shards = &self.holdings().shards;
+        (shards.len(), shards.iter().map(|holding| holding.manifest.runs.len()).sum())
+    }
+}

@@ -1,0 +1,118 @@
+//! Deleting what this owner's commits have let go of, and sweeping its shards' stream objects.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use freshet_core::ObjectId;
+use freshet_host::Event;
+use freshet_meta::Wanted;
+use freshet_storage::collect::{list_stream_objects, orphaned_stream_objects};
+use freshet_storage::keys;
+use freshet_storage::mark::Mark;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::Owner;
+use super::holdings::Holding;
+use crate::watch::Calendar;
+
+#[derive(Default)]
+pub(super) struct Litter {
+    pile: Mutex<Pile>,
+    added: Notify,
+    /// This owner's objects with lower serials may have gone to other nodes, in released shards.
+    shared_below: AtomicU64,
+}
+
+#[derive(Default)]
+struct Pile {
+    /// Nothing can refer to these.
+    keys: Vec<String>,
+    /// Other shards still may.
+    objects: BTreeSet<ObjectId>,
+}
+
+impl Litter {
+    pub fn add_keys(&self, keys: impl IntoIterator<Item = String>) {
+        self.pile.lock().keys.extend(keys);
+        self.added.notify_one();
+    }
+
+    pub fn add_run_objects(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.pile.lock().objects.extend(objects);
+        self.added.notify_one();
+    }
+
+    pub fn share_all(&self, below: u64) {
+        self.shared_below.store(below, Relaxed);
+    }
+}
+
+impl Owner {
+    /// Each round costs a mark, so there is at most one for each checkpoint.
+    pub(super) async fn keep_tidy(self: Arc<Self>) {
+        loop {
+            self.litter.added.notified().await;
+            let paced = self.base.host.sleep(self.base.config.checkpoint_every);
+            self.tidy().await;
+            paced.await;
+        }
+    }
+
+    async fn tidy(&self) {
+        let base = &self.base;
+        let Pile { mut keys, mut objects } = std::mem::take(&mut *self.litter.pile.lock());
+        if keys.is_empty() && objects.is_empty() {
+            return;
+        }
+        let ledger =
+            self.own_ledger(Wanted::Objects(self.epoch, objects.iter().copied().collect())).await;
+        for row in &ledger.tables {
+            objects.remove(&row.key.object);
+        }
+        let shared_below = self.litter.shared_below.load(Relaxed);
+        if objects.iter().any(|object| object.node != self.epoch || object.serial < shared_below) {
+            let marks = Mark::list(&base.bucket).await;
+            base.vouch(&marks, &base.checked_ledger(&marks, &Wanted::Epochs).await).await;
+        }
+        base.follower.reach(ledger.end).await;
+        self.save_mark().await;
+        keys.extend(objects.into_iter().map(keys::run_object));
+        base.bucket.delete(&keys).await;
+    }
+
+    pub(super) async fn sweep_stream_objects(self: Arc<Self>) {
+        let mut calendar = Calendar::new(&self.base);
+        loop {
+            let passed = calendar.tick().await;
+            for holding in
+                self.holdings().shards.iter().filter(|holding| passed.includes(holding.id()))
+            {
+                self.sweep(holding).await;
+            }
+        }
+    }
+
+    async fn sweep(&self, holding: &Holding) {
+        let (base, floor) = (&self.base, self.mint.floor());
+        let listed = list_stream_objects(&base.bucket, holding.range()).await;
+        if listed.is_empty() {
+            return;
+        }
+        self.own_ledger(Wanted::Objects(self.epoch, Vec::new())).await;
+        let Some(manifest) = self.holdings().still(holding).map(|now| now.manifest.clone()) else {
+            return;
+        };
+        let seed = base.identity.seed;
+        match orphaned_stream_objects(&base.archive, seed, &manifest, listed, (self.epoch, floor))
+            .await
+        {
+            Ok(orphans) => {
+                orphans.iter().for_each(|_| base.host.note(Event::OrphanCollected));
+                self.litter.add_keys(orphans);
+            }
+            Err(error) => tracing::debug!(%error, "a sweep is left for next time"),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The log in memory: the batch that is being filled, and the durable ones that await a checkpoint.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+use freshet_core::BatchNo;
+use freshet_core::stream::{Entry, Outcome};
+use freshet_host::Instant;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, watch};
+
+use super::Reply;
+use crate::base::until;
+
+/// The open batch grows only while the window is full, and this is where that ends.
+const LARGEST_BATCH_BYTES: usize = 32 << 20;
+
+pub(super) struct WriteAhead {
+    open: Mutex<Batch>,
+    /// The open batch has just stopped being empty.
+    pub begun: Notify,
+    durable: AtomicU64,
+    /// When the oldest batch that is not durable was cut.
+    pub waiting_since: Mutex<Option<Instant>>,
+    backlog: watch::Sender<Backlog>,
+    /// Of the entries that no checkpoint holds, durable or not.
+    bytes: AtomicUsize,
+    limit: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Batch {
+    pub number: BatchNo,
+    pub entries: Vec<Entry>,
+    pub entry_bytes: usize,
+    /// To be sent once the batch is durable.
+    pub answers: Vec<(Reply, Outcome)>,
+}
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.answers.is_empty()
+    }
+}
+
+#[derive(Default)]
+struct Backlog {
+    batches: VecDeque<Durable>,
+    bytes: usize,
+    end: BatchNo,
+}
+
+struct Durable {
+    since: Instant,
+    entries: Vec<Entry>,
+    bytes: usize,
+}
+
+/// Durable batches on their way into a checkpoint.
+pub(super) struct Stretch {
+    pub batches: Vec<Vec<Entry>>,
+    pub end: BatchNo,
+    bytes: usize,
+}
+
+pub(super) struct OpenBatch<'a> {
+    log: &'a WriteAhead,
+    batch: MutexGuard<'a, Batch>,
+}
+
+impl OpenBatch<'_> {
+    pub fn number(&self) -> BatchNo {
+        self.batch.number
+    }
+
+    pub fn is_oversized(&self) -> bool {
+        let answer_bytes = self.batch.answers.len() * size_of::<(Reply, Outcome)>();
+        self.batch.entry_bytes + answer_bytes > LARGEST_BATCH_BYTES
+    }
+
+    /// Whether changes must be refused, because the store or the database is not keeping up.
+    pub fn is_full(&self) -> bool {
+        self.is_oversized() || self.log.bytes() + self.batch.entry_bytes > self.log.limit
+    }
+
+    pub fn add(&mut self, entry: Entry) {
+        self.begin();
+        self.batch.entry_bytes += entry.bytes();
+        self.batch.entries.push(entry);
+    }
+
+    pub fn hold(&mut self, reply: Reply, outcome: Outcome) {
+        self.begin();
+        self.batch.answers.push((reply, outcome));
+    }
+
+    fn begin(&self) {
+        if self.batch.is_empty() {
+            self.log.begun.notify_one();
+        }
+    }
+}
+
+impl WriteAhead {
+    pub fn new(limit: usize) -> Self {
+        let (open, begun, durable, waiting_since, backlog, bytes) = Default::default();
+        Self { open, begun, durable, waiting_since, backlog, bytes, limit }
+    }
+
+    pub fn open(&self) -> OpenBatch<'_> {
+        OpenBatch { log: self, batch: self.open.lock() }
+    }
+
+    pub fn durable(&self) -> BatchNo {
+        BatchNo(self.durable.load(Ordering::Acquire))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.open.lock().is_empty()
+    }
+
+    pub fn cut(&self) -> Batch {
+        let mut open = self.open.lock();
+        self.bytes.fetch_add(open.entry_bytes, Ordering::Relaxed);
+        let next = Batch {
+            number: open.number + 1,
+            entries: Vec::with_capacity(open.entries.len() * 9 / 8),
+            entry_bytes: 0,
+            answers: Vec::with_capacity(open.answers.len() * 9 / 8),
+        };
+        std::mem::replace(&mut open, next)
+    }
+
+    /// Readers see the batches before `durable` from here on. Call it before acknowledging them.
+    pub fn show(&self, durable: BatchNo) {
+        self.durable.store(durable.0, Ordering::Release);
+    }
+
+    /// Takes the next batch, which is durable and has been answered.
+    pub fn shelve(&self, entries: Vec<Entry>, bytes: usize, now: Instant) {
+        self.backlog.send_modify(|backlog| {
+            backlog.batches.push_back(Durable { since: now, entries, bytes });
+            (backlog.bytes, backlog.end) = (backlog.bytes + bytes, backlog.end + 1);
+        });
+    }
+
+    /// Waits until all that has been accepted so far is shelved, and says where that ends.
+    pub async fn flush(&self) -> BatchNo {
+        let end = {
+            let open = self.open.lock();
+            open.number + u64::from(!open.is_empty())
+        };
+        until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
+    }
+
+    /// When the oldest shelved batch became durable, and the size of them all.
+    pub fn backlog(&self) -> Option<(Instant, usize)> {
+        let backlog = self.backlog.borrow();
+        Some((backlog.batches.front()?.since, backlog.bytes))
+    }
+
+    /// The oldest shelved batches, up to about `limit`.
+    pub fn take_stretch(&self, limit: usize) -> Stretch {
+        let mut stretch = Stretch { batches: Vec::new(), end: BatchNo(0), bytes: 0 };
+        self.backlog.send_modify(|backlog| {
+            while let Some(batch) = backlog.batches.pop_front_if(|_| stretch.bytes < limit) {
+                stretch.bytes += batch.bytes;
+                stretch.batches.push(batch.entries);
+            }
+            backlog.bytes -= stretch.bytes;
+            stretch.end = BatchNo(backlog.end.0 - backlog.batches.len() as u64);
+        });
+        stretch
+    }
+
+    /// Lets go of a stretch that a committed checkpoint holds.
+    pub fn retire(&self, stretch: Stretch) {
+        self.bytes.fetch_sub(stretch.bytes, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,56 @@
+//! This node epoch's mark in the bucket, and its own check that the database has lost nothing.
+
+use freshet_core::codec::Versioned;
+use freshet_meta::{Ledger, Wanted};
+use freshet_storage::mark::{Manifests, Mark};
+use parking_lot::Mutex;
+
+use super::Owner;
+use crate::base::Fatal;
+
+#[derive(Default)]
+pub(super) struct Marks {
+    latest: Mutex<Option<Mark>>,
+}
+
+impl Owner {
+    /// Saves how far this node has seen the database get, and then drops its older mark.
+    pub async fn save_mark(&self) -> Mark {
+        let (cluster, position) = (self.base.identity.cluster, self.base.map().position);
+        let mark = Mark { cluster, node: self.epoch, commits: self.commits(), position };
+        if *self.marks.latest.lock() == Some(mark) {
+            return mark;
+        }
+        let holdings = self.holdings();
+        let tables = holdings
+            .shards
+            .iter()
+            .flat_map(|h| h.manifest.tables().map(|t| (h.id(), t.to_bytes())));
+        mark.save(&self.base.bucket, &Manifests(tables.collect())).await;
+
+        let mut latest = self.marks.latest.lock();
+        let outdone = match *latest {
+            Some(other) if other == mark => None,
+            Some(other) if other.covers(&mark) => Some(mark),
+            _ => latest.replace(mark).filter(|other| mark.covers(other)),
+        };
+        if let Some(outdone) = outdone {
+            let bucket = self.base.bucket.clone();
+            self.base.host.detach(async move { bucket.delete(&[outdone.to_string()]).await });
+        }
+        mark
+    }
+
+    /// A ledger in which this epoch is live and has all its commits.
+    pub async fn own_ledger(&self, wanted: Wanted) -> Ledger {
+        let commits = self.commits();
+        let ledger = self.base.catalog.ledger(&wanted).await;
+        match ledger.epoch(self.epoch) {
+            Some(row) if row.commits < commits => {
+                self.base.brake.pull(Fatal::behind("it has lost commits of this node")).await
+            }
+            Some(row) if !row.sealed => ledger,
+            _ => self.end().await,
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Keeping each shard's runs few, and its dead data gone, beside the live traffic.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_core::{HashRange, Moment, StreamName};
+use freshet_host::{Event, Instant, Lane};
+use freshet_meta::Commit;
+use freshet_storage::ReadError;
+use freshet_storage::merge::{Merge, Merged};
+use freshet_storage::run::Run;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::Owner;
+use super::holdings::Holding;
+
+const PARALLEL_MERGES: usize = 6;
+/// Those that take more than a table from each input, and so much memory and a long time.
+const PARALLEL_LARGE_MERGES: usize = 2;
+const RETRY_DAMAGED_AFTER: Duration = Duration::from_secs(60);
+
+/// A shard's runs up to a rank, which no other merge may touch.
+#[derive(Clone, Copy, PartialEq)]
+struct Claim {
+    range: HashRange,
+    through: Moment,
+    large: bool,
+}
+
+impl Owner {
+    pub(super) async fn keep_merging(self: Arc<Self>) {
+        let (host, tiers) = (&self.base.host, self.base.config.tiers());
+        let mut changes = self.holdings.subscribe();
+        let mut running = FuturesUnordered::new();
+        let (mut claims, mut damaged) = (Vec::<Claim>::new(), Vec::<(Instant, Claim)>::new());
+        loop {
+            let holdings = changes.borrow_and_update().clone();
+            damaged.retain(|(until, _)| host.now() < *until);
+            let due = |holding: &Holding| {
+                let taken = claims.iter().chain(damaged.iter().map(|(_, claim)| claim));
+                let busy = taken
+                    .filter(|claim| claim.range == holding.range())
+                    .map(|claim| claim.through)
+                    .max();
+                let first_idle =
+                    holding.manifest.runs.partition_point(|run| Some(run.rank()) <= busy);
+                tiers.due(&holding.manifest, first_idle, host.wall())
+            };
+            let open = holdings.shards.iter().filter(|holding| holding.open);
+            let mut due: Vec<_> =
+                open.filter_map(|holding| Some((holding, due(holding)?))).collect();
+            self.merges_due.store(due.len() + claims.len(), Relaxed);
+
+            due.sort_by_key(|(holding, _)| std::cmp::Reverse(holding.manifest.runs.len()));
+            for (holding, runs) in due {
+                let claim = self.claim(holding, runs.clone());
+                let large = claims.iter().filter(|claim| claim.large).count();
+                if claims.len() < PARALLEL_MERGES && (!claim.large || large < PARALLEL_LARGE_MERGES)
+                {
+                    claims.push(claim);
+                    let merge = self.merge(holding.clone(), runs);
+                    running.push(async move { (claim, merge.await) });
+                }
+            }
+            tokio::select! {
+                biased;
+                Some((claim, result)) = running.next() => {
+                    claims.retain(|other| *other != claim);
+                    if let Err(error) = result {
+                        tracing::error!(%error, shard = %claim.range.start, "cannot merge these runs");
+                        damaged.push((host.now() + RETRY_DAMAGED_AFTER, claim));
+                    }
+                }
+                _ = changes.changed() => {}
+                () = host.sleep((tiers.reclaim_within / 24).min(Duration::from_secs(10))) => {}
+            }
+        }
+    }
+
+    fn claim(&self, holding: &Holding, runs: Range<usize>) -> Claim {
+        let inputs = &holding.manifest.runs[runs];
+        let bytes: u64 = inputs.iter().flat_map(Run::tables).map(|table| table.bytes()).sum();
+        let large = bytes > 2 * self.base.config.sizes().object_bytes as u64;
+        Claim { range: holding.range(), through: inputs[inputs.len() - 1].rank(), large }
+    }
+
+    /// Fails only on damage.
+    async fn merge(
+        self: &Arc<Self>,
+        holding: Holding,
+        runs: Range<usize>,
+    ) -> Result<(), ReadError> {
+        let (base, lease) = (&self.base, self.mint.lease());
+        let inputs = holding.manifest.runs[runs.clone()].to_vec();
+        let merge = Merge {
+            archive: base.archive.clone(),
+            lease: lease.clone(),
+            seed: base.identity.seed,
+            sizes: base.config.sizes(),
+            stream_object_bytes: base.config.stream_object_bytes,
+            range: holding.range(),
+            inputs: inputs.clone(),
+            from_oldest: runs.start == 0,
+        };
+        let merged = base.host.spawn(Lane::Spare, async move { merge.run().await }).await;
+        let Merged { tables, created, retired, expired } = match merged {
+            Ok(merged) => merged,
+            Err(ReadError::Unavailable(_)) => return Ok(()),
+            Err(ReadError::Gone(_)) if self.holdings().still(&holding).is_none() => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        if self.commit_merge(&holding, &inputs, Run::new(tables)).await {
+            base.host.note(Event::Merged);
+            self.litter.add_keys(retired);
+            drop(lease);
+            self.expire_all(&holding, expired).await;
+        } else {
+            base.host.note(Event::MergeAbandoned);
+            self.litter.add_keys(created);
+        }
+        Ok(())
+    }
+
+    async fn commit_merge(
+        self: &Arc<Self>,
+        holding: &Holding,
+        inputs: &[Run],
+        output: Run,
+    ) -> bool {
+        let mut turn = self.take_turn().await;
+        if self.holdings().still(holding).is_none() {
+            output.tables().iter().for_each(|table| self.base.archive.forget(table, false));
+            return false;
+        }
+        let (shard, old) = (holding.id(), inputs.iter().flat_map(Run::tables));
+        let remove = old.clone().map(|table| table.key(shard)).collect();
+        let add = output.tables().iter().map(|table| table.row(shard)).collect();
+        turn.commit(Commit { remove, add, ..Commit::default() }).await;
+        self.change_holdings(|holdings| {
+            let manifest = &mut holdings.get_mut(shard).manifest;
+            *manifest = Arc::new(manifest.with(inputs, output));
+        });
+
+        let holdings = self.holdings();
+        let open = holdings.shards.iter().filter(|holding| holding.open);
+        let in_use: BTreeSet<_> =
+            open.flat_map(|h| h.manifest.tables()).map(|table| table.object).collect();
+        for table in old {
+            // The other half of a split shard may still need the index.
+            if table.hashes == holding.range() || !in_use.contains(&table.object) {
+                self.base.archive.forget(table, in_use.contains(&table.object));
+            }
+            self.litter.add_run_objects((!in_use.contains(&table.object)).then_some(table.object));
+        }
+        true
+    }
+
+    /// Each name is loaded to be judged, so this leaves most of the room for that to clients.
+    async fn expire_all(self: &Arc<Self>, holding: &Holding, names: Vec<StreamName>) {
+        for names in names.chunks(256) {
+            while !self.waiting.is_mostly_free() {
+                self.base.host.sleep(Duration::from_millis(20)).await;
+            }
+            names.iter().for_each(|name| self.expire(name.clone(), holding.epoch));
+            self.base.host.sleep(Duration::from_millis(2)).await;
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The part of a node that owns shards, for the length of one node epoch.
+//!
+//! A call is decided at once, under its stream's lock, against a head that includes changes that
+//! are not durable yet ([`accept`]). Its answer then waits: in the [`log`] if it rests on any such
+//! change, and otherwise for the owner to [`confirm`] that it still is the owner. Behind that, the
+//! log is folded into runs ([`checkpoint`]), shards come and go ([`handoff`]), runs are merged
+//! ([`merges`]), and what those let go of is deleted ([`litter`]).
+
+mod accept;
+mod checkpoint;
+mod commit;
+mod confirm;
+mod early;
+mod handoff;
+mod holdings;
+mod litter;
+mod load;
+mod log;
+mod marks;
+mod merges;
+mod read;
+mod streams;
+mod writer;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use freshet_core::stream::{Answer, Outcome, Refusal};
+use freshet_core::{BatchNo, NodeEpoch};
+use freshet_host::Lane;
+use freshet_storage::Mint;
+use freshet_storage::keys::Log;
+use futures::FutureExt;
+use futures::future::select_all;
+use tokio::sync::{Notify, watch};
+
+use self::holdings::Holdings;
+use crate::base::Base;
+use crate::peer::Caller;
+use crate::peer::wire::{Response, Ticket};
+use crate::stripes::{Budget, Share, Stripes};
+
+/// Locks are taken in this order: the books, the holdings, a stripe of streams, the open batch.
+pub(crate) struct Owner {
+    pub base: Arc<Base>,
+    pub epoch: NodeEpoch,
+    streams: Stripes<streams::Stripe>,
+    /// For calls that wait for their shard, their stream, their predecessor or the store.
+    waiting: Arc<Budget>,
+    early: early::Deadlines,
+    log: log::WriteAhead,
+    unconfirmed: confirm::Unconfirmed,
+    holdings: watch::Sender<Arc<Holdings>>,
+    books: commit::Books,
+    mint: Arc<Mint>,
+    marks: marks::Marks,
+    litter: litter::Litter,
+    merges_due: AtomicUsize,
+    /// Every shard is to be released.
+    draining: AtomicBool,
+    ended: Notify,
+}
+
+/// Where a call's answer goes.
+struct Reply {
+    caller: Caller,
+    ticket: Ticket,
+    /// Taken when the call has to wait, or its answer is large.
+    share: Option<Share>,
+}
+
+impl Reply {
+    fn send(self, outcome: Outcome) {
+        let is_bulky = matches!(&outcome, Ok(Answer::Read(chunk)) if !chunk.spans.is_empty());
+        let outcome =
+            if is_bulky && self.caller.is_congested() { Err(Refusal::Overloaded) } else { outcome };
+        self.caller.send(Response::Answer(self.ticket, outcome));
+    }
+
+    fn send_elsewhere(self) {
+        self.caller.send(Response::Elsewhere(self.ticket));
+    }
+}
+
+impl Owner {
+    pub fn new(base: Arc<Base>, epoch: NodeEpoch) -> Arc<Self> {
+        Arc::new(Self {
+            epoch,
+            streams: Stripes::default(),
+            waiting: Budget::new(base.config.waiting_bytes()),
+            early: early::Deadlines::default(),
+            log: log::WriteAhead::new(base.config.log_bytes()),
+            unconfirmed: confirm::Unconfirmed::default(),
+            holdings: watch::Sender::default(),
+            books: commit::Books::default(),
+            mint: Mint::new(epoch),
+            marks: marks::Marks::default(),
+            litter: litter::Litter::default(),
+            merges_due: AtomicUsize::new(0),
+            draining: AtomicBool::new(false),
+            ended: Notify::new(),
+            base,
+        })
+    }
+
+    fn log_id(&self) -> Log {
+        Log { node: self.epoch, window: self.base.config.tuning.window }
+    }
+
+    pub fn durable(&self) -> BatchNo {
+        self.log.durable()
+    }
+
+    pub fn merges_due(&self) -> usize {
+        self.merges_due.load(Relaxed)
+    }
+
+    /// Returns when the epoch is over: it has been sealed, or can write no more.
+    pub async fn run(self: &Arc<Self>) {
+        let host = &self.base.host;
+        let tasks = [
+            host.spawn(Lane::Live, self.clone().write_log()),
+            host.spawn(Lane::Live, self.clone().confirm_ownership()),
+            host.spawn(Lane::Live, self.clone().refuse_early_appends()),
+            host.spawn(Lane::Live, self.clone().adopt_shards()),
+            host.spawn(Lane::Bulk, self.clone().keep_checkpoints()),
+            host.spawn(Lane::Bulk, self.clone().evict_streams()),
+            host.spawn(Lane::Live, self.clone().keep_merging()),
+            host.spawn(Lane::Live, self.clone().keep_tidy()),
+            host.spawn(Lane::Spare, self.clone().sweep_stream_objects()),
+        ];
+        tokio::select! {
+            biased;
+            _ = self.base.follower.wait_for(|map| !map.is_live(self.epoch)) => {}
+            () = self.ended.notified() => {}
+            () = select_all(tasks).map(drop) => {}
+        }
+    }
+
+    /// Ends the epoch. The caller is stopped along with it.
+    async fn end<T>(&self) -> T {
+        self.ended.notify_one();
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,121 @@
+//! Answering a read: the latest records from memory, and older ones from the runs.
+
+use std::sync::Arc;
+
+use freshet_core::stream::{Answer, Chunk, Info, Op, Outcome, Read, Refusal, Start};
+use freshet_core::{Seq, Span, StreamId, Timestamp};
+use freshet_storage::run::Replay;
+
+use super::accept::Job;
+use super::holdings::Holding;
+use super::streams::Stream;
+use super::{Owner, Reply};
+use crate::peer::wire::{Call, Errand};
+
+/// A read that begins in the runs takes no more than this from memory, in case it gets that far.
+const TOP_UP_BYTES: usize = 256 << 10;
+
+impl Owner {
+    pub(super) fn read(
+        self: &Arc<Self>,
+        holding: &Holding,
+        stream: &Stream,
+        read: Read,
+        mut info: Info,
+        reply: Reply,
+    ) {
+        // Records that are not durable are simply left out. Any other change is waited for.
+        let durable = self.durable();
+        let unsettled = stream.reshaped > durable;
+        let pending = stream.recent.partition_point(|(batch, _)| unsettled || *batch < durable);
+        info.next = stream.recent.get(pending).map_or(info.next, |(_, span)| span.first);
+
+        let (from, since) = match resolve(read.from, &info) {
+            Ok(start) => start,
+            Err(refusal) => return self.answer_read(unsettled, reply, Err(refusal)),
+        };
+        let in_memory = stream.recent.front().map_or(info.next, |(_, span)| span.first);
+        let skipped =
+            stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
+        let in_runs = from < in_memory && skipped == 0;
+        let limit = self.base.config.tuning.chunk_bytes;
+        let recent = stream.recent.range(skipped.min(pending)..pending).map(|(_, span)| span);
+        let recent = take(recent, from, if in_runs { limit.min(TOP_UP_BYTES) } else { limit });
+        if !in_runs {
+            return self.answer_with(unsettled, reply, info, recent);
+        }
+
+        let (id, errand) = (StreamId::default(), Errand::Do(Op::Read(read)));
+        let call =
+            Call { id, name: stream.name.clone(), epoch: holding.epoch, first_sent: None, errand };
+        let Some(job) = self.let_wait(Job { call, reply, patient: false }) else { return };
+        let (this, holding) = (self.clone(), holding.clone());
+        self.base.host.detach(async move {
+            let (manifest, name, hash) = (&holding.manifest, &job.call.name, job.reply.ticket.hash);
+            let replay = Replay {
+                manifest,
+                name,
+                hash,
+                stream: info.id,
+                records: from..in_memory,
+                since,
+                bytes: limit,
+            };
+            match replay.read(&this.base.archive).await {
+                Ok(mut spans) => {
+                    if spans.last().is_none_or(|last| last.end() == in_memory) {
+                        spans.extend(recent);
+                    }
+                    this.answer_with(unsettled, job.reply, info, spans);
+                }
+                Err(error) => match this.diagnose(&holding, hash, error) {
+                    Some(refusal) => this.unconfirmed.push(job.reply, Err(refusal)),
+                    None => this.take_up(&mut this.streams.lock(hash), job),
+                },
+            }
+        });
+    }
+
+    fn answer_with(&self, unsettled: bool, mut reply: Reply, info: Info, spans: Vec<Span>) {
+        if !spans.is_empty() {
+            reply.share =
+                self.waiting.take(spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum());
+            if reply.share.is_none() {
+                return self.overloaded(reply);
+            }
+        }
+        let start = spans.first().map_or(info.next, |span| span.first);
+        self.answer_read(unsettled, reply, Ok(Answer::Read(Chunk { info, start, spans })));
+    }
+
+    fn answer_read(&self, unsettled: bool, reply: Reply, outcome: Outcome) {
+        if unsettled {
+            self.answer_after(&mut self.log.open(), reply, outcome);
+        } else {
+            self.unconfirmed.push(reply, outcome);
+        }
+    }
+}
+
+/// The first record, and the earliest time, that a read may return.
+fn resolve(start: Start, info: &Info) -> Result<(Seq, Timestamp), Refusal> {
+    let from = match start {
+        Start::Time(since) => return Ok((info.first, since)),
+        Start::Oldest => info.first,
+        Start::Last(count) => Seq(info.next.0.saturating_sub(count)).max(info.first),
+        Start::At(from) if from < info.first => return Err(Refusal::Trimmed { first: info.first }),
+        Start::At(from) if from > info.next => return Err(Refusal::BeyondTail { next: info.next }),
+        Start::At(from) => from,
+    };
+    Ok((from, Timestamp(0)))
+}
+
+fn take<'a>(spans: impl Iterator<Item = &'a Span>, from: Seq, limit: usize) -> Vec<Span> {
+    let mut bytes = 0;
+    let fits = |span: &&Span| {
+        let before = bytes;
+        bytes += span.bytes();
+        before < limit
+    };
+    spans.take_while(fits).filter_map(|span| span.clone().starting_at(from)).collect()
+}

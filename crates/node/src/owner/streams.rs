@@ -1,0 +1,156 @@
+//! The streams that are in memory. Any other is in its shard's runs, whole, and costs nothing here.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::stream::{Change, Entry, Head};
+use freshet_core::{BatchNo, NameHash, Span, StreamName};
+use freshet_host::{Event, Instant};
+use hashbrown::HashTable;
+use smallvec::SmallVec;
+
+use super::Owner;
+use super::accept::Job;
+use super::early::EarlyAppend;
+use super::holdings::Holdings;
+use crate::peer::Caller;
+use crate::peer::wire::{Response, Update};
+use crate::stripes::{Stripes, table_hash};
+
+const EVICT_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Stripe {
+    /// A copy, so that one lock covers both a stream and the right to serve it.
+    pub holdings: Arc<Holdings>,
+    /// Calls for shards that are on their way here.
+    pub parked: Vec<Job>,
+    pub table: HashTable<Resident>,
+    pub bytes: usize,
+}
+
+/// What eviction looks at lies in the table itself, so that a pass over it is quick.
+pub(super) struct Resident {
+    pub hash: NameHash,
+    pub used: Instant,
+    pub stream: Box<Stream>,
+}
+
+pub(super) struct Stream {
+    pub name: StreamName,
+    /// Includes changes that are not durable yet.
+    pub head: Head,
+    /// The records that no checkpoint holds, and the batch that each is in.
+    pub recent: VecDeque<(BatchNo, Span)>,
+    /// The batch after that of the last entry.
+    pub changed: BatchNo,
+    /// The same, for the last entry that did more than add records.
+    pub reshaped: BatchNo,
+    pub followers: SmallVec<[Caller; 1]>,
+    /// The calls that wait for the head, if that is still being loaded.
+    pub loading: Option<Vec<Job>>,
+    pub early: Vec<EarlyAppend>,
+}
+
+impl Stream {
+    pub fn new(name: StreamName) -> Box<Self> {
+        let (head, recent, changed, reshaped, followers, early) = Default::default();
+        Box::new(Self { name, head, recent, changed, reshaped, followers, loading: None, early })
+    }
+
+    /// Roughly its memory, but for the records, which the log counts.
+    pub fn bytes(&self) -> usize {
+        let fixed = size_of::<Self>() + 2 * size_of::<Resident>() + 64;
+        fixed + self.name.as_str().len() + 160 * self.head.producers.count().saturating_sub(1)
+    }
+
+    pub fn apply(&mut self, entry: &Entry, batch: BatchNo) {
+        self.head.apply(entry);
+        self.changed = batch + 1;
+        if !matches!(&entry.change, Change::Write(write) if write.birth.is_none() && !write.close) {
+            self.reshaped = batch + 1;
+        }
+        if entry.change.is_fresh_start() {
+            self.recent.clear();
+        }
+        self.recent.extend(entry.change.records().map(|span| (batch, span.clone())));
+    }
+
+    pub fn tell_followers(&self, update: &Update) {
+        for follower in &self.followers {
+            follower.send(Response::Update(self.name.clone(), update.clone()));
+        }
+    }
+
+    pub fn is_followed(&mut self) -> bool {
+        self.followers.retain(|follower| !follower.is_gone());
+        !self.followers.is_empty()
+    }
+
+    /// Whether the runs hold all that there is to it.
+    pub fn can_leave(&mut self, checkpointed: BatchNo) -> bool {
+        self.changed <= checkpointed
+            && self.loading.is_none()
+            && self.early.is_empty()
+            && !self.is_followed()
+    }
+}
+
+impl Stripe {
+    pub fn find(&mut self, name: &StreamName, hash: NameHash) -> Option<&mut Stream> {
+        let resident =
+            self.table.find_mut(table_hash(hash), |r| r.hash == hash && r.stream.name == *name);
+        Some(&mut resident?.stream)
+    }
+
+    /// Takes out the streams that `leaves` picks.
+    pub fn remove(&mut self, leaves: impl FnMut(&mut Resident) -> bool) -> Vec<Resident> {
+        let removed: Vec<_> = self.table.extract_if(leaves).collect();
+        self.bytes -= removed.iter().map(|resident| resident.stream.bytes()).sum::<usize>();
+        if self.table.len() < self.table.capacity() / 4 {
+            self.table.shrink_to_fit(|resident| table_hash(resident.hash));
+        }
+        removed
+    }
+
+    /// A time of last use that enough streams are at or before to bring the stripe under `limit`.
+    fn pressure(&self, limit: usize) -> Option<Instant> {
+        let excess = self.bytes.checked_sub(limit).filter(|&excess| excess > 0)? + limit / 8;
+        let mut uses: Vec<_> = self.table.iter().map(|resident| resident.used).collect();
+        let nth = (uses.len() * excess / self.bytes).min(uses.len() - 1);
+        Some(*uses.select_nth_unstable(nth).1)
+    }
+}
+
+impl Owner {
+    pub(super) async fn evict_streams(self: Arc<Self>) {
+        let (host, config) = (&self.base.host, &self.base.config);
+        let limit = config.head_bytes() / Stripes::<Stripe>::COUNT;
+        let mut last_pass = host.now();
+        loop {
+            host.sleep(EVICT_EVERY).await;
+            let now = host.now();
+            let idle = (now - last_pass >= config.idle_after / 4).then(|| {
+                last_pass = now;
+                now.0.checked_sub(config.idle_after).map(Instant)
+            });
+            for mut stripe in self.streams.each() {
+                let Some(cutoff) = stripe.pressure(limit).max(idle.flatten()) else { continue };
+                let checkpointed = stripe.holdings.checkpointed;
+                let evicted =
+                    stripe.remove(|r| r.used <= cutoff && r.stream.can_leave(checkpointed));
+                // They are freed outside the lock.
+                drop(stripe);
+                evicted.into_iter().for_each(|_| host.note(Event::StreamEvicted));
+            }
+        }
+    }
+
+    /// The number of streams in memory, and their bytes.
+    pub fn count_streams(&self) -> (usize, usize) {
+        self.streams
+            .each()
+            .fold((0, 0), |sum, stripe| (sum.0 + stripe.table.len(), sum.1 + stripe.bytes))
+    }
+}

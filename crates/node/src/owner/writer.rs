@@ -1,0 +1,120 @@
+//! The task that cuts batches, writes them, and answers for them once they are durable.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::stream::{Change, Entry};
+use freshet_host::{Event, Instant};
+use freshet_storage::wal::{Landing, Window, encode_batch, write_slot};
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+
+use super::Owner;
+use super::log::Batch;
+use crate::peer::wire::Update;
+
+/// On a busy node every batch is carried by the next. On a quiet one, an empty batch is cut to
+/// carry one that has been out for this long.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+
+impl Owner {
+    /// Returns when the log can take no more.
+    pub(super) async fn write_log(self: Arc<Self>) {
+        let (host, config, log) = (&self.base.host, &self.base.config, self.log_id());
+        let interval = Duration::from_secs(1) / config.log_puts_per_s.max(1);
+        let mut window = Window::new(log, config.tuning.carry_bytes);
+        let mut pending = VecDeque::<(Instant, Batch)>::new();
+        let mut writes = FuturesUnordered::new();
+        let mut next_cut = host.now();
+        loop {
+            // With nothing in flight, a torn upload has left a batch that no object is bringing.
+            let stranded = writes.is_empty() && !window.is_empty();
+            let awaited = pending.iter().any(|(_, batch)| !batch.is_empty());
+            let due = match pending.back() {
+                _ if !window.has_room() && stranded => return,
+                _ if !window.has_room() => None,
+                _ if stranded || self.log.has_work() => Some(next_cut),
+                Some((cut, _)) if awaited => Some(next_cut.max(*cut + HEDGE_AFTER)),
+                _ => None,
+            };
+            let now = host.now();
+            if due.is_some_and(|due| due <= now) {
+                let batch = self.log.cut();
+                if batch.is_empty() {
+                    host.note(Event::BatchHedged);
+                }
+                let overdue = pending.front().is_some_and(|(cut, _)| now - *cut >= HEDGE_AFTER);
+                let object = window.cut(encode_batch(&batch.entries), stranded || overdue);
+                if !window.has_room() {
+                    host.note(Event::WindowFull);
+                }
+                let bucket = &self.base.bucket;
+                writes.push(async move { (write_slot(bucket, log, &object).await, object) });
+                pending.push_back((now, batch));
+                self.log.waiting_since.lock().get_or_insert(now);
+                // Timers fire late. Counting from when this cut was due keeps the rate all the same.
+                next_cut = (next_cut + interval).max(now + interval * 3 / 4);
+                continue;
+            }
+
+            let timer = OptionFuture::from(due.map(|due| host.sleep(due - now)));
+            tokio::select! {
+                biased;
+                Some((landing, object)) = writes.next() => match landing {
+                    Landing::Fenced => return,
+                    Landing::Spoiled => {}
+                    Landing::Landed => {
+                        window.landed(&object);
+                        self.log.show(window.durable());
+                        while let Some((_, batch)) = pending.pop_front_if(|(_, b)| b.number < window.durable()) {
+                            if batch.number < object.slot {
+                                host.note(Event::BatchCarried);
+                            }
+                            self.announce(batch);
+                        }
+                        *self.log.waiting_since.lock() = pending.front().map(|(cut, _)| *cut);
+                    }
+                },
+                Some(()) = timer => {}
+                () = self.log.begun.notified() => {}
+            }
+        }
+    }
+
+    fn announce(&self, batch: Batch) {
+        batch.entries.iter().for_each(|entry| self.tell_followers(entry));
+        batch.answers.into_iter().for_each(|(reply, outcome)| reply.send(outcome));
+        self.log.shelve(batch.entries, batch.entry_bytes, self.base.host.now());
+    }
+
+    fn tell_followers(&self, entry: &Entry) {
+        let hash = self.base.hash(&entry.name);
+        let mut stripe = self.streams.lock(hash);
+        let Some(stream) = stripe.find(&entry.name, hash).filter(|s| !s.followers.is_empty())
+        else {
+            return;
+        };
+        match &entry.change {
+            Change::Write(write) => {
+                let (span, closed) = (write.span.clone(), write.close);
+                stream.tell_followers(&Update::Written { stream: entry.stream, span, closed });
+            }
+            Change::Delete { .. } => {
+                stream.tell_followers(&Update::Ended);
+                stream.followers.clear();
+            }
+            Change::Trim { .. } | Change::Touch { .. } => {}
+        }
+    }
+
+    /// For how long a batch has been waiting to become durable.
+    pub fn stalled(&self) -> Duration {
+        self.log.waiting_since.lock().map_or(Duration::ZERO, |since| self.base.host.now() - since)
+    }
+
+    pub fn unchecked_bytes(&self) -> usize {
+        self.log.bytes()
+    }
+}

@@ -1,0 +1,126 @@
+//! The two ends of a link. A node's own owner is reached over one too, without the encoding.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use freshet_core::{BatchNo, NodeEpoch};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::pipe::Outbox;
+use super::wire::{Call, Request, Response};
+use crate::owner::Owner;
+
+/// The relay's end. Once closed it stays closed, and the next connection is a new link.
+pub(crate) struct Link {
+    pub peer: NodeEpoch,
+    way: Way,
+    closed: AtomicBool,
+}
+
+enum Way {
+    Local(Arc<Owner>, Caller),
+    Remote(Arc<Remote>),
+}
+
+#[derive(Default)]
+pub(super) struct Remote {
+    pub outbox: Outbox,
+    pub durable: AtomicU64,
+    /// Ticks since a ping that nothing has followed. Ticks, unlike time, stop while this node is
+    /// paused, so it does not wake up to find that everybody else has gone quiet.
+    pub unanswered: AtomicU32,
+    /// A call has been sent since the last tick.
+    pub used: AtomicBool,
+}
+
+impl Link {
+    pub(super) fn local(owner: Arc<Owner>, responses: UnboundedSender<Response>) -> Arc<Self> {
+        Self::new(owner.epoch, Way::Local(owner, Caller::Local(responses)))
+    }
+
+    pub(super) fn remote(peer: NodeEpoch, remote: Arc<Remote>) -> Arc<Self> {
+        Self::new(peer, Way::Remote(remote))
+    }
+
+    fn new(peer: NodeEpoch, way: Way) -> Arc<Self> {
+        Arc::new(Self { peer, way, closed: AtomicBool::new(false) })
+    }
+
+    pub fn call(&self, call: Call) {
+        match &self.way {
+            Way::Local(owner, caller) => owner.submit(call, caller),
+            Way::Remote(remote) => {
+                remote.used.store(true, Relaxed);
+                remote.outbox.send(&Request::Call(call));
+            }
+        }
+    }
+
+    pub fn ask_for_map(&self, after: freshet_core::LogPosition) {
+        if let Way::Remote(remote) = &self.way {
+            remote.outbox.send(&Request::Map(after));
+        }
+    }
+
+    /// The owner's durable prefix, as last heard. A call that is sent now is decided after it.
+    pub fn durable(&self) -> BatchNo {
+        match &self.way {
+            Way::Local(owner, _) => owner.durable(),
+            Way::Remote(remote) => BatchNo(remote.durable.load(Relaxed)),
+        }
+    }
+
+    /// Whether to send a call now. One that waits instead is known to have had no effect.
+    pub fn is_lively(&self) -> bool {
+        !self.is_closed()
+            && match &self.way {
+                Way::Local(..) => true,
+                Way::Remote(r) => r.unanswered.load(Relaxed) < 3 && !r.outbox.is_congested(),
+            }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Relaxed)
+    }
+
+    pub(super) fn close(&self) {
+        self.closed.store(true, Relaxed);
+    }
+}
+
+/// The owner's end: where answers and updates go. Cheap to clone.
+#[derive(Clone)]
+pub(crate) enum Caller {
+    /// Bounded by the relay's limit on calls, and the owner's on entries.
+    Local(UnboundedSender<Response>),
+    Remote(Arc<Outbox>),
+    /// The owner's own errands.
+    Nobody,
+}
+
+impl Caller {
+    pub fn send(&self, response: Response) {
+        match self {
+            Self::Local(responses) => drop(responses.send(response)),
+            Self::Remote(outbox) => outbox.send(&response),
+            Self::Nobody => {}
+        }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        matches!(self, Self::Remote(outbox) if outbox.is_congested())
+    }
+
+    pub fn is_gone(&self) -> bool {
+        matches!(self, Self::Remote(outbox) if outbox.is_closed())
+    }
+}
+
+impl PartialEq for Caller {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Remote(a), Self::Remote(b)) => Arc::ptr_eq(a, b),
+            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Serving other nodes' relays.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::codec;
+use freshet_host::{Backoff, Connection, Lane, Network};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+
+use super::pipe::{self, Outbox};
+use super::wire::{Request, Response};
+use super::{Caller, handshake};
+use crate::owner::Owner;
+
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
+/// Several times the longest gap between a relay's pings.
+const SILENCE_LIMIT: Duration = Duration::from_secs(20);
+const MOST_CONNECTIONS: usize = 4096;
+
+/// Each calling process's latest connection. It is locked while its calls are being taken.
+type Latest = Mutex<BTreeMap<u64, Arc<Turn>>>;
+
+#[derive(Default)]
+struct Turn {
+    outbox: Arc<Outbox>,
+    taking_calls: Mutex<()>,
+}
+
+/// Dropping this ends every connection, which is how relays learn that the epoch is over.
+pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
+    let host = &owner.base.host;
+    let (latest, mut connections) = (Arc::<Latest>::default(), FuturesUnordered::new());
+    let mut backoff = Backoff::new(host, "accepting peers");
+    loop {
+        tokio::select! {
+            biased;
+            Some(ended) = connections.next() => if let Err(error) = ended {
+                tracing::debug!(%error, "a link from a peer has ended");
+            },
+            accepted = network.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+                Ok(connection) => {
+                    connections.push(host.spawn(Lane::Live, serve(owner.clone(), latest.clone(), connection)));
+                }
+                Err(error) => backoff.wait(error).await,
+            },
+        }
+    }
+}
+
+async fn serve(
+    owner: Arc<Owner>,
+    latest: Arc<Latest>,
+    mut connection: Connection,
+) -> io::Result<()> {
+    let welcome = handshake::welcome(&owner.base, &mut connection, owner.epoch);
+    let process = owner
+        .base
+        .host
+        .timeout(HANDSHAKE_LIMIT, welcome)
+        .await
+        .ok_or(io::ErrorKind::TimedOut)??;
+
+    // The relay will send again what it sent on its last link. If that link's calls could still
+    // come in after those, a change could be made twice.
+    let turn = Arc::<Turn>::default();
+    let earlier = latest.lock().insert(process, turn.clone());
+    if let Some(earlier) = earlier {
+        let _not_now = earlier.taking_calls.lock();
+        earlier.outbox.close();
+    }
+    let ended = converse(&owner, connection, &turn).await;
+    turn.outbox.close();
+    latest.lock().retain(|_, other| !Arc::ptr_eq(other, &turn));
+    ended
+}
+
+async fn converse(owner: &Arc<Owner>, connection: Connection, turn: &Turn) -> io::Result<()> {
+    let (host, caller) = (&owner.base.host, Caller::Remote(turn.outbox.clone()));
+    let (from, to) = tokio::io::split(connection);
+    let receive = |requests: &mut dyn Iterator<Item = Request>| {
+        let _taking = turn.taking_calls.lock();
+        if caller.is_gone() {
+            return;
+        }
+        for request in requests {
+            match request {
+                Request::Call(call) => owner.submit(call, &caller),
+                Request::Ping => caller.send(Response::Durable(owner.durable())),
+                Request::Map(after) => owner.base.follower.peek(|map| {
+                    if map.position > after {
+                        caller.send(Response::Map(Box::new(map.clone())));
+                    }
+                }),
+            }
+        }
+    };
+    let trailer = |packet: &mut Vec<u8>| codec::encode(&Response::Durable(owner.durable()), packet);
+    let heard = AtomicBool::new(true);
+    let silence = async {
+        while heard.swap(false, Relaxed) {
+            host.sleep(SILENCE_LIMIT).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        read = pipe::read_packets(from, || heard.store(true, Relaxed), receive) => read,
+        written = turn.outbox.drain(host, to, trailer) => written,
+        () = silence => Err(io::ErrorKind::TimedOut.into()),
+    }
+}

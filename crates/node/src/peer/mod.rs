@@ -1,0 +1,12 @@
+//! Links between a relay and an owner. Each carries any number of requests at once, in order.
+
+mod dial;
+mod handshake;
+mod link;
+mod listen;
+mod pipe;
+pub mod wire;
+
+pub(crate) use dial::Links;
+pub(crate) use link::{Caller, Link};
+pub(crate) use listen::listen;

@@ -1,0 +1,79 @@
+//! What a relay and an owner say to each other.
+
+use freshet_core::cluster::ClusterMap;
+use freshet_core::stream::{Op, Outcome, Read};
+use freshet_core::{
+    BatchNo, LogPosition, Moment, NameHash, Span, StreamEpoch, StreamId, StreamName,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every request is a call")]
+pub enum Request {
+    Call(Call),
+    Ping,
+    /// From a node that cannot reach the database: any map that is newer than this.
+    Map(LogPosition),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// Unique in the cluster's life, so it also serves as the ID of a stream that the call creates.
+    pub id: StreamId,
+    pub name: StreamName,
+    /// The tenure that the relay means. An owner waits for a later one, and turns away an earlier.
+    pub epoch: StreamEpoch,
+    /// Set if an earlier sending may have taken effect.
+    pub first_sent: Option<Moment>,
+    pub errand: Errand,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Errand {
+    Do(Op),
+    /// Read, and send every later update of the stream over this link.
+    Follow(Read),
+    /// Has no answer.
+    Unfollow,
+}
+
+impl Errand {
+    pub fn is_change(&self) -> bool {
+        matches!(self, Self::Do(op) if op.is_change())
+    }
+
+    /// Roughly the memory that a call takes while it waits, with the request that it came in.
+    pub fn bytes(&self) -> usize {
+        1024 + if let Self::Do(op) = self { op.bytes() } else { 0 }
+    }
+}
+
+/// Finds a call again in its relay.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ticket {
+    pub hash: NameHash,
+    pub serial: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Answer(Ticket, Outcome),
+    /// The call has had no effect, and the tenure that it meant is over or ending.
+    Elsewhere(Ticket),
+    Update(StreamName, Update),
+    /// The owner's durable prefix. It ends every packet, and so also answers a ping.
+    Durable(BatchNo),
+    Map(Box<ClusterMap>),
+}
+
+/// Something durable has happened to a stream that the relay follows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Update {
+    Written {
+        stream: StreamId,
+        span: Span,
+        closed: bool,
+    },
+    /// The stream was deleted or has moved. No more updates follow; a read will tell which.
+    Ended,
+}

@@ -1,0 +1,271 @@
+//! Calls on their way to an owner and back. Through a handoff they are held, not failed.
+//!
+//! Changes to one stream reach its owner in the order in which they were submitted. A change is
+//! sent a second time only if the owner can tell that it is the second time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_core::cluster::Tenure;
+use freshet_core::stream::{Outcome, Refusal};
+use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
+use freshet_host::{Event, Instant};
+use futures::FutureExt;
+use hashbrown::HashTable;
+use tokio::sync::oneshot;
+
+use super::Relay;
+use crate::peer::Link;
+use crate::peer::wire::{Call, Errand, Ticket};
+use crate::stripes::{Share, table_hash};
+
+/// A little under the 10 s within which a client is promised an answer.
+const PATIENCE: Duration = Duration::from_millis(9500);
+
+#[derive(Default)]
+pub(super) struct Queues {
+    by_hash: HashTable<Queue>,
+    shut: bool,
+}
+
+/// The calls for one name, in the order of their serials.
+struct Queue {
+    hash: NameHash,
+    calls: VecDeque<Pending>,
+}
+
+struct Pending {
+    /// Its epoch is the earliest that the call may still be sent to.
+    call: Call,
+    /// The link that it is out on, and a moment no later than its sending.
+    sent: Option<(Arc<Link>, Moment)>,
+    deadline: Instant,
+    done: oneshot::Sender<Outcome>,
+    _share: Share,
+}
+
+/// Where a name's calls can go just now.
+enum Route {
+    Open(Arc<Link>, StreamEpoch),
+    Blocked,
+    Stopped(String),
+}
+
+pub(crate) type Answering = futures::future::Map<
+    oneshot::Receiver<Outcome>,
+    fn(Result<Outcome, oneshot::error::RecvError>) -> Outcome,
+>;
+
+impl Pending {
+    fn is_out_on(&self, link: &Arc<Link>, epoch: StreamEpoch) -> bool {
+        self.sent.as_ref().is_some_and(|(own, at)| Arc::ptr_eq(own, link) && at.epoch == epoch)
+    }
+
+    /// Sends the call if the tenure is one that it may go to.
+    fn send(&mut self, link: &Arc<Link>, epoch: StreamEpoch) {
+        if epoch >= self.call.epoch {
+            self.call.epoch = epoch;
+            self.sent = Some((link.clone(), Moment { epoch, batch: link.durable() }));
+            link.call(self.call.clone());
+        }
+    }
+
+    fn may_have_applied(&self) -> bool {
+        self.call.errand.is_change() && (self.sent.is_some() || self.call.first_sent.is_some())
+    }
+}
+
+impl Relay {
+    pub fn submit(self: &Arc<Self>, name: StreamName, errand: Errand) -> Answering {
+        let (done, answer) = oneshot::channel();
+        let answer =
+            answer.map((|answer| answer.unwrap_or(Err(Refusal::Unknown))) as fn(Result<_, _>) -> _);
+        let hash = self.base.hash(&name);
+        let mut queues = self.calls.lock(hash);
+        let Some(share) = self.call_budget.take(errand.bytes()).filter(|_| !queues.shut) else {
+            self.base.host.note(Event::Overloaded);
+            let _ = done.send(Err(if queues.shut {
+                Refusal::Unavailable
+            } else {
+                Refusal::Overloaded
+            }));
+            return answer;
+        };
+        let id =
+            StreamId { node: self.links.own_epoch(), serial: self.serial.fetch_add(1, Relaxed) };
+        let call = Call { id, name, epoch: StreamEpoch(0), first_sent: None, errand };
+        let deadline = self.base.host.now() + PATIENCE;
+        let mut pending = Pending { call, sent: None, deadline, done, _share: share };
+
+        let found =
+            queues.by_hash.entry(table_hash(hash), |q| q.hash == hash, |q| table_hash(q.hash));
+        let queue =
+            found.or_insert_with(|| Queue { hash, calls: VecDeque::with_capacity(1) }).into_mut();
+        if let Route::Open(link, epoch) = self.route(hash) {
+            let mut changes =
+                queue.calls.iter().rev().filter(|earlier| earlier.call.errand.is_change());
+            if !pending.call.errand.is_change()
+                || changes.next().is_none_or(|e| e.is_out_on(&link, epoch))
+            {
+                pending.send(&link, epoch);
+            }
+        }
+        if pending.sent.is_none() {
+            self.base.host.note(Event::CallHeld);
+            self.stir();
+        }
+        queue.calls.push_back(pending);
+        answer
+    }
+
+    /// Tells the owner that nobody here follows the stream any more.
+    pub(super) fn unfollow(self: &Arc<Self>, name: StreamName, hash: NameHash) {
+        // Under this lock it cannot overtake a call to follow that is just being sent.
+        let _order = self.calls.lock(hash);
+        let (owner, epoch) =
+            self.base.follower.peek(|map| (map.shard_of(hash).owner(), map.shard_of(hash).epoch));
+        if let Some(link) = owner.and_then(|owner| self.links.get(owner)) {
+            let (id, errand) = (StreamId::default(), Errand::Unfollow);
+            link.call(Call { id, name, epoch, first_sent: None, errand });
+        }
+    }
+
+    fn route(self: &Arc<Self>, hash: NameHash) -> Route {
+        let (tenure, epoch) = self.base.follower.peek(|map| match map.shard_of(hash) {
+            shard if shard.owner().is_some_and(|owner| !map.is_live(owner)) => {
+                (Tenure::Free, shard.epoch)
+            }
+            shard => (shard.tenure.clone(), shard.epoch),
+        });
+        match tenure {
+            Tenure::Owned(owner) => match self.link(owner) {
+                Some(link) if link.is_lively() => Route::Open(link, epoch),
+                _ => Route::Blocked,
+            },
+            Tenure::Free => Route::Blocked,
+            Tenure::Stopped { reason, .. } => Route::Stopped(reason),
+        }
+    }
+
+    /// Runs `act` on the call with this ticket and its place in its queue, if it is out on `link`.
+    fn with_call(
+        &self,
+        link: &Arc<Link>,
+        ticket: Ticket,
+        act: impl FnOnce(&mut VecDeque<Pending>, usize),
+    ) {
+        let mut queues = self.calls.lock(ticket.hash);
+        let Ok(mut entry) =
+            queues.by_hash.find_entry(table_hash(ticket.hash), |q| q.hash == ticket.hash)
+        else {
+            return;
+        };
+        let calls = &mut entry.get_mut().calls;
+        if let Ok(at) = calls.binary_search_by_key(&ticket.serial, |pending| pending.call.id.serial)
+            && calls[at].sent.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, link))
+        {
+            act(calls, at);
+        }
+        if calls.is_empty() {
+            entry.remove();
+        }
+    }
+
+    pub(super) fn answer(&self, link: &Arc<Link>, ticket: Ticket, outcome: Outcome) {
+        self.with_call(link, ticket, |calls, at| {
+            let mut pending = calls.remove(at).expect("it has just been found");
+            pending.sent = None;
+            self.complete(pending, outcome);
+        });
+    }
+
+    pub(super) fn turn_back(&self, link: &Arc<Link>, ticket: Ticket) {
+        self.with_call(link, ticket, |calls, at| {
+            (calls[at].sent, calls[at].call.epoch) = (None, calls[at].call.epoch + 1);
+        });
+        self.stir();
+    }
+
+    fn complete(&self, pending: Pending, outcome: Outcome) {
+        use Refusal::{Damaged, Overloaded, StaleProducer, Unavailable, Unknown};
+        // These refusals, unlike the others, do not show that no earlier sending took effect.
+        let inconclusive =
+            matches!(outcome, Err(Overloaded | Unavailable | Damaged(_) | StaleProducer { .. }));
+        let outcome =
+            if inconclusive && pending.may_have_applied() { Err(Unknown) } else { outcome };
+        if outcome == Err(Unknown) {
+            self.base.host.note(Event::OutcomeUnknown);
+        }
+        let _ = pending.done.send(outcome);
+    }
+
+    /// Takes calls back from lost links, gives up on the overdue, and sends what can be sent.
+    /// Returns whether any are still held.
+    pub(super) fn review_calls(self: &Arc<Self>) -> bool {
+        let (now, mut holding) = (self.base.host.now(), false);
+        for mut queues in self.calls.each() {
+            queues.by_hash.retain(|queue| {
+                let on_course = |p: &Pending| {
+                    now < p.deadline && p.sent.as_ref().is_some_and(|(l, _)| !l.is_closed())
+                };
+                if !queue.calls.iter().all(on_course) {
+                    holding |= self.review(queue, now);
+                }
+                !queue.calls.is_empty()
+            });
+        }
+        holding
+    }
+
+    fn review(self: &Arc<Self>, queue: &mut Queue, now: Instant) -> bool {
+        let route = self.route(queue.hash);
+        let mut behind_a_change = false;
+        for mut pending in std::mem::take(&mut queue.calls) {
+            let is_change = pending.call.errand.is_change();
+            if let Some((_, sent)) = pending.sent.take_if(|(link, _)| link.is_closed())
+                && is_change
+            {
+                pending.call.first_sent.get_or_insert(sent);
+                self.base.host.note(Event::CallSentAgain);
+            }
+            let unrepeatable =
+                matches!(&pending.call.errand, Errand::Do(op) if !op.is_repeatable());
+            if now >= pending.deadline || unrepeatable && pending.call.first_sent.is_some() {
+                self.complete(pending, Err(Refusal::Unavailable));
+                continue;
+            }
+            match &route {
+                _ if pending.sent.is_some() => {}
+                _ if pending.done.is_closed() && !is_change => continue,
+                Route::Stopped(reason) => {
+                    self.complete(pending, Err(Refusal::Damaged(reason.clone())));
+                    continue;
+                }
+                Route::Open(link, epoch) if !(is_change && behind_a_change) => {
+                    pending.send(link, *epoch)
+                }
+                Route::Open(..) | Route::Blocked => {}
+            }
+            let underway =
+                matches!(&route, Route::Open(link, epoch) if pending.is_out_on(link, *epoch));
+            behind_a_change |= is_change && !underway;
+            queue.calls.push_back(pending);
+        }
+        queue.calls.iter().any(|pending| pending.sent.is_none())
+    }
+
+    pub(super) fn abandon_calls(&self) {
+        for mut queues in self.calls.each() {
+            queues.shut = true;
+            for pending in queues.by_hash.drain().flat_map(|queue| queue.calls) {
+                self.complete(pending, Err(Refusal::Unavailable));
+            }
+        }
+    }
+
+    pub(super) fn is_shut(&self, hash: NameHash) -> bool {
+        self.calls.lock(hash).shut
+    }
+}

@@ -1,0 +1,112 @@
+//! The part of a node that takes any request and sees it through to the stream's owner.
+
+mod calls;
+mod feeds;
+mod tail;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::ClusterMap;
+use freshet_host::Network;
+use tokio::sync::Notify;
+
+pub use self::tail::Tail;
+use crate::base::Base;
+use crate::peer::wire::Response;
+use crate::peer::{Link, Links};
+use crate::stripes::{Budget, Stripes};
+
+/// How often the calls are looked over: while some are held, and otherwise.
+const ANXIOUS: Duration = Duration::from_millis(20);
+const CALM: Duration = Duration::from_millis(250);
+
+/// Locks are taken in this order: feeds, calls, links, and then the local owner's.
+pub(crate) struct Relay {
+    pub base: Arc<Base>,
+    pub links: Links,
+    calls: Stripes<calls::Queues>,
+    feeds: Stripes<feeds::Feeds>,
+    serial: AtomicU64,
+    pub call_budget: Arc<Budget>,
+    inbox_budget: Arc<Budget>,
+    stirred: Notify,
+}
+
+impl Relay {
+    pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Arc<Self> {
+        Arc::new(Self {
+            links: Links::new(network, base.host.random()),
+            calls: Stripes::default(),
+            feeds: Stripes::default(),
+            serial: AtomicU64::new(0),
+            call_budget: Budget::new(base.config.waiting_bytes()),
+            inbox_budget: Budget::new(base.config.inbox_bytes()),
+            stirred: Notify::new(),
+            base,
+        })
+    }
+
+    /// Says that a held call may be able to go on.
+    pub fn stir(&self) {
+        self.stirred.notify_one();
+    }
+
+    pub fn receive(&self, link: &Arc<Link>, response: Response) {
+        match response {
+            Response::Answer(ticket, outcome) => self.answer(link, ticket, outcome),
+            Response::Elsewhere(ticket) => self.turn_back(link, ticket),
+            Response::Update(name, update) => self.deliver(&name, update),
+            Response::Durable(_) | Response::Map(_) => {}
+        }
+    }
+
+    pub fn reset_readers_of(&self, owner: NodeEpoch) {
+        let map = self.base.map();
+        self.reset_readers(|hash| map.shard_of(hash).owner() == Some(owner));
+    }
+
+    /// Keeps links, readers and held calls in step with the cluster map.
+    pub async fn run(self: &Arc<Self>) {
+        let (host, mut maps) = (&self.base.host, self.base.follower.maps());
+        let mut known = Arc::<ClusterMap>::default();
+        let mut asked = host.now();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            self.follow_members(&map);
+            if map.position != known.position {
+                self.reset_readers(|hash| {
+                    let (before, now) = (known.shard_of(hash), map.shard_of(hash));
+                    (before.epoch, &before.tenure) != (now.epoch, &now.tenure)
+                });
+                known = map;
+            }
+            let holding = self.review_calls();
+            if holding {
+                self.base.follower.hurry();
+            }
+            if self.base.follower.silence() > CALM && host.now() - asked >= CALM {
+                asked = host.now();
+                let links = self.links.open();
+                let some = links.iter().cycle().skip(host.random() as usize % 1024);
+                some.take(links.len().min(3)).for_each(|link| link.ask_for_map(known.position));
+            }
+            // A burst of calls that are turned back is looked over once, not once for each.
+            host.sleep(ANXIOUS / 4).await;
+            tokio::select! {
+                biased;
+                _ = maps.changed() => {}
+                () = self.stirred.notified() => {}
+                () = host.sleep(if holding { ANXIOUS } else { CALM }) => {}
+            }
+        }
+    }
+
+    /// Fails what is waiting, and whatever comes later.
+    pub fn shut(&self) {
+        self.drop_links(|_| true);
+        self.abandon_calls();
+    }
+}

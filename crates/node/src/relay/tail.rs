@@ -1,0 +1,118 @@
+//! One reader's tail of one stream.
+//!
+//! It reads until it is up to date, and from then on takes the owner's updates. Whenever those
+//! might have a gap, because the owner changed or the reader fell behind, it goes back to reading.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::stream::{Answer, Chunk, Info, Read, Refusal, Start};
+use freshet_core::{NameHash, Seq, StreamName};
+
+use super::Relay;
+use super::calls::Answering;
+use super::feeds::{Inbox, Letter};
+use crate::peer::wire::{Errand, Update};
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+pub struct Tail {
+    relay: Arc<Relay>,
+    name: StreamName,
+    hash: NameHash,
+    inbox: Arc<Inbox>,
+    place: usize,
+    from: Start,
+    /// The stream as of the last chunk, and where that ended.
+    reached: Option<(Info, Seq)>,
+    /// The inbox continues from where the last chunk ended.
+    live: bool,
+    reading: Option<Answering>,
+}
+
+impl Tail {
+    pub(crate) fn new(relay: Arc<Relay>, name: StreamName, from: Start) -> Self {
+        let (hash, inbox) = (relay.base.hash(&name), Arc::<Inbox>::default());
+        let place = relay.join_feed(&name, hash, inbox.clone());
+        Self { relay, name, hash, inbox, place, from, reached: None, live: false, reading: None }
+    }
+
+    /// The first call answers at once, like a read. Later ones wait for more records or for the
+    /// closing, and outlast any handoff. Nothing is lost if the future is dropped.
+    pub async fn next(&mut self) -> Result<Chunk, Refusal> {
+        loop {
+            let chunk = if self.live {
+                let letters = poll_fn(|context| self.inbox.poll(context)).await;
+                self.continue_with(letters)
+            } else {
+                self.read().await?
+            };
+            let Some(chunk) = chunk else { continue };
+            let is_news = self.reached.is_none() || !chunk.spans.is_empty() || chunk.is_final();
+            self.reached = Some((chunk.info.clone(), chunk.end()));
+            self.live &= !chunk.is_final();
+            if is_news {
+                return Ok(chunk);
+            }
+        }
+    }
+
+    async fn read(&mut self) -> Result<Option<Chunk>, Refusal> {
+        let reading = self.reading.get_or_insert_with(|| {
+            self.inbox.mend();
+            let read = match &self.reached {
+                Some((info, end)) => Read { from: Start::At(*end), stream: Some(info.id) },
+                None => Read { from: self.from, stream: None },
+            };
+            self.relay.submit(self.name.clone(), Errand::Follow(read))
+        });
+        let outcome = reading.await;
+        self.reading = None;
+        match outcome {
+            Ok(Answer::Read(chunk)) => {
+                self.live = chunk.is_up_to_date();
+                Ok(Some(chunk))
+            }
+            Ok(other) => unreachable!("a read was answered with {other:?}"),
+            Err(Refusal::Unavailable | Refusal::Overloaded)
+                if self.reached.is_some() && !self.relay.is_shut(self.hash) =>
+            {
+                self.relay.base.host.sleep_about(RETRY_AFTER).await;
+                Ok(None)
+            }
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// The chunk that the letters make, as far as they follow on without a gap.
+    fn continue_with(&mut self, letters: Option<Vec<Letter>>) -> Option<Chunk> {
+        self.live = letters.is_some();
+        let (info, start) = self.reached.clone()?;
+        let mut chunk = Chunk { info, start, spans: Vec::new() };
+        for letter in letters? {
+            match &letter.0 {
+                Update::Written { stream, span, closed }
+                    if *stream == chunk.info.id && span.first <= chunk.end() =>
+                {
+                    chunk.spans.extend(span.clone().starting_at(chunk.end()));
+                    (chunk.info.next, chunk.info.closed) =
+                        (chunk.end(), chunk.info.closed | closed);
+                }
+                Update::Written { .. } | Update::Ended => {
+                    self.live = false;
+                    break;
+                }
+            }
+        }
+        Some(chunk)
+    }
+}
+
+impl Drop for Tail {
+    fn drop(&mut self) {
+        // First, so that a call that is still held is never sent.
+        self.reading = None;
+        self.relay.leave_feed(&self.name, self.hash, self.place);
+    }
+}

@@ -1,0 +1,75 @@
+//! State that is divided by name under many locks, and the budgets that bound it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use freshet_core::NameHash;
+use parking_lot::{Mutex, MutexGuard};
+
+pub(crate) struct Stripes<T>(Box<[Mutex<T>]>);
+
+impl<T: Default> Default for Stripes<T> {
+    fn default() -> Self {
+        Self((0..Self::COUNT).map(|_| Mutex::default()).collect())
+    }
+}
+
+impl<T> Stripes<T> {
+    pub const COUNT: usize = 128;
+
+    /// The stripe is chosen by middle bits: the high ones are alike within a shard, and the low
+    /// ones place the name in the stripe's table.
+    pub fn lock(&self, hash: NameHash) -> MutexGuard<'_, T> {
+        self.0[(hash.0 >> 24) as usize % Self::COUNT].lock()
+    }
+
+    /// Locks each in turn.
+    pub fn each(&self) -> impl Iterator<Item = MutexGuard<'_, T>> {
+        self.0.iter().map(Mutex::lock)
+    }
+}
+
+/// A name's hash as a table wants it, with high bits that vary.
+pub(crate) fn table_hash(hash: NameHash) -> u64 {
+    hash.0 ^ (hash.0 << 25)
+}
+
+/// A limit on the bytes of some kind of thing.
+pub(crate) struct Budget {
+    limit: usize,
+    used: AtomicUsize,
+}
+
+/// A part of a budget, which goes back when this is dropped.
+pub(crate) struct Share {
+    budget: Arc<Budget>,
+    bytes: usize,
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Arc<Self> {
+        Arc::new(Self { limit, used: AtomicUsize::new(0) })
+    }
+
+    pub fn used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    pub fn is_mostly_free(&self) -> bool {
+        self.used() < self.limit / 8
+    }
+
+    /// Anything is let in while there is room at all, so nothing is too large ever to be served.
+    pub fn take(self: &Arc<Self>, bytes: usize) -> Option<Share> {
+        (self.used() < self.limit).then(|| {
+            self.used.fetch_add(bytes, Relaxed);
+            Share { budget: self.clone(), bytes }
+        })
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.budget.used.fetch_sub(self.bytes, Relaxed);
+    }
+}

@@ -1,0 +1,131 @@
+//! Checking a whole bucket against its database. It changes nothing, and may run beside a cluster.
+
+use std::sync::Arc;
+
+use freshet_core::HashRange;
+use freshet_core::cluster::{ClusterMap, Tenure};
+use freshet_host::{Host, Lane};
+use freshet_meta::{Database, Ledger, Wanted};
+use freshet_storage::collect::{Inventory, list_stream_objects};
+use freshet_storage::run::Manifest;
+use freshet_storage::verify::{self, Findings};
+use freshet_storage::{ReadError, Store};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+
+use crate::base::Base;
+use crate::{Config, Fatal};
+
+const PARALLEL_SHARDS: usize = 8;
+
+/// What the runs hold. Records that no checkpoint has reached yet are not counted.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Verification {
+    /// There are no problems.
+    pub clean: bool,
+    pub streams: u64,
+    pub records: u64,
+    /// Of records' bodies, before compression.
+    pub live_bytes: u64,
+    pub stored_bytes: u64,
+    pub problems: Vec<String>,
+    /// Awaiting collection, or on a running cluster perhaps a commit.
+    pub unreferenced: Vec<String>,
+}
+
+/// `progress` is told the part of the work that has just been done, out of 1.
+pub async fn verify(
+    host: Host,
+    store: Arc<dyn Store>,
+    database: Arc<dyn Database>,
+    progress: impl Fn(f64),
+) -> Result<Verification, Fatal> {
+    let base = Base::open(host, store, database, Config::default()).await?;
+    base.brake.guard(verify_all(&base, progress)).await
+}
+
+async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
+    let listings =
+        (Inventory::take(&base.bucket), list_stream_objects(&base.bucket, HashRange::ALL));
+    let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
+    base.checked_ledger(&inventory.marks, &Wanted::Epochs).await;
+    let (map, ledger) = snapshot(base).await;
+
+    let mut findings = Findings::default();
+    let manifests = manifests(base, &map, &ledger, HashRange::ALL).await;
+    let checks = stream::iter(manifests).map(|manifest| {
+        let share = manifest.range.share();
+        let check = base.host.spawn(Lane::Bulk, verify_shard(base.clone(), manifest));
+        async move { (check.await, share) }
+    });
+    let mut checks = checks.buffer_unordered(PARALLEL_SHARDS);
+    while let Some((found, share)) = checks.next().await {
+        findings.add(found);
+        progress(share);
+    }
+    for shard in map.shards() {
+        if let Tenure::Stopped { reason, .. } = &shard.tenure {
+            findings.problems.push(format!("shard {} is stopped: {reason}", shard.id()));
+        }
+    }
+
+    let stored_bytes =
+        inventory.bytes() + stream_objects.iter().map(|object| object.bytes).sum::<u64>();
+    let mut unreferenced = inventory.orphans(&ledger, &map).delete;
+    let stream_objects = stream_objects.into_iter().map(|object| object.key);
+    unreferenced.extend(stream_objects.filter(|key| !findings.stream_objects.contains(key)));
+    let Findings { streams, records, live_bytes, problems, .. } = findings;
+    Verification {
+        clean: problems.is_empty(),
+        streams,
+        records,
+        live_bytes,
+        stored_bytes,
+        problems,
+        unreferenced,
+    }
+}
+
+/// The map and the ledger at one position.
+async fn snapshot(base: &Base) -> (Arc<ClusterMap>, Ledger) {
+    loop {
+        base.follower.catch_up().await;
+        let (map, ledger) = (base.map(), base.catalog.ledger(&Wanted::Everything).await);
+        if map.position == ledger.end {
+            return (map, ledger);
+        }
+    }
+}
+
+async fn manifests(
+    base: &Base,
+    map: &ClusterMap,
+    ledger: &Ledger,
+    within: HashRange,
+) -> Vec<Manifest> {
+    let shards = map.shards().iter().filter(|shard| within.contains(shard.id()));
+    let manifests = shards.map(|shard| Manifest::from_rows(shard.range, &ledger.tables));
+    base.brake.unless(manifests.collect::<Result<_, _>>()).await
+}
+
+/// Starts again whenever a merge takes an object away.
+async fn verify_shard(base: Arc<Base>, manifest: Manifest) -> Findings {
+    let (mut findings, mut unchecked) = (Findings::default(), vec![manifest]);
+    while let Some(manifest) = unchecked.pop() {
+        let error = match verify::shard(&base.archive, base.identity.seed, &manifest).await {
+            Ok(found) => {
+                findings.add(found);
+                continue;
+            }
+            Err(error) => error,
+        };
+        let (map, ledger) = snapshot(&base).await;
+        let current = manifests(&base, &map, &ledger, manifest.range).await;
+        let merged = !current.iter().all(|now| now.runs.starts_with(&manifest.runs));
+        match error {
+            ReadError::Gone(_) if merged => unchecked.extend(current),
+            error => findings.problems.push(format!("shard {}: {error}", manifest.range.start)),
+        }
+    }
+    findings
+}

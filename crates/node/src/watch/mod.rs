@@ -1,0 +1,174 @@
+//! The part of a node that looks after the cluster. Every node beats, surveys the others' beats,
+//! seals those that have failed and recovers their shards. One, the steward, also does the chores.
+
+mod calendar;
+mod heartbeat;
+mod recovery;
+mod steward;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::suspicion::{self, Cause, Observer, STALL};
+use freshet_core::cluster::{ClusterMap, Survey};
+use freshet_host::{Event, Instant, Lane, Task};
+use parking_lot::Mutex;
+
+pub(crate) use self::calendar::Calendar;
+pub(crate) use self::recovery::recover;
+use crate::base::Base;
+use crate::owner::Owner;
+use crate::relay::Relay;
+
+/// A sealed node is recovered by whoever sealed it. Each this long, one more node joins in.
+const HELP_AFTER: Duration = Duration::from_millis(1500);
+const PARALLEL_RECOVERIES: usize = 8;
+
+pub(crate) struct Watch {
+    base: Arc<Base>,
+    relay: Arc<Relay>,
+    owner: Arc<Owner>,
+    /// Since when, and until when, this node's beats have got through without a break.
+    contact: Mutex<Option<(Instant, Instant)>>,
+    /// Since when every probe of the store has succeeded.
+    store_well: Mutex<Option<Instant>>,
+    survey: Mutex<Arc<Survey>>,
+}
+
+/// A sealed node, since this node has known of it.
+struct Orphaned {
+    since: Instant,
+    sealed_here: bool,
+    recovery: Option<Task<()>>,
+}
+
+impl Watch {
+    pub fn new(relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
+        let (contact, store_well, survey) = Default::default();
+        Arc::new(Self { base: relay.base.clone(), relay, owner, contact, store_well, survey })
+    }
+
+    pub fn survey(&self) -> Arc<Survey> {
+        self.survey.lock().clone()
+    }
+
+    pub async fn run(self: &Arc<Self>) {
+        let host = &self.base.host;
+        let _chores = host.spawn(Lane::Bulk, self.clone().keep_order());
+        let _sweeps = host.spawn(Lane::Spare, self.clone().keep_sweeping());
+        tokio::select! {
+            biased;
+            () = self.keep_watch() => {}
+            () = self.keep_probing() => {}
+        }
+    }
+
+    async fn keep_watch(&self) {
+        let host = &self.base.host;
+        let (mut orphaned, mut next_survey) = (BTreeMap::new(), host.now());
+        loop {
+            let map = self.base.map();
+            let beat = suspicion::beat_interval(&map);
+            let alarmed = !self.relay.links.refused().is_empty();
+            if alarmed || host.now() >= next_survey {
+                // Whatever its size, the cluster takes about fifty surveys a second between its nodes.
+                let nodes =
+                    if map.steward() == Some(self.owner.epoch) { 1 } else { map.members.len() };
+                let pace = (Duration::from_millis(20) * nodes as u32).max(beat);
+                next_survey = host.now() + pace / 2 + pace * (host.random() % 16) as u32 / 16;
+                for node in self.seal_suspects().await {
+                    orphaned.insert(
+                        node,
+                        Orphaned { since: host.now(), sealed_here: true, recovery: None },
+                    );
+                }
+            }
+            self.tend(&mut orphaned);
+            host.sleep(beat / 3).await;
+        }
+    }
+
+    /// Returns those that this node has sealed.
+    async fn seal_suspects(&self) -> Vec<NodeEpoch> {
+        let (base, mut sealed) = (&self.base, Vec::new());
+        let Ok(survey) = base.catalog.survey().await.map(Arc::new) else { return sealed };
+        *self.survey.lock() = survey.clone();
+        let map = base.map();
+        for (node, cause) in suspicion::suspects(&map, &survey, &self.observe(&map, &survey)) {
+            match base.catalog.seal(node).await {
+                Ok(true) => {
+                    tracing::warn!(%node, ?cause, "sealed a node");
+                    base.host.note(match cause {
+                        Cause::Dead => Event::SealedDead,
+                        Cause::Silent => Event::SealedSilent,
+                        Cause::Stalled => Event::SealedStalled,
+                        Cause::Isolated => Event::SealedIsolated,
+                    });
+                    sealed.push(node);
+                }
+                Ok(false) => {}
+                Err(_) => break,
+            }
+            base.follower.hurry();
+        }
+        sealed
+    }
+
+    fn observe(&self, map: &ClusterMap, survey: &Survey) -> Observer {
+        let (node, now) = (self.owner.epoch, self.base.host.now());
+        let mut contact = self.contact.lock();
+        // A database that answers surveys can still be stuck on writes.
+        if survey.get(&node).is_none_or(|own| own.age > heartbeat::longest_gap(map)) {
+            *contact = None;
+        }
+        Observer {
+            node,
+            in_contact: contact.map_or(Duration::ZERO, |(since, until)| until - since),
+            store_well: self.store_well.lock().map_or(Duration::ZERO, |since| now - since),
+            refused: self.relay.links.refused(),
+        }
+    }
+
+    /// A sealed node is every node's job until it is finished, but not all at once.
+    fn tend(&self, orphaned: &mut BTreeMap<NodeEpoch, Orphaned>) {
+        let (host, map, own) = (&self.base.host, self.base.map(), self.owner.epoch);
+        orphaned.retain(|node, _| map.members.contains_key(node));
+        for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
+            orphaned.entry(node).or_insert(Orphaned {
+                since: host.now(),
+                sealed_here: false,
+                recovery: None,
+            });
+        }
+        let mut running = orphaned.values().filter(|orphan| orphan.recovery.is_some()).count();
+        for (&node, orphan) in orphaned.iter_mut().filter(|(_, orphan)| orphan.recovery.is_none()) {
+            let lot = |other: NodeEpoch| {
+                (other.0 ^ node.0.rotate_left(32)).wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes()
+            };
+            let ahead = map.live().filter(|&(other, _)| lot(other) < lot(own)).count();
+            let is_turn =
+                orphan.sealed_here || host.now() - orphan.since > HELP_AFTER * (1 + ahead as u32);
+            if is_turn && running < PARALLEL_RECOVERIES {
+                running += 1;
+                orphan.recovery = Some(host.spawn(Lane::Bulk, recover(self.base.clone(), node)));
+            }
+        }
+    }
+
+    /// While any node is stalled, finds out whether the store is to blame.
+    async fn keep_probing(&self) {
+        loop {
+            let others = self.survey().values().map(|heartbeat| heartbeat.report.stalled).max();
+            let in_doubt = others.unwrap_or_default().max(self.base.bucket.stalled()) > STALL / 3;
+            let probe = self.base.host.timeout(STALL / 2, self.base.bucket.probe());
+            let well = in_doubt && probe.await == Some(true) && self.owner.stalled() < STALL / 2;
+            {
+                let mut since = self.store_well.lock();
+                *since = well.then(|| since.unwrap_or(self.base.host.now()));
+            }
+            self.base.host.sleep(STALL / 8).await;
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Finishing a sealed node: fence its log, write its last checkpoint, and give its shards away.
+//!
+//! Any number of nodes may do this at once. They all find the same end of the log, and only the
+//! first commit counts.
+
+use std::sync::Arc;
+
+use freshet_core::cluster::{Command, Shard, placement, suspicion};
+use freshet_core::{BatchNo, NodeEpoch};
+use freshet_host::{Event, Lane};
+use freshet_meta::{TableRow, Wanted};
+use freshet_storage::Mint;
+use freshet_storage::checkpoint::Checkpoint;
+use freshet_storage::keys::Log;
+use freshet_storage::wal::Inquest;
+use futures::future::join;
+
+use crate::base::Base;
+
+pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
+    // Both are final only once the seal is committed: the trim point, and the node's shards.
+    let ledger = base.catalog.ledger(&Wanted::Objects(node, Vec::new())).await;
+    let map = base.follower.reach(ledger.end).await;
+    let (Some(row), Some(member)) =
+        (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
+    else {
+        return;
+    };
+    let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
+    // A node without shards has no entries to lose, and needs no fences.
+    let (tables, damage) = if shards.is_empty() {
+        (Vec::new(), None)
+    } else {
+        last_checkpoint(&base, Log { node, window: member.window }, row.trim, &shards).await
+    };
+
+    let survey = base.catalog.survey().await.unwrap_or_default();
+    let map = base.map();
+    let heirs = placement::heirs(&map, &survey, &suspicion::fit_nodes(&map, &survey), &*shards);
+    let command = Command::Finish { node, heirs, damage: damage.clone() };
+    match (base.catalog.finish(node, &tables, &command).await, damage) {
+        (None, _) => base.host.note(Event::RecoveryOvertaken),
+        (Some(_), Some(damage)) => tracing::error!(%node, damage, "stopped a sealed node's shards"),
+        (Some(_), None) => {
+            base.host.note(Event::RecoveryFinished);
+            tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
+        }
+    }
+    base.follower.hurry();
+}
+
+type Verdict = (Vec<TableRow>, Option<String>);
+
+async fn last_checkpoint(
+    base: &Arc<Base>,
+    log: Log,
+    trim: BatchNo,
+    shards: &Arc<[Shard]>,
+) -> Verdict {
+    let (mut inquest, ()) = join(Inquest::open(&base.bucket, log, trim), base.check_marks()).await;
+    // The fences seldom turn up anything new, so the checkpoint is written while they go in.
+    let write = |inquest| {
+        base.host.spawn(Lane::Bulk, write(base.clone(), log.node, inquest, shards.clone()))
+    };
+    let mut checkpoint = write(inquest.clone());
+    if inquest.fence(&base.bucket).await {
+        checkpoint = write(inquest);
+    }
+    checkpoint.await
+}
+
+async fn write(
+    base: Arc<Base>,
+    node: NodeEpoch,
+    inquest: Inquest,
+    shards: Arc<[Shard]>,
+) -> Verdict {
+    let (batches, damage) = inquest.verdict();
+    let (seed, sizes, end) = (base.identity.seed, base.config.sizes(), inquest.end());
+    let lease = Mint::on_behalf_of(node, base.host.random()).lease();
+    let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
+    let written = base.brake.unless(checkpoint.write(&base.bucket, &lease, &batches).await).await;
+    (written.iter().map(|written| written.table.row(written.table.hashes.start)).collect(), damage)
+}
