@@ -1,0 +1,177 @@
+//! The flags of `freshet serve`, and what is assumed when they are left out.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use freshet_node::Config;
+use sysinfo::System;
+
+const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
+const LOCAL_STORE: &str = "freshet-data/bucket";
+
+/// Where a cluster keeps its data.
+#[derive(Args)]
+pub struct Homes {
+    /// The database: postgres://... or sqlite:FILE [default: sqlite:freshet-data/meta.db]
+    #[arg(long, env = "FRESHET_SQL", value_name = "URL", hide_env_values = true)]
+    sql: Option<String>,
+    /// The bucket: s3://BUCKET[/PREFIX] or a directory [default: freshet-data/bucket]
+    #[arg(long, env = "FRESHET_STORE", value_name = "URL")]
+    store: Option<String>,
+}
+
+impl Homes {
+    /// The database and the bucket. Half of a cluster's pair must not meet half of the local one.
+    pub fn resolve(&self) -> anyhow::Result<(&str, &str)> {
+        match (&self.sql, &self.store) {
+            (Some(sql), Some(store)) => Ok((sql, store)),
+            (None, None) => Ok((LOCAL_SQL, LOCAL_STORE)),
+            _ => bail!("give both --sql and --store, or neither to keep the data in freshet-data/"),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Serve {
+    #[command(flatten)]
+    pub homes: Homes,
+
+    /// Where clients connect
+    #[arg(long, env = "FRESHET_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:4437")]
+    pub listen: SocketAddr,
+    /// Where operators and health checks connect
+    #[arg(long, env = "FRESHET_ADMIN_LISTEN", value_name = "ADDRESS")]
+    #[arg(default_value = "127.0.0.1:4438")]
+    pub admin_listen: SocketAddr,
+    /// Where other nodes connect
+    #[arg(long, env = "FRESHET_PEER_LISTEN", value_name = "ADDRESS")]
+    #[arg(default_value = "127.0.0.1:4439")]
+    pub peer_listen: SocketAddr,
+    /// What other nodes dial [default: the peer listener's address]
+    #[arg(long, env = "FRESHET_ADVERTISE", value_name = "HOST:PORT", value_parser = host_and_port)]
+    advertise: Option<String>,
+    /// This node's address as clients are told it [default: the listener's, or its port on the
+    /// advertised host]
+    #[arg(long, env = "FRESHET_URL")]
+    url: Option<String>,
+
+    /// Threads that serve requests [default: the available cores]
+    #[arg(long, env = "FRESHET_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Memory for records and caches [default: half of the machine's or the container's]
+    #[arg(long, env = "FRESHET_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// This node's share of the load, against the others'. With 0 it only relays
+    #[arg(long, env = "FRESHET_WEIGHT", value_name = "N", default_value = "1")]
+    weight: u16,
+
+    /// Write-ahead objects a second while busy. More lowers latency and raises the store's bill
+    #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N", default_value = "50")]
+    log_puts_per_s: NonZeroU32,
+    /// The time between checkpoints, which bounds the work of a failover
+    #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
+    #[arg(value_parser = period)]
+    checkpoint_every: Duration,
+    /// A stream with this much in a merge gets an object of its own
+    #[arg(long, env = "FRESHET_STREAM_OBJECT_SIZE", value_name = "SIZE", default_value = "256KiB")]
+    stream_object_size: ByteSize,
+    /// How soon the space of deleted, expired and trimmed records is given back
+    #[arg(long, env = "FRESHET_RECLAIM_WITHIN", value_name = "TIME", default_value = "24h")]
+    #[arg(value_parser = period)]
+    reclaim_within: Duration,
+    /// The time between searches of the bucket for objects that nothing refers to
+    #[arg(long, env = "FRESHET_SWEEP_EVERY", value_name = "TIME", default_value = "24h")]
+    #[arg(value_parser = period)]
+    sweep_every: Duration,
+    /// How long an unused stream stays in memory
+    #[arg(long, env = "FRESHET_IDLE_AFTER", value_name = "TIME", default_value = "1h")]
+    #[arg(value_parser = period)]
+    idle_after: Duration,
+}
+
+impl Serve {
+    pub fn threads(&self) -> usize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
+    }
+
+    /// `clients` and `peers` are the addresses that the listeners got.
+    pub fn config(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<Config> {
+        ensure!(
+            self.advertise.is_some() || !peers.ip().is_unspecified(),
+            "other nodes cannot dial {peers}; give --advertise HOST:PORT"
+        );
+        let peer_address = self.advertise.clone().unwrap_or_else(|| peers.to_string());
+        let url = match (&self.url, peer_address.rsplit_once(':')) {
+            (Some(url), _) => url.trim_end_matches('/').to_owned(),
+            (None, Some((host, _))) if clients.ip().is_unspecified() => {
+                format!("http://{host}:{}", clients.port())
+            }
+            (None, _) => format!("http://{clients}"),
+        };
+        let memory_bytes = self.memory.map_or_else(|| memory_limit_bytes() / 2, |size| size.0);
+        Ok(Config {
+            url,
+            peer_address,
+            weight: self.weight,
+            memory_bytes: memory_bytes.try_into()?,
+            log_puts_per_s: self.log_puts_per_s.get(),
+            checkpoint_every: self.checkpoint_every,
+            stream_object_bytes: self.stream_object_size.0.try_into()?,
+            reclaim_within: self.reclaim_within,
+            sweep_every: self.sweep_every,
+            idle_after: self.idle_after,
+            ..Config::default()
+        })
+    }
+}
+
+fn memory_limit_bytes() -> u64 {
+    let mut system = System::new();
+    system.refresh_memory();
+    system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+}
+
+fn period(text: &str) -> anyhow::Result<Duration> {
+    let period = humantime::parse_duration(text)?;
+    ensure!(!period.is_zero(), "give a time longer than zero");
+    Ok(period)
+}
+
+fn host_and_port(text: &str) -> anyhow::Result<String> {
+    match text.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => bail!("give a host and a port, such as 10.0.0.7:4439"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    fn config(line: &str) -> anyhow::Result<Config> {
+        let flags = crate::Cli::try_parse_from(line.split(' '))?.serve;
+        flags.config(flags.listen, flags.peer_listen)
+    }
+
+    #[test]
+    fn a_node_on_every_interface_is_known_by_its_advertised_host() {
+        let line = "freshet --listen 0.0.0.0:80 --peer-listen 0.0.0.0:81";
+        assert!(config(line).is_err());
+        let config = config(&format!("{line} --advertise node7:81")).unwrap();
+        assert_eq!((&*config.url, &*config.peer_address), ("http://node7:80", "node7:81"));
+    }
+
+    #[test]
+    fn sizes_and_times_are_written_with_their_units() {
+        let config =
+            config("freshet --memory 4GiB --stream-object-size 0 --idle-after 90s").unwrap();
+        assert_eq!((config.memory_bytes, config.stream_object_bytes), (4 << 30, 0));
+        assert_eq!(config.idle_after, Duration::from_secs(90));
+    }
+}

@@ -1,0 +1,112 @@
+//! One node's life as a process: start, join, serve, and leave without a client noticing.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use freshet_host::{Host, RealMachine, Tcp};
+use freshet_http::Admin;
+use freshet_node::{Config, Node, World};
+use freshet_storage::Cloud;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing::info;
+
+use crate::flags::Serve;
+use crate::listen::{listen, use_all_allowed_files};
+
+/// Request bodies on their way in may take this fraction of `--memory`, and so may responses.
+const BODIES_SHARE: usize = 16;
+/// Room for the largest append, however small `--memory` is.
+const LEAST_BODY_BYTES: usize = 32 << 20;
+
+pub fn run(flags: Serve) -> anyhow::Result<()> {
+    use_all_allowed_files();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(flags.threads())
+        .thread_name("live")
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(live(flags));
+    // Nothing that is still running was promised to anybody.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn live(flags: Serve) -> anyhow::Result<()> {
+    let mut stop = StopSignals::new()?;
+    let homes = flags.homes.resolve()?;
+    let clients = listen(flags.listen, "--listen")?;
+    let operators = listen(flags.admin_listen, "--admin-listen")?;
+    let peers = listen(flags.peer_listen, "--peer-listen")?;
+    let config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
+    let body_bytes = (config.memory_bytes / BODIES_SHARE).max(LEAST_BODY_BYTES);
+    let (url, admin_url) = (config.url.clone(), format!("http://{}", operators.local_addr()?));
+
+    let admin = Admin::default();
+    tokio::spawn(admin.clone().serve(operators));
+    info!(%url, %admin_url, "joining");
+    let node = tokio::select! {
+        node = join(homes, peers, flags.threads(), config) => node?,
+        () = stop.next() => return Ok(()),
+    };
+    let closing = CancellationToken::new();
+    let door =
+        tokio::spawn(freshet_http::serve(clients, node.clone(), body_bytes, closing.clone()));
+    admin.joined(node.clone());
+    info!("serving streams at {url}/v1/stream/{{name}}");
+    tokio::select! {
+        fatal = node.stopped() => bail!(fatal),
+        () = stop.next() => {}
+    }
+
+    info!("handing over; signal again to stop at once");
+    admin.leaving();
+    let leave = async {
+        // Clients are served all through the handover, while load balancers see `/ready` fail.
+        node.drain().await;
+        closing.cancel();
+        door.await?;
+        node.leave().await;
+        info!("left the cluster");
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        left = leave => left,
+        fatal = node.stopped() => bail!(fatal),
+        () = stop.next() => bail!("stopped in mid-handover; the other nodes will take over"),
+    }
+}
+
+async fn join(
+    (sql, store): (&str, &str),
+    peers: TcpListener,
+    threads: usize,
+    config: Config,
+) -> anyhow::Result<Node> {
+    let world = World {
+        host: Host::new(RealMachine::with_lanes(threads)?),
+        network: Arc::new(Tcp(peers)),
+        store: Arc::new(Cloud::open(store).context("cannot use --store")?),
+        database: freshet_meta::open(sql).await.context("cannot use --sql")?,
+    };
+    Ok(Node::start(world, config).await?)
+}
+
+/// SIGTERM and SIGINT, caught from the moment this is made.
+struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    fn new() -> std::io::Result<Self> {
+        Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    }
+}

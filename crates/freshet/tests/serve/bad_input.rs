@@ -1,0 +1,94 @@
+//! Bad input is told what to change, and changes nothing.
+
+use std::io;
+
+use reqwest::{Body, Method};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::solo::Solo;
+use crate::stream::{Expect, VERSIONS, Version, header, offset};
+
+const MIB: usize = 1 << 20;
+
+#[tokio::test]
+async fn a_bad_request_is_told_what_to_change_and_changes_nothing() {
+    let node = Solo::start().await;
+    for version in VERSIONS {
+        let stream = node.stream(&format!("{version:?}"), version);
+        stream.put("1").expect(201).await;
+        let named = |name: &str| node.stream(name, version).put("");
+        let post = |name: &str, value: &str| stream.post("2").header(name, value);
+        let delete = |query: &str| stream.request(Method::DELETE, query);
+        let cases = [
+            (named(&"n".repeat(513)), 400, "512"),
+            (named("a//b"), 400, "segments"),
+            (named("a%00"), 400, "control"),
+            (named("a%ff"), 400, "UTF-8"),
+            (stream.post("[2, oops]"), 400, "JSON"),
+            (stream.post("[]").header("stream-closed", "true"), 400, "at least one"),
+            (stream.post(&format!("[2, \"{}\"]", "x".repeat(MIB))), 413, "split the record"),
+            (stream.post(&" ".repeat(10 * MIB)), 413, "at most"),
+            (post("content-type", "text/plain"), 400, "only once"),
+            (post("producer-id", "p"), 400, "together"),
+            (stream.produce(1 << 53, "2"), 400, "Producer-Seq"),
+            (post("stream-seq", &"9".repeat(257)), 400, "Stream-Seq"),
+            (post("freshet-if-next", "1"), 400, "Freshet-If-Next"),
+            (post("freshet-create", "yes"), 400, "Freshet-Create"),
+            (stream.put("").header("stream-forked-from", "/v1/stream/x"), 501, "fork"),
+            (stream.request(Method::PATCH, ""), 405, "POST"),
+            (stream.get("?offset=1"), 400, "offset"),
+            (stream.get(&format!("?offset={}", offset(2))), 400, "ends at 1"),
+            (stream.get("?offset=-1&last=1"), 400, "one of"),
+            (stream.get("?since=yesterday"), 400, "RFC 3339"),
+            (stream.get("?offset=-1&live=websocket"), 400, "long-poll"),
+            (delete("?"), 400, "before"),
+            (delete("?before"), 400, "before"),
+            (delete("?before="), 400, "before"),
+            (delete("?before=now"), 400, "before"),
+            (delete(&format!("?befor={}", offset(1))), 400, "before"),
+            (delete(&format!("?before={}", offset(2))), 400, "ends at 1"),
+        ];
+        for (request, status, advice) in cases {
+            let said = request.expect(status).await.text().await.unwrap();
+            assert!(said.contains(advice), "{said:?} does not mention {advice:?}");
+        }
+        let read = stream.get("").expect(200).await;
+        assert_eq!(header(&read, "stream-closed"), None);
+        assert_eq!(read.text().await.unwrap(), "[1]");
+    }
+}
+
+#[tokio::test]
+async fn a_record_may_be_one_mebibyte_even_if_its_length_is_not_announced() {
+    let node = Solo::start().await;
+    for version in VERSIONS {
+        let stream = node.stream(&format!("{version:?}"), version);
+        let put = |bytes: usize| {
+            let pieces = [1000, bytes - 1000].map(|bytes| io::Result::Ok(vec![7u8; bytes]));
+            stream.request(Method::PUT, "").body(Body::wrap_stream(futures::stream::iter(pieces)))
+        };
+        put(MIB + 1).expect(413).await;
+        put(10 * MIB).expect(413).await;
+        put(MIB).expect(201).await;
+        assert!(stream.get("").expect(200).await.bytes().await.unwrap() == vec![7; MIB]);
+    }
+}
+
+#[tokio::test]
+async fn a_body_that_breaks_off_is_not_stored() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    stream.put("").expect(201).await;
+    for rest in ["content-length: 4\r\n\r\n12", "transfer-encoding: chunked\r\n\r\n2\r\n12\r\n"] {
+        let request =
+            format!("POST /v1/stream/s HTTP/1.1\r\ncontent-type: application/json\r\n{rest}");
+        let mut socket = TcpStream::connect(node.address()).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        socket.shutdown().await.unwrap();
+        socket.read_to_end(&mut Vec::new()).await.unwrap();
+    }
+    stream.post("3").expect(204).await;
+    assert_eq!(stream.read("").await, json!([3]));
+}

@@ -1,0 +1,69 @@
+//! What Freshet adds to the protocol.
+
+use std::time::Duration;
+
+use jiff::Timestamp;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::solo::Solo;
+use crate::stream::{Expect, Version, header, numbers, offset};
+
+#[tokio::test]
+async fn an_append_creates_its_stream_only_when_asked_to() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    stream.post("0").expect(404).await;
+    for (seq, ttl) in [(0, 600), (1, 900)] {
+        let post = stream.post("1").header("freshet-create", "true").header("stream-ttl", ttl);
+        assert_eq!(numbers(&post.expect(204).await), Some((seq, 1)));
+    }
+    let head = stream.request(Method::HEAD, "").expect(200).await;
+    assert_eq!(header(&head, "stream-ttl"), Some("600"));
+    assert_eq!(header(&head, "content-type"), Some("application/json"));
+}
+
+#[tokio::test]
+async fn of_two_appends_that_expect_the_same_offset_one_is_stored() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    stream.put("0").expect(201).await;
+    let post = |json| stream.post(json).header("freshet-if-next", offset(1));
+    post("1").expect(204).await;
+    let lost = post("2").expect(412).await;
+    assert_eq!(header(&lost, "stream-next-offset"), Some(&*offset(2)));
+    assert_eq!(stream.read("").await, json!([0, 1]));
+}
+
+#[tokio::test]
+async fn a_read_can_start_at_the_last_records_or_at_a_time() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    stream.put("[0, 1]").expect(201).await;
+    let between = Timestamp::now() + Duration::from_millis(1);
+    while Timestamp::now() < between {
+        tokio::task::yield_now().await;
+    }
+    stream.post("[2, 3]").expect(204).await;
+
+    assert_eq!(numbers(&stream.get("?last=3").expect(200).await), Some((1, 3)));
+    assert_eq!(stream.read("?last=1&live=long-poll").await, json!([3]));
+    assert_eq!(stream.read("?last=99").await, json!([0, 1, 2, 3]));
+    assert_eq!(stream.read(&format!("?since={between}")).await, json!([2, 3]));
+    assert_eq!(stream.read("?since=2001-01-01T00:00:00+02:00").await, json!([0, 1, 2, 3]));
+    assert_eq!(stream.read("?since=2999-01-01T00:00:00Z").await, json!([]));
+}
+
+#[tokio::test]
+async fn trimmed_records_are_gone_and_the_others_keep_their_numbers() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    stream.put("[0, 1, 2]").expect(201).await;
+    stream.request(Method::DELETE, &format!("?before={}", offset(2))).expect(204).await;
+
+    let gone = stream.get(&format!("?offset={}", offset(1))).expect(410).await;
+    assert_eq!(header(&gone, "freshet-first-offset"), Some(&*offset(2)));
+    assert_eq!(numbers(&stream.post("3").expect(204).await), Some((3, 1)));
+    assert_eq!(stream.read("?offset=-1").await, json!([2, 3]));
+    assert_eq!(stream.read("?last=99").await, json!([2, 3]));
+}

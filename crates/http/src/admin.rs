@@ -1,0 +1,133 @@
+//! The operator's port: health, the cluster map, counters, and commands.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use axum::extract::{Path, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use freshet_core::cluster::{Command, Shard, Tenure};
+use freshet_core::{NodeEpoch, StreamName};
+use freshet_host::Event;
+use freshet_node::Node;
+use heck::ToSnakeCase;
+use http::StatusCode;
+use serde_json::{Map, Value, json};
+use tokio::net::TcpListener;
+
+type Answer<T> = Result<T, (StatusCode, String)>;
+
+/// The admin port, which opens before the node has joined. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct Admin {
+    node: Arc<OnceLock<Node>>,
+    leaving: Arc<AtomicBool>,
+}
+
+impl Admin {
+    pub async fn serve(self, listener: TcpListener) -> io::Result<()> {
+        let routes = Router::new()
+            .route("/health", get("ok\n"))
+            .route("/ready", get(ready))
+            .route("/owner/{*name}", get(owner))
+            .route("/cluster", get(cluster))
+            .route("/stats", get(stats))
+            .route("/resume/{node_epoch}", post(resume));
+        axum::serve(listener, routes.with_state(self)).await
+    }
+
+    pub fn joined(&self, node: Node) {
+        self.node.get_or_init(|| node);
+    }
+
+    /// From here `/ready` tells load balancers to send no more.
+    pub fn leaving(&self) {
+        self.leaving.store(true, Relaxed);
+    }
+
+    fn node(&self) -> Answer<&Node> {
+        self.node.get().ok_or_else(|| unavailable("the node has not joined yet"))
+    }
+}
+
+fn unavailable(why: impl std::fmt::Display) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n"))
+}
+
+async fn ready(State(admin): State<Admin>) -> Answer<&'static str> {
+    if admin.leaving.load(Relaxed) {
+        Err(unavailable("the node is leaving"))
+    } else if admin.node()?.is_ready() {
+        Ok("ready\n")
+    } else {
+        Err(unavailable("the node is not routing requests just now"))
+    }
+}
+
+async fn owner(State(admin): State<Admin>, Path(name): Path<String>) -> Answer<Json<Value>> {
+    let name =
+        StreamName::new(&name).map_err(|bad| (StatusCode::BAD_REQUEST, format!("{bad}\n")))?;
+    let node = admin.node()?;
+    let map = node.map();
+    let shard = map.shard_of(node.seed().hash(&name));
+    let member = shard.owner().and_then(|owner| map.members.get(&owner));
+    Ok(Json(json!({
+        "shard": shard.id().to_string(),
+        "stream_epoch": shard.epoch,
+        "node_epoch": shard.owner(),
+        "url": member.map(|member| &member.url),
+    })))
+}
+
+async fn cluster(State(admin): State<Admin>) -> Answer<Json<Value>> {
+    let node = admin.node()?;
+    let map = node.map();
+    let nodes = map.members.iter().map(|(&epoch, member)| {
+        json!({
+            "epoch": epoch,
+            "url": member.url,
+            "peer_address": member.peer_address,
+            "weight": member.weight,
+            "sealed": member.sealed,
+            "shards": map.shards_of(epoch).count(),
+        })
+    });
+    Ok(Json(json!({
+        "position": map.position,
+        "node_epoch": node.epoch(),
+        "balanced": node.is_balanced(),
+        "nodes": Value::from_iter(nodes),
+        "shards": Value::from_iter(map.shards().iter().map(describe)),
+    })))
+}
+
+fn describe(shard: &Shard) -> Value {
+    let mut described = json!({
+        "start": shard.id().to_string(),
+        "stream_epoch": shard.epoch,
+        "owner": shard.owner(),
+    });
+    if let Tenure::Stopped { node, reason } = &shard.tenure {
+        described["stopped"] = json!({ "node_epoch": node, "reason": reason });
+    }
+    described
+}
+
+async fn stats(State(admin): State<Admin>) -> Answer<Json<Value>> {
+    let node = admin.node()?;
+    let count = |&event| (format!("{event:?}").to_snake_case(), node.host().count(event).into());
+    let mut stats = json!(node.gauges());
+    stats["events"] = Event::ALL.iter().map(count).collect::<Map<_, _>>().into();
+    Ok(Json(stats))
+}
+
+async fn resume(State(admin): State<Admin>, Path(epoch): Path<u64>) -> Answer<StatusCode> {
+    let (node, epoch) = (admin.node()?, NodeEpoch(epoch));
+    if !node.map().has_stopped(epoch) {
+        let hint = format!("node epoch {epoch} has no stopped shards; /cluster lists those\n");
+        return Err((StatusCode::NOT_FOUND, hint));
+    }
+    node.propose(Command::Resume(epoch)).await.map_err(unavailable)?;
+    Ok(StatusCode::NO_CONTENT)
+}

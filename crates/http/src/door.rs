@@ -1,0 +1,90 @@
+//! The clients' port: which path leads to which interface.
+
+use std::sync::Arc;
+
+use freshet_node::Node;
+use http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS, ORIGIN};
+use http::request::Parts;
+use http::{Method, Request, StatusCode};
+use hyper::body::Incoming;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use crate::problem::Problem;
+use crate::reply::Reply;
+use crate::streams;
+use crate::transport::{self, Budgets, Content, Handler, Link, Upload};
+
+/// Serves clients until `closing` is cancelled, and then until their requests are answered.
+///
+/// Request bodies on their way in may take `body_bytes` of memory, and responses as much again.
+pub async fn serve(
+    listener: TcpListener,
+    node: Node,
+    body_bytes: usize,
+    closing: CancellationToken,
+) {
+    transport::serve(listener, Door(node), Budgets::new(body_bytes), closing).await;
+}
+
+#[derive(Clone)]
+struct Door(Node);
+
+/// What a request asks for, as far as its head tells.
+enum Route {
+    Stream(streams::Ask),
+    Preflight,
+}
+
+fn route(head: &Parts) -> Result<Route, Problem> {
+    if head.method == Method::OPTIONS {
+        return Ok(Route::Preflight);
+    }
+    match head.uri.path() {
+        path if let Some(name) = path.strip_prefix("/v1/stream/") => {
+            streams::Ask::parse(name, head).map(Route::Stream)
+        }
+        _ => Err(Problem::new(StatusCode::NOT_FOUND, "streams are at /v1/stream/{name}")),
+    }
+}
+
+impl Handler for Door {
+    /// The head is parsed and dropped before the future is made, so a reader waits without it.
+    fn handle(
+        link: Arc<Link<Self>>,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = http::Response<Content>> + Send + 'static {
+        let (head, body) = request.into_parts();
+        let (route, upload) = (route(&head), Upload::new(&head, body));
+        // A cached read may be handed to a browser, whoever fetched it first.
+        let for_browsers = head.method == Method::GET || head.headers.contains_key(ORIGIN);
+        async move {
+            let Door(node) = link.handler();
+            let reply = match route {
+                Ok(Route::Stream(ask)) => ask.answer(upload, node, link.line()).await,
+                Ok(Route::Preflight) => Ok(preflight()),
+                Err(problem) => Err(upload.refuse(problem).await),
+            };
+            let reply = reply.unwrap_or_else(Reply::from);
+            if for_browsers { open_to_browsers(reply) } else { reply }.into()
+        }
+    }
+}
+
+fn open_to_browsers(reply: Reply) -> Reply {
+    reply
+        .fixed(ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+        .fixed(ACCESS_CONTROL_EXPOSE_HEADERS, "*")
+        .fixed(crate::header::CROSS_ORIGIN_RESOURCE_POLICY, "cross-origin")
+}
+
+fn preflight() -> Reply {
+    use http::header::{
+        ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE,
+    };
+    Reply::new(StatusCode::NO_CONTENT)
+        .fixed(ACCESS_CONTROL_ALLOW_METHODS, streams::METHODS)
+        // Browsers do not count Authorization as part of the wildcard.
+        .fixed(ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
+        .fixed(ACCESS_CONTROL_MAX_AGE, "86400")
+}

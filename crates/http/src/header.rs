@@ -1,0 +1,27 @@
+//! The names of the response headers that the `http` crate does not know.
+
+macro_rules! names {
+    ($($constant:ident = $name:literal,)*) => {
+        $(pub const $constant: http::HeaderName = http::HeaderName::from_static($name);)*
+    };
+}
+
+names! {
+    CROSS_ORIGIN_RESOURCE_POLICY = "cross-origin-resource-policy",
+    FRESHET_FIRST_OFFSET = "freshet-first-offset",
+    FRESHET_FIRST_SEQ = "freshet-first-seq",
+    FRESHET_OUTCOME = "freshet-outcome",
+    FRESHET_RECORD_COUNT = "freshet-record-count",
+    FRESHET_STREAM_EPOCH = "freshet-stream-epoch",
+    PRODUCER_EPOCH = "producer-epoch",
+    PRODUCER_EXPECTED_SEQ = "producer-expected-seq",
+    PRODUCER_RECEIVED_SEQ = "producer-received-seq",
+    PRODUCER_SEQ = "producer-seq",
+    STREAM_CLOSED = "stream-closed",
+    STREAM_CURSOR = "stream-cursor",
+    STREAM_EXPIRES_AT = "stream-expires-at",
+    STREAM_NEXT_OFFSET = "stream-next-offset",
+    STREAM_SSE_DATA_ENCODING = "stream-sse-data-encoding",
+    STREAM_TTL = "stream-ttl",
+    STREAM_UP_TO_DATE = "stream-up-to-date",
+}

@@ -1,0 +1,15 @@
+//! A node's two HTTP ports: the one that serves streams to clients, and the operator's.
+//!
+//! `transport` moves bytes within bounds and knows nothing of streams, `door` routes by path, and
+//! `streams` turns Durable Streams requests into calls on the node.
+
+mod admin;
+mod door;
+mod header;
+mod problem;
+mod reply;
+mod streams;
+mod transport;
+
+pub use admin::Admin;
+pub use door::serve;

@@ -1,0 +1,91 @@
+//! Why a request fails, and the status and headers that say so.
+
+use std::fmt::Display;
+
+use freshet_core::stream::Refusal;
+use http::StatusCode;
+use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
+
+use crate::header::*;
+use crate::reply::Reply;
+use crate::streams;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Problem {
+    /// The request did not get as far as the node. The message says what to change.
+    Request(StatusCode, String),
+    Refused(Refusal),
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, message: impl Display) -> Self {
+        Self::Request(status, message.to_string())
+    }
+
+    pub fn bad(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    pub fn too_large(message: impl Display) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, message)
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+impl From<Problem> for Reply {
+    fn from(problem: Problem) -> Self {
+        let (reply, message) = match problem {
+            Problem::Request(status @ StatusCode::METHOD_NOT_ALLOWED, message) => {
+                (Reply::new(status).fixed(ALLOW, streams::METHODS), message)
+            }
+            Problem::Request(status, message) => (Reply::new(status), message),
+            Problem::Refused(refusal) => (explain(&refusal), refusal.to_string()),
+        };
+        reply
+            .fixed(CONTENT_TYPE, "text/plain; charset=utf-8")
+            // A cache may keep a 404 or a 410 unasked, and would then hide a stream made since.
+            .fixed(CACHE_CONTROL, "no-store")
+            .body(message + "\n")
+    }
+}
+
+fn explain(refusal: &Refusal) -> Reply {
+    let conflict = || Reply::new(StatusCode::CONFLICT);
+    let retry = |status, outcome| {
+        Reply::new(status).fixed(RETRY_AFTER, "1").fixed(FRESHET_OUTCOME, outcome)
+    };
+    match *refusal {
+        Refusal::NotFound => Reply::new(StatusCode::NOT_FOUND),
+        Refusal::Exists | Refusal::WrongContentType { .. } | Refusal::WriterSeqRegressed => {
+            conflict()
+        }
+        Refusal::Closed { next } => {
+            conflict().flag(STREAM_CLOSED, true).offset(STREAM_NEXT_OFFSET, next)
+        }
+        Refusal::NotNext { next } => {
+            Reply::new(StatusCode::PRECONDITION_FAILED).offset(STREAM_NEXT_OFFSET, next)
+        }
+        Refusal::StaleProducer { epoch } => {
+            Reply::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
+        }
+        Refusal::EpochStartsLate => Reply::new(StatusCode::BAD_REQUEST),
+        Refusal::ProducerGap { expected, received } => conflict()
+            .number(PRODUCER_EXPECTED_SEQ, expected)
+            .number(PRODUCER_RECEIVED_SEQ, received),
+        Refusal::Trimmed { first } => {
+            Reply::new(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, first)
+        }
+        Refusal::BeyondTail { next } => {
+            Reply::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, next)
+        }
+        Refusal::Overloaded => retry(StatusCode::TOO_MANY_REQUESTS, "refused"),
+        Refusal::Unavailable => retry(StatusCode::SERVICE_UNAVAILABLE, "refused"),
+        Refusal::Unknown => retry(StatusCode::SERVICE_UNAVAILABLE, "unknown"),
+        Refusal::Damaged(_) => Reply::new(StatusCode::INTERNAL_SERVER_ERROR),
+    }
+}

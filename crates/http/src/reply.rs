@@ -1,0 +1,75 @@
+//! A response in the making.
+
+use bytes::Bytes;
+use freshet_core::Seq;
+use freshet_core::stream::ContentType;
+use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
+
+use crate::streams::Offset;
+use crate::transport::Content;
+
+/// Enough for any acknowledgement, so that the map of an append's headers is allocated once.
+const USUAL_HEADERS: usize = 12;
+
+#[must_use]
+pub struct Reply(Response<Content>);
+
+impl Reply {
+    pub fn new(status: StatusCode) -> Self {
+        let mut response = Response::new(Content::default());
+        *response.status_mut() = status;
+        *response.headers_mut() = HeaderMap::with_capacity(USUAL_HEADERS);
+        Self(response).fixed(X_CONTENT_TYPE_OPTIONS, "nosniff")
+    }
+
+    pub fn header(mut self, name: HeaderName, value: HeaderValue) -> Self {
+        self.0.headers_mut().insert(name, value);
+        self
+    }
+
+    pub fn fixed(self, name: HeaderName, value: &'static str) -> Self {
+        self.header(name, HeaderValue::from_static(value))
+    }
+
+    /// A header that is either `true` or absent.
+    pub fn flag(self, name: HeaderName, set: bool) -> Self {
+        if set { self.fixed(name, "true") } else { self }
+    }
+
+    pub fn number(self, name: HeaderName, number: u64) -> Self {
+        match number {
+            // Counts and epochs are mostly this small, and then need no allocation.
+            0..10 => self.fixed(name, &"0123456789"[number as usize..][..1]),
+            _ => self.text(name, itoa::Buffer::new().format(number)),
+        }
+    }
+
+    pub fn offset(self, name: HeaderName, seq: Seq) -> Self {
+        self.text(name, Offset::from(seq).as_bytes())
+    }
+
+    /// `text` must be free of control characters.
+    pub fn text(self, name: HeaderName, text: impl AsRef<[u8]>) -> Self {
+        self.header(name, HeaderValue::from_bytes(text.as_ref()).expect("the text is printable"))
+    }
+
+    pub fn content_type(self, content_type: &ContentType) -> Self {
+        self.text(CONTENT_TYPE, content_type.as_str())
+    }
+
+    pub fn body(self, body: impl Into<Bytes>) -> Self {
+        self.content(Content::Whole(body.into()))
+    }
+
+    pub fn content(mut self, content: Content) -> Self {
+        *self.0.body_mut() = content;
+        self
+    }
+}
+
+impl From<Reply> for Response<Content> {
+    fn from(reply: Reply) -> Self {
+        reply.0
+    }
+}

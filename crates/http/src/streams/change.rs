@@ -1,0 +1,157 @@
+//! Creates and appends.
+
+use freshet_core::StreamName;
+use freshet_core::stream::{Ack, Answer, Append, Create, Expiry, Info, Op, Settings};
+use freshet_node::Node;
+use http::header::{CACHE_CONTROL, HOST, LOCATION};
+use http::request::Parts;
+use http::{HeaderValue, StatusCode};
+
+use super::fields::Fields;
+use super::{mismatch, notation, records};
+use crate::header::*;
+use crate::problem::Problem;
+use crate::reply::Reply;
+use crate::transport::{Line, Upload};
+
+/// A PUT, but for its body.
+pub struct Creation {
+    settings: Settings,
+    closed: bool,
+    location: Vec<u8>,
+}
+
+impl Creation {
+    pub fn parse(head: &Parts) -> Result<Self, Problem> {
+        let fields = Fields::of(&head.headers)?;
+        let content_type = fields.content_type().transpose()?.unwrap_or_default();
+        let settings = Settings { content_type, expiry: fields.expiry()? };
+        Ok(Self { settings, closed: fields.closes(), location: location(head) })
+    }
+
+    pub async fn answer(
+        self,
+        name: StreamName,
+        upload: Upload,
+        node: &Node,
+        line: &Line,
+    ) -> Result<Reply, Problem> {
+        let Self { settings, closed, location } = self;
+        let limit_bytes = records::max_body_bytes(&settings.content_type);
+        let bodies =
+            records::split(&upload.read(limit_bytes, line).await?, &settings.content_type)?;
+        match node.call(name, Op::Create(Create { settings, bodies, closed })).await? {
+            Answer::Created(info) => Ok(describe(StatusCode::CREATED, &info)
+                .text(LOCATION, location)
+                .number(FRESHET_FIRST_SEQ, 0)
+                .number(FRESHET_RECORD_COUNT, info.next.0)),
+            Answer::Found(info) => Ok(describe(StatusCode::OK, &info)),
+            _ => Err(mismatch()),
+        }
+    }
+}
+
+/// The URL as the client wrote it, which behind a load balancer is not this node's own.
+fn location(head: &Parts) -> Vec<u8> {
+    let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
+    let path = head.uri.path().as_bytes();
+    let authority = head.uri.authority().map(|authority| authority.as_str().as_bytes());
+    let Some(host) = authority.or_else(|| header(HOST.as_str())) else { return path.to_vec() };
+    let secure =
+        head.uri.scheme_str() == Some("https") || header("x-forwarded-proto") == Some(b"https");
+    [if secure { b"https://" } else { &b"http://"[..] }, host, path].concat()
+}
+
+/// A stream's state, as headers.
+pub fn describe(status: StatusCode, info: &Info) -> Reply {
+    let reply = Reply::new(status)
+        .fixed(CACHE_CONTROL, "no-store")
+        .content_type(&info.settings.content_type)
+        .offset(STREAM_NEXT_OFFSET, info.next)
+        .offset(FRESHET_FIRST_OFFSET, info.first)
+        .number(FRESHET_STREAM_EPOCH, info.epoch.0)
+        .flag(STREAM_CLOSED, info.closed);
+    match info.settings.expiry {
+        Expiry::Never => reply,
+        Expiry::Idle { seconds } => reply.number(STREAM_TTL, seconds),
+        Expiry::At(time) => reply.text(STREAM_EXPIRES_AT, notation::write_time(time)),
+    }
+}
+
+/// A POST, but for its body.
+pub struct Addition {
+    append: Append,
+    /// Whether the request has a valid Content-Type. One that only closes needs none.
+    typed: bool,
+}
+
+impl Addition {
+    pub fn parse(fields: &Fields) -> Result<Self, Problem> {
+        let or_create = if fields.creates()? { Some(fields.expiry()?) } else { None };
+        let content_type = match fields.content_type() {
+            Some(Err(problem)) if or_create.is_some() || !fields.closes() => return Err(problem),
+            content_type => content_type.and_then(Result::ok),
+        };
+        Ok(Self {
+            typed: content_type.is_some(),
+            append: Append {
+                content_type: content_type.unwrap_or_default(),
+                bodies: Default::default(),
+                stamp: fields.stamp()?,
+                writer_seq: fields.writer_seq()?,
+                if_next: fields.if_next()?,
+                or_create,
+                close: fields.closes(),
+            },
+        })
+    }
+
+    pub async fn answer(
+        self,
+        name: StreamName,
+        upload: Upload,
+        node: &Node,
+        line: &Line,
+    ) -> Result<Reply, Problem> {
+        let limit_bytes = records::max_body_bytes(&self.append.content_type);
+        let append = self.with_body(&upload.read(limit_bytes, line).await?)?;
+        let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
+        match node.call(name, Op::Append(append)).await? {
+            Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
+            _ => Err(mismatch()),
+        }
+    }
+
+    fn with_body(self, body: &[u8]) -> Result<Append, Problem> {
+        let Self { append, typed } = self;
+        match body {
+            [] if append.close => Ok(append),
+            [] => Err(Problem::bad("send a body to append, or Stream-Closed: true to close")),
+            _ if !typed => Err(Problem::bad("send the stream's Content-Type with the body")),
+            _ => match records::split(body, &append.content_type)? {
+                none if none.is_empty() => Err(Problem::bad("put at least one value in the array")),
+                bodies => Ok(Append { bodies, ..append }),
+            },
+        }
+    }
+}
+
+fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> Reply {
+    // A producer tells new records from a duplicate by the status. Everybody else gets 204.
+    let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());
+    let status =
+        if stored && producer_epoch.is_some() { StatusCode::OK } else { StatusCode::NO_CONTENT };
+    let mut reply = Reply::new(status)
+        .number(FRESHET_STREAM_EPOCH, ack.epoch.0)
+        .flag(STREAM_CLOSED, ack.closed_at.is_some());
+    if let Some(records) = ack.records {
+        reply = reply
+            .offset(STREAM_NEXT_OFFSET, records.end)
+            .number(FRESHET_FIRST_SEQ, records.start.0)
+            .number(FRESHET_RECORD_COUNT, records.end - records.start);
+    }
+    match producer_epoch.zip(ack.highest_counter) {
+        Some((epoch, counter)) => reply.number(PRODUCER_EPOCH, epoch).number(PRODUCER_SEQ, counter),
+        None => reply,
+    }
+}

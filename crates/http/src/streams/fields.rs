@@ -1,0 +1,113 @@
+//! The request headers of a create or an append, gathered in one pass.
+
+use bytes::Bytes;
+use freshet_core::Seq;
+use freshet_core::stream::{ContentType, Expiry, ProducerId, Stamp};
+use http::{HeaderMap, StatusCode};
+
+use super::notation;
+use crate::problem::Problem;
+
+/// A stream keeps its latest `Stream-Seq` for good.
+const MAX_WRITER_SEQ_BYTES: usize = 256;
+
+#[derive(Default)]
+pub struct Fields<'a> {
+    content_type: Option<&'a [u8]>,
+    producer_id: Option<&'a [u8]>,
+    producer_epoch: Option<&'a [u8]>,
+    producer_seq: Option<&'a [u8]>,
+    writer_seq: Option<&'a [u8]>,
+    closed: Option<&'a [u8]>,
+    ttl: Option<&'a [u8]>,
+    expires_at: Option<&'a [u8]>,
+    create: Option<&'a [u8]>,
+    if_next: Option<&'a [u8]>,
+}
+
+impl<'a> Fields<'a> {
+    pub fn of(headers: &'a HeaderMap) -> Result<Self, Problem> {
+        let mut fields = Self::default();
+        for (name, value) in headers {
+            let field = match name.as_str() {
+                "content-type" => &mut fields.content_type,
+                "producer-id" => &mut fields.producer_id,
+                "producer-epoch" => &mut fields.producer_epoch,
+                "producer-seq" => &mut fields.producer_seq,
+                "stream-seq" => &mut fields.writer_seq,
+                "stream-closed" => &mut fields.closed,
+                "stream-ttl" => &mut fields.ttl,
+                "stream-expires-at" => &mut fields.expires_at,
+                "freshet-create" => &mut fields.create,
+                "freshet-if-next" => &mut fields.if_next,
+                "stream-forked-from" | "stream-fork-offset" | "stream-fork-sub-offset" => {
+                    let advice = format_args!("this server cannot fork streams; remove {name}");
+                    return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, advice));
+                }
+                _ => continue,
+            };
+            if field.replace(value.as_bytes()).is_some() {
+                return Err(Problem::bad(format_args!("send the header {name} only once")));
+            }
+        }
+        Ok(fields)
+    }
+
+    pub fn content_type(&self) -> Option<Result<ContentType, Problem>> {
+        let text = String::from_utf8_lossy(self.content_type?);
+        Some(ContentType::new(&text).map_err(Problem::bad))
+    }
+
+    /// The protocol ignores every value but `true`.
+    pub fn closes(&self) -> bool {
+        self.closed.is_some_and(|value| value.eq_ignore_ascii_case(b"true"))
+    }
+
+    pub fn creates(&self) -> Result<bool, Problem> {
+        match self.create {
+            None => Ok(false),
+            Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(true),
+            Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(false),
+            Some(_) => Err(Problem::bad("set Freshet-Create to true or false")),
+        }
+    }
+
+    pub fn expiry(&self) -> Result<Expiry, Problem> {
+        match (self.ttl, self.expires_at) {
+            (None, None) => Ok(Expiry::Never),
+            (Some(ttl), None) => Ok(Expiry::Idle { seconds: notation::number("Stream-TTL", ttl)? }),
+            (None, Some(at)) => notation::time("Stream-Expires-At", at).map(Expiry::At),
+            _ => Err(Problem::bad("send Stream-TTL or Stream-Expires-At, not both")),
+        }
+    }
+
+    pub fn stamp(&self) -> Result<Option<Stamp>, Problem> {
+        match (self.producer_id, self.producer_epoch, self.producer_seq) {
+            (None, None, None) => Ok(None),
+            (Some(id), Some(epoch), Some(counter)) => {
+                let id =
+                    str::from_utf8(id).map_err(|_| Problem::bad("send Producer-Id as UTF-8"))?;
+                Ok(Some(Stamp {
+                    producer: ProducerId::new(id).map_err(Problem::bad)?,
+                    epoch: notation::number("Producer-Epoch", epoch)?,
+                    counter: notation::number("Producer-Seq", counter)?,
+                }))
+            }
+            _ => Err(Problem::bad("send Producer-Id, Producer-Epoch and Producer-Seq together")),
+        }
+    }
+
+    /// A copy, because the original is a slice of the connection's buffer.
+    pub fn writer_seq(&self) -> Result<Option<Bytes>, Problem> {
+        match self.writer_seq {
+            Some(seq) if !(1..=MAX_WRITER_SEQ_BYTES).contains(&seq.len()) => Err(Problem::bad(
+                format_args!("use a Stream-Seq of 1 to {MAX_WRITER_SEQ_BYTES} bytes"),
+            )),
+            seq => Ok(seq.map(Bytes::copy_from_slice)),
+        }
+    }
+
+    pub fn if_next(&self) -> Result<Option<Seq>, Problem> {
+        self.if_next.map(|text| notation::offset("Freshet-If-Next", text)).transpose()
+    }
+}

@@ -1,0 +1,89 @@
+//! The Durable Streams protocol. A request becomes an [`Ask`] of validated parts, or a problem.
+
+mod change;
+mod cursor;
+mod fields;
+mod notation;
+mod query;
+mod read;
+mod records;
+mod sse;
+
+use std::sync::Arc;
+
+use freshet_core::stream::{Answer, Op};
+use freshet_core::{Seq, StreamName};
+use freshet_node::Node;
+use http::request::Parts;
+use http::{Method, StatusCode};
+
+use self::fields::Fields;
+pub use self::notation::Offset;
+use crate::problem::Problem;
+use crate::reply::Reply;
+use crate::transport::{Line, Upload};
+
+pub const METHODS: &str = "GET, HEAD, POST, PUT, DELETE, OPTIONS";
+
+pub struct Ask {
+    name: StreamName,
+    verb: Verb,
+}
+
+enum Verb {
+    Create(change::Creation),
+    Append(change::Addition),
+    Read(read::Reading),
+    Inspect,
+    Trim { before: Seq },
+    Delete,
+}
+
+impl Ask {
+    /// `name` is as it stands in the path.
+    pub fn parse(name: &str, head: &Parts) -> Result<Self, Problem> {
+        let name = StreamName::new(&notation::unescape(name)?).map_err(Problem::bad)?;
+        let verb = match head.method {
+            Method::POST => Verb::Append(change::Addition::parse(&Fields::of(&head.headers)?)?),
+            Method::GET => Verb::Read(read::Reading::parse(head)?),
+            Method::PUT => Verb::Create(change::Creation::parse(head)?),
+            Method::HEAD => Verb::Inspect,
+            Method::DELETE => match head.uri.query() {
+                Some(query) => Verb::Trim { before: query::trim_point(query)? },
+                None => Verb::Delete,
+            },
+            _ => {
+                let advice = format_args!("use one of {METHODS}");
+                return Err(Problem::new(StatusCode::METHOD_NOT_ALLOWED, advice));
+            }
+        };
+        Ok(Self { name, verb })
+    }
+
+    pub async fn answer(
+        self,
+        upload: Upload,
+        node: &Node,
+        line: &Arc<Line>,
+    ) -> Result<Reply, Problem> {
+        let op = match self.verb {
+            Verb::Create(creation) => return creation.answer(self.name, upload, node, line).await,
+            Verb::Append(addition) => return addition.answer(self.name, upload, node, line).await,
+            Verb::Read(reading) => return reading.answer(self.name, node, line).await,
+            Verb::Inspect => Op::Inspect,
+            Verb::Trim { before } => Op::Trim { before },
+            Verb::Delete => Op::Delete,
+        };
+        let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
+        match node.call(self.name, op).await? {
+            Answer::Found(info) => Ok(change::describe(status, &info)),
+            Answer::Deleted => Ok(Reply::new(status)),
+            _ => Err(mismatch()),
+        }
+    }
+}
+
+/// Answers come from peers too, so one of the wrong kind is not a reason to crash.
+fn mismatch() -> Problem {
+    Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "the stream's owner answered another question")
+}

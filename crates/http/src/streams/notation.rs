@@ -1,0 +1,115 @@
+//! How the protocol writes offsets, numbers and times. Each has one spelling, and no other is read.
+
+use std::borrow::Cow;
+
+use freshet_core::{Seq, Timestamp};
+
+use crate::problem::Problem;
+
+const PREFIX: &[u8] = b"0000000000000000_";
+const DIGITS: usize = 16;
+/// The largest integer that JavaScript holds exactly.
+const MAX_NUMBER: u64 = (1 << 53) - 1;
+
+/// A sequence number as the protocol's sortable token.
+pub struct Offset([u8; PREFIX.len() + DIGITS]);
+
+impl Offset {
+    pub fn parse(text: &[u8]) -> Option<Seq> {
+        let digits = text.strip_prefix(PREFIX).filter(|digits| digits.len() == DIGITS)?;
+        decimal(digits).map(Seq)
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl From<Seq> for Offset {
+    fn from(Seq(mut rest): Seq) -> Self {
+        let mut text = [b'0'; _];
+        text[..PREFIX.len()].copy_from_slice(PREFIX);
+        for digit in text[PREFIX.len()..].iter_mut().rev() {
+            *digit += (rest % 10) as u8;
+            rest /= 10;
+        }
+        Self(text)
+    }
+}
+
+fn decimal(digits: &[u8]) -> Option<u64> {
+    digits.iter().try_fold(0u64, |number, &digit| {
+        number.checked_mul(10)?.checked_add(char::from(digit).to_digit(10)?.into())
+    })
+}
+
+/// `what` names the header or parameter, for the advice.
+pub fn offset(what: &str, text: &[u8]) -> Result<Seq, Problem> {
+    Offset::parse(text).ok_or_else(|| {
+        Problem::bad(format_args!(
+            "give {what} an offset from this stream, such as 0000000000000000_0000000000000042"
+        ))
+    })
+}
+
+pub fn number(what: &str, text: &[u8]) -> Result<u64, Problem> {
+    let plain = !matches!(text, [] | [b'0', _, ..]);
+    decimal(text).filter(|&number| plain && number <= MAX_NUMBER).ok_or_else(|| {
+        Problem::bad(format_args!(
+            "give {what} a whole number below 2^53, with no sign and no leading zeros"
+        ))
+    })
+}
+
+pub fn time(what: &str, text: &[u8]) -> Result<Timestamp, Problem> {
+    match jiff::fmt::temporal::DateTimeParser::new().parse_timestamp(text) {
+        Ok(time) => Ok(Timestamp(time.as_millisecond().max(0).unsigned_abs())),
+        Err(_) => Err(Problem::bad(format_args!(
+            "give {what} an RFC 3339 time, such as 2030-01-31T12:00:00Z"
+        ))),
+    }
+}
+
+pub fn write_time(time: Timestamp) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+}
+
+/// Undoes percent-encoding. A plus stays a plus, as a time zone's offset needs.
+pub fn unescape(text: &str) -> Result<Cow<'_, str>, Problem> {
+    percent_encoding::percent_decode_str(text)
+        .decode_utf8()
+        .map_err(|_| Problem::bad("percent-encode the URL as UTF-8"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn offsets_sort_as_their_numbers_and_parse_back(a in 0..MAX_NUMBER, b in 0..MAX_NUMBER) {
+            let (left, right) = (Offset::from(Seq(a)), Offset::from(Seq(b)));
+            prop_assert_eq!(left.as_bytes().cmp(right.as_bytes()), a.cmp(&b));
+            prop_assert_eq!(Offset::parse(left.as_bytes()), Some(Seq(a)));
+        }
+    }
+
+    #[test]
+    fn a_number_has_one_spelling() {
+        assert_eq!(number("n", b"0"), Ok(0));
+        assert_eq!(number("n", b"9007199254740991"), Ok(MAX_NUMBER));
+        for text in ["", "01", "+1", "-1", "1.0", "1e3", "9007199254740992", &"9".repeat(30)] {
+            assert!(number("n", text.as_bytes()).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_time_is_the_same_in_every_zone_and_needs_one() {
+        let noon = time("t", b"2030-01-31T14:00:00.250+02:00").unwrap();
+        assert_eq!(write_time(noon), "2030-01-31T12:00:00.250Z");
+        assert!(time("t", b"2030-01-31T12:00:00").is_err());
+    }
+}

@@ -1,0 +1,75 @@
+//! The query strings of a read and of a trim.
+
+use freshet_core::Seq;
+use freshet_core::stream::Start;
+
+use super::notation;
+use crate::problem::Problem;
+
+/// `offset=now`.
+pub const NOW: Start = Start::Last(0);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Query {
+    pub from: Start,
+    pub live: Option<Live>,
+    /// The `Stream-Cursor` that the client was given last.
+    pub cursor: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Live {
+    LongPoll,
+    Sse,
+}
+
+impl Query {
+    pub fn parse(query: &str) -> Result<Self, Problem> {
+        let (mut from, mut live, mut cursor) = (None, None, None);
+        for pair in query.split('&') {
+            let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
+            let repeated = match key {
+                "offset" | "last" | "since" => from.replace(start(key, value)?).is_some(),
+                "live" => live.replace(mode(value)?).is_some(),
+                "cursor" => {
+                    // Cursors are opaque to clients, and another server's may look different.
+                    cursor = value.parse().ok();
+                    false
+                }
+                _ => false,
+            };
+            if repeated {
+                return Err(Problem::bad("give one of offset, last and since, and live only once"));
+            }
+        }
+        if live.is_some() && from.is_none() {
+            return Err(Problem::bad("give a live read an offset: -1 for the start, or now"));
+        }
+        Ok(Self { from: from.unwrap_or(Start::Oldest), live, cursor })
+    }
+}
+
+fn start(key: &str, value: &str) -> Result<Start, Problem> {
+    match (key, notation::unescape(value)?.as_bytes()) {
+        ("last", count) => notation::number(key, count).map(Start::Last),
+        ("since", time) => notation::time(key, time).map(Start::Time),
+        (_, b"-1") => Ok(Start::Oldest),
+        (_, b"now") => Ok(NOW),
+        (_, offset) => notation::offset("`offset` -1, now, or", offset).map(Start::At),
+    }
+}
+
+fn mode(value: &str) -> Result<Live, Problem> {
+    match value {
+        "long-poll" => Ok(Live::LongPoll),
+        "sse" => Ok(Live::Sse),
+        _ => Err(Problem::bad("set live to long-poll or sse")),
+    }
+}
+
+/// A DELETE with any query at all is a trim or an error, so a misspelt trim deletes nothing.
+pub fn trim_point(query: &str) -> Result<Seq, Problem> {
+    let advice = "use ?before=<offset> to trim the stream, or no query at all to delete it";
+    let offset = query.strip_prefix("before=").ok_or_else(|| Problem::bad(advice))?;
+    notation::offset("`before`", notation::unescape(offset)?.as_bytes())
+}

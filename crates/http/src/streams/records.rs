@@ -1,0 +1,139 @@
+//! From a request's body to records, and from records to a response's body.
+
+use std::fmt;
+
+use bytes::Bytes;
+use freshet_core::stream::{Chunk, ContentType};
+use freshet_core::{Bodies, Span};
+use serde::Deserializer;
+use serde::de::{SeqAccess, Visitor};
+use serde_json::value::RawValue;
+use smallvec::SmallVec;
+
+use crate::problem::Problem;
+
+/// Without this, a body of one-digit numbers would take eight times its size to split.
+const MAX_RECORDS: usize = 100_000;
+
+pub fn max_body_bytes(content_type: &ContentType) -> usize {
+    if content_type.is_json() { Bodies::MAX_APPEND_BYTES } else { Bodies::MAX_RECORD_BYTES }
+}
+
+/// A JSON array is a record for each element. Any other body is one record, unless it is empty.
+pub fn split(body: &[u8], content_type: &ContentType) -> Result<Bodies, Problem> {
+    if body.is_empty() {
+        return Ok(Bodies::default());
+    }
+    if !content_type.is_json() {
+        return Bodies::one(body).map_err(Problem::too_large);
+    }
+    let values = json_values(body)
+        .map_err(|error| Problem::bad(format_args!("send valid JSON: {error}")))?;
+    if values.len() > MAX_RECORDS {
+        return Err(Problem::too_large(format_args!("send at most {MAX_RECORDS} records at once")));
+    }
+    let bodies = Bodies::new(&values).map_err(Problem::too_large)?;
+    if bodies.packed().len() > Bodies::MAX_APPEND_BYTES {
+        return Err(Problem::too_large("split these records between two appends"));
+    }
+    Ok(bodies)
+}
+
+type Values<'a> = SmallVec<[&'a str; 8]>;
+
+fn json_values(body: &[u8]) -> serde_json::Result<Values<'_>> {
+    if body.trim_ascii_start().starts_with(b"[") {
+        let mut parser = serde_json::Deserializer::from_slice(body);
+        let values = parser.deserialize_seq(Elements)?;
+        parser.end().map(|()| values)
+    } else {
+        serde_json::from_slice::<&RawValue>(body).map(|value| smallvec::smallvec![value.get()])
+    }
+}
+
+/// Checks each element without building it, and keeps at most one more than is allowed.
+struct Elements;
+
+impl<'a> Visitor<'a> for Elements {
+    type Value = Values<'a>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'a>>(self, mut array: A) -> Result<Values<'a>, A::Error> {
+        let mut values = Values::new();
+        while let Some(value) = array.next_element::<&RawValue>()? {
+            if values.len() <= MAX_RECORDS {
+                values.push(value.get());
+            }
+        }
+        Ok(values)
+    }
+}
+
+/// About the size of the chunk's body.
+pub fn size(chunk: &Chunk) -> usize {
+    chunk.spans.iter().map(Span::bytes).sum()
+}
+
+/// JSON records as an array, and others end to end.
+pub fn join(chunk: &Chunk) -> Bytes {
+    // Packed, each record has at least two bytes before it, which leaves room for the commas.
+    let mut body = Vec::with_capacity(size(chunk) + 2);
+    if chunk.info.settings.content_type.is_json() {
+        body.push(b'[');
+        for (index, record) in chunk.bodies().enumerate() {
+            body.extend((index > 0).then_some(b','));
+            body.extend_from_slice(record);
+        }
+        body.push(b']');
+    } else {
+        chunk.bodies().for_each(|record| body.extend_from_slice(record));
+    }
+    body.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use http::StatusCode;
+
+    use super::*;
+
+    fn records(body: &[u8]) -> Result<Vec<String>, StatusCode> {
+        match split(body, &ContentType::JSON) {
+            Ok(bodies) => Ok(bodies.iter().map(|b| String::from_utf8_lossy(b).into()).collect()),
+            Err(Problem::Request(status, _)) => Err(status),
+            Err(other) => panic!("{other:?}"),
+        }
+    }
+
+    #[test]
+    fn an_array_is_split_one_level_and_each_element_keeps_its_text() {
+        let found = records(br#" [ [1, 2] ,{"a": "],"}, 1e999 ] "#).unwrap();
+        assert_eq!(found, ["[1, 2]", r#"{"a": "],"}"#, "1e999"]);
+        assert_eq!(records(b" 12345678901234567890123\n").unwrap(), ["12345678901234567890123"]);
+    }
+
+    #[test]
+    fn nothing_but_one_json_value_in_utf8_is_taken() {
+        for body in
+            [&b" "[..], b"[1,]", b"[1] 2", b"1 2", b"[1", b"{a}", b"\"\xff\"", b"[\"\xff\"]"]
+        {
+            assert_eq!(records(body), Err(StatusCode::BAD_REQUEST), "{}", body.escape_ascii());
+        }
+    }
+
+    #[test]
+    fn deep_nesting_does_not_overflow_the_stack() {
+        let body = "[".repeat(400_000) + &"]".repeat(400_000);
+        assert_eq!(records(body.as_bytes()).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn the_limit_on_records_is_inclusive() {
+        let array = |count| format!("[{}0]", "0,".repeat(count - 1));
+        assert_eq!(records(array(MAX_RECORDS).as_bytes()).unwrap().len(), MAX_RECORDS);
+        assert_eq!(records(array(MAX_RECORDS + 1).as_bytes()), Err(StatusCode::PAYLOAD_TOO_LARGE));
+    }
+}

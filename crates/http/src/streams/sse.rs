@@ -1,0 +1,140 @@
+//! Live reads as server-sent events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use freshet_core::stream::{Chunk, ContentType};
+use freshet_host::Host;
+use freshet_node::Tail;
+use futures::{StreamExt, future, stream};
+use http::StatusCode;
+use http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use tokio::time::Instant;
+
+use super::read::next_before;
+use super::{Offset, cursor, records};
+use crate::header::STREAM_SSE_DATA_ENCODING;
+use crate::problem::Problem;
+use crate::reply::Reply;
+use crate::transport::{Content, Line};
+
+/// A response lasts this long and up to `SPREAD_MS` more, so readers that came together part.
+const SHORTEST: Duration = Duration::from_secs(50);
+const SPREAD_MS: u64 = 20_000;
+/// Enough for a control event, and for the framing of a data event of one line.
+const FRAMING_BYTES: usize = 160;
+
+pub async fn answer(
+    mut tail: Tail,
+    echoed_cursor: Option<u64>,
+    host: &Host,
+    line: &Arc<Line>,
+) -> Result<Reply, Problem> {
+    let first = tail.next().await?;
+    line.room_for(records::size(&first))?;
+    let mut reply = Reply::new(StatusCode::OK)
+        .fixed(CONTENT_TYPE, "text/event-stream")
+        .fixed(CACHE_CONTROL, "no-cache, no-store");
+    if !is_textual(&first.info.settings.content_type) {
+        reply = reply.fixed(STREAM_SSE_DATA_ENCODING, "base64");
+    }
+    let cursor = cursor::after(echoed_cursor, host);
+    let deadline = Instant::now() + SHORTEST + Duration::from_millis(host.random() % SPREAD_MS);
+    let reader = Reader { tail, line: line.clone(), cursor, deadline, ended: first.is_final() };
+    let opening = stream::once(future::ready(events(&first, cursor)));
+    Ok(reply.content(Content::Live(opening.chain(stream::unfold(reader, Reader::next)).boxed())))
+}
+
+struct Reader {
+    tail: Tail,
+    line: Arc<Line>,
+    cursor: u64,
+    deadline: Instant,
+    ended: bool,
+}
+
+impl Reader {
+    /// A refusal just ends the response. The client comes back, and is then told with a status.
+    async fn next(mut self) -> Option<(Bytes, Self)> {
+        if self.ended {
+            return None;
+        }
+        let chunk = next_before(self.deadline, &mut self.tail, &self.line).await?.ok()?;
+        self.line.room_for(records::size(&chunk)).ok()?;
+        self.ended = chunk.is_final();
+        Some((events(&chunk, self.cursor), self))
+    }
+}
+
+fn is_textual(content_type: &ContentType) -> bool {
+    content_type.is_json() || content_type.is_text()
+}
+
+/// A chunk's data and control events together, so that no orderly end can come between them.
+fn events(chunk: &Chunk, cursor: u64) -> Bytes {
+    let mut out = Vec::with_capacity(records::size(chunk) / 3 * 4 + FRAMING_BYTES);
+    if !chunk.spans.is_empty() {
+        let payload = records::join(chunk);
+        out.extend_from_slice(b"event: data\n");
+        if is_textual(&chunk.info.settings.content_type) {
+            write_lines(&payload, &mut out);
+        } else {
+            write_line(BASE64_STANDARD.encode(payload).as_bytes(), &mut out);
+        }
+        out.push(b'\n');
+    }
+    out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
+    out.extend_from_slice(Offset::from(chunk.end()).as_bytes());
+    if chunk.is_final() {
+        out.extend_from_slice(b"\",\"streamClosed\":true");
+    } else {
+        out.extend_from_slice(b"\",\"streamCursor\":\"");
+        out.extend_from_slice(itoa::Buffer::new().format(cursor).as_bytes());
+        out.push(b'"');
+    }
+    if chunk.is_up_to_date() {
+        out.extend_from_slice(b",\"upToDate\":true");
+    }
+    out.extend_from_slice(b"}\n\n");
+    out.into()
+}
+
+/// SSE ends a line at CR, LF or CRLF alike, so each must begin a new field, and arrives as LF.
+fn write_lines(mut text: &[u8], out: &mut Vec<u8>) {
+    while let Some(end) = memchr::memchr2(b'\r', b'\n', text) {
+        write_line(&text[..end], out);
+        text = text[end..].strip_prefix(b"\r\n").unwrap_or(&text[end + 1..]);
+    }
+    write_line(text, out);
+}
+
+fn write_line(line: &[u8], out: &mut Vec<u8>) {
+    // A client drops one space after the colon, so a line that begins with one needs another.
+    out.extend_from_slice(if line.starts_with(b" ") { b"data: " } else { b"data:" });
+    out.extend_from_slice(line);
+    out.push(b'\n');
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_client_gets_the_text_back_but_for_carriage_returns(text in "[ a:\r\n]{0,20}") {
+            let mut out = Vec::new();
+            write_lines(text.as_bytes(), &mut out);
+            let out = String::from_utf8(out).unwrap();
+            let lines = out.split_terminator(['\r', '\n']).map(|field| {
+                let value = field.strip_prefix("data:").unwrap();
+                value.strip_prefix(' ').unwrap_or(value)
+            });
+            let expected = text.replace("\r\n", "\n").replace('\r', "\n");
+            prop_assert_eq!(lines.collect::<Vec<_>>().join("\n"), expected);
+        }
+    }
+}

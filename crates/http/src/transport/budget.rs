@@ -1,0 +1,49 @@
+//! The memory that the bodies of all connections may take together.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Small bodies are let through even when a budget is spent. They weigh little more than their
+/// requests, and clients that hoard large ones must not be able to stop everybody's appends.
+const SMALL_BYTES: usize = 4 << 10;
+
+#[derive(Debug)]
+pub struct Budgets {
+    /// Request bodies that have not arrived in full.
+    pub(super) inbound: Budget,
+    /// Response bodies that clients have not taken yet.
+    pub(super) outbound: Budget,
+}
+
+impl Budgets {
+    pub fn new(each_bytes: usize) -> Arc<Self> {
+        let budget = || Budget { limit_bytes: each_bytes, used_bytes: AtomicUsize::new(0) };
+        Arc::new(Self { inbound: budget(), outbound: budget() })
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Budget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl Budget {
+    /// Whether a body of `bytes` may be held, or may grow. The last one admitted can overdraw.
+    pub fn admits(&self, bytes: usize) -> bool {
+        bytes <= SMALL_BYTES || self.used_bytes.load(Relaxed) < self.limit_bytes
+    }
+
+    pub fn take(&self, bytes: usize) {
+        if bytes > SMALL_BYTES {
+            self.used_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    /// Undoes one `take` of the same size.
+    pub fn give_back(&self, bytes: usize) {
+        if bytes > SMALL_BYTES {
+            self.used_bytes.fetch_sub(bytes, Relaxed);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Accepting connections, and ending them all in good order.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::{Budgets, Handler, Line, connection};
+
+/// Longer than the node holds a request.
+const FINISH_WITHIN: Duration = Duration::from_secs(15);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+
+/// Serves until `closing` is cancelled and the requests in flight have been answered.
+pub async fn serve(
+    listener: TcpListener,
+    handler: impl Handler,
+    budgets: Arc<Budgets>,
+    closing: CancellationToken,
+) {
+    let connections = TaskTracker::new();
+    let open = |socket: TcpStream| {
+        // This fails only if the client is gone already, which the first read will find.
+        let _ = socket.set_nodelay(true);
+        let line = Line::new(budgets.clone(), closing.child_token());
+        connections.spawn(connection::serve(socket, handler.clone(), line));
+    };
+    while let Some(socket) = closing.run_until_cancelled(accept(&listener)).await {
+        open(socket);
+    }
+    // Whoever is still in the backlog believes itself connected, and would be reset.
+    while let Some(Ok((socket, _))) = tokio::task::unconstrained(listener.accept()).now_or_never() {
+        open(socket);
+    }
+    drop(listener);
+    connections.close();
+    if timeout(FINISH_WITHIN, connections.wait()).await.is_err() {
+        tracing::warn!(connections = connections.len(), "some clients did not finish in time");
+    }
+}
+
+async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            // Most likely the process is out of files. The backlog holds clients until some close.
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Request bodies, read within bounds of size, time and the node's memory.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_core::stream::Refusal;
+use http::StatusCode;
+use http::header::EXPECT;
+use http::request::Parts;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use tokio::time::timeout;
+
+use super::Line;
+use super::budget::Budget;
+use crate::problem::Problem;
+
+const ARRIVE_WITHIN: Duration = Duration::from_secs(30);
+const DISCARD_WITHIN: Duration = Duration::from_secs(5);
+const DISCARD_BYTES: usize = 64 << 20;
+
+/// A request body that has not been read yet.
+pub struct Upload {
+    body: Incoming,
+    /// The client sends nothing until the first read tells it to continue.
+    withheld: bool,
+}
+
+impl Upload {
+    pub fn new(head: &Parts, body: Incoming) -> Self {
+        Self { body, withheld: head.headers.contains_key(EXPECT) }
+    }
+
+    pub async fn read(mut self, limit_bytes: usize, line: &Line) -> Result<Bytes, Problem> {
+        let collecting = self.collect(limit_bytes, &line.budgets.inbound);
+        let problem = match timeout(ARRIVE_WITHIN, collecting).await {
+            Ok(Ok(body)) => return Ok(body),
+            Ok(Err(problem)) => problem,
+            Err(_) => {
+                let advice = format!("send the whole body within {ARRIVE_WITHIN:?}");
+                return Err(Problem::new(StatusCode::REQUEST_TIMEOUT, advice));
+            }
+        };
+        Err(self.refuse(problem).await)
+    }
+
+    /// Lets the body run out first. Closing on a client that is still sending resets the
+    /// connection, and it would see that in place of the problem.
+    pub async fn refuse(mut self, problem: Problem) -> Problem {
+        let discard = async {
+            let mut bytes = 0;
+            while !self.withheld
+                && bytes < DISCARD_BYTES
+                && let Some(Ok(frame)) = self.body.frame().await
+            {
+                bytes += frame.data_ref().map_or(0, Bytes::len);
+            }
+        };
+        let _ = timeout(DISCARD_WITHIN, discard).await;
+        problem
+    }
+
+    async fn collect(&mut self, limit_bytes: usize, budget: &Budget) -> Result<Bytes, Problem> {
+        let too_large =
+            || Problem::too_large(format_args!("send at most {limit_bytes} bytes in one request"));
+        if self.body.size_hint().lower() > limit_bytes as u64 {
+            return Err(too_large());
+        }
+        self.withheld = false;
+        let mut arrived = Arrived { bytes: Vec::new(), budget };
+        while let Some(frame) = self.body.frame().await {
+            let frame = frame.map_err(|_| Problem::bad("the body broke off; send it again"))?;
+            let Ok(data) = frame.into_data() else { continue };
+            if arrived.bytes.len() + data.len() > limit_bytes {
+                return Err(too_large());
+            }
+            if arrived.bytes.is_empty() && self.body.is_end_stream() {
+                return Ok(data);
+            }
+            arrived.push(&data)?;
+        }
+        Ok(arrived.release().into())
+    }
+}
+
+/// The start of a body. It is charged for what has come, since announcing a length costs nothing.
+struct Arrived<'a> {
+    bytes: Vec<u8>,
+    budget: &'a Budget,
+}
+
+impl Arrived<'_> {
+    fn push(&mut self, data: &[u8]) -> Result<(), Refusal> {
+        // A body is judged by what the others hold, so that it cannot crowd out itself.
+        let mut bytes = self.release();
+        if !self.budget.admits(bytes.len() + data.len()) {
+            return Err(Refusal::Overloaded);
+        }
+        bytes.extend_from_slice(data);
+        self.budget.take(bytes.capacity());
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    fn release(&mut self) -> Vec<u8> {
+        self.budget.give_back(self.bytes.capacity());
+        std::mem::take(&mut self.bytes)
+    }
+}
+
+impl Drop for Arrived<'_> {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
