@@ -12,6 +12,8 @@ use crate::{Instant, Lane, Machine};
 
 pub struct RealMachine {
     started: tokio::time::Instant,
+    /// Set if the time of day follows the runtime's clock, from this start.
+    wall_start: Option<Timestamp>,
     live: Handle,
     bulk: Handle,
     spare: Handle,
@@ -20,15 +22,25 @@ pub struct RealMachine {
 impl RealMachine {
     /// Runs every lane on the current runtime, and follows its clock if a test has paused that.
     pub fn on_current_runtime() -> Self {
-        let live = Handle::current();
-        Self { started: tokio::time::Instant::now(), bulk: live.clone(), spare: live.clone(), live }
+        let (live, started) = (Handle::current(), tokio::time::Instant::now());
+        Self {
+            started,
+            wall_start: Some(time_of_day()),
+            bulk: live.clone(),
+            spare: live.clone(),
+            live,
+        }
     }
 
     /// Runs the live lane on the current runtime, and each other lane on `threads` of its own.
     pub fn with_lanes(threads: usize) -> io::Result<Self> {
         let (bulk, spare) = (lane("bulk", threads, 0)?, lane("spare", threads, 10)?);
-        Ok(Self { bulk, spare, ..Self::on_current_runtime() })
+        Ok(Self { bulk, spare, wall_start: None, ..Self::on_current_runtime() })
     }
+}
+
+fn time_of_day() -> Timestamp {
+    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 /// Starts threads that last as long as the process.
@@ -54,7 +66,7 @@ impl Machine for RealMachine {
     }
 
     fn wall(&self) -> Timestamp {
-        Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+        self.wall_start.map_or_else(time_of_day, |start| start + self.started.elapsed())
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

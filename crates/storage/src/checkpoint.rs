@@ -57,10 +57,10 @@ impl Checkpoint<'_> {
             return Ok(Vec::new());
         }
 
-        let (object, shares_object) = (Bytes::from(object), tables.len() > 1);
+        let object = Bytes::from(object);
         let id = bucket.upload(lease, keys::run_object, &object).await;
         let written = tables.into_iter().map(|(table, index)| Written {
-            table: Table { object: id, shares_object, ..table },
+            table: Table { object: id, in_checkpoint: true, ..table },
             index: Arc::new(index),
             object: object.clone(),
         });

@@ -64,7 +64,7 @@ impl Tiers {
         // An object stays while any shard refers to it, with whatever the others have deleted.
         let pins_others = |run: &Run| {
             let table = &run.tables()[0];
-            (table.shares_object || table.hashes != manifest.range) && overdue(table.written)
+            (table.in_checkpoint || table.hashes != manifest.range) && overdue(table.written)
         };
         if hides_data { Some(0) } else { manifest.runs.iter().position(pins_others) }
     }

@@ -28,8 +28,8 @@ pub struct Table {
     /// The shard that it was written for, which may since have split.
     pub hashes: HashRange,
     pub written: Timestamp,
-    /// Other shards' tables lie in the same object.
-    pub shares_object: bool,
+    /// It lies in a checkpoint, beside other shards' tables.
+    pub in_checkpoint: bool,
     /// Since when its run has deleted or trimmed records that may still be stored.
     pub obsoletes: Option<Timestamp>,
     /// No stream that was created in it expires before this.

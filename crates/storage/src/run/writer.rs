@@ -123,7 +123,7 @@ impl TableWriter {
             first_name,
             hashes,
             written: now,
-            shares_object: false,
+            in_checkpoint: false,
             obsoletes: None,
             expires: self.expires,
             forgotten: Moment::default(),
