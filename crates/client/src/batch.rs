@@ -1,6 +1,6 @@
 //! Sends items to their owners, and sends again what failed where that can do no harm.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use freshet_core::batch::{self, Item, MAX_ITEMS, MAX_READS, MAX_REQUEST_BYTES};
 use freshet_core::stream::{Answer, Op, Outcome, Refusal};
@@ -14,7 +14,7 @@ use crate::{Client, Error};
 const ITEM_BYTES: usize = 1400;
 
 impl Client {
-    /// Does each item and returns their results, in order. One stream's items are done in order
+    /// Does each item and returns their results, in order. One stream's changes are done in order
     /// too, but nothing is atomic: each succeeds or fails alone.
     ///
     /// An item is retried only if that can neither store it twice nor put it after a later one.
@@ -135,22 +135,24 @@ impl<'a> Slot<'a> {
     }
 }
 
-/// Gives up on the items that a retry could put after a later change to their stream, or run
-/// again after one. Appends of a producer are exempt, as their counters hold them in order.
+/// Gives up on the items that a retry could put after a later item of their stream. One producer's
+/// appends cannot pass each other, as their counters hold them in order.
 fn keep_order(slots: &mut [Slot]) {
     if !slots.iter().any(|slot| slot.open) {
         return;
     }
-    let stamped = |op: &Op| matches!(op, Op::Append(append) if append.stamp.is_some());
-    let (mut passed, mut passed_unstamped) = (HashSet::new(), HashSet::new());
+    // The streams with later items that may have been done, and the producer of all of those.
+    let mut later = HashMap::new();
     for slot in slots.iter_mut().rev() {
         let Item { name, op } = slot.item;
-        slot.open &= !if stamped(op) { &passed_unstamped } else { &passed }.contains(name);
+        let producer = match op {
+            Op::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
+            _ => None,
+        };
+        let in_order = later.get(name).is_none_or(|&sole| producer.is_some() && sole == producer);
+        slot.open &= in_order;
         if slot.in_doubt || slot.result.is_ok() {
-            passed.insert(name);
-            if !stamped(op) {
-                passed_unstamped.insert(name);
-            }
+            later.insert(name, producer.filter(|_| in_order));
         }
     }
 }

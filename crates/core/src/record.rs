@@ -26,6 +26,7 @@ impl Bodies {
     pub const MAX_RECORD_BYTES: usize = 1 << 20;
     /// The most that one append may hold, in all of its records.
     pub const MAX_APPEND_BYTES: usize = 8 << 20;
+    pub const MAX_APPEND_RECORDS: usize = 100_000;
 
     pub fn one(body: &[u8]) -> Result<Self, RecordTooLarge> {
         Self::new(&[body])

@@ -12,8 +12,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::streams;
 use crate::transport::{self, Budgets, Content, Handler, Link, Upload};
+use crate::{batch, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 ///
@@ -33,6 +33,7 @@ struct Door(Node);
 /// What a request asks for, as far as its head tells.
 enum Route {
     Stream(streams::Ask),
+    Batch(batch::Ask),
     Preflight,
 }
 
@@ -44,6 +45,7 @@ fn route(head: &Parts) -> Result<Route, Problem> {
         path if let Some(name) = path.strip_prefix("/v1/stream/") => {
             streams::Ask::parse(name, head).map(Route::Stream)
         }
+        _ if let Some(ask) = batch::Ask::parse(head) => ask.map(Route::Batch),
         _ => Err(Problem::new(StatusCode::NOT_FOUND, "streams are at /v1/stream/{name}")),
     }
 }
@@ -62,6 +64,8 @@ impl Handler for Door {
             let Door(node) = link.handler();
             let reply = match route {
                 Ok(Route::Stream(ask)) => ask.answer(upload, node, link.line()).await,
+                // Boxed, so that its state is no part of every waiting reader's.
+                Ok(Route::Batch(ask)) => Box::pin(ask.answer(upload, node, link.line())).await,
                 Ok(Route::Preflight) => Ok(preflight()),
                 Err(problem) => Err(upload.refuse(problem).await),
             };

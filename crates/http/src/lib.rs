@@ -1,9 +1,10 @@
 //! A node's two HTTP ports: the one that serves streams to clients, and the operator's.
 //!
 //! `transport` moves bytes within bounds and knows nothing of streams, `door` routes by path, and
-//! `streams` turns Durable Streams requests into calls on the node.
+//! `streams` turns Durable Streams requests into calls on the node, as `batch` does batch calls.
 
 mod admin;
+mod batch;
 mod door;
 mod header;
 mod problem;

@@ -92,7 +92,8 @@ impl Lane {
                 bytes += record.body.len();
                 had_room
             };
-            let count = self.records.iter().take_while(fits).count();
+            let count =
+                self.records.iter().take(Bodies::MAX_APPEND_RECORDS).take_while(fits).count();
             let (bodies, waiters): (Vec<_>, _) =
                 self.records.drain(..count).map(|record| (record.body, record.waiter)).unzip();
             let bodies = Bodies::new(&bodies).expect("records are checked when they are taken");

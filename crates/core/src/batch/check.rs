@@ -25,7 +25,11 @@ pub enum Invalid {
     NotJson,
     #[error("send at least one record, or close the stream")]
     EmptyAppend,
-    #[error("split the append: at most {} bytes fit in one", Bodies::MAX_APPEND_BYTES)]
+    #[error(
+        "split the append: at most {} records and {} bytes fit in one",
+        Bodies::MAX_APPEND_RECORDS,
+        Bodies::MAX_APPEND_BYTES
+    )]
     AppendTooLarge,
     #[error("use a producer epoch and counter of at most {MAX_NUMBER}")]
     ProducerNumber,
@@ -82,6 +86,7 @@ fn check_expiry(expiry: Expiry) -> Result<(), Invalid> {
 
 fn check_bodies(bodies: &Bodies, content_type: &ContentType) -> Result<(), Invalid> {
     require(bodies.packed().len() <= Bodies::MAX_APPEND_BYTES, Invalid::AppendTooLarge)?;
+    require(bodies.count() <= Bodies::MAX_APPEND_RECORDS as u64, Invalid::AppendTooLarge)?;
     let json = content_type.is_json();
     bodies.iter().try_for_each(|record| check_record(record, json))
 }
@@ -127,6 +132,7 @@ mod tests {
             (with(Bodies::one(b"").unwrap()), Invalid::EmptyRecord),
             (with(smuggled(Bytes::from(oversized))), RecordTooLarge.into()),
             (with(Bodies::new(&vec![vec![1; 1 << 20]; 9]).unwrap()), Invalid::AppendTooLarge),
+            (with(Bodies::new(&vec![b"x"; 100_001]).unwrap()), Invalid::AppendTooLarge),
             (stamped("", 0), BadProducerId.into()),
             (stamped(&"p".repeat(257), 0), BadProducerId.into()),
             (stamped("p", 1 << 53), Invalid::ProducerNumber),

@@ -3,10 +3,10 @@
 mod change;
 mod cursor;
 mod fields;
-mod notation;
+pub mod notation;
 mod query;
 mod read;
-mod records;
+pub mod records;
 mod sse;
 
 use std::sync::Arc;

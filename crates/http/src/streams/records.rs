@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::problem::Problem;
 
 /// Without this, a body of one-digit numbers would take eight times its size to split.
-const MAX_RECORDS: usize = 100_000;
+const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
 
 pub fn max_body_bytes(content_type: &ContentType) -> usize {
     if content_type.is_json() { Bodies::MAX_APPEND_BYTES } else { Bodies::MAX_RECORD_BYTES }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 /// One node's idea of the cluster: its answer to `/cluster`.
 #[derive(Clone, Debug, Deserialize)]
@@ -51,7 +52,11 @@ impl Admin {
     }
 
     pub async fn view(&self, admin_url: &str) -> Result<ClusterView> {
-        let response = self.http.get(format!("{admin_url}/cluster")).send().await?;
+        self.get(admin_url, "/cluster").await
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, admin_url: &str, path: &str) -> Result<T> {
+        let response = self.http.get(format!("{admin_url}{path}")).send().await?;
         Ok(response.error_for_status()?.json().await?)
     }
 }

@@ -2,6 +2,7 @@
 
 mod admin;
 mod balancer;
+mod inspect;
 mod logs;
 mod network;
 mod node;
@@ -22,6 +23,7 @@ use futures::future::try_join_all;
 use nix::sys::signal::Signal;
 
 pub use admin::{ClusterView, NodeView, ShardView};
+pub use inspect::{Gauges, Verification};
 pub use network::{Direction, Link};
 pub use sql::{Backup, Postgres};
 pub use state::{NodeState, State};

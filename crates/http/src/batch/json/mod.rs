@@ -1,0 +1,10 @@
+//! The batch calls in JSON, as docs/batch.md describes them.
+
+mod request;
+mod response;
+
+pub use request::{follows, items};
+pub use response::{write_line, write_results};
+
+pub const MEDIA_TYPE: &str = "application/json";
+pub const LINES_MEDIA_TYPE: &str = "application/x-ndjson";

@@ -1,0 +1,179 @@
+//! From JSON to items. A field that is not known is an error, so a misspelling changes nothing.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use freshet_core::batch::{Bounded, Follow, Item};
+use freshet_core::stream::{
+    Append, ContentType, Create, Expiry, Op, ProducerId, Settings, Stamp, Start,
+};
+use freshet_core::{Bodies, Seq, StreamName};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::batch::at_item;
+use crate::problem::Problem;
+use crate::streams::{notation, records};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Step<'a> {
+    Create(#[serde(borrow)] Writing<'a>),
+    Append(#[serde(borrow)] Writing<'a>),
+    Close { stream: StreamName },
+    Read(Reading),
+    Inspect { stream: StreamName },
+    Trim { stream: StreamName, before: Seq },
+    Delete { stream: StreamName },
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Writing<'a> {
+    stream: StreamName,
+    content_type: Option<String>,
+    #[serde(borrow)]
+    records: Option<&'a RawValue>,
+    base64: Option<Bounded<String>>,
+    #[serde(default)]
+    close: bool,
+    ttl: Option<u64>,
+    expires_at: Option<String>,
+    // The rest are for appends only.
+    #[serde(default)]
+    create: bool,
+    producer: Option<Producer>,
+    stream_seq: Option<String>,
+    if_next: Option<Seq>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Producer {
+    id: String,
+    epoch: u64,
+    seq: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Reading {
+    stream: StreamName,
+    from: Option<Seq>,
+    last: Option<u64>,
+    since: Option<String>,
+}
+
+pub fn items(body: &[u8]) -> Result<Vec<Item>, Problem> {
+    list(body, Step::item)
+}
+
+pub fn follows(body: &[u8]) -> Result<Vec<Follow>, Problem> {
+    list(body, Reading::follow)
+}
+
+fn list<'a, Given: Deserialize<'a>, T>(
+    body: &'a [u8],
+    convert: impl Fn(Given) -> Result<T, Problem>,
+) -> Result<Vec<T>, Problem> {
+    let Bounded(list) = serde_json::from_slice(body).map_err(Problem::bad)?;
+    let convert = |(index, given)| convert(given).map_err(|problem| at_item(index, problem));
+    list.into_iter().enumerate().map(convert).collect()
+}
+
+impl Step<'_> {
+    fn item(self) -> Result<Item, Problem> {
+        let (op, name) = match self {
+            Self::Create(writing) => (Op::Create(writing.create()?), writing.stream),
+            Self::Append(writing) => (Op::Append(writing.append()?), writing.stream),
+            Self::Close { stream } => {
+                (Op::Append(Append { close: true, ..Append::default() }), stream)
+            }
+            Self::Read(reading) => reading.follow().map(|it| (Op::read(it.from), it.name))?,
+            Self::Inspect { stream } => (Op::Inspect, stream),
+            Self::Trim { stream, before } => (Op::Trim { before }, stream),
+            Self::Delete { stream } => (Op::Delete, stream),
+        };
+        Ok(Item { name, op })
+    }
+}
+
+impl Writing<'_> {
+    fn create(&self) -> Result<Create, Problem> {
+        let conditional = self.stream_seq.is_some() || self.if_next.is_some();
+        if self.create || self.producer.is_some() || conditional {
+            return Err(Problem::bad(
+                "only an append takes create, producer, stream_seq or if_next",
+            ));
+        }
+        let settings = Settings { content_type: self.content_type()?, expiry: self.expiry()? };
+        Ok(Create { bodies: self.bodies(&settings.content_type)?, settings, closed: self.close })
+    }
+
+    fn append(&self) -> Result<Append, Problem> {
+        let (content_type, expiry) = (self.content_type()?, self.expiry()?);
+        if !self.create && expiry != Expiry::Never {
+            return Err(Problem::bad("an append takes ttl or expires_at only with create"));
+        }
+        Ok(Append {
+            bodies: self.bodies(&content_type)?,
+            content_type,
+            stamp: self.producer.as_ref().map(Producer::stamp).transpose()?,
+            writer_seq: self.stream_seq.clone().map(Into::into),
+            if_next: self.if_next,
+            or_create: self.create.then_some(expiry),
+            close: self.close,
+        })
+    }
+
+    fn content_type(&self) -> Result<ContentType, Problem> {
+        match &self.content_type {
+            Some(given) => ContentType::new(given).map_err(Problem::bad),
+            None if self.base64.is_some() => Ok(ContentType::BINARY),
+            None => Ok(ContentType::JSON),
+        }
+    }
+
+    fn expiry(&self) -> Result<Expiry, Problem> {
+        match (self.ttl, &self.expires_at) {
+            (None, None) => Ok(Expiry::Never),
+            (Some(seconds), None) => Ok(Expiry::Idle { seconds }),
+            (None, Some(at)) => notation::time("expires_at", at.as_bytes()).map(Expiry::At),
+            _ => Err(Problem::bad("give ttl or expires_at, not both")),
+        }
+    }
+
+    fn bodies(&self, content_type: &ContentType) -> Result<Bodies, Problem> {
+        match (self.records.map(RawValue::get), &self.base64) {
+            (None, None) => Ok(Bodies::default()),
+            (Some(array), None) if content_type.is_json() && array.starts_with('[') => {
+                records::split(array.as_bytes(), content_type)
+            }
+            (None, Some(Bounded(encoded))) => {
+                let decoded = encoded.iter().map(|record| BASE64_STANDARD.decode(record));
+                let decoded = Result::<Vec<_>, _>::from_iter(decoded)
+                    .map_err(|error| Problem::bad(format_args!("send valid base64: {error}")))?;
+                Bodies::new(&decoded).map_err(Problem::too_large)
+            }
+            _ => Err(Problem::bad("give one array: records for a JSON stream, or else base64")),
+        }
+    }
+}
+
+impl Producer {
+    fn stamp(&self) -> Result<Stamp, Problem> {
+        let producer = ProducerId::new(&self.id).map_err(Problem::bad)?;
+        Ok(Stamp { producer, epoch: self.epoch, counter: self.seq })
+    }
+}
+
+impl Reading {
+    fn follow(self) -> Result<Follow, Problem> {
+        let from = match (self.from, self.last, self.since) {
+            (None, None, None) => Start::Oldest,
+            (Some(seq), None, None) => Start::At(seq),
+            (None, Some(count), None) => Start::Last(count),
+            (None, None, Some(time)) => Start::Time(notation::time("since", time.as_bytes())?),
+            _ => return Err(Problem::bad("give only one of from, last and since")),
+        };
+        Ok(Follow { name: self.stream, from })
+    }
+}

@@ -1,0 +1,168 @@
+//! From outcomes to JSON.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, Refusal};
+use freshet_core::{Seq, StreamEpoch, StreamName, Timestamp};
+use serde::Serialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use crate::streams::notation;
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Said<'a> {
+    Created(State<'a>),
+    Found(State<'a>),
+    Appended(Receipt),
+    Read(Page<'a>),
+    Deleted {},
+    Error(Value),
+}
+
+#[derive(Serialize)]
+struct State<'a> {
+    id: String,
+    content_type: &'a ContentType,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ttl: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
+    first: Seq,
+    next: Seq,
+    closed: bool,
+    stream_epoch: StreamEpoch,
+}
+
+#[derive(Serialize)]
+struct Receipt {
+    first: Option<Seq>,
+    next: Option<Seq>,
+    duplicate: bool,
+    closed: bool,
+    stream_epoch: StreamEpoch,
+}
+
+#[derive(Serialize)]
+struct Page<'a> {
+    id: String,
+    first: Seq,
+    next: Seq,
+    #[serde(flatten)]
+    records: Records<'a>,
+    timestamps_ms: Vec<Timestamp>,
+    up_to_date: bool,
+    closed: bool,
+}
+
+#[derive(Serialize)]
+enum Records<'a> {
+    #[serde(rename = "records")]
+    Json(Vec<&'a RawValue>),
+    #[serde(rename = "base64")]
+    Base64(Vec<String>),
+}
+
+pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
+    let results = outcomes.iter().map(|outcome| match outcome {
+        Ok(Answer::Created(info)) => Said::Created(state(info)),
+        Ok(Answer::Found(info)) => Said::Found(state(info)),
+        Ok(Answer::Appended(ack)) => Said::Appended(receipt(ack)),
+        Ok(Answer::Read(chunk)) => Said::Read(page(chunk)),
+        Ok(Answer::Deleted) => Said::Deleted {},
+        Err(refusal) => Said::Error(error(refusal)),
+    });
+    write(&Vec::from_iter(results), bytes);
+}
+
+/// One line of a tail.
+pub fn write_line(stream: &StreamName, chunk: &Result<Chunk, Refusal>, bytes: &mut Vec<u8>) {
+    #[derive(Serialize)]
+    struct Line<'a> {
+        stream: &'a StreamName,
+        #[serde(flatten)]
+        said: Said<'a>,
+    }
+    let said = chunk.as_ref().map_or_else(|no| Said::Error(error(no)), |it| Said::Read(page(it)));
+    write(&Line { stream, said }, bytes);
+}
+
+fn write(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    serde_json::to_writer(&mut *bytes, value).expect("a vector takes any plain data");
+    // Records keep the white space that they came with, and only there can JSON have line breaks.
+    bytes[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r')).for_each(|b| *b = b' ');
+    bytes.push(b'\n');
+}
+
+fn state(info: &Info) -> State<'_> {
+    let (ttl, expires_at) = match info.settings.expiry {
+        Expiry::Never => (None, None),
+        Expiry::Idle { seconds } => (Some(seconds), None),
+        Expiry::At(time) => (None, Some(notation::write_time(time))),
+    };
+    State {
+        id: info.id.to_string(),
+        content_type: &info.settings.content_type,
+        ttl,
+        expires_at,
+        first: info.first,
+        next: info.next,
+        closed: info.closed,
+        stream_epoch: info.epoch,
+    }
+}
+
+fn receipt(ack: &Ack) -> Receipt {
+    Receipt {
+        first: ack.records.as_ref().map(|records| records.start),
+        next: ack.records.as_ref().map(|records| records.end),
+        duplicate: ack.duplicate,
+        closed: ack.closed_at.is_some(),
+        stream_epoch: ack.epoch,
+    }
+}
+
+fn page(chunk: &Chunk) -> Page<'_> {
+    let values = || chunk.bodies().map(|record| serde_json::from_slice(record).ok()).collect();
+    let records = match chunk.info.settings.content_type.is_json().then(values).flatten() {
+        Some(values) => Records::Json(values),
+        None => Records::Base64(chunk.bodies().map(|body| BASE64_STANDARD.encode(body)).collect()),
+    };
+    let stamps = chunk.spans.iter().flat_map(|span| span.bodies.iter().map(|_| span.timestamp));
+    Page {
+        id: chunk.info.id.to_string(),
+        first: chunk.start,
+        next: chunk.end(),
+        records,
+        timestamps_ms: stamps.collect(),
+        up_to_date: chunk.is_up_to_date(),
+        closed: chunk.is_final(),
+    }
+}
+
+fn error(refusal: &Refusal) -> Value {
+    let mut error = match refusal {
+        Refusal::NotFound => json!({"code": "not_found"}),
+        Refusal::Exists => json!({"code": "exists"}),
+        Refusal::Closed { next } => json!({"code": "closed", "next": next}),
+        Refusal::WrongContentType { expected } => {
+            json!({"code": "wrong_content_type", "expected": expected})
+        }
+        Refusal::WriterSeqRegressed => json!({"code": "stream_seq_regressed"}),
+        Refusal::NotNext { next } => json!({"code": "not_next", "next": next}),
+        Refusal::StaleProducer { epoch } => json!({"code": "stale_producer", "epoch": epoch}),
+        Refusal::EpochStartsLate => json!({"code": "epoch_starts_late"}),
+        Refusal::ProducerGap { expected, .. } => {
+            json!({"code": "producer_gap", "expected": expected})
+        }
+        Refusal::Trimmed { first } => json!({"code": "trimmed", "first": first}),
+        Refusal::BeyondTail { next } => json!({"code": "beyond_tail", "next": next}),
+        Refusal::Overloaded => json!({"code": "overloaded"}),
+        Refusal::Unavailable => json!({"code": "unavailable"}),
+        Refusal::Unknown => json!({"code": "unknown"}),
+        Refusal::Damaged(_) => json!({"code": "damaged"}),
+    };
+    error["message"] = refusal.to_string().into();
+    error
+}

@@ -1,0 +1,190 @@
+//! The batch calls: many streams in one request, in JSON or in the Rust client's binary encoding.
+
+mod json;
+mod tail;
+
+use std::sync::Arc;
+
+use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item, Routes};
+use freshet_core::stream::{Answer, Outcome};
+use freshet_node::Node;
+use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE};
+use http::request::Parts;
+use http::{Method, StatusCode};
+use serde::Deserialize;
+
+use crate::problem::Problem;
+use crate::reply::Reply;
+use crate::streams::records;
+use crate::transport::{Content, Line, Upload};
+
+/// So many items are submitted before other requests get the thread.
+const ITEMS_PER_TURN: usize = 256;
+
+pub enum Ask {
+    Batch(Encoding),
+    Tail(Encoding),
+    Map,
+    OtherMethod { allowed: &'static str },
+}
+
+impl Ask {
+    /// None, if the path is not that of a batch call.
+    pub fn parse(head: &Parts) -> Option<Result<Self, Problem>> {
+        Some(match (head.uri.path(), &head.method) {
+            ("/v1/batch", &Method::POST) => Encoding::of(head).map(Self::Batch),
+            ("/v1/tail", &Method::POST) => Encoding::of(head).map(Self::Tail),
+            ("/v1/map", &Method::GET) => Ok(Self::Map),
+            ("/v1/batch" | "/v1/tail", _) => Ok(Self::OtherMethod { allowed: "POST" }),
+            ("/v1/map", _) => Ok(Self::OtherMethod { allowed: "GET" }),
+            _ => return None,
+        })
+    }
+
+    pub async fn answer(
+        self,
+        upload: Upload,
+        node: &Node,
+        line: &Arc<Line>,
+    ) -> Result<Reply, Problem> {
+        let body = upload.read(batch::MAX_REQUEST_BYTES, line).await?;
+        let reply = |media_type| {
+            let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-store");
+            reply.fixed(CONTENT_TYPE, media_type)
+        };
+        Ok(match self {
+            Self::Batch(encoding) => {
+                let items = encoding.items(&body)?;
+                drop(body);
+                let outcomes = perform(items, node, line).await;
+                reply(encoding.media_type(json::MEDIA_TYPE)).body(encoding.results(&outcomes))
+            }
+            Self::Tail(encoding) => {
+                let frames = tail::frames(encoding.follows(&body)?, encoding, node, line);
+                reply(encoding.media_type(json::LINES_MEDIA_TYPE)).content(Content::Live(frames))
+            }
+            Self::Map => {
+                let routes = serde_json::to_vec(&Routes::new(&node.map(), node.seed()));
+                reply(json::MEDIA_TYPE).body(routes.expect("routes are plain data"))
+            }
+            Self::OtherMethod { allowed } => {
+                let status = StatusCode::METHOD_NOT_ALLOWED;
+                Reply::from(Problem::new(status, format_args!("use {allowed}")))
+                    .fixed(ALLOW, allowed)
+            }
+        })
+    }
+}
+
+/// The node takes each call as it is made, so one stream's changes are done in order.
+async fn perform(items: Vec<Item>, node: &Node, line: &Line) -> Vec<Outcome> {
+    let mut calls = Vec::with_capacity(items.len());
+    for Item { name, op } in items {
+        calls.push(node.call(name, op));
+        if calls.len() % ITEMS_PER_TURN == 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+    let mut outcomes = Vec::with_capacity(calls.len());
+    for call in calls {
+        outcomes.push(call.await.and_then(|answer| {
+            // Only a read can still be turned away: a change has happened by now.
+            if let Answer::Read(chunk) = &answer {
+                line.room_for(records::size(chunk))?;
+            }
+            Ok(answer)
+        }));
+    }
+    outcomes
+}
+
+#[derive(Clone, Copy)]
+pub enum Encoding {
+    Json,
+    Binary,
+}
+
+impl Encoding {
+    fn of(head: &Parts) -> Result<Self, Problem> {
+        let given = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+        let essence = given.and_then(|given| given.split(';').next()).unwrap_or_default().trim();
+        if essence.eq_ignore_ascii_case(batch::MEDIA_TYPE) {
+            Ok(Self::Binary)
+        } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {
+            Ok(Self::Json)
+        } else {
+            let advice = "send Content-Type: application/json";
+            Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice))
+        }
+    }
+
+    fn media_type(self, if_json: &'static str) -> &'static str {
+        match self {
+            Self::Json => if_json,
+            Self::Binary => batch::MEDIA_TYPE,
+        }
+    }
+
+    fn items(self, body: &[u8]) -> Result<Vec<Item>, Problem> {
+        let items = match self {
+            Self::Json => json::items(body)?,
+            Self::Binary => binary_list(body)?,
+        };
+        batch::check(&items).map_err(|(index, invalid)| at_item(index, invalid.into()))?;
+        Ok(items)
+    }
+
+    fn follows(self, body: &[u8]) -> Result<Vec<Follow>, Problem> {
+        match self {
+            Self::Json => json::follows(body),
+            Self::Binary => binary_list(body),
+        }
+    }
+
+    fn results(self, outcomes: &[Outcome]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(16 * outcomes.len());
+        match self {
+            Self::Json => json::write_results(outcomes, &mut bytes),
+            Self::Binary => batch::encode(outcomes, &mut bytes),
+        }
+        bytes
+    }
+
+    fn frame(self, follow: &Follow, delivery: &Delivery, bytes: &mut Vec<u8>) {
+        match self {
+            Self::Json => json::write_line(&follow.name, &delivery.chunk, bytes),
+            Self::Binary => delivery.frame(bytes),
+        }
+    }
+
+    fn keep_alive(self) -> &'static [u8] {
+        match self {
+            Self::Json => b"\n",
+            Self::Binary => &batch::KEEP_ALIVE,
+        }
+    }
+}
+
+fn binary_list<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<Vec<T>, Problem> {
+    batch::decode(body).map(|Bounded(list)| list).map_err(|error| {
+        Problem::bad(format_args!("send a list of at most {} items: {error}", batch::MAX_ITEMS))
+    })
+}
+
+fn at_item(index: usize, problem: Problem) -> Problem {
+    match problem {
+        Problem::Request(status, advice) => {
+            Problem::new(status, format_args!("item {index}: {advice}"))
+        }
+        refused => refused,
+    }
+}
+
+impl From<Invalid> for Problem {
+    fn from(invalid: Invalid) -> Self {
+        match invalid {
+            Invalid::RecordTooLarge(_) | Invalid::AppendTooLarge => Self::too_large(invalid),
+            _ => Self::bad(invalid),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Looking inside a running cluster: its nodes' gauges, its database and its bucket.
+
+use anyhow::{Context, Result};
+use serde::Deserialize;
+
+use super::{Cluster, programs};
+use crate::store;
+
+/// A part of a node's answer to `/stats`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Gauges {
+    pub warm_streams: u64,
+    pub runs: u64,
+    pub merges_due: u64,
+    pub unchecked_bytes: u64,
+}
+
+/// What `freshet verify` found.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Verification {
+    pub clean: bool,
+    pub streams: u64,
+    pub records: u64,
+    pub live_bytes: u64,
+    pub stored_bytes: u64,
+    pub problems: Vec<serde_json::Value>,
+    pub unreferenced: Vec<serde_json::Value>,
+}
+
+impl Cluster {
+    pub async fn gauges(&self, node: usize) -> Result<Gauges> {
+        self.admin.get(&self.nodes[node].state().admin_url, "/stats").await
+    }
+
+    /// The node that owns a stream, as the first node that is awake sees it.
+    pub async fn owner(&self, stream: &str) -> Result<usize> {
+        #[derive(Deserialize)]
+        struct Owner {
+            url: Option<String>,
+        }
+        let awake = self.nodes.iter().find(|node| node.is_awake()).context("no node is awake")?;
+        let Owner { url } =
+            self.admin.get(&awake.state().admin_url, &format!("/owner/{stream}")).await?;
+        let owner = self.nodes.iter().position(|node| Some(node.state().url) == url);
+        owner.with_context(|| format!("{stream} is owned by {url:?}"))
+    }
+
+    /// All of its tables and indexes, PostgreSQL's own included.
+    pub async fn database_bytes(&self) -> Result<u64> {
+        Ok(self.sql.query("SELECT pg_database_size(current_database())").await?.parse()?)
+    }
+
+    /// Runs `freshet verify`. Problems that it finds are in the result, and are not an error here.
+    pub async fn verify(&self) -> Result<Verification> {
+        let output = tokio::process::Command::new(programs::freshet()?)
+            .args(["verify", "--json", "--sql", &self.sql.url()])
+            .args(["--store", &format!("s3://{}", store::BUCKET)])
+            .env_clear()
+            .env("AWS_ENDPOINT_URL", format!("http://{}", self.store.address()))
+            .env("AWS_ACCESS_KEY_ID", store::ACCESS_KEY)
+            .env("AWS_SECRET_ACCESS_KEY", store::SECRET_KEY)
+            .env("AWS_REGION", store::REGION)
+            .kill_on_drop(true)
+            .output()
+            .await?;
+        serde_json::from_slice(&output.stdout).with_context(|| {
+            format!("`freshet verify` said: {}", String::from_utf8_lossy(&output.stderr))
+        })
+    }
+}
