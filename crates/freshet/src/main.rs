@@ -3,6 +3,7 @@
 mod flags;
 mod listen;
 mod serve;
+mod verify;
 
 use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
@@ -26,14 +27,18 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run a node (the default)
-    Serve(flags::Serve),
+    Serve(Box<flags::Serve>),
+    /// Check every checksum in the bucket and that no stream has a gap, and list what is unreferenced
+    Verify(verify::Verify),
 }
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
     start_logging();
-    let outcome = match cli.command.unwrap_or(Command::Serve(cli.serve)) {
-        Command::Serve(flags) => serve::run(flags),
+    let outcome = match cli.command {
+        None => serve::run(cli.serve),
+        Some(Command::Serve(flags)) => serve::run(*flags),
+        Some(Command::Verify(flags)) => verify::run(flags),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,54 @@
+//! `freshet verify`: reads a whole bucket against its database, and says what it found.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use freshet_host::{Host, RealMachine};
+use freshet_node::Verification;
+use freshet_storage::Cloud;
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::flags::Homes;
+
+const STEPS: u64 = 1 << 20;
+
+#[derive(Args)]
+pub struct Verify {
+    #[command(flatten)]
+    homes: Homes,
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main]
+pub async fn run(flags: Verify) -> anyhow::Result<()> {
+    let (sql, store) = flags.homes.resolve()?;
+    let store = Arc::new(Cloud::open(store).context("cannot use --store")?);
+    let database = freshet_meta::open(sql).await.context("cannot use --sql")?;
+    let host = Host::new(RealMachine::with_lanes(std::thread::available_parallelism()?.get())?);
+
+    let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
+    let bar = ProgressBar::new(STEPS).with_style(style);
+    let progress = |part: f64| bar.inc((part * STEPS as f64) as u64);
+    let found = freshet_node::verify(host, store, database, progress).await?;
+    bar.finish_and_clear();
+
+    if flags.json {
+        println!("{}", serde_json::to_string(&found)?);
+    } else {
+        print(&found);
+    }
+    ensure!(found.clean, "found {} problems", found.problems.len());
+    Ok(())
+}
+
+fn print(found: &Verification) {
+    found.unreferenced.iter().for_each(|key| println!("unreferenced: {key}"));
+    found.problems.iter().for_each(|problem| println!("problem: {problem}"));
+    let Verification { streams, records, live_bytes, stored_bytes, .. } = *found;
+    let (live, stored) = (ByteSize(live_bytes), ByteSize(stored_bytes));
+    println!("{streams} streams with {records} records of {live}; the bucket holds {stored}");
+}
