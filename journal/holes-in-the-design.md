@@ -1,0 +1,28 @@
+# Holes in the starting design, and how each was closed
+
+Freshet began from a written design: carry, sealing with a window of fences, a command log, marks in
+the bucket. Building it turned up these cases. Those that tests found are in `simulation.md`,
+`real-faults.md` and `sealing-model.md`.
+
+| The hole | What could happen | Closed by |
+|---|---|---|
+| An upload is retried under its own key. | The first attempt lands late and torn, on top of a committed run. | Every attempt at a checkpoint, run or stream object has a key of its own. |
+| A sealer's checkpoint has no owner. | Named after the sealer, it is collected if the sealer is sealed in turn, while its commit is still on the way. | It is named after the *dead* epoch, above any floor, and so is safe exactly until that epoch is finished. |
+| "No future commit can refer to it" has no witness. | The collector cannot tell a merge in progress from an orphan. | Each commit states a floor: no lower serial will ever be committed. |
+| A torn upload is known by its stated length. | One flipped bit in that length makes an acknowledged object pass for torn, and the log ends early. | The length has a checksum of its own. A test flips every bit of an object. |
+| A mark is saved only for a new node epoch, or before deleting. | A restored database forgets a handoff. The old owner's heirs then serve the shard without what the new owner acknowledged. | A node also saves a mark before it serves a shard. It takes the time that the filters take anyway. |
+| A node marks only its own commits. | It deletes an object that another node's unmarked commit let go of. A restore to just before that commit passes every check. | Before deleting anything that another node may have shared, it saves marks for those nodes too. |
+| The last window of slots is kept. | A sealer that misreads an object fences further than the winner did. The highest slots are then the wrong ones, and a paused writer finds a free slot. | Two windows are kept. |
+| The kept slots may hold records. | Deleted data stays in the bucket for ever. | The sweep overwrites them with fences. |
+| An object stays while any shard refers to it. | An idle shard keeps a checkpoint alive, and with it what other shards have deleted. | Tables in checkpoints, and those inherited in a split, are rewritten within the reclaim time. |
+| A merge drops expired streams. | The owner has a later use in memory, and acknowledges appends to a stream that is gone. | Expiry is a deletion in the log: see `heads-are-sums.md`. |
+| A change is sent again "only if that cannot apply it to a later stream". | There was no way to tell. | Moments: see `sending-again.md`. |
+| A refusal that rests on an undurable change waits for that change. | Its batch was cut before the request came, so its landing does not show that the node is still the owner. | It waits for the batch that is open when the request comes. |
+| A retry of a stored append meets a closed stream. | The protocol says 409, and the client believes that a stored append failed. | Duplicates are recognised before closing is checked. |
+| A node that cannot write "while others can" seals itself. | Idle peers have no evidence either way. | Peers that see a stalled node probe the store, and seal it if the store answers them. |
+| A node that is cut off from its peers is sealed. | It rejoins, is given shards, and is sealed again; or it accuses the others and brings them down. | Of a broken pair, the one in more such pairs is blamed, else the younger. It is given no shards while blamed, or for 3 s after rejoining. |
+| A node is cut off from SQL only. | It is sealed, never learns the new map, and cannot even relay. | It asks its peers for the map. |
+
+Two rules were changed rather than kept. Log entries carry no stream epoch and a split includes no
+checkpoint, for the reason in `heads-are-sums.md`. A commit is guarded by the node epoch's counter
+alone: a shard leaves an epoch only through that counter or a seal, so the stream epoch adds nothing.

@@ -1,0 +1,52 @@
+# When a relay may send a change again
+
+## The problem
+
+The protocol's official producer does not retry a 5xx, so a relay should see a change through the
+death of its owner. But it cannot know whether the first sending took effect. A producer's counter
+makes an append safe to repeat on one stream, and not on a later stream of the same name:
+
+1. The relay sends an append. The owner stores it, and dies before answering.
+2. Another client deletes the stream and creates it again.
+3. The relay sends the append to the heir. The new stream has never seen the producer, and takes it.
+
+A create has the same trouble with a deletion in between, and one more: sent again, it finds its own
+stream and says "already exists", although its records were stored.
+
+## Options
+
+| | |
+|---|---|
+| Never send again | Every append in flight at a crash gets a 503, which stops a stock producer. |
+| Ask for the stream's ID first | A round trip before every append, or a cache of every stream on every relay. |
+| Compare times | A promise would rest on a clock. |
+| Refuse if the stream was created since the first sending | The relay's idea of "since" lags by a batch or a ping, so the first appends of a new conversation would be refused at every crash. |
+| **Refuse if the name was *deleted* since** | Chosen. |
+
+## The choice
+
+A `Moment` is a stream epoch and a batch number: a point in a shard's history that needs no clock.
+Every packet from an owner states its durable prefix, so a relay knows a moment that is no later than
+its own sending. A tombstone records the moment after its deletion, a stream inherits that from the
+tombstone it replaced, and a merge that drops tombstones keeps the latest of their moments in its
+run. So the owner always has a bound on the name's last deletion. A change that is sent again
+carries the moment of its first sending, and is answered "unknown" if a deletion may lie between.
+
+The relay also chooses the ID of any stream that a call creates. A create that finds that ID knows
+its own work, and answers as it would have the first time.
+
+An append without a producer is never sent again. The relay holds calls back from an owner that has
+missed three pings, so that fewer of them end up unknown.
+
+## Order
+
+Two more things could reorder a stream's changes in a handoff, which the batch calls promise not to:
+
+- An owner that turned away a call for a shard that it was still loading, and took the next. So a
+  call names the stream epoch that it means, and an owner that is not there yet parks it. This also
+  spares the relay from polling.
+- A relay that sent a new change to the heir while an older one was on its way back from the old
+  owner. So calls queue by name, and a change waits until those before it are out on the same link.
+
+A new link from a process makes the owner stop reading the old one before it answers the first ping.
+Otherwise a first sending could arrive after the second.
