@@ -7,7 +7,7 @@ use freshet_core::cluster::{ClusterMap, Command, Member};
 use freshet_core::stream::{Op, Outcome, Start};
 use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Backoff, Event, Host, Lane, Network, Task};
-use freshet_meta::Unavailable;
+use freshet_meta::{Unavailable, Wanted};
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 
@@ -252,7 +252,8 @@ impl Life {
         // The second look is for another cluster that has started in this bucket at the same time.
         let (conditional, ()) =
             futures::join!(mark.is_safe_from_overwriting(&base.bucket), base.check_marks());
-        if !conditional {
+        // If this epoch has been finished meanwhile, the mark was not overwritten but swept away.
+        if !conditional && base.catalog.ledger(&Wanted::Epochs).await.epoch(epoch).is_some() {
             return base.brake.pull(Fatal::Unconditional).await;
         }
 
