@@ -108,6 +108,10 @@ impl Catalog {
 
     // The calls below are tried once, since what they say would be stale by the end of an outage.
 
+    pub async fn answers(&self) -> bool {
+        attempt(&self.host, 0, self.database.catch_up(self.seen())).await.is_ok()
+    }
+
     /// Whether it was this call that sealed the epoch.
     pub async fn seal(&self, node: NodeEpoch) -> Answered<bool> {
         let seal = self.database.seal(self.seen(), node, Command::Seal(node).to_bytes());

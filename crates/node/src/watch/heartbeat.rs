@@ -34,6 +34,12 @@ impl Watch {
                 let (now, mut contact) = (base.host.now(), self.contact.lock());
                 let unbroken = contact.filter(|&(_, until)| now - until <= longest_gap(&map));
                 *contact = Some((unbroken.map_or(now, |(since, _)| since), now));
+            } else {
+                // Beats may be arriving though no answer does. A node that cannot hear the
+                // database adopts and releases nothing, so it must fall silent and be sealed.
+                while !base.catalog.answers().await {
+                    base.host.sleep(beat_interval(&map)).await;
+                }
             }
             paced.await;
         }
