@@ -22,10 +22,11 @@ impl Owner {
     ) {
         self.base.host.note(Event::StreamLoaded);
         loop {
-            let loaded = self.base.archive.head(&holding.manifest, &name, hash).await;
-            if let Some(loaded) =
-                loaded.map_or_else(|e| self.diagnose(&holding, hash, e).map(Err), |h| Some(Ok(h)))
-            {
+            let loaded = match self.base.archive.head(&holding.manifest, &name, hash).await {
+                Ok(head) => Some(Ok(head)),
+                Err(error) => self.diagnose(&holding, hash, error).await.map(Err),
+            };
+            if let Some(loaded) = loaded {
                 return self.wake(&holding, &name, hash, loaded);
             }
             // A shard that is leaving turns back the calls that wait here as it goes.
@@ -38,12 +39,16 @@ impl Owner {
 
     /// What to answer when the runs of `holding` cannot be read, or `None` if they are merely out
     /// of date. The answer still needs confirming: a sealed owner's runs vanish too.
-    pub(super) fn diagnose(
+    pub(super) async fn diagnose(
         &self,
         holding: &Holding,
         hash: NameHash,
         error: ReadError,
     ) -> Option<Refusal> {
+        if matches!(error, ReadError::Gone(_)) {
+            // A sweeper may have acted on a commit of which this owner has yet to hear.
+            drop(self.take_turn().await);
+        }
         let holdings = self.holdings();
         let is_current = holdings
             .find(hash)

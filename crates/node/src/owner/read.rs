@@ -68,7 +68,7 @@ impl Owner {
                     }
                     this.answer_with(unsettled, job.reply, info, spans);
                 }
-                Err(error) => match this.diagnose(&holding, hash, error) {
+                Err(error) => match this.diagnose(&holding, hash, error).await {
                     Some(refusal) => this.unconfirmed.push(job.reply, Err(refusal)),
                     None => this.take_up(&mut this.streams.lock(hash), job),
                 },
