@@ -78,6 +78,8 @@ impl Owner {
 
     fn answer_with(&self, unsettled: bool, mut reply: Reply, info: Info, spans: Vec<Span>) {
         if !spans.is_empty() {
+            // Its own share goes first, or a budget full of reads would refuse each one when done.
+            reply.share = None;
             reply.share =
                 self.waiting.take(spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum());
             if reply.share.is_none() {
