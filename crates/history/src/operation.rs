@@ -36,9 +36,9 @@ pub enum Request {
     Read {
         from: Option<u64>,
     },
-    /// One delivery to a tailing reader. All of a tail's deliveries have the same `reader`, `from`
-    /// and `start`, which is when it was opened. A last one with [`Reply::Unknown`] says how long
-    /// the reader stayed.
+    /// One delivery to a tailing reader. All of a tail's deliveries have the same `reader` and
+    /// `from`. They start when it was opened, though records may count from when it last asked
+    /// while behind. A last one with [`Reply::Unknown`] says how long the reader stayed.
     Tail {
         reader: u64,
         from: Option<u64>,

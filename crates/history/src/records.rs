@@ -80,7 +80,9 @@ impl<'a, 'b> Sequence<'a, 'b> {
                     return Err(promise.broken(what, &[known.by, by]));
                 }
                 if seen.stored() {
-                    *known = Placed { epoch: seen.view.epoch, ..here };
+                    // A create that a relay repeats is answered, as created, by a later owner.
+                    let is_append = matches!(by.reply, Reply::Appended { .. });
+                    *known = Placed { epoch: seen.view.epoch.filter(|_| is_append), ..here };
                 }
             }
         }

@@ -38,15 +38,16 @@ pub struct Sighting<'a> {
 
 impl<'a> Sighting<'a> {
     pub fn of(op: &'a Operation) -> Option<Self> {
+        // To an append that would create it, a missing stream is one that is empty.
+        let would_create = matches!(op.request, Request::Append(Append { or_create: Some(_), .. }));
         let view = match op.reply {
+            Reply::Conflict(View { next: Some(0), closed: None, .. }) if would_create => {
+                return None;
+            }
             Reply::Created(view) | Reply::Found(view) | Reply::Conflict(view) => view,
             Reply::Appended { view, .. } | Reply::Records { view, .. } => view,
             Reply::Deleted => View::default(),
-            Reply::ProducerGap { .. }
-                if matches!(op.request, Request::Append(Append { or_create: None, .. })) =>
-            {
-                View::default()
-            }
+            Reply::ProducerGap { .. } if !would_create => View::default(),
             _ => return None,
         };
         let mut first = Bounds::of(view.first);

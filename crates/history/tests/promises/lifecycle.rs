@@ -57,6 +57,15 @@ fn a_former_owner_may_not_deny_a_stream() {
 }
 
 #[test]
+fn an_append_that_would_create_a_stream_takes_a_missing_one_for_empty() {
+    let append = Append { marks: vec![7], or_create: Some(Expiry::Never), ..Append::default() };
+    let refused =
+        |next| Script::default().then(Request::Append(append.clone()), Reply::Conflict(tail(next)));
+    refused(0).passes();
+    refused(1).breaks(P3, "nothing had created");
+}
+
+#[test]
 fn only_one_create_wins() {
     let script = Script::created().meanwhile(create(Expiry::Never), Reply::Created(tail(0)));
     script.breaks(P4, "created twice");
