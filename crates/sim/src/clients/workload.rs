@@ -1,0 +1,213 @@
+//! What clients do: a bit of everything, to few streams, so that they get in each other's way.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::stream::{
+    Answer, Append, ContentType, Create, Expiry, Op, Outcome, ProducerId, Refusal, Settings, Stamp,
+    Start,
+};
+use freshet_core::{Seq, StreamName};
+use futures::future::join_all;
+
+use super::Clients;
+use crate::cluster::Cluster;
+use crate::world::executor::{self, sleep, timeout};
+use crate::world::{Machine, dice};
+
+pub struct Stream {
+    pub name: StreamName,
+    habit: Habit,
+    /// The last tail that anybody saw, as a guess at where to read and trim.
+    tail: AtomicU64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Habit {
+    /// Only grows, so that every record is read back at the end.
+    Kept,
+    Trimmed,
+    /// Is closed, deleted and created again.
+    Churned,
+    Idle {
+        seconds: u64,
+    },
+    Dated,
+}
+
+impl Stream {
+    pub fn new(number: usize) -> Self {
+        let idle = Habit::Idle { seconds: dice::within(1..5) };
+        let habits = [Habit::Kept, Habit::Kept, Habit::Trimmed, Habit::Churned, Habit::Churned];
+        let habit =
+            if dice::percent(15) { dice::pick(&[idle, Habit::Dated]) } else { dice::pick(&habits) };
+        let name = StreamName::new(&format!("s{number}")).expect("a valid name");
+        Self { name, habit, tail: AtomicU64::new(0) }
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        match self.habit {
+            Habit::Idle { seconds } => Expiry::Idle { seconds },
+            Habit::Dated => Expiry::At(Machine::ORIGIN + executor::now() + dice::millis(50..8000)),
+            Habit::Kept | Habit::Trimmed | Habit::Churned => Expiry::Never,
+        }
+    }
+
+    fn somewhere(&self) -> Seq {
+        let tail = self.tail.load(Relaxed);
+        Seq(if dice::percent(40) { tail } else { dice::within(0..tail + 2) })
+    }
+
+    fn start(&self) -> Start {
+        match dice::below(8) {
+            0 | 1 => Start::Oldest,
+            2 => Start::Last(dice::within(0..10)),
+            3 => Start::Time(Machine::ORIGIN + executor::now() / 8 * dice::below(9) as u32),
+            _ => Start::At(self.somewhere()),
+        }
+    }
+}
+
+pub struct Workload {
+    pub clients: Clients,
+    pub cluster: Arc<Cluster>,
+    pub streams: Vec<Stream>,
+    /// The longest rest between a client's requests, in milliseconds.
+    pub rest: u64,
+    pub over: AtomicBool,
+}
+
+impl Workload {
+    /// Runs so many clients of each kind until the workload is over.
+    pub async fn run(self: Arc<Self>, dabblers: usize, producers: usize, tailers: usize) {
+        let client = |number| {
+            let this = self.clone();
+            executor::Process::WORLD.ask(async move {
+                while !this.over.load(Relaxed) {
+                    sleep(dice::millis(1..this.rest)).await;
+                    match number {
+                        _ if number < dabblers => this.dabble().await,
+                        _ if number < dabblers + producers => this.produce().await,
+                        _ => this.follow().await,
+                    }
+                }
+            })
+        };
+        join_all((0..dabblers + producers + tailers).map(client)).await;
+    }
+
+    /// The first streams are hot, and the last are left alone long enough to go cold.
+    fn stream(&self) -> &Stream {
+        &self.streams[dice::scale(1..self.streams.len() as u64 + 1) as usize - 1]
+    }
+
+    async fn call(&self, stream: &Stream, op: Op) -> Outcome {
+        let Some(server) = self.cluster.any_server() else { return Err(Refusal::Unavailable) };
+        let patience =
+            if dice::percent(3) { dice::millis(1..200) } else { dice::millis(500..15_000) };
+        // Giving up on waiting is not hanging up: a paused node must get to give its stale answer.
+        let (clients, name) = (self.clients.clone(), stream.name.clone());
+        let hang_up = if dice::percent(80) { Duration::MAX } else { patience };
+        let call = async move { timeout(hang_up, clients.call(&server, &name, op)).await };
+        let outcome = timeout(patience, executor::Process::WORLD.ask(call)).await;
+        let outcome = outcome.and_then(Result::ok).flatten().unwrap_or(Err(Refusal::Unknown));
+        let tail = match &outcome {
+            Ok(Answer::Created(info) | Answer::Found(info)) => Some(info.next),
+            Ok(Answer::Read(chunk)) => Some(chunk.info.next),
+            Ok(Answer::Appended(ack)) => ack.records.as_ref().map(|records| records.end),
+            _ => None,
+        };
+        tail.into_iter().for_each(|tail| stream.tail.store(tail.0, Relaxed));
+        outcome
+    }
+
+    fn append(&self, stream: &Stream) -> Append {
+        Append {
+            bodies: self.clients.bodies(dice::scale(1..5)),
+            or_create: dice::percent(50).then(|| stream.expiry()),
+            close: stream.habit == Habit::Churned && dice::percent(2),
+            ..Append::default()
+        }
+    }
+
+    async fn dabble(&self) {
+        let stream = self.stream();
+        let churned = stream.habit == Habit::Churned;
+        let op = match dice::below(100) {
+            0..8 => Op::Create(Create {
+                settings: Settings { expiry: stream.expiry(), ..Settings::default() },
+                bodies: self.clients.bodies(dice::within(0..3)),
+                closed: churned && dice::percent(5),
+            }),
+            8..16 if churned => Op::Delete,
+            16..18 if churned => Op::Append(Append { close: true, ..Append::default() }),
+            18..24 if stream.habit != Habit::Kept => Op::Trim { before: stream.somewhere() },
+            24..27 => {
+                Op::Append(Append { if_next: Some(stream.somewhere()), ..self.append(stream) })
+            }
+            27..30 => {
+                let writer_seq = Some(self.clients.fresh().to_be_bytes().to_vec().into());
+                Op::Append(Append { writer_seq, ..self.append(stream) })
+            }
+            30 => {
+                let content_type = ContentType::TEXT;
+                Op::Append(Append { content_type, or_create: None, ..self.append(stream) })
+            }
+            31..40 => Op::Inspect,
+            40..65 => Op::read(stream.start()),
+            _ => Op::Append(self.append(stream)),
+        };
+        let _ = self.call(stream, op).await;
+    }
+
+    /// One producer's session: several appends at once, each sent until its outcome is known.
+    async fn produce(&self) {
+        let stream = self.stream();
+        let producer = ProducerId::new(&self.clients.fresh().to_string()).expect("a valid ID");
+        let (mut epoch, mut sent) = (0, Vec::new());
+        for _ in 0..dice::scale(2..60) {
+            let known = sent.len();
+            for _ in 0..dice::scale(1..8) {
+                let stamp = Stamp { producer: producer.clone(), epoch, counter: sent.len() as u64 };
+                sent.push(Op::Append(Append { stamp: Some(stamp), ..self.append(stream) }));
+            }
+            let repeated = dice::percent(20).then(|| &sent[dice::below(sent.len())]);
+            let sendings = sent[known..].iter().chain(repeated).map(|op| self.insist(stream, op));
+            let stored = join_all(sendings).await.into_iter().all(|stored| stored);
+            if self.over.load(Relaxed) {
+                return;
+            } else if !stored || dice::percent(5) {
+                (epoch, sent) = (epoch + 1, Vec::new());
+            }
+            sleep(dice::millis(1..self.rest)).await;
+        }
+    }
+
+    async fn insist(&self, stream: &Stream, op: &Op) -> bool {
+        use Refusal::*;
+        for _ in 0..dice::scale(1..12) {
+            match self.call(stream, op.clone()).await {
+                Err(Unknown | Unavailable | Overloaded | ProducerGap { .. } | EpochStartsLate)
+                    if !self.over.load(Relaxed) =>
+                {
+                    sleep(dice::millis(1..300)).await
+                }
+                outcome => return outcome.is_ok(),
+            }
+        }
+        false
+    }
+
+    async fn follow(&self) {
+        let (stream, Some(server)) = (self.stream(), self.cluster.any_server()) else { return };
+        let until = executor::now() + dice::millis(200..60_000);
+        let leave = async {
+            while executor::now() < until && !self.over.load(Relaxed) {
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        let dawdle = dice::millis(0..if dice::percent(20) { 800 } else { 2 });
+        self.clients.tail(&server, &stream.name, stream.start(), dawdle, leave).await;
+    }
+}

@@ -1,0 +1,130 @@
+//! The machines of one seed, and the real nodes that run on them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_host::{Event, Host};
+use freshet_meta::Memory;
+use freshet_node::{Config, Node, World};
+use parking_lot::Mutex;
+
+use crate::plan::Plan;
+use crate::world::executor::{self, Process};
+use crate::world::{Audit, Bucket, Internet, Machine, Place, Sql, Weather, dice};
+
+pub struct Cluster {
+    pub plan: Plan,
+    pub weather: Arc<Weather>,
+    pub internet: Arc<Internet>,
+    pub audit: Arc<Audit>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The latest process on each machine, and its node once that has joined.
+    machines: BTreeMap<usize, (Machine, Option<Node>)>,
+    /// Of every process that ever ran.
+    hosts: Vec<Host>,
+    fatal: Option<String>,
+}
+
+/// A node that takes requests, or would if it were not paused.
+#[derive(Clone)]
+pub struct Server {
+    pub machine: usize,
+    pub process: Process,
+    pub node: Node,
+}
+
+impl Cluster {
+    pub fn new(plan: Plan) -> Arc<Self> {
+        let weather = Arc::<Weather>::default();
+        let internet = Internet::new(weather.clone(), plan.network_ms, plan.socket_bytes);
+        let audit = Audit::new(Memory::new(executor::now));
+        Arc::new(Self { plan, weather, internet, audit, state: Mutex::default() })
+    }
+
+    /// Starts a process on the machine, unless one is running there.
+    pub fn start(self: &Arc<Self>, index: usize) {
+        if self.machine(index).is_some() {
+            return;
+        }
+        let name = format!("m{index}.{}", self.state.lock().hosts.len());
+        let machine = Machine::new(name, self.plan.sloth);
+        machine.skew(self.plan.skew);
+        let (process, world) = (machine.process, self.world(index, &machine));
+        let peer_address = Internet::address(index);
+        let config =
+            Config { url: format!("http://{index}"), peer_address, ..self.plan.config(index) };
+        let mut state = self.state.lock();
+        state.hosts.push(world.host.clone());
+        state.machines.insert(index, (machine, None));
+
+        let this = self.clone();
+        let life = process.ask(async move {
+            let node = match Node::start(world, config).await {
+                Ok(node) => node,
+                Err(fatal) => return fatal,
+            };
+            this.state.lock().machines.entry(index).and_modify(|(_, n)| *n = Some(node.clone()));
+            node.stopped().await
+        });
+        let this = self.clone();
+        executor::spawn(async move {
+            if let Ok(fatal) = life.await {
+                tracing::warn!(index, "stopped: {fatal}");
+                this.state.lock().fatal.get_or_insert(fatal.to_string());
+                process.kill();
+            }
+        });
+    }
+
+    pub fn world(&self, index: usize, machine: &Machine) -> World {
+        let (audit, weather, place) = (&self.audit, &self.weather, Place::Machine(index));
+        World {
+            host: Host::new(machine.clone()),
+            network: self.internet.attach(index, machine.process),
+            store: Arc::new(Bucket::new(audit.clone(), weather.clone(), place, self.plan.store_ms)),
+            database: Arc::new(Sql::new(audit.clone(), weather.clone(), place, self.plan.sql_ms)),
+        }
+    }
+
+    /// Whatever is running on the machine, joined or not.
+    pub fn machine(&self, index: usize) -> Option<Machine> {
+        let state = self.state.lock();
+        state.machines.get(&index).map(|(m, _)| m.clone()).filter(|m| !m.process.is_dead())
+    }
+
+    pub fn kill(&self, index: usize) {
+        self.machine(index).into_iter().for_each(|machine| machine.process.kill());
+    }
+
+    pub fn servers(&self) -> Vec<Server> {
+        let server = |(&index, (machine, node)): (&usize, &(Machine, Option<Node>))| {
+            let node = node.clone().filter(|_| !machine.process.is_dead())?;
+            Some(Server { machine: index, process: machine.process, node })
+        };
+        self.state.lock().machines.iter().filter_map(server).collect()
+    }
+
+    pub fn any_server(&self) -> Option<Server> {
+        Some(self.servers()).filter(|servers| !servers.is_empty()).map(|s| dice::pick(&s))
+    }
+
+    /// Why the first node that stopped by itself did so.
+    pub fn fatal(&self) -> Option<String> {
+        self.state.lock().fatal.clone()
+    }
+
+    /// Whether a node has stopped by itself, which is then not held against it.
+    pub fn excuse_fatal(&self) -> bool {
+        self.state.lock().fatal.take().is_some()
+    }
+
+    pub fn events(&self) -> BTreeMap<Event, u64> {
+        let state = self.state.lock();
+        let sum = |event| state.hosts.iter().map(|host| host.count(event)).sum();
+        Event::ALL.iter().map(|&event| (event, sum(event))).collect()
+    }
+}

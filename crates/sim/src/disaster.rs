@@ -1,0 +1,76 @@
+//! Losses that the store and the database are trusted not to suffer. After one, a client may get a
+//! clear error, but still never a wrong answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_meta::Backup;
+use freshet_storage::keys::{self, Log};
+use freshet_storage::wal::Contents;
+
+use crate::cluster::Cluster;
+use crate::tally::{self, Fault};
+use crate::world::executor::sleep;
+use crate::world::{dice, with_flipped_bit};
+
+/// Loses or corrupts some objects.
+pub fn damage(cluster: &Cluster) {
+    cluster.audit.suspend();
+    let mut objects = cluster.audit.objects.lock();
+    let folder = dice::pick(&[keys::LOG, keys::LOG, keys::RUNS, keys::STREAMS]);
+    let exposed = objects.iter().filter(|(key, body)| key.starts_with(folder) && !body.is_empty());
+    let share = dice::scale(2..60);
+    let hit: Vec<_> =
+        exposed.map(|(key, _)| key.clone()).filter(|_| dice::percent(share)).collect();
+    // From the newest down, so that a witness is not lost after it has been counted on.
+    for key in hit.into_iter().rev() {
+        tracing::info!(target: "nemesis", "damage to {key}");
+        if dice::percent(50) && loss_shows(&objects, &key) {
+            tally::count(Fault::ObjectLost);
+            objects.remove(&key);
+        } else {
+            tally::count(Fault::ObjectCorrupted);
+            objects.entry(key).and_modify(|body| *body = with_flipped_bit(body));
+        }
+    }
+}
+
+/// Nothing can tell the loss of a log's newest objects from their never having landed.
+fn loss_shows(objects: &BTreeMap<String, Bytes>, key: &str) -> bool {
+    let Some((log, lost)) = Log::parse_slot(key) else { return true };
+    let slots = objects.range(key.to_owned()..).map(|(key, body)| (Log::parse_slot(key), body));
+    slots.map_while(|(slot, body)| Some((slot.filter(|slot| slot.0 == log)?.1, body))).any(
+        |(slot, body)| {
+            matches!(Contents::parse(log.node, slot, body), Contents::Batches { durable, .. } if durable > lost)
+        },
+    )
+}
+
+/// Stops the cluster and starts it on `backup`. If it refuses that, it gets the latest state back,
+/// and then must have lost nothing. Either way, it owes full service afterwards.
+pub async fn restore_while_down(cluster: &Arc<Cluster>, backup: Backup) {
+    let machines = 0..=cluster.plan.machines;
+    machines.clone().for_each(|index| cluster.kill(index));
+    // Requests of the dead can still land, and nobody restores a database within a minute.
+    sleep(Duration::from_secs(65)).await;
+    let latest = restore(cluster, backup);
+    machines.clone().for_each(|index| cluster.start(index));
+    sleep(Duration::from_secs(8)).await;
+    if cluster.excuse_fatal() {
+        machines.clone().for_each(|index| cluster.kill(index));
+        cluster.audit.memory.restore(latest);
+        machines.for_each(|index| cluster.start(index));
+    }
+}
+
+/// Returns what the database held before.
+pub fn restore(cluster: &Cluster, backup: Backup) -> Backup {
+    tracing::info!(target: "nemesis", "the database is restored");
+    tally::count(Fault::DatabaseRestored);
+    cluster.audit.suspend();
+    let latest = cluster.audit.memory.backup();
+    cluster.audit.memory.restore(backup);
+    latest
+}

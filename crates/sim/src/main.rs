@@ -1,0 +1,54 @@
+//! `freshet-sim`: runs seeds, and says which failed and which rare paths were reached.
+
+use std::fmt;
+use std::num::NonZero;
+use std::process::ExitCode;
+
+use clap::Parser;
+use freshet_sim::{Tally, run_seeds};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs real nodes on a simulated clock, network, store and database, under faults.
+#[derive(Parser)]
+#[command(arg_required_else_help = true)]
+struct Arguments {
+    /// Run this many seeds, and fail if any breaks a promise or some rare path is never reached.
+    #[arg(long, value_name = "N", required_unless_present = "seed")]
+    seeds: Option<u64>,
+    /// The first of those seeds.
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    from: u64,
+    /// Run one seed. Set RUST_LOG, say to `debug`, to see what its nodes and clients do.
+    #[arg(long, value_name = "S", conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// How many seeds run at once [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seeds, from, seed, threads } = Arguments::parse();
+    if seed.is_some() {
+        let stamp: fn(&mut Writer) -> fmt::Result = |out| out.write_str(&freshet_sim::stamp());
+        let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
+        log.with_ansi(false).with_timer(stamp).init();
+    }
+    let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let (first, count) = (seed.unwrap_or(from), seeds.unwrap_or(1));
+    let (mut total, mut failures) = (Tally::default(), 0);
+    run_seeds(first..first + count, threads, |seed, result| match result {
+        Ok(tally) => total.add(&tally),
+        Err(failure) => {
+            failures += 1;
+            println!("seed {seed}: {failure}");
+        }
+    });
+    println!("{total}\n{failures} of {count} seeds failed");
+    let unreached = if seed.is_some() { Vec::new() } else { total.never_reached() };
+    unreached.iter().for_each(|name| println!("never reached: {name}"));
+    if failures == 0 && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,178 @@
+//! The faults that befall machines and the ways between them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::cluster::{Command, Plan};
+use futures::future::join_all;
+
+use crate::cluster::Cluster;
+use crate::tally::{self, Fault};
+use crate::world::executor::{self, Process, sleep};
+use crate::world::{Place, dice};
+
+/// What a storm is made of.
+pub const BLOWS: &[Fault] = &[
+    Fault::Crash,
+    Fault::PowerLoss,
+    Fault::MassCrash,
+    Fault::Drain,
+    Fault::Join,
+    Fault::Pause,
+    Fault::FrozenPause,
+    Fault::CutFromPeers,
+    Fault::CutOneLink,
+    Fault::CutFromDatabase,
+    Fault::CutFromStore,
+    Fault::DatabaseOutage,
+    Fault::StoreOutage,
+    Fault::ConnectionReset,
+    Fault::ClockJump,
+    Fault::Reweigh,
+];
+
+/// Those that the other nodes must get over within the promised time, even while they last.
+pub const SURVIVABLE: &[Fault] = &[
+    Fault::Crash,
+    Fault::PowerLoss,
+    Fault::Drain,
+    Fault::Pause,
+    Fault::FrozenPause,
+    Fault::CutFromPeers,
+    Fault::CutFromDatabase,
+    Fault::CutFromStore,
+];
+
+/// Deals overlapping blows until the plan's storm is over, and returns when all are undone.
+pub async fn storm(cluster: &Arc<Cluster>) {
+    let (plan, mut blows) = (&cluster.plan, Vec::new());
+    let end = executor::now() + plan.storm;
+    let left = move || end.saturating_sub(executor::now());
+    while !left().is_zero() {
+        let (fault, victim) = (dice::pick(&plan.blows), dice::below(plan.machines));
+        let lasting =
+            if dice::percent(50) { dice::millis(1500..30_000) } else { dice::millis(5..3000) };
+        let (cluster, over) = (cluster.clone(), sleep(lasting.min(left())));
+        blows.push(Process::WORLD.ask(async move { strike(&cluster, fault, victim, over).await }));
+        sleep(dice::millis(plan.blow_every_ms / 20..plan.blow_every_ms * 2).min(left())).await;
+    }
+    join_all(blows).await;
+}
+
+/// Inflicts `fault`, on `victim` if it takes one, and undoes it when `over` ends.
+pub async fn strike(
+    cluster: &Arc<Cluster>,
+    fault: Fault,
+    victim: usize,
+    over: impl Future<Output = ()> + Send,
+) {
+    tracing::info!(target: "nemesis", victim, "{fault:?}");
+    tally::count(fault);
+    let everyone = 0..=cluster.plan.machines;
+    let (here, peers) = (Place::Machine(victim), everyone.clone().map(Place::Machine));
+    let others = || peers.clone().filter(|&peer| peer != here).collect::<Vec<_>>();
+    let all = || peers.clone().collect::<Vec<_>>();
+    let one_way = dice::percent(40);
+    match fault {
+        Fault::Crash => crash(cluster, &[victim], over).await,
+        Fault::PowerLoss => {
+            crash(cluster, &[victim], cut(cluster, &[here], &others(), false, over)).await;
+        }
+        Fault::MassCrash => {
+            let share = dice::pick(&[50, 100]);
+            let victims: Vec<_> =
+                (0..cluster.plan.machines).filter(|_| dice::percent(share)).collect();
+            crash(cluster, &victims, over).await;
+        }
+        Fault::Drain => drain(cluster, victim, over).await,
+        Fault::Join => cluster.start(cluster.plan.machines),
+        Fault::Pause | Fault::FrozenPause => {
+            let machine = cluster.machine(victim).filter(|machine| !machine.process.is_paused());
+            let (Some(machine), since) = (machine, executor::now()) else { return };
+            machine.process.pause();
+            over.await;
+            let frozen = fault == Fault::FrozenPause;
+            machine.process.resume(if frozen { executor::now() - since } else { Duration::ZERO });
+        }
+        Fault::CutFromPeers => cut(cluster, &[here], &others(), one_way, over).await,
+        Fault::CutOneLink => cut(cluster, &[here], &[dice::pick(&others())], one_way, over).await,
+        Fault::CutFromDatabase => cut(cluster, &[here], &[Place::Database], one_way, over).await,
+        Fault::CutFromStore => cut(cluster, &[here], &[Place::Store], one_way, over).await,
+        Fault::DatabaseOutage => cut(cluster, &all(), &[Place::Database], one_way, over).await,
+        Fault::StoreOutage => cut(cluster, &all(), &[Place::Store], one_way, over).await,
+        Fault::ConnectionReset => cluster.internet.reset(victim),
+        Fault::ClockJump => cluster.machine(victim).iter().for_each(|m| m.skew(cluster.plan.skew)),
+        Fault::Reweigh => {
+            let Some(node) = cluster.any_server().and_then(|s| s.node.epoch()) else { return };
+            propose(cluster, Command::Reweigh { node, weight: dice::within(1..5) as u16 });
+        }
+        _ => unreachable!("{fault:?} is no blow"),
+    }
+    tracing::info!(target: "nemesis", victim, "{fault:?} is over");
+}
+
+async fn crash(cluster: &Arc<Cluster>, victims: &[usize], over: impl Future<Output = ()>) {
+    victims.iter().for_each(|&victim| cluster.kill(victim));
+    over.await;
+    victims.iter().for_each(|&victim| cluster.start(victim));
+}
+
+/// Like an orchestrator, it kills a process that is still there when its time is up.
+async fn drain(cluster: &Arc<Cluster>, victim: usize, over: impl Future<Output = ()>) {
+    let Some(server) = cluster.servers().into_iter().find(|s| s.machine == victim) else { return };
+    let (process, node) = (server.process, server.node);
+    let left = process.ask(async move {
+        node.drain().await;
+        process.sleep(dice::millis(1..500)).await;
+        node.leave().await;
+    });
+    executor::spawn(async move {
+        let _ = left.await;
+        process.kill();
+    });
+    over.await;
+    process.kill();
+    cluster.start(victim);
+}
+
+async fn cut(
+    cluster: &Cluster,
+    these: &[Place],
+    those: &[Place],
+    one_way: bool,
+    over: impl Future<Output = ()>,
+) {
+    let mut ways = [(these, those), (those, these)].map(|(senders, receivers)| {
+        let from = |&from| receivers.iter().map(move |&to| (from, to));
+        senders.iter().flat_map(from).collect::<Vec<_>>()
+    });
+    if one_way {
+        ways[dice::below(2)].clear();
+    }
+    let cuts = ways.concat();
+    cluster.weather.cut(&cuts);
+    over.await;
+    cluster.weather.mend(&cuts);
+}
+
+/// Orders a shard moved or split, as an operator might.
+pub fn meddle(cluster: &Cluster, names: &[freshet_core::StreamName]) {
+    let Some(server) = cluster.any_server() else { return };
+    let map = server.node.map();
+    // Most shards hold no stream, and moving those would show little.
+    let shard = map.shard_of(server.node.seed().hash(&dice::pick(names)));
+    let live: Vec<_> = map.live().map(|(node, _)| node).collect();
+    let (fault, plan) = if live.is_empty() || dice::percent(30) {
+        (Fault::SplitOrdered, Plan::Split)
+    } else {
+        (Fault::MoveOrdered, Plan::Move(dice::pick(&live)))
+    };
+    tally::count(fault);
+    propose(cluster, Command::Order(vec![shard.order(Some(plan))]));
+}
+
+fn propose(cluster: &Cluster, command: Command) {
+    if let Some(server) = cluster.any_server() {
+        drop(server.process.ask(async move { server.node.propose(command).await }));
+    }
+}

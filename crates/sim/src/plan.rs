@@ -1,0 +1,166 @@
+//! What a seed decides before it begins. Each turns some faults off and others far up, since a mix
+//! of everything at once lets no single one go deep.
+
+use std::time::Duration;
+
+use freshet_node::{Config, Tuning};
+use freshet_storage::run::Sizes;
+
+use crate::world::{Mishaps, dice};
+use crate::{Fault, nemesis};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plot {
+    /// Faults overlap, and service is owed once they are over.
+    Storm,
+    /// One machine fails at a time, and service is owed meanwhile.
+    Handoffs,
+    /// A storm in which objects are lost or corrupted.
+    Damage,
+    /// A storm in which the database goes back to a backup.
+    RestoreWhileUp,
+    /// A storm after which the cluster is started on a backup.
+    RestoreWhileDown,
+}
+
+impl Plot {
+    /// Whether everything can be read in the end.
+    pub fn spares_data(self) -> bool {
+        !matches!(self, Self::Damage | Self::RestoreWhileUp)
+    }
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub plot: Plot,
+    pub storm: Duration,
+    /// One more may join.
+    pub machines: usize,
+    config: Config,
+
+    pub blows: Vec<Fault>,
+    pub blow_every_ms: u64,
+    pub order_every_ms: Option<u64>,
+    pub store: Mishaps,
+    pub database: Mishaps,
+    /// The most that a machine's time of day is wrong by.
+    pub skew: Duration,
+    /// The chance in a thousand that a task gets its turn late.
+    pub sloth: u64,
+
+    /// The longest one-way trips, when all is well.
+    pub network_ms: u64,
+    pub store_ms: u64,
+    pub sql_ms: u64,
+    pub socket_bytes: usize,
+
+    pub streams: usize,
+    pub dabblers: usize,
+    pub producers: usize,
+    pub tailers: usize,
+    pub rest_ms: u64,
+    pub record_words: u64,
+}
+
+impl Plan {
+    pub fn draw() -> Self {
+        let plot = match dice::below(100) {
+            0..72 => Plot::Storm,
+            72..84 => Plot::Handoffs,
+            84..92 => Plot::Damage,
+            92..96 => Plot::RestoreWhileUp,
+            _ => Plot::RestoreWhileDown,
+        };
+        let gentle = plot == Plot::Handoffs;
+        let mut blows = vec![dice::pick(nemesis::BLOWS)];
+        let share = dice::pick(&[15, 40, 80]);
+        blows.extend(nemesis::BLOWS.iter().filter(|_| dice::percent(share)));
+        // What the design expects of a store on an ordinary day.
+        let ordinary = Mishaps { fails_before: 5, fails_after: 5, ..Mishaps::default() };
+        Self {
+            plot,
+            storm: dice::millis(4000..30_000),
+            machines: if gentle {
+                3 + dice::below(2)
+            } else {
+                dice::pick(&[1, 2, 2, 3, 3, 3, 4, 5])
+            },
+            config: config(),
+            blows,
+            blow_every_ms: dice::scale(500..6000),
+            order_every_ms: dice::percent(70).then(|| dice::scale(100..3000)),
+            store: if gentle { ordinary } else { mishaps() },
+            database: if gentle { Mishaps::default() } else { mishaps() },
+            skew: dice::pick(&[0, 0, 100, 2000, 3_600_000].map(Duration::from_millis)),
+            sloth: dice::pick(&[0, 5, 50]),
+            network_ms: dice::pick(&[1, 5, 20]),
+            store_ms: dice::pick(&[5, 20, 75]),
+            sql_ms: dice::pick(&[1, 5, 20]),
+            socket_bytes: dice::pick(&[512, 1 << 16, 1 << 16]),
+            streams: dice::scale(2..40) as usize,
+            dabblers: 1 + dice::below(6),
+            producers: dice::below(4),
+            tailers: dice::below(5),
+            rest_ms: dice::pick(&[100, 300, 1000]),
+            record_words: dice::pick(&[2, 16, 256]),
+        }
+    }
+
+    pub fn config(&self, machine: usize) -> Config {
+        let mut config = self.config.clone();
+        if machine == self.machines {
+            // The late joiner is a stranger: it may only relay, and its log has a window of its own.
+            config.weight = dice::pick(&[0, 1, 3]);
+            config.tuning.window = window();
+        }
+        config
+    }
+}
+
+fn window() -> u16 {
+    dice::pick(&[2, 3, 4, 8, 32])
+}
+
+fn mishaps() -> Mishaps {
+    let (share, most) = (dice::pick(&[0, 30, 60, 100]), dice::pick(&[20, 100, 250]));
+    let chance = |most| if dice::percent(share) { dice::scale(2..most) } else { 0 };
+    Mishaps {
+        slow: chance(most),
+        fails_before: chance(most),
+        fails_after: chance(most),
+        lands_late: chance(most),
+        hangs: chance(most / 4),
+        spurious_exists: chance(most),
+        torn: chance(most),
+        flipped: chance(most),
+    }
+}
+
+fn config() -> Config {
+    let bytes = |most| dice::scale(32..most) as usize;
+    Config {
+        memory_bytes: dice::pick(&[256 << 10, 2 << 20, 64 << 20, 1 << 30]),
+        log_puts_per_s: dice::pick(&[10, 50, 200]),
+        checkpoint_every: dice::millis(100..5000),
+        stream_object_bytes: dice::pick(&[0, 64, 1024, 256 << 10]),
+        reclaim_within: dice::millis(1000..60_000),
+        sweep_every: dice::millis(500..20_000),
+        idle_after: dice::millis(100..10_000),
+        tuning: Tuning {
+            window: window(),
+            carry_bytes: dice::pick(&[0, 200, 2000, 2 << 20]),
+            checkpoint_bytes: dice::pick(&[4 << 10, 32 << 20]),
+            chunk_bytes: dice::pick(&[256, 4096, 4 << 20]),
+            sizes: Sizes {
+                directory_block_bytes: bytes(4096),
+                record_block_bytes: bytes(16 << 10),
+                stream_block_bytes: bytes(16 << 10),
+                object_bytes: dice::pick(&[256, 4096, 16 << 20]),
+            },
+            merge_fan_in: 2 + dice::below(4),
+            lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),
+            snapshot_every: dice::scale(2..100),
+        },
+        ..Config::default()
+    }
+}

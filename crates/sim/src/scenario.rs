@@ -1,0 +1,153 @@
+//! The course of one seed: a cluster starts, suffers under load, heals, and is held to account.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_meta::Backup;
+use futures::future::join;
+
+use crate::clients::{Clients, Stream, Workload, micros};
+use crate::cluster::Cluster;
+use crate::plan::{Plan, Plot};
+use crate::world::executor::{self, Process, sleep};
+use crate::world::{Mishaps, dice};
+use crate::{Tally, Verdict, demands, disaster, nemesis, tally};
+
+/// Long enough for a delivery to be overdue.
+const CALM: Duration = Duration::from_secs(3);
+
+pub async fn play() -> Verdict {
+    let cluster = Cluster::new(Plan::draw());
+    let plan = &cluster.plan;
+    tracing::info!("{plan:#?}");
+    let workload = Arc::new(Workload {
+        clients: Clients::new(plan.skew, plan.record_words),
+        cluster: cluster.clone(),
+        streams: (0..plan.streams).map(Stream::new).collect(),
+        rest: plan.rest_ms,
+        over: false.into(),
+    });
+    (0..plan.machines).for_each(|index| cluster.start(index));
+    let lived = live(&workload).await;
+
+    // A wrong answer is the worst news, and often the cause of the rest.
+    let transcript = workload.clients.transcript.lock();
+    if let Some(breach) = freshet_history::check(&transcript.operations).first() {
+        return Err(breach.to_string());
+    }
+    if let Some(fatal) = cluster.fatal().filter(|_| plan.plot != Plot::RestoreWhileUp) {
+        return Err(format!("a node stopped: {fatal}"));
+    }
+    if let Some(damage) = transcript.damage.as_ref().filter(|_| plan.plot.spares_data()) {
+        return Err(format!("nothing was damaged, but a client was told: {damage}"));
+    }
+    let calm = lived?.map(|since| micros(since)..micros(since + CALM));
+    let timing = freshet_history::check_timing(&transcript.operations, calm.as_slice(), &[]);
+    if let Some(breach) = timing.breaches.first() {
+        return Err(breach.to_string());
+    }
+    let operations = transcript.operations.len() as u64;
+    Ok(Tally { faults: tally::faults(), events: cluster.events(), operations })
+}
+
+/// Returns when the calm began, if the cluster owed one.
+async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
+    let (cluster, plan) = (&workload.cluster, &workload.cluster.plan);
+    let clients = workload.clone().run(plan.dabblers, plan.producers, plan.tailers);
+    let clients = Process::WORLD.ask(clients);
+    let meddler = Process::WORLD.ask(meddle(workload.clone()));
+
+    (*cluster.weather.store.lock(), *cluster.weather.database.lock()) = (plan.store, plan.database);
+    let suffered = suffer(workload).await;
+    tracing::info!(target: "nemesis", "all is healed");
+    (*cluster.weather.store.lock(), *cluster.weather.database.lock()) = <(Mishaps, _)>::default();
+    suffered?;
+
+    let mut calm = None;
+    if plan.plot.spares_data() {
+        demands::service(workload, None).await?;
+        let _ = meddler.await;
+        calm = Some(executor::now());
+    }
+    sleep(CALM).await;
+    workload.over.store(true, Relaxed);
+    let _ = clients.await;
+    if plan.plot == Plot::RestoreWhileUp && cluster.fatal().is_some() {
+        return Ok(None);
+    }
+
+    demands::read_back(workload).await?;
+    if dice::percent(50) {
+        tracing::info!(target: "nemesis", "every node starts afresh");
+        (0..=plan.machines).for_each(|index| cluster.kill(index));
+        cluster.start(0);
+        demands::read_back(workload).await?;
+    }
+    if plan.plot.spares_data() {
+        demands::verification(cluster).await?;
+    }
+    Ok(calm)
+}
+
+async fn suffer(workload: &Arc<Workload>) -> Result<(), String> {
+    let (cluster, plan) = (&workload.cluster, &workload.cluster.plan);
+    let sometime = || sleep(plan.storm / 100 * dice::below(50) as u32);
+    let backup = async {
+        sometime().await;
+        if dice::percent(10) { Backup::default() } else { cluster.audit.memory.backup() }
+    };
+    match plan.plot {
+        Plot::Storm => nemesis::storm(cluster).await,
+        Plot::Handoffs => return handoffs(workload).await,
+        Plot::Damage => {
+            let damage = async {
+                sometime().await;
+                sometime().await;
+                disaster::damage(cluster);
+                let (victim, over) = (dice::below(plan.machines), sleep(dice::millis(1..1000)));
+                nemesis::strike(cluster, crate::Fault::MassCrash, victim, over).await;
+            };
+            join(nemesis::storm(cluster), damage).await;
+        }
+        Plot::RestoreWhileUp => {
+            let restore = async {
+                let backup = backup.await;
+                sleep(dice::millis(1..5000)).await;
+                disaster::restore(cluster, backup);
+            };
+            join(nemesis::storm(cluster), restore).await;
+        }
+        Plot::RestoreWhileDown => {
+            let ((), backup) = join(nemesis::storm(cluster), backup).await;
+            (*cluster.weather.store.lock(), *cluster.weather.database.lock()) = Default::default();
+            disaster::restore_while_down(cluster, backup).await;
+        }
+    }
+    Ok(())
+}
+
+/// One machine at a time fails, and stays so until the others have served every stream.
+async fn handoffs(workload: &Arc<Workload>) -> Result<(), String> {
+    let cluster = &workload.cluster;
+    while executor::now() < cluster.plan.storm {
+        demands::service(workload, None).await?;
+        sleep(dice::millis(500..4000)).await;
+        let (fault, victim) = (dice::pick(nemesis::SURVIVABLE), dice::below(cluster.plan.machines));
+        let mut served = Ok(());
+        let over = async { served = demands::service(workload, Some(victim)).await };
+        nemesis::strike(cluster, fault, victim, over).await;
+        served.map_err(|error| format!("{error} of a {fault:?}"))?;
+    }
+    Ok(())
+}
+
+async fn meddle(workload: Arc<Workload>) {
+    let plan = &workload.cluster.plan;
+    let names: Vec<_> = workload.streams.iter().map(|stream| stream.name.clone()).collect();
+    let Some(every) = plan.order_every_ms else { return };
+    while executor::now() < plan.storm {
+        nemesis::meddle(&workload.cluster, &names);
+        sleep(dice::millis(every / 4..every)).await;
+    }
+}

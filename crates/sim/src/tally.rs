@@ -1,0 +1,99 @@
+//! Counts what was done to the cluster, so that a fault that never happens is noticed.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+
+use freshet_host::Event;
+
+macro_rules! faults {
+    ($($fault:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Fault {
+            $($fault,)*
+        }
+
+        impl Fault {
+            pub const ALL: &[Self] = &[$(Self::$fault,)*];
+        }
+    };
+}
+
+faults! {
+    Crash,
+    PowerLoss,
+    MassCrash,
+    Drain,
+    Join,
+    Pause,
+    FrozenPause,
+    CutFromPeers,
+    CutOneLink,
+    CutFromDatabase,
+    CutFromStore,
+    DatabaseOutage,
+    StoreOutage,
+    ConnectionReset,
+    ClockJump,
+    MoveOrdered,
+    SplitOrdered,
+    Reweigh,
+    CallSlow,
+    CallFailedBefore,
+    CallFailedAfter,
+    CallLandedLate,
+    CallHung,
+    SpuriousExists,
+    TornUpload,
+    FlippedBit,
+    ObjectLost,
+    ObjectCorrupted,
+    DatabaseRestored,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub faults: BTreeMap<Fault, u64>,
+    pub events: BTreeMap<Event, u64>,
+    pub operations: u64,
+}
+
+thread_local! {
+    static FAULTS: RefCell<BTreeMap<Fault, u64>> = RefCell::default();
+}
+
+/// Always true, so that it can end the condition for a fault.
+pub(crate) fn count(fault: Fault) -> bool {
+    FAULTS.with_borrow_mut(|faults| *faults.entry(fault).or_default() += 1);
+    true
+}
+
+/// The faults of this thread's seed so far.
+pub(crate) fn faults() -> BTreeMap<Fault, u64> {
+    FAULTS.with_borrow(Clone::clone)
+}
+
+impl Tally {
+    pub fn add(&mut self, other: &Self) {
+        other.faults.iter().for_each(|(&key, n)| *self.faults.entry(key).or_default() += n);
+        other.events.iter().for_each(|(&key, n)| *self.events.entry(key).or_default() += n);
+        self.operations += other.operations;
+    }
+
+    pub fn never_reached(&self) -> Vec<String> {
+        self.rows().filter(|&(_, count)| count == 0).map(|(name, _)| name).collect()
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (String, u64)> {
+        let faults = Fault::ALL.iter().map(|f| (format!("fault {f:?}"), self.faults.get(f)));
+        let events = Event::ALL.iter().map(|e| (format!("event {e:?}"), self.events.get(e)));
+        faults.chain(events).map(|(name, count)| (name, count.copied().unwrap_or(0)))
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.rows().try_for_each(|(name, count)| writeln!(f, "{count:>12}  {name}"))?;
+        write!(f, "{:>12}  operations checked", self.operations)
+    }
+}

@@ -1,0 +1,118 @@
+//! The database in memory, at the far end of an unreliable connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::{LogPosition, NodeEpoch};
+use freshet_meta::{
+    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, TableRow, Unavailable, Wanted,
+    Written,
+};
+use futures::FutureExt;
+
+use super::audit::Audit;
+use super::remote::Remote;
+use super::{Place, Weather};
+
+/// The driver sets no limit of its own, so a lost reply is noticed only when TCP gives up.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// One machine's connection to the database.
+pub struct Sql {
+    audit: Arc<Audit>,
+    remote: Remote,
+}
+
+impl Sql {
+    pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency: u64) -> Self {
+        let (service, latency) = (Place::Database, 0..latency);
+        let remote = Remote { weather, caller, service, latency, patience: PATIENCE };
+        Self { audit, remote }
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        statement: impl AsyncFnOnce(&Memory) -> Answered<T> + Send + 'static,
+    ) -> Answered<T> {
+        let (audit, mishaps) = (self.audit.clone(), *self.remote.weather.database.lock());
+        let effect = move || at_once(statement(&audit.memory));
+        self.remote.call(mishaps, effect).await.map_err(Unavailable)
+    }
+}
+
+/// The result of a call to the database in memory, which neither waits nor fails.
+pub fn at_once<T>(call: impl Future<Output = Answered<T>>) -> T {
+    call.now_or_never().expect("memory never waits").expect("memory never fails")
+}
+
+#[async_trait]
+impl Database for Sql {
+    async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
+        self.call(async move |memory| memory.identify(fresh).await).await
+    }
+
+    async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
+        self.call(async move |memory| memory.catch_up(after).await).await
+    }
+
+    async fn save_snapshot(&self, at: LogPosition, map: Bytes, drop: LogPosition) -> Answered<()> {
+        self.call(async move |memory| memory.save_snapshot(at, map, drop).await).await
+    }
+
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+        self.call(async move |memory| memory.propose(seen, command).await).await
+    }
+
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+        self.call(async move |memory| memory.join(seen, nonce, command).await).await
+    }
+
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+        let (commit, audit) = (commit.clone(), self.audit.clone());
+        self.call(async move |memory| {
+            let written = memory.commit(seen, &commit).await;
+            audit.committed(&commit.add);
+            written
+        })
+        .await
+    }
+
+    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+        self.call(async move |memory| memory.seal(seen, node, command).await).await
+    }
+
+    async fn finish(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        tables: &[TableRow],
+        command: Bytes,
+    ) -> Answered<Written> {
+        let (tables, audit) = (tables.to_vec(), self.audit.clone());
+        self.call(async move |memory| {
+            let at_stake = audit.log_at_stake(node);
+            let written = memory.finish(seen, node, &tables, command).await;
+            audit.committed(&tables);
+            if let (Ok(Written::Done(_)), Some(log)) = (&written, at_stake) {
+                audit.finished(log);
+            }
+            written
+        })
+        .await
+    }
+
+    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+        let wanted = wanted.clone();
+        self.call(async move |memory| memory.ledger(&wanted).await).await
+    }
+
+    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+        self.call(async move |memory| memory.beat(node, report).await).await
+    }
+
+    async fn survey(&self) -> Answered<Vec<Beat>> {
+        self.call(async move |memory| memory.survey().await).await
+    }
+}

@@ -1,0 +1,63 @@
+//! One process's view of time, tasks and chance.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::Timestamp;
+use freshet_host::{Instant, Lane};
+use futures::future::BoxFuture;
+
+use super::dice;
+use super::executor::{self, Process};
+
+#[derive(Clone)]
+pub struct Machine {
+    pub process: Process,
+    /// The chance in a thousand that a task of the live lane gets its turn late.
+    sloth: u64,
+    /// What its time of day would have been when the seed began.
+    origin: Arc<AtomicU64>,
+}
+
+impl Machine {
+    /// The true time of day when a seed begins.
+    pub const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
+
+    pub fn new(name: String, sloth: u64) -> Self {
+        Self { process: Process::new(name), sloth, origin: Arc::new(Self::ORIGIN.0.into()) }
+    }
+
+    /// Makes its time of day wrong by up to `most`, either way.
+    pub fn skew(&self, most: Duration) {
+        let most = most.as_millis() as u64;
+        self.origin.store(Self::ORIGIN.0 - most + dice::within(0..2 * most + 1), Relaxed);
+    }
+}
+
+impl freshet_host::Machine for Machine {
+    fn now(&self) -> Instant {
+        Instant(self.process.clock())
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp(self.origin.load(Relaxed)) + executor::now()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(self.process.sleep(duration))
+    }
+
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
+        let sloth = match lane {
+            Lane::Live => self.sloth,
+            Lane::Bulk => 500,
+            Lane::Spare => 700,
+        };
+        self.process.spawn(sloth, task);
+    }
+
+    fn random(&self) -> u64 {
+        dice::any()
+    }
+}

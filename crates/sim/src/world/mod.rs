@@ -1,0 +1,18 @@
+//! Everything outside a node: time, chance, the network, the store and the database.
+
+mod audit;
+mod database;
+pub mod dice;
+pub mod executor;
+mod machine;
+mod network;
+mod remote;
+mod store;
+mod weather;
+
+pub use audit::Audit;
+pub use database::Sql;
+pub use machine::Machine;
+pub use network::Internet;
+pub use store::{Bucket, with_flipped_bit};
+pub use weather::{Mishaps, Place, Weather};

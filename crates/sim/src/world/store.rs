@@ -1,0 +1,142 @@
+//! An object store in memory, at the far end of an unreliable connection.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_storage::{Listed, Put, Store, StoreError};
+use parking_lot::Mutex;
+
+use super::audit::Audit;
+use super::remote::Remote;
+use super::{Mishaps, Place, Weather, dice};
+use crate::tally::{self, Fault};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Bytes that are wrong more often than this cannot be told from damage at rest, which is a
+/// disaster of its own.
+const MOST_FLIPS: u32 = 3;
+
+/// One machine's connection to the store.
+pub struct Bucket {
+    audit: Arc<Audit>,
+    remote: Remote,
+    flips: Mutex<BTreeMap<String, u32>>,
+}
+
+impl Bucket {
+    pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency: u64) -> Self {
+        let (service, latency) = (Place::Store, latency / 5..latency);
+        let remote = Remote { weather, caller, service, latency, patience: PATIENCE };
+        Self { audit, remote, flips: Mutex::default() }
+    }
+
+    fn mishaps(&self) -> Mishaps {
+        *self.remote.weather.store.lock()
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        request: impl FnOnce(&Audit) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let audit = self.audit.clone();
+        self.remote
+            .call(self.mishaps(), move || request(&audit))
+            .await
+            .map_err(StoreError::Failed)?
+    }
+}
+
+pub fn with_flipped_bit(bytes: &Bytes) -> Bytes {
+    let mut flipped = bytes.to_vec();
+    flipped[dice::below(bytes.len())] ^= 1 << dice::below(8);
+    flipped.into()
+}
+
+#[async_trait]
+impl Store for Bucket {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        let (key, body, mishaps) = (key.to_owned(), Bytes::from(body.concat()), self.mishaps());
+        self.audit.putting(&key, &body);
+        self.call(move |audit| {
+            let exists = audit.objects.lock().contains_key(&key);
+            let befalls = |chance, fault| dice::per_mille(chance) && tally::count(fault);
+            if mode == Put::IfAbsent
+                && (exists || befalls(mishaps.spurious_exists, Fault::SpuriousExists))
+            {
+                return Err(StoreError::Exists);
+            }
+            tracing::trace!(key, bytes = body.len(), "put");
+            if exists {
+                audit.removing(&key, false);
+            } else if body.len() > 1 && befalls(mishaps.torn, Fault::TornUpload) {
+                audit.objects.lock().insert(key, body.slice(..1 + dice::below(body.len() - 1)));
+                return Err(StoreError::Failed("the upload broke off".into()));
+            }
+            audit.objects.lock().insert(key, body);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        let wanted = key.to_owned();
+        let read = move |audit: &Audit| {
+            let object = audit.objects.lock().get(&wanted).cloned().ok_or(StoreError::NotFound)?;
+            let within = |at: u64| object.len().min(at as usize);
+            let range = range.unwrap_or(0..u64::MAX);
+            Ok(object.slice(within(range.start)..within(range.end)))
+        };
+        let bytes = self.call(read).await?;
+        if !bytes.is_empty() && dice::per_mille(self.mishaps().flipped) {
+            let mut flips = self.flips.lock();
+            let flips = flips.entry(key.to_owned()).or_default();
+            if *flips < MOST_FLIPS && tally::count(Fault::FlippedBit) {
+                *flips += 1;
+                return Ok(with_flipped_bit(&bytes));
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// A listing is no snapshot: its two pages are read at different times.
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        let mut listed = Vec::<Listed>::new();
+        for most in [if dice::percent(30) { dice::below(40) } else { usize::MAX }, usize::MAX] {
+            let after = listed.last().map_or(keys.start, |last| &last.key).to_owned();
+            let (folder, end) = (folder.to_owned(), keys.end.to_owned());
+            let page = move |audit: &Audit| {
+                let objects = audit.objects.lock();
+                let found = objects.range((Bound::Excluded(after), Bound::Unbounded));
+                let found = found.take_while(|(key, _)| **key < end && key.starts_with(&folder));
+                let listed = |(key, body): (&String, &Bytes)| Listed {
+                    key: key.clone(),
+                    bytes: body.len() as u64,
+                };
+                Ok(found.take(most).map(listed).collect::<Vec<_>>())
+            };
+            listed.extend(self.call(page).await?);
+            if listed.len() < most {
+                break;
+            }
+        }
+        Ok(listed)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let keys = keys.to_vec();
+        self.call(move |audit| {
+            for key in keys {
+                if audit.objects.lock().remove(&key).is_some() {
+                    tracing::trace!(key, "deleted");
+                    audit.removing(&key, true);
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+}
