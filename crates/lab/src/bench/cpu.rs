@@ -2,6 +2,7 @@
 //!
 //! The same appends go three times to two processes: to bare servers, to each stream's owner, and
 //! to the node that is not the owner. So rate, threads and connections are alike in all three.
+//! Then they go to the owners once more, through batch calls.
 
 use anyhow::Context;
 use clap::Args;
@@ -11,6 +12,7 @@ use serde_json::json;
 
 use super::{
     bare_server::BareServer,
+    batched,
     measure::measure,
     options::Timing,
     print_figures,
@@ -65,6 +67,7 @@ async fn compare(cluster: &Target, options: &CpuOptions) -> anyhow::Result<()> {
     let (bare, _) = measure(&bare_servers, Plan { workload: Workload::Bare, ..plan() }).await?;
     let (owner, put_per_s) = measure(cluster, routed(cluster, plan(), 0).await?).await?;
     let (relayed, _) = measure(cluster, routed(cluster, plan(), 1).await?).await?;
+    let batch = batched::cpu_s_per_million(cluster, appends_per_s, streams, timing).await?;
 
     let ratios = figures([
         ("appends_per_s", json!(appends_per_s)),
@@ -72,6 +75,8 @@ async fn compare(cluster: &Target, options: &CpuOptions) -> anyhow::Result<()> {
         ("bare_cpu_s_per_million", json!(bare)),
         ("owner_cpu_s_per_million", json!(owner)),
         ("relayed_cpu_s_per_million", json!(relayed)),
+        ("batch_cpu_s_per_million", json!(batch)),
+        ("batch_over_owner", json!(batch / owner)),
         ("owner_ratio", json!(owner / bare)),
         ("relayed_ratio", json!(relayed / bare)),
     ]);

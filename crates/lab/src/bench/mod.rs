@@ -1,12 +1,14 @@
 //! `freshet-lab bench`: puts a cluster under a checked load, and reports latency and cost.
 
 mod bare_server;
+mod batched;
 mod cpu;
 mod fanout;
 mod measure;
 mod options;
 mod process;
 mod report;
+mod storage;
 mod store_meter;
 mod target;
 
@@ -21,6 +23,7 @@ use self::{
     fanout::CrowdOptions,
     options::LoadOptions,
     report::Report,
+    storage::{idle, replay, soak},
     target::{Target, TargetOptions},
 };
 use crate::load::Workload;
@@ -41,6 +44,12 @@ pub enum Bench {
     },
     /// CPU per append at the owner and when relayed, against a bare HTTP server
     Cpu(CpuOptions),
+    /// What very many idle streams cost, and how fast a cold one answers
+    Idle(idle::IdleOptions),
+    /// A long stream read cold, and a stream with very many producers
+    Replay(replay::ReplayOptions),
+    /// A long run with creates, deletes and expiry, and what the store's bill comes to
+    Soak(soak::SoakOptions),
     /// Reports on a load from the files that its shares saved
     Merge {
         #[arg(required = true)]
@@ -84,6 +93,9 @@ impl Bench {
                 target.with(async |target| fanout::run(target, &load, &crowd, &output).await).await
             }
             Self::Cpu(options) => cpu::run(options).await,
+            Self::Idle(options) => idle::run(options).await,
+            Self::Replay(options) => replay::run(options).await,
+            Self::Soak(options) => soak::run(options).await,
             Self::Merge { files, output } => output.publish(&merge(&files)?, Map::new()),
             Self::BareServer => bare_server::serve().await,
         }
@@ -120,9 +132,13 @@ impl Output {
 
 fn print_figures(figures: &Map<String, Value>) {
     for (name, value) in figures {
-        if let Some(number) = value.as_f64() {
-            println!("{:<32}{number:.2}", name.replace('_', " "));
-        }
+        let shown = match value {
+            Value::Number(number) if number.is_f64() => format!("{:.2}", number.as_f64().unwrap()),
+            Value::Object(_) | Value::Null => continue,
+            Value::Array(list) if list.iter().any(Value::is_object) => continue,
+            _ => value.to_string(),
+        };
+        println!("{:<40}{shown}", name.replace('_', " "));
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
 
 /// A thousand samples in ten seconds, of which ten lie beyond the p99.
 const PROBE_EVERY: Duration = Duration::from_millis(10);
-const PROBE_PREFIX: &str = "bare-put/";
+pub const PROBE_PREFIX: &str = "bare-put/";
 const PROBE_BODY: &[u8] = &[0; 1024];
 
 /// What the store did while the load was measured.
@@ -39,10 +39,14 @@ pub struct Requests {
 }
 
 impl Requests {
-    /// What this many requests a second cost at S3's list prices, under which deleting is free.
+    /// What this many requests cost at S3's list prices, under which deleting is free.
+    pub fn dollars(self) -> f64 {
+        ((self.put + self.list) * 5.0 + (self.get + self.head) * 0.4) / 1e6
+    }
+
+    /// What this many requests a second cost.
     pub fn dollars_per_month(self) -> f64 {
-        let millions_of_seconds = 30.0 * 86_400.0 / 1e6;
-        ((self.put + self.list) * 5.0 + (self.get + self.head) * 0.4) * millions_of_seconds
+        self.dollars() * 30.0 * 86_400.0
     }
 }
 
@@ -98,9 +102,25 @@ impl StoreMeter {
         Ok(StoreUse { per_s, bare_put })
     }
 
+    /// Stores the object that [`Self::bare_get`] reads.
+    pub async fn prepare_bare_gets(&self) -> anyhow::Result<()> {
+        let attempts = (0..8).map(|_| Box::pin(self.probe()));
+        Ok(futures::future::select_ok(attempts).await.map(drop)?)
+    }
+
+    pub async fn bare_get(&self) -> anyhow::Result<()> {
+        let body = self.client.get(&probe_key()).await?.bytes().await?;
+        anyhow::ensure!(body == PROBE_BODY, "a bare GET brought other bytes than were put");
+        Ok(())
+    }
+
     async fn probe(&self) -> object_store::Result<Duration> {
-        let (key, began) = (format!("{PROBE_PREFIX}probe").into(), Instant::now());
+        let (key, began) = (probe_key(), Instant::now());
         self.client.put(&key, PutPayload::from_static(PROBE_BODY)).await?;
         Ok(began.elapsed())
     }
+}
+
+fn probe_key() -> object_store::path::Path {
+    format!("{PROBE_PREFIX}probe").into()
 }

@@ -73,11 +73,8 @@ impl TargetOptions {
 }
 
 impl OwnCluster {
-    pub async fn with(
-        self,
-        nodes: usize,
-        benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
+    /// Returns when the shards are balanced.
+    pub async fn start(self, nodes: usize) -> anyhow::Result<Cluster> {
         let mut cluster = Cluster::start(ClusterOptions {
             nodes,
             node_flags: self.node_flags,
@@ -87,6 +84,15 @@ impl OwnCluster {
         })
         .await?;
         cluster.wait_balanced().await?;
+        Ok(cluster)
+    }
+
+    pub async fn with(
+        self,
+        nodes: usize,
+        benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let cluster = self.start(nodes).await?;
         let target = cluster.state().into();
         tokio::select! {
             outcome = benchmark(&target) => outcome?,

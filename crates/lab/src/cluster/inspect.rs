@@ -13,6 +13,7 @@ pub struct Gauges {
     pub runs: u64,
     pub merges_due: u64,
     pub unchecked_bytes: u64,
+    pub cached_bytes: u64,
 }
 
 /// What `freshet verify` found.

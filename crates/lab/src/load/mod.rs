@@ -33,6 +33,7 @@ use tokio::sync::{Barrier, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::{
+    content::Content,
     latencies::Latencies,
     plan::{Crowd, Http, Plan, Share, Sizes, Workload},
     protocol::Setback,
