@@ -44,7 +44,9 @@ pub async fn run(
     let resident_before: u64 = target.resident_bytes()?.iter().sum();
     let waiting = Plan {
         seed: steady.seed.wrapping_add(1),
+        appends_per_s: 0.0,
         streams: 0,
+        tailers: 0,
         crowd: Some(Crowd { appends_per_s: 0.0, ..crowd }),
         ..steady.clone()
     };
