@@ -1,7 +1,7 @@
 //! The `freshet-lab` command line.
 
 use clap::Parser;
-use freshet_lab::{bench, store, up};
+use freshet_lab::{bench, chaos, store, up};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -17,6 +17,8 @@ enum Command {
     /// Put a cluster under a load that checks every answer, and report latency and cost.
     #[command(subcommand)]
     Bench(Box<bench::Bench>),
+    /// Hurt a cluster under load, and check all that its clients saw against the promises.
+    Chaos(chaos::Chaos),
 }
 
 #[tokio::main]
@@ -25,5 +27,6 @@ async fn main() -> anyhow::Result<()> {
         Command::Store(args) => store::run(args).await,
         Command::Up(args) => up::run(args).await,
         Command::Bench(bench) => bench.run().await,
+        Command::Chaos(chaos) => chaos.run().await,
     }
 }

@@ -6,7 +6,7 @@ mod cpu;
 mod fanout;
 mod measure;
 mod options;
-mod process;
+pub(crate) mod process;
 mod report;
 mod storage;
 mod store_meter;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use freshet_core::{HashRange, NameHash};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -32,6 +33,19 @@ pub struct ShardView {
     pub start: String,
     pub stream_epoch: u64,
     pub owner: Option<u64>,
+}
+
+impl ClusterView {
+    /// Each shard with its hashes, which end where the next shard's begin.
+    pub fn ranges(&self) -> Result<Vec<(&ShardView, HashRange)>> {
+        let (mut ranges, mut last) = (Vec::new(), u64::MAX);
+        for shard in self.shards.iter().rev() {
+            let start = u64::from_str_radix(&shard.start, 16)?;
+            ranges.push((shard, HashRange { start: NameHash(start), last: NameHash(last) }));
+            last = start.saturating_sub(1);
+        }
+        Ok(ranges)
+    }
 }
 
 #[derive(Clone)]

@@ -3,18 +3,18 @@
 //! A load is prepared, begun, measured for a while and finished. Each worker is a thread with its
 //! own runtime, streams, connections and tally, so the generator scales with cores and machines.
 
-mod arrivals;
+pub(crate) mod arrivals;
 mod channel;
-mod check;
-mod content;
+pub(crate) mod check;
+pub(crate) mod content;
 mod latencies;
 mod nodes;
 mod plan;
 mod producer;
-mod protocol;
+pub(crate) mod protocol;
 mod reader;
 mod script;
-mod sse;
+pub(crate) mod sse;
 mod stream;
 mod tally;
 mod worker;

@@ -178,6 +178,6 @@ fn number(headers: &HeaderMap, name: &HeaderName) -> Option<u64> {
     text(headers, name)?.parse().ok()
 }
 
-fn offset(text: &str) -> Option<u64> {
+pub fn offset(text: &str) -> Option<u64> {
     text.strip_prefix(OFFSET_PREFIX).filter(|digits| digits.len() == 16)?.parse().ok()
 }

@@ -1,0 +1,132 @@
+//! The scenarios, and the cluster that each of them needs.
+
+mod bad_store;
+mod burst;
+mod database;
+mod nodes;
+mod overload;
+mod random;
+mod sealer;
+
+use std::path::Path;
+
+use anyhow::Result;
+
+use super::clients::Mix;
+use super::trial::Trial;
+use super::{Report, Size};
+use crate::cluster::ClusterOptions;
+
+#[derive(Clone, Copy, Debug, clap::Subcommand)]
+pub enum Scenario {
+    /// kill -9 of the node with the most streams.
+    Kill,
+    /// That node pauses and resumes, and then pauses until its log has been collected.
+    Zombie,
+    /// A recovering node is killed or paused at each step, and one pauses inside a SQL call.
+    SealerDies,
+    /// Half of the nodes are killed at once, and then all of them.
+    MassFailure,
+    /// Each node in turn gets SIGTERM and is started again. No client may see an error.
+    RollingRestart,
+    /// All of a node's streams change epoch at once, and then commands pour into the log.
+    EpochBurst,
+    /// A node is cut from its peers, from SQL and from the store, both ways and one way.
+    Partition,
+    /// PostgreSQL is killed for a while. Service goes on, and nobody is sealed.
+    SqlOutage,
+    /// An older or an empty database is refused, and destroys nothing.
+    SqlStale,
+    /// The store fails, throttles, hangs, vanishes, tears, flips bits and loses objects.
+    BadStore,
+    /// Five times what a node can take, and readers that never read.
+    Overload,
+    /// A seeded mix of faults, some of them at once.
+    Random(random::Random),
+}
+
+impl Scenario {
+    pub fn all() -> [Self; 12] {
+        use Scenario::*;
+        [
+            Kill,
+            Zombie,
+            SealerDies,
+            MassFailure,
+            RollingRestart,
+            EpochBurst,
+            Partition,
+            SqlOutage,
+            SqlStale,
+            BadStore,
+            Overload,
+            Random(Default::default()),
+        ]
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::Zombie => "zombie",
+            Self::SealerDies => "sealer-dies",
+            Self::MassFailure => "mass-failure",
+            Self::RollingRestart => "rolling-restart",
+            Self::EpochBurst => "epoch-burst",
+            Self::Partition => "partition",
+            Self::SqlOutage => "sql-outage",
+            Self::SqlStale => "sql-stale",
+            Self::BadStore => "bad-store",
+            Self::Overload => "overload",
+            Self::Random(_) => "random",
+        }
+    }
+
+    /// Fails only if the scenario could not be set up. What it found is in the report.
+    pub async fn run(self, size: Size, logs: Option<&Path>) -> Result<Report> {
+        let options = ClusterOptions {
+            nodes: 4,
+            node_flags: self.node_flags(size).split(' ').map(str::to_owned).collect(),
+            cuttable: matches!(self, Self::SealerDies | Self::Partition | Self::Random(_)),
+            log_dir: logs.map(|dir| dir.join(self.name())),
+            ..ClusterOptions::default()
+        };
+        let mut mix: Mix = size.mix();
+        if let Self::Kill | Self::Zombie | Self::Partition | Self::RollingRestart = self {
+            mix.cold_streams = size.pick(mix.cold_streams, 500_000 * options.nodes as u64);
+        }
+        let mut trial = Trial::start(options, size, mix).await?;
+        let outcome = self.play(&mut trial, mix).await;
+        trial.finish(self.name(), outcome).await
+    }
+
+    fn node_flags(self, size: Size) -> String {
+        match self {
+            Self::Overload => format!("--threads 2 --memory {}MiB", overload::MEMORY_MIB),
+            _ => size.pick("--threads 2 --memory 1GiB", "--threads 4 --memory 4GiB").to_owned(),
+        }
+    }
+
+    async fn play(self, trial: &mut Trial, mix: Mix) -> Result<()> {
+        if !matches!(self, Self::EpochBurst) {
+            trial.be_quiet().await;
+        }
+        if let Self::Kill | Self::Zombie = self {
+            let streams = trial.largest_owner().await?.1 * mix.cold_streams as f64;
+            trial.story.figures.insert("streams_on_the_victim", streams.round());
+        }
+        match self {
+            Self::Kill => nodes::kill(trial).await,
+            Self::Zombie => nodes::zombie(trial).await,
+            Self::SealerDies => sealer::dies(trial).await,
+            Self::MassFailure => nodes::mass_failure(trial).await,
+            Self::RollingRestart => nodes::rolling_restart(trial).await,
+            Self::EpochBurst => burst::epoch_burst(trial).await,
+            Self::Partition => nodes::partition(trial).await,
+            Self::SqlOutage => database::outage(trial).await,
+            Self::SqlStale => database::stale(trial).await,
+            Self::BadStore => bad_store::play(trial).await,
+            Self::Overload => overload::play(trial).await,
+            Self::Random(random) => random.play(trial).await,
+        }
+    }
+}

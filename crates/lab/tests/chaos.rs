@@ -1,0 +1,32 @@
+//! Every chaos scenario at its small size: real processes, real faults, and a checked history.
+
+use freshet_lab::chaos::{Scenario, Size};
+
+async fn passes(scenario: Scenario) {
+    let report = scenario.run(Size::Small, None).await.unwrap();
+    assert!(report.has_passed(), "{report}");
+}
+
+macro_rules! scenarios {
+    ($($promise:ident: $scenario:expr,)*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $promise() {
+            passes($scenario).await;
+        }
+    )*};
+}
+
+scenarios! {
+    a_killed_node_loses_nothing: Scenario::Kill,
+    a_node_that_wakes_from_a_pause_tells_no_lies: Scenario::Zombie,
+    a_recovery_outlives_its_sealer: Scenario::SealerDies,
+    the_death_of_every_node_loses_nothing: Scenario::MassFailure,
+    a_rolling_restart_shows_clients_no_error: Scenario::RollingRestart,
+    many_streams_change_epoch_at_once_and_lose_nothing: Scenario::EpochBurst,
+    a_node_that_is_cut_off_gives_way: Scenario::Partition,
+    service_goes_on_without_the_database: Scenario::SqlOutage,
+    a_stale_database_is_refused_and_destroys_nothing: Scenario::SqlStale,
+    a_bad_store_gives_right_answers_or_clear_errors: Scenario::BadStore,
+    overload_is_refused_within_the_memory_budget: Scenario::Overload,
+    a_mix_of_faults_breaks_no_promise: Scenario::Random(Default::default()),
+}
