@@ -60,6 +60,7 @@ impl Handler for Door {
         let (route, upload) = (route(&head), Upload::new(&head, body));
         // A cached read may be handed to a browser, whoever fetched it first.
         let for_browsers = head.method == Method::GET || head.headers.contains_key(ORIGIN);
+        let is_head = head.method == Method::HEAD;
         async move {
             let Door(node) = link.handler();
             let reply = match route {
@@ -70,6 +71,8 @@ impl Handler for Door {
                 Err(problem) => Err(upload.refuse(problem).await),
             };
             let reply = reply.unwrap_or_else(Reply::from);
+            // hyper would send a refusal's words over HTTP/2, where clients take them for an error.
+            let reply = if is_head { reply.content(Content::default()) } else { reply };
             if for_browsers { open_to_browsers(reply) } else { reply }.into()
         }
     }
