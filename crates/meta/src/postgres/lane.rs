@@ -1,10 +1,12 @@
 //! One connection, used by one call at a time and kept only if that call ends well.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
+use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row, SimpleQueryMessage};
@@ -14,6 +16,9 @@ use crate::{Answered, Unavailable};
 
 pub struct Lane {
     server: Arc<Server>,
+    /// Sockets belong to this runtime whoever opens them. A caller's own may have no I/O, or be
+    /// too busy to look after a connection that others will use.
+    runtime: Handle,
     /// A call takes the connection out. If the call fails or is dropped, so is the socket.
     idle: Mutex<Option<Connection>>,
 }
@@ -26,7 +31,7 @@ struct Connection {
 
 impl Lane {
     pub fn new(server: Arc<Server>) -> Self {
-        Self { server, idle: Mutex::default() }
+        Self { server, runtime: Handle::current(), idle: Mutex::default() }
     }
 
     /// Runs a statement that takes no lock but a reader's.
@@ -68,7 +73,12 @@ impl Lane {
     }
 
     async fn connect(&self) -> Result<Connection, Error> {
-        let (client, driver) = self.server.config.connect(self.server.tls.clone()).await?;
+        let mut connecting = pin!(self.server.config.connect(self.server.tls.clone()));
+        let connected = poll_fn(|context| {
+            let _runtime = self.runtime.enter();
+            connecting.as_mut().poll(context)
+        });
+        let (client, driver) = connected.await?;
         Ok(Connection { client, driver: driver.boxed() })
     }
 }
