@@ -26,7 +26,10 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
 
     let run = story.phases.first().map_or(0, |&(_, start)| start)..end;
     let available = without(run.clone(), story.excused.iter().cloned());
-    let (mut timed, mut untouched, mut slowest_delivery) = (Vec::new(), Vec::new(), 0);
+    // What is under way when an excuse begins belongs to neither phase.
+    let onsets = Vec::from_iter(story.excused.iter().map(|it| it.start..it.start));
+    let (mut timed, mut untouched) = (Vec::new(), Vec::new());
+    let (mut longest_outage, mut slowest_delivery) = (0, 0);
     for attempts in by_stream(attempts) {
         let handoffs = handoffs(&attempts);
         let through_well = attempts.iter().filter(|attempt| !is_through_hurt(attempt, &story));
@@ -34,9 +37,11 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
         let healthy = without(run.clone(), story.excused.iter().chain(&handoffs).cloned());
         let timing = history::check_timing(&ops, &healthy, &available);
         slowest_delivery = slowest_delivery.max(timing.slowest_delivery);
+        longest_outage = longest_outage.max(timing.longest_outage);
         breaches.extend(timing.breaches);
         let spans = ops.iter().filter(|op| is_measured(op)).map(|op| op.start..op.end);
-        untouched.extend(spans.filter(|span| !handoffs.iter().any(|it| overlap(it, span))));
+        let touches = || handoffs.iter().chain(&onsets);
+        untouched.extend(spans.filter(|span| !touches().any(|it| overlap(it, span))));
         timed.extend(ops.into_iter().filter(|op| !matches!(op.request, Request::Tail { .. })));
     }
     timed.sort_by_key(|op| op.start);
@@ -45,7 +50,10 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
     let phase = |(name, stretch): (&str, Stretch)| {
         let ops = within(&timed, &stretch, |op| op.start);
         let appends = within(&untouched, &stretch, |span| span.start);
-        let outage = history::check_timing(ops, &[], std::slice::from_ref(&run)).longest_outage;
+        let lead_in = stretch.start.saturating_sub(OUTAGE_LIMIT)..stretch.end;
+        let reaching_in = within(&timed, &lead_in, |op| op.start);
+        let window = std::slice::from_ref(&stretch);
+        let outage = history::check_timing(reaching_in, &[], window).longest_outage;
         Phase {
             name: name.to_owned(),
             start_s: seconds(stretch.start),
@@ -65,7 +73,7 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
     Report {
         scenario: scenario.to_owned(),
         operations: attempts.len(),
-        longest_unavailable_s: faults.clone().map(|it| it.unavailable_s).fold(0.0, f64::max),
+        longest_unavailable_s: seconds(longest_outage),
         slowest_delivery_s: seconds(slowest_delivery),
         quiet_p99_ms: quiet.first().and_then(|phase| phase.untouched_p99_ms),
         untouched_worst_second_p99_ms: faults

@@ -35,6 +35,7 @@ pub struct Phase {
     pub start_s: f64,
     /// The promises about time did not apply when it began.
     pub is_excused: bool,
+    /// Of a longer outage, only the part within this phase.
     pub unavailable_s: f64,
     pub failed_requests: usize,
     pub untouched_p99_ms: Option<f64>,
