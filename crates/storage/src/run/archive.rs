@@ -15,6 +15,7 @@ use futures::future::{BoxFuture, Shared, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::room::ReadingRoom;
 use super::{BlockRef, Index, Manifest, Row, Table, Written};
 use crate::{Bucket, ReadError};
 
@@ -42,8 +43,7 @@ pub struct Archive {
     blocks: Cache<Bytes>,
     fresh: Mutex<Fresh>,
     gets: Arc<Semaphore>,
-    /// A permit for each KiB that a reader is waiting for.
-    pub(super) reading: Semaphore,
+    pub(super) reading: ReadingRoom,
 }
 
 /// A value that is cached from the moment that it is asked for.
@@ -121,7 +121,7 @@ impl Archive {
     pub fn new(bucket: Bucket, sizes: CacheSizes) -> Self {
         let (indexes, blocks) = (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes));
         let gets = Arc::new(Semaphore::new(PARALLEL_GETS));
-        let reading = Semaphore::new(sizes.reading_bytes >> 10);
+        let reading = ReadingRoom::new(sizes.reading_bytes);
         Self { bucket, sizes, indexes, blocks, fresh: Mutex::default(), gets, reading }
     }
 

@@ -17,6 +17,7 @@ mod index;
 mod manifest;
 mod records;
 mod replay;
+mod room;
 mod scan;
 mod source;
 mod table;

@@ -36,9 +36,9 @@ impl<'a> Replay<'a> {
         extents.retain(|(_, extent)| extent.latest >= self.since);
         let (now, later) = extents.split_at(prefix(&extents, self.bytes));
         let addresses = self.addresses(now);
-        let bytes: usize = now.iter().map(|(_, extent)| extent.block.raw_bytes as usize).sum();
-        let kibibytes = bytes.min(archive.sizes.reading_bytes) >> 10;
-        let _room = archive.reading.acquire_many(kibibytes as u32).await;
+        let block_bytes = now.iter().map(|(_, extent)| extent.block.raw_bytes as usize).sum();
+        let own_bytes = now.iter().map(|(_, extent)| extent.bytes()).sum();
+        let _seat = archive.reading.enter(archive.bucket.host(), own_bytes, block_bytes).await?;
 
         // Finding its first block waiting shows that a reader is working through the stream.
         let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
