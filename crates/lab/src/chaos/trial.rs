@@ -157,9 +157,10 @@ impl Trial {
     }
 
     /// The slots that are left of a node epoch's log.
-    pub async fn log_of(&self, epoch: u64) -> Result<Vec<String>> {
-        let keys = self.objects("log").await?.into_iter().map(|it| it.location.to_string());
-        Ok(keys.filter(|key| key.starts_with(&format!("log/{epoch}-"))).collect())
+    pub async fn log_of(&self, epoch: u64) -> Result<Vec<ObjectMeta>> {
+        let mut slots = self.objects("log").await?;
+        slots.retain(|slot| slot.location.as_ref().starts_with(&format!("log/{epoch}-")));
+        Ok(slots)
     }
 
     /// Judges the run, which the scenario has ended with `outcome`. A failed one keeps its logs.

@@ -64,7 +64,8 @@ async fn damage(trial: &mut Trial) -> Result<()> {
 
     // Not the very end of a log: if that is lost, nothing is left to say that it ever was.
     let inner_slot = async |epoch| {
-        trial.log_of(epoch).await?.into_iter().nth_back(20).context("the log is too short")
+        let slot = trial.log_of(epoch).await?.into_iter().nth_back(20);
+        slot.map(|slot| slot.location.to_string()).context("the log is too short")
     };
     store.lose(&inner_slot(epochs[0]).await?).await?;
     store.flip_bit(&inner_slot(epochs[1]).await?, 200).await?;

@@ -11,8 +11,6 @@ use crate::cluster::Link::{Peers, Sql, Store};
 
 /// Longer than a stream may be unavailable, so that waiting a fault out is no way to pass.
 pub const LASTING: Duration = Duration::from_secs(12);
-/// The slots of a sealed log that are never collected.
-const WINDOW: usize = 32;
 
 pub async fn kill(trial: &mut Trial) -> Result<()> {
     fail_over(trial, "kill -9", Harm::Kill, LASTING).await
@@ -27,7 +25,9 @@ pub async fn zombie(trial: &mut Trial) -> Result<()> {
     trial.phase("pause until the log is collected");
     trial.hurt(victim, Harm::Pause).await?;
     trial.endure(LASTING).await?;
-    let collected = async || Ok((trial.log_of(epoch).await?.len() <= WINDOW).then_some(()));
+    // Of a log that has been collected, only fences are left.
+    let collected =
+        async || Ok(trial.log_of(epoch).await?.iter().all(|slot| slot.size == 0).then_some(()));
     wait_for("the collection of the paused node's log", collected).await?;
     come_back(trial).await
 }
