@@ -144,7 +144,7 @@ fn period(text: &str) -> anyhow::Result<Duration> {
 fn host_and_port(text: &str) -> anyhow::Result<String> {
     match text.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => bail!("give a host and a port, such as 10.0.0.7:4439"),
+        _ => bail!("give a host and a port, such as freshet-7:4439"),
     }
 }
 
@@ -163,8 +163,8 @@ mod tests {
     fn a_node_on_every_interface_is_known_by_its_advertised_host() {
         let line = "freshet --listen 0.0.0.0:80 --peer-listen 0.0.0.0:81";
         assert!(config(line).is_err());
-        let config = config(&format!("{line} --advertise node7:81")).unwrap();
-        assert_eq!((&*config.url, &*config.peer_address), ("http://node7:80", "node7:81"));
+        let config = config(&format!("{line} --advertise freshet-7:81")).unwrap();
+        assert_eq!((&*config.url, &*config.peer_address), ("http://freshet-7:80", "freshet-7:81"));
     }
 
     #[test]

@@ -7,8 +7,15 @@ use std::os::unix::net::{self as unix, UnixDatagram};
 
 use anyhow::{Context, Result};
 
-/// Below 32768, where Linux starts to hand out ports to outgoing connections.
-const CANDIDATES: std::ops::Range<u16> = 10_000..32_768;
+/// Above the ports that `fetch` refuses to connect to.
+const LOWEST: u16 = 10_100;
+
+/// Where Linux starts to hand out ports to outgoing connections.
+fn first_ephemeral() -> Result<u16> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range")?;
+    let first = range.split_whitespace().next().context("the range of local ports is empty")?;
+    Ok(first.parse::<u16>()?.max(LOWEST + 4_000))
+}
 
 /// A free port that no other lab on this machine will pick for as long as this value lives.
 #[derive(Debug)]
@@ -20,7 +27,8 @@ pub struct Port {
 
 impl Port {
     pub fn claim() -> Result<Self> {
-        let found = (0..1000).find_map(|_| Self::try_claim(rand::random_range(CANDIDATES)).ok());
+        let end = first_ephemeral()?;
+        let found = (0..1000).find_map(|_| Self::try_claim(rand::random_range(LOWEST..end)).ok());
         found.context("found no free loopback port")
     }
 
