@@ -133,6 +133,7 @@ impl Owner {
             let now = host.now();
             let idle = (now - last_pass >= config.idle_after / 4).then(|| {
                 last_pass = now;
+                self.base.archive.rest();
                 now.0.checked_sub(config.idle_after).map(Instant)
             });
             for mut stripe in self.streams.each() {

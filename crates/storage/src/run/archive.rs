@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -42,6 +43,8 @@ pub struct Archive {
     indexes: Cache<Arc<Index>>,
     blocks: Cache<Bytes>,
     fresh: Mutex<Fresh>,
+    /// A block has been asked for, or an object written, since the last rest.
+    in_use: AtomicBool,
     gets: Arc<Semaphore>,
     pub(super) reading: ReadingRoom,
 }
@@ -122,7 +125,8 @@ impl Archive {
         let (indexes, blocks) = (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes));
         let gets = Arc::new(Semaphore::new(PARALLEL_GETS));
         let reading = ReadingRoom::new(sizes.reading_bytes);
-        Self { bucket, sizes, indexes, blocks, fresh: Mutex::default(), gets, reading }
+        let (fresh, in_use) = Default::default();
+        Self { bucket, sizes, indexes, blocks, fresh, in_use, gets, reading }
     }
 
     pub fn bucket(&self) -> &Bucket {
@@ -133,9 +137,18 @@ impl Archive {
         self.indexes.0.weight() + self.blocks.0.weight() + self.fresh.lock().bytes as u64
     }
 
+    /// Lets go of all but the filters, if nothing has been used since the last call.
+    pub fn rest(&self) {
+        if !self.in_use.swap(false, Relaxed) {
+            self.blocks.0.clear();
+            *self.fresh.lock() = Fresh::default();
+        }
+    }
+
     /// Keeps at hand what this node has just written.
     pub fn admit(&self, written: &Written) {
         let Written { table, index, object } = written;
+        self.in_use.store(true, Relaxed);
         let ready = futures::future::ok(index.clone()).boxed().shared();
         let _ = ready.clone().now_or_never();
         self.indexes.0.insert((table.object, table.offset), (table.index.raw_bytes, ready));
@@ -223,6 +236,7 @@ impl Archive {
 
     /// Starts fetching those of the blocks that are not cached, with one GET for neighbours.
     pub(super) fn blocks(&self, addresses: &[Address]) -> Vec<Fetch<Bytes>> {
+        self.in_use.store(true, Relaxed);
         let mut fetches = Vec::with_capacity(addresses.len());
         while let [first, rest @ ..] = &addresses[fetches.len()..] {
             if let Some(cached) = self.blocks.get(first.cache_key()) {
