@@ -66,14 +66,24 @@ impl Owner {
         let mut entry = match table.entry(table_hash(hash), is_named, |r| table_hash(r.hash)) {
             Occupied(entry) => entry,
             Vacant(_) if matches!(job.call.errand, Errand::Unfollow) => return,
-            Vacant(entry) => {
-                let mut stream = Stream::new(name.clone());
-                if !self.base.archive.rules_out(&holding.manifest, name, hash) {
-                    stream.loading = Some(Vec::new());
-                    self.base.host.detach(self.clone().load(holding.clone(), name.clone(), hash));
-                }
+            Vacant(entry) if self.base.archive.rules_out(&holding.manifest, name, hash) => {
+                let stream = Stream::new(name.clone());
                 *bytes += stream.bytes();
                 entry.insert(Resident { hash, used: now, stream })
+            }
+            Vacant(entry) => {
+                // The room that their first calls take is all that bounds the number of loads.
+                let Some(job) = self.let_wait(job) else { return };
+                let mut stream = Stream::new(job.call.name.clone());
+                self.base.host.detach(self.clone().load(
+                    holding.clone(),
+                    stream.name.clone(),
+                    hash,
+                ));
+                stream.loading = Some(vec![job]);
+                *bytes += stream.bytes();
+                entry.insert(Resident { hash, used: now, stream });
+                return;
             }
         };
         let Resident { used, stream, .. } = entry.get_mut();

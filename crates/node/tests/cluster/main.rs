@@ -1,5 +1,6 @@
 //! Whole nodes, one situation at a time. The simulation mixes them all.
 
+mod cold;
 mod rig;
 
 use std::time::Duration;
