@@ -99,6 +99,10 @@ impl Bucket {
             // To a write, "not found" means the bucket itself.
             self.store.put(key, body.to_vec(), mode).await.map_err(|error| match error {
                 StoreError::NotFound => StoreError::Failed("the bucket does not exist".to_owned()),
+                // Only a race with another writer of the key, which this one has lost.
+                StoreError::Exists if mode == Put::Overwrite => {
+                    StoreError::Failed("the write met a conflict".to_owned())
+                }
                 other => other,
             })
         };

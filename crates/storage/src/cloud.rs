@@ -12,7 +12,9 @@ use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, GetOptions, ObjectStore, PutMode, RetryConfig};
+use object_store::{
+    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 use tokio::runtime::Handle;
 
 use crate::{Listed, Put, Store, StoreError};
@@ -118,8 +120,20 @@ impl Store for Cloud {
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
         let (objects, path) = (self.objects.clone(), Path::from(key));
+        let start = range.as_ref().map(|range| range.start);
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        self.run(async move { objects.get_opts(&path, options).await?.bytes().await }).await
+        let get = async move {
+            match (objects.get_opts(&path, options).await, start) {
+                // A range that begins past the end fails like an outage, and would be retried for ever.
+                (Err(object_store::Error::Generic { .. }), Some(start))
+                    if objects.head(&path).await.is_ok_and(|object| object.size <= start) =>
+                {
+                    Ok(Bytes::new())
+                }
+                (found, _) => found?.bytes().await,
+            }
+        };
+        self.run(get).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {

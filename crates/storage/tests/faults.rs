@@ -1,0 +1,64 @@
+//! Odd answers from the store, and what must not be concluded from them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::{LogPosition, NodeEpoch};
+use freshet_host::{Host, RealMachine};
+use freshet_storage::mark::{Manifests, Mark};
+use freshet_storage::{Bucket, Cloud, Listed, Put, Store, StoreError};
+use parking_lot::Mutex;
+
+const MARK: Mark = Mark { cluster: 1, node: NodeEpoch(2), commits: 3, position: LogPosition(4) };
+
+/// A store whose writes are first put to `.1`, which may change or refuse them.
+struct Quirky<F>(Cloud, F);
+
+#[async_trait]
+impl<F: Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static> Store for Quirky<F> {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        self.0.put(key, body, self.1(mode)?).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.0.get(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        self.0.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.0.delete(keys).await
+    }
+}
+
+fn bucket(quirk: impl Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static) -> Bucket {
+    let store = Arc::new(Quirky(Cloud::in_memory(), quirk));
+    Bucket::new(store, Host::new(RealMachine::on_current_runtime()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_is_saved_although_its_first_write_meets_a_conflict() {
+    let conflict = Mutex::new(Some(StoreError::Exists));
+    let bucket = bucket(move |mode| conflict.lock().take().map_or(Ok(mode), Err));
+    MARK.save(&bucket, &Manifests::default()).await;
+    assert_eq!(Mark::list(&bucket).await, [MARK]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_ignores_conditions_is_found_out() {
+    let bucket = bucket(|_| Ok(Put::Overwrite));
+    MARK.save(&bucket, &Manifests::default()).await;
+    assert!(!MARK.is_safe_from_overwriting(&bucket).await);
+}
+
+#[tokio::test]
+async fn an_object_that_has_lost_its_end_reads_short_and_not_as_an_outage() {
+    let store = Cloud::in_memory();
+    store.put("runs/1.1", vec![Bytes::from("stump")], Put::Overwrite).await.unwrap();
+    assert_eq!(store.get("runs/1.1", Some(3..9)).await, Ok(Bytes::from("mp")));
+    assert_eq!(store.get("runs/1.1", Some(5..9)).await, Ok(Bytes::new()));
+}
