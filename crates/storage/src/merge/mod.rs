@@ -50,7 +50,7 @@ pub struct Merged {
 #[expect(clippy::large_enum_variant, reason = "nearly every stream is the large variant")]
 enum Waiting {
     Ready(Stream),
-    Spilling { bytes: usize, task: Task<Result<spill::Spilled, ReadError>> },
+    Spilling(Task<Result<spill::Spilled, ReadError>>),
 }
 
 struct Output<'a> {
@@ -72,43 +72,48 @@ impl Merge {
             forgotten: self.inputs[0].tables()[0].forgotten,
             merged: Merged::default(),
         };
-        let (mut waiting, mut spills, mut spill_bytes) = (VecDeque::new(), 0, 0);
+        let (mut waiting, mut spills, mut held_bytes) = (VecDeque::new(), 0, 0);
         loop {
             let stream = scan.next().await?;
             let done = stream.is_none();
-            match stream.map(|mut stream| (spill::plan(self, &mut stream), stream)) {
-                Some((Some(rewritten), stream)) => {
-                    let spill = Spill::new(self, stream, rewritten);
-                    let bytes = spill.bytes();
-                    (spills, spill_bytes) = (spills + 1, spill_bytes + bytes);
-                    waiting.push_back(Waiting::Spilling {
-                        bytes,
-                        task: host.spawn(Lane::Spare, spill.run()),
-                    });
-                }
-                Some((None, stream)) => waiting.push_back(Waiting::Ready(stream)),
-                None => {}
+            if let Some(stream) = stream {
+                let (bytes, next) = self.start(stream);
+                spills += usize::from(matches!(next, Waiting::Spilling(_)));
+                held_bytes += bytes;
+                waiting.push_back((bytes, next));
             }
             loop {
                 let crowded = waiting.len() > WAITING_STREAMS
                     || spills > PARALLEL_SPILLS
-                    || spill_bytes > 4 * self.sizes.object_bytes;
-                let due = |next: &mut Waiting| done || crowded || matches!(next, Waiting::Ready(_));
-                match waiting.pop_front_if(due) {
-                    Some(Waiting::Ready(stream)) => output.add(stream).await?,
-                    Some(Waiting::Spilling { bytes, task }) => {
-                        (spills, spill_bytes) = (spills - 1, spill_bytes - bytes);
+                    || held_bytes > 4 * self.sizes.object_bytes;
+                let due = |(_, next): &mut _| done || crowded || matches!(next, Waiting::Ready(_));
+                let Some((bytes, next)) = waiting.pop_front_if(due) else { break };
+                held_bytes -= bytes;
+                match next {
+                    Waiting::Ready(stream) => output.add(stream).await?,
+                    Waiting::Spilling(task) => {
+                        spills -= 1;
                         let spilled = task.await?;
                         output.merged.created.extend(spilled.created);
                         output.add(spilled.stream).await?;
                     }
-                    None => break,
                 }
             }
             if done {
                 return Ok(output.finish().await);
             }
         }
+    }
+
+    /// Also says how much the stream holds in memory while it waits. Even one that has nothing to
+    /// upload keeps the tables that its records are in.
+    fn start(&self, mut stream: Stream) -> (usize, Waiting) {
+        let Some(rewritten) = spill::plan(self, &mut stream) else {
+            let in_tables = stream.sources.iter().filter(|source| source.block.is_some());
+            return (in_tables.map(|source| source.extent.bytes()).sum(), Waiting::Ready(stream));
+        };
+        let (spill, host) = (Spill::new(self, stream, rewritten), self.archive.bucket().host());
+        (spill.bytes(), Waiting::Spilling(host.spawn(Lane::Spare, spill.run())))
     }
 }
 
