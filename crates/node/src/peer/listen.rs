@@ -68,8 +68,8 @@ async fn serve(
     // The relay will send again what it sent on its last link. If that link's calls could still
     // come in after those, a change could be made twice.
     let turn = Arc::<Turn>::default();
-    let earlier = latest.lock().insert(process, turn.clone());
-    if let Some(earlier) = earlier {
+    // `latest` stays locked, so that a third link cannot start while the second waits for the first.
+    if let Some(earlier) = latest.lock().insert(process, turn.clone()) {
         let _not_now = earlier.taking_calls.lock();
         earlier.outbox.close();
     }
