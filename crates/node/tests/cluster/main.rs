@@ -2,6 +2,7 @@
 
 mod cold;
 mod rig;
+mod stress;
 
 use std::time::Duration;
 
