@@ -32,7 +32,7 @@ impl ProducerId {
 }
 
 /// Names one append for good: the counter starts at 0 in each of the producer's epochs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     pub producer: ProducerId,
     pub epoch: u64,

@@ -133,7 +133,7 @@ impl Owner {
         let mut next = Some(job);
         while let Some(job) = next {
             self.decide(holding, stream, job);
-            next = stream.take_early_append();
+            next = stream.early.take_ready(&stream.head);
         }
     }
 
@@ -178,9 +178,10 @@ impl Owner {
             }
             Decision::Early(append, _) => {
                 drop(batch);
+                let stamp = append.stamp.clone().expect("only a stamped append can be early");
                 let call =
                     Call { id, name, epoch, first_sent, errand: Errand::Do(Op::Append(append)) };
-                self.set_aside(stream, Job { call, reply, patient });
+                self.set_aside(stream, stamp, Job { call, reply, patient });
             }
         }
     }

@@ -1,11 +1,12 @@
 //! Appends that have overtaken their predecessors, as pipelined ones do. Refusing them would turn
 //! a burst into stop-and-wait at the store's latency, so they wait a little.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_core::stream::{Append, Head, Op};
+use freshet_core::stream::{Head, Stamp};
 use freshet_core::{StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use parking_lot::Mutex;
@@ -14,22 +15,28 @@ use tokio::sync::Notify;
 use super::Owner;
 use super::accept::Job;
 use super::streams::Stream;
-use crate::peer::wire::Errand;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const MOST_PER_STREAM: usize = 4096;
 
-pub(super) struct EarlyAppend {
-    pub job: Job,
+/// One stream's, in each producer's order. A busy stream may have hundreds behind one slow request.
+#[derive(Default)]
+pub(super) struct EarlyAppends(BTreeMap<Place, Box<EarlyAppend>>);
+
+/// A stamp, and a number that tells its copies apart.
+type Place = (Stamp, u64);
+
+struct EarlyAppend {
+    job: Job,
     /// The stream that it waits on. If that goes, so does the reason to wait.
     stream: Option<StreamId>,
-    deadline: Instant,
 }
 
-/// The streams that have had early appends, in the order in which those fall due.
+/// Every append that has been early, in the order in which they fall due.
 #[derive(Default)]
 pub(super) struct Deadlines {
-    due: Mutex<VecDeque<(Instant, StreamName)>>,
+    due: Mutex<VecDeque<(Instant, StreamName, Place)>>,
+    count: AtomicU64,
     added: Notify,
 }
 
@@ -37,33 +44,47 @@ fn existing(head: &Head) -> Option<StreamId> {
     head.settings().map(|_| head.id)
 }
 
-impl Stream {
-    /// An early append that has nothing to wait for any more.
-    pub fn take_early_append(&mut self) -> Option<Job> {
-        let at = self.early.iter().position(|early| match &early.job.call.errand {
-            Errand::Do(Op::Append(Append { stamp: Some(stamp), .. })) => {
-                early.stream != existing(&self.head) || !self.head.awaits_predecessor_of(stamp)
-            }
-            _ => unreachable!("only a stamped append can be early"),
-        })?;
-        let job = self.early.remove(at).job;
-        if self.early.is_empty() {
-            self.early.shrink_to_fit();
+impl EarlyAppends {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn into_jobs(self) -> impl Iterator<Item = Job> {
+        self.0.into_values().map(|early| early.job)
+    }
+
+    /// One that has nothing to wait for any more. Only each producer's first can be such.
+    pub fn take_ready(&mut self, head: &Head) -> Option<Job> {
+        let (mut place, mut early) = self.0.first_key_value()?;
+        while early.stream == existing(head) && head.awaits_predecessor_of(&place.0) {
+            let last = Stamp { epoch: u64::MAX, counter: u64::MAX, ..place.0.clone() };
+            (place, early) = self.0.range((last, u64::MAX)..).next()?;
         }
-        Some(job)
+        self.take(&place.clone())
+    }
+
+    fn take(&mut self, place: &Place) -> Option<Job> {
+        let early = self.0.remove(place)?;
+        if self.0.is_empty() {
+            // An emptied tree would keep its last node.
+            self.0.clear();
+        }
+        Some(early.job)
     }
 }
 
 impl Owner {
-    pub(super) fn set_aside(&self, stream: &mut Stream, job: Job) {
-        if stream.early.len() >= MOST_PER_STREAM {
+    pub(super) fn set_aside(&self, stream: &mut Stream, stamp: Stamp, job: Job) {
+        if stream.early.0.len() >= MOST_PER_STREAM {
             return self.overloaded(job.reply);
         }
         let Some(job) = self.let_wait(job) else { return };
         self.base.host.note(Event::AppendWaited);
+        let place = (stamp, self.early.count.fetch_add(1, Relaxed));
+        let early = EarlyAppend { job, stream: existing(&stream.head) };
+        stream.early.0.insert(place.clone(), Box::new(early));
         let deadline = self.base.host.now() + PATIENCE;
-        stream.early.push(EarlyAppend { job, stream: existing(&stream.head), deadline });
-        self.early.due.lock().push_back((deadline, stream.name.clone()));
+        self.early.due.lock().push_back((deadline, stream.name.clone(), place));
         self.early.added.notify_one();
     }
 
@@ -71,20 +92,18 @@ impl Owner {
         let host = &self.base.host;
         loop {
             let next = self.early.due.lock().pop_front();
-            let Some((deadline, name)) = next else {
+            let Some((deadline, name, place)) = next else {
                 self.early.added.notified().await;
                 continue;
             };
             if deadline > host.now() {
-                host.sleep(deadline - host.now() + PATIENCE / 16).await;
+                host.sleep(deadline - host.now()).await;
             }
             let hash = self.base.hash(&name);
             let stripe = &mut *self.streams.lock(hash);
-            let Some(stream) = stripe.find(&name, hash) else { continue };
-            let overdue: Vec<_> =
-                stream.early.extract_if(.., |early| early.deadline <= deadline).collect();
-            for early in overdue {
-                self.take_up(stripe, Job { patient: false, ..early.job });
+            if let Some(job) = stripe.find(&name, hash).and_then(|stream| stream.early.take(&place))
+            {
+                self.take_up(stripe, Job { patient: false, ..job });
             }
         }
     }

@@ -173,7 +173,7 @@ impl Owner {
             drop(stripe);
             for stream in gone.into_iter().map(|resident| resident.stream) {
                 stream.tell_followers(&Update::Ended);
-                let early = stream.early.into_iter().map(|early| early.job);
+                let early = stream.early.into_jobs();
                 stream.loading.into_iter().flatten().chain(early).for_each(Job::turn_back);
             }
         }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::Owner;
 use super::accept::Job;
-use super::early::EarlyAppend;
+use super::early::EarlyAppends;
 use super::holdings::Holdings;
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Update};
@@ -50,7 +50,7 @@ pub(super) struct Stream {
     pub followers: SmallVec<[Caller; 1]>,
     /// The calls that wait for the head, if that is still being loaded.
     pub loading: Option<Vec<Job>>,
-    pub early: Vec<EarlyAppend>,
+    pub early: EarlyAppends,
 }
 
 impl Stream {
