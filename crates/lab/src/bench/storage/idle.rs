@@ -43,7 +43,9 @@ pub struct IdleOptions {
 pub async fn run(IdleOptions { streams, samples, watch, rig }: IdleOptions) -> Result<()> {
     ensure!(streams >= 11 * samples, "create at least 11 streams for each of --samples");
     rig.run(async |rig| {
-        let (idle, histories) = (Shelf::new("idle", rig.seed), Shelf::new("history", rig.seed));
+        let idle = Shelf::new("idle", rig.seed);
+        let [histories, new] =
+            ["history", "new"].map(|kind| Shelf::new(kind, rig.seed).spaced(streams / samples));
         let replacements = REPLACEMENTS.max(rig.nodes);
         let ready_when_empty = rig.replace_nodes(replacements).await?;
         let empty_bytes: u64 = rig.resident_bytes()?.iter().sum();
@@ -67,7 +69,7 @@ pub async fn run(IdleOptions { streams, samples, watch, rig }: IdleOptions) -> R
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(rig.seed);
         let chosen = index::sample(&mut rng, streams as usize, 11 * samples as usize).into_vec();
         let (to_wake, to_read) = chosen.split_at(samples as usize);
-        time_calls(rig, idle, to_wake, histories).await?;
+        time_calls(rig, [idle, histories, new], to_wake).await?;
         rig.settle().await?;
         note_memory(rig, "per_stream_on_new_nodes", empty_bytes, streams).await?;
 
@@ -146,8 +148,12 @@ async fn fill(rig: &Rig, idle: Shelf, streams: u64, histories: Shelf, count: u64
 }
 
 /// Times each kind of call beside the one that it is compared with, all at once.
-async fn time_calls(rig: &mut Rig, idle: Shelf, cold: &[usize], histories: Shelf) -> Result<()> {
-    let (warm, new) = (Shelf::new("warm", rig.seed), Shelf::new("new", rig.seed));
+async fn time_calls(
+    rig: &mut Rig,
+    [idle, histories, new]: [Shelf; 3],
+    cold: &[usize],
+) -> Result<()> {
+    let warm = Shelf::new("warm", rig.seed);
     let (client, samples) = (&rig.client, cold.len() as u64);
     write(client, (0..WARM_STREAMS).map(|stream| warm.create(stream, 0, Expiry::Never))).await?;
     rig.store.prepare_bare_gets().await?;

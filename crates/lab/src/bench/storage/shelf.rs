@@ -15,18 +15,27 @@ use crate::load::{Content, Sizes};
 pub struct Shelf {
     kind: &'static str,
     seed: u64,
+    spacing: u64,
 }
 
 impl Shelf {
     pub fn new(kind: &'static str, seed: u64) -> Self {
         Self {
             kind,
+            spacing: 1,
             seed: kind.bytes().fold(seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte)),
         }
     }
 
+    /// Puts the names this far apart among another shelf's. Neighbours in a run share blocks, and
+    /// so would warm each other.
+    pub fn spaced(self, spacing: u64) -> Self {
+        Self { spacing, ..self }
+    }
+
     pub fn name(self, stream: u64) -> StreamName {
-        StreamName::new(&format!("{}/{stream}", self.kind)).expect("a word and a number")
+        StreamName::new(&format!("{}/{}", stream * self.spacing, self.kind))
+            .expect("a number and a word")
     }
 
     pub fn content(self, stream: u64) -> Content {
