@@ -14,6 +14,8 @@ pub struct Config {
     pub weight: u16,
     pub memory_bytes: usize,
     pub log_puts_per_s: u32,
+    /// Shared evenly among the nodes that have weight.
+    pub cluster_log_puts_per_s: Option<u32>,
     pub checkpoint_every: Duration,
     pub stream_object_bytes: usize,
     pub reclaim_within: Duration,
@@ -47,6 +49,7 @@ impl Default for Config {
             weight: 1,
             memory_bytes: 2 << 30,
             log_puts_per_s: 50,
+            cluster_log_puts_per_s: None,
             checkpoint_every: Duration::from_secs(5),
             stream_object_bytes: 256 << 10,
             reclaim_within: 24 * HOUR,

@@ -19,11 +19,13 @@ use crate::peer::wire::Update;
 /// carry one that has been out for this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 
+/// No cap on the bill is worth more than this: readers are promised their records within 2 s.
+const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+
 impl Owner {
     /// Returns when the log can take no more.
     pub(super) async fn write_log(self: Arc<Self>) {
         let (host, config, log) = (&self.base.host, &self.base.config, self.log_id());
-        let interval = Duration::from_secs(1) / config.log_puts_per_s.max(1);
         let mut window = Window::new(log, config.tuning.carry_bytes);
         let mut pending = VecDeque::<(Instant, Batch)>::new();
         let mut writes = FuturesUnordered::new();
@@ -55,6 +57,7 @@ impl Owner {
                 pending.push_back((now, batch));
                 self.log.waiting_since.lock().get_or_insert(now);
                 // Timers fire late. Counting from when this cut was due keeps the rate all the same.
+                let interval = self.cut_interval();
                 next_cut = (next_cut + interval).max(now + interval * 3 / 4);
                 continue;
             }
@@ -81,6 +84,15 @@ impl Owner {
                 () = self.log.begun.notified() => {}
             }
         }
+    }
+
+    fn cut_interval(&self) -> Duration {
+        let config = &self.base.config;
+        let own = Duration::from_secs(1) / config.log_puts_per_s.max(1);
+        let Some(cap) = config.cluster_log_puts_per_s else { return own };
+        let writers =
+            self.base.follower.peek(|map| map.live().filter(|(_, m)| m.weight > 0).count());
+        own.max((Duration::from_secs(writers as u64) / cap.max(1)).min(LONGEST_INTERVAL))
     }
 
     fn announce(&self, batch: Batch) {
