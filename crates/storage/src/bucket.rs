@@ -15,6 +15,7 @@ use crate::{Lease, Listed, Put, Store, StoreError, keys};
 
 /// A reader that has had nothing but failures for this long is told so.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
+const LISTING_OVERDUE: Duration = Duration::from_secs(3);
 /// Bits can flip on the way, too. Only bytes that are wrong this often are wrong at rest.
 pub(crate) const READS_BEFORE_DAMAGE: usize = 4;
 /// One GET in this many is slow enough to be sent again.
@@ -192,10 +193,20 @@ impl Bucket {
     }
 
     pub(crate) async fn list(&self, folder: &str, keys: Range<&str>) -> Vec<Listed> {
+        // A listing may have any number of pages, so one line of attempts has no ceiling on its
+        // time. The other has, lest a short listing wait that long for a request that was lost.
+        let patient = self.list_within(folder, keys.clone(), 14);
+        let brisk = async {
+            self.host.sleep(LISTING_OVERDUE).await;
+            self.list_within(folder, keys.clone(), 2).await
+        };
+        select(pin!(patient), pin!(brisk)).await.factor_first().0
+    }
+
+    async fn list_within(&self, folder: &str, keys: Range<&str>, doublings: u32) -> Vec<Listed> {
         let mut backoff = Backoff::new(&self.host, "a listing");
         loop {
-            // A listing may have any number of pages, so its time limit has no ceiling.
-            let bytes = (1 << backoff.failures().min(14)) * 4_000_000;
+            let bytes = (1 << backoff.failures().min(doublings)) * 4_000_000;
             match self.attempt(bytes, 0, self.store.list(folder, keys.clone())).await {
                 Ok(listed) => return listed,
                 Err(error) => backoff.wait(error).await,
