@@ -237,13 +237,19 @@ impl Life {
             window: config.tuning.window,
             sealed: false,
         };
-        let epoch = base.catalog.join(member).await;
+        let epoch = base.catalog.join(member.clone()).await;
         self.relay.links.set_own_epoch(epoch);
         self.relay.drop_links(|node| node == epoch);
         let owner = Owner::new(base.clone(), epoch);
         let watch = Watch::new(self.relay.clone(), owner.clone());
         let _beats = base.host.spawn(Lane::Live, watch.clone().keep_beating(probation));
-        base.follower.reach(LogPosition(epoch.0)).await;
+        let map = base.follower.reach(LogPosition(epoch.0)).await;
+        if map.members.get(&epoch).is_some_and(|own| own.peer_address != member.peer_address) {
+            return base
+                .brake
+                .pull(Fatal::behind("it has given this node's epoch to another"))
+                .await;
+        }
 
         let (network, listener) = (self.network.clone(), owner.clone());
         let _peers =
