@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, Fingerprint};
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::{HashSeed, LogPosition, NameHash, StreamName};
 use freshet_host::{Host, Network};
@@ -158,6 +158,9 @@ impl Base {
         let ledger = self.catalog.ledger(wanted).await;
         let check = marks.iter().try_for_each(|mark| mark.check(self.identity.cluster, &ledger));
         self.brake.unless(check).await;
+        let furthest = marks.iter().map(|mark| mark.position).max().unwrap_or_default();
+        let map = self.follower.reach(furthest).await;
+        self.brake.unless(marks.iter().try_for_each(|mark| mark.check_lineage(&map))).await;
         ledger
     }
 
@@ -170,6 +173,7 @@ impl Base {
             node: row.node,
             commits: row.commits,
             position,
+            fingerprint: Fingerprint::default(),
         });
         let missing = wanted.filter(|wanted| !marks.iter().any(|mark| mark.covers(wanted)));
         join_all(

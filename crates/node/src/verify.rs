@@ -48,6 +48,7 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
     let listings =
         (Inventory::take(&base.bucket), list_stream_objects(&base.bucket, HashRange::ALL));
     let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
+    base.follower.catch_up().await;
     base.checked_ledger(&inventory.marks, &Wanted::Epochs).await;
     let (map, ledger) = snapshot(base).await;
 

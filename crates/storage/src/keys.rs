@@ -4,7 +4,8 @@
 //! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
-//! marks/{cluster}-{node epoch}-{commits}-{position}   how far the database has been
+//! marks/{cluster}-{node epoch}-{commits}-{position}-{fingerprint}
+//!                                                     how far the database has been
 //! ```
 
 use freshet_core::{BatchNo, NameHash, NodeEpoch, ObjectId, StreamId};

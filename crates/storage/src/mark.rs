@@ -8,6 +8,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use freshet_core::cluster::{ClusterMap, Fingerprint};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NameHash, NodeEpoch};
 use freshet_meta::Ledger;
@@ -21,6 +22,8 @@ pub struct Mark {
     pub node: NodeEpoch,
     pub commits: u64,
     pub position: LogPosition,
+    /// Of the command log up to `position`, which a restored database can reach again by itself.
+    pub fingerprint: Fingerprint,
 }
 
 /// A mark's body: its node's tables by shard, for whoever has to rebuild a lost database.
@@ -47,8 +50,9 @@ pub enum Mismatch {
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cluster, node, commits, position } = *self;
-        write!(f, "{}{cluster:016x}-{node}-{commits:012}-{:012}", keys::MARKS, position.0)
+        let Self { cluster, node, commits, position, fingerprint } = *self;
+        write!(f, "{}{cluster:016x}-{node}-{commits:012}", keys::MARKS)?;
+        write!(f, "-{:012}-{:08x}", position.0, fingerprint.0)
     }
 }
 
@@ -58,7 +62,8 @@ impl Mark {
         let cluster = u64::from_str_radix(parts.next()?, 16).ok()?;
         let mut number = || parts.next()?.parse().ok();
         let (node, commits, position) = (NodeEpoch(number()?), number()?, LogPosition(number()?));
-        Some(Self { cluster, node, commits, position })
+        let fingerprint = Fingerprint(u32::from_str_radix(parts.next()?, 16).ok()?);
+        Some(Self { cluster, node, commits, position, fingerprint })
     }
 
     /// Take the listing before the ledger that it is checked against.
@@ -94,5 +99,11 @@ impl Mark {
         } else {
             Ok(())
         }
+    }
+
+    /// For a map that has reached the mark's position.
+    pub fn check_lineage(&self, map: &ClusterMap) -> Result<(), Mismatch> {
+        let forked = map.has_forked_from(self.position, self.fingerprint);
+        if forked { Err(Mismatch::Behind(self.to_string())) } else { Ok(()) }
     }
 }

@@ -5,13 +5,20 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Host, RealMachine};
 use freshet_storage::mark::{Manifests, Mark};
 use freshet_storage::{Bucket, Cloud, Listed, Put, Store, StoreError};
 use parking_lot::Mutex;
 
-const MARK: Mark = Mark { cluster: 1, node: NodeEpoch(2), commits: 3, position: LogPosition(4) };
+const MARK: Mark = Mark {
+    cluster: 1,
+    node: NodeEpoch(2),
+    commits: 3,
+    position: LogPosition(4),
+    fingerprint: Fingerprint(5),
+};
 
 /// A store whose writes are first put to `.1`, which may change or refuse them.
 struct Quirky<F>(Cloud, F);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::lineage::Lineage;
 use crate::codec::Versioned;
 use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
 
@@ -18,6 +19,7 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeEpoch, Member>,
     /// In order, and covering every hash.
     pub(super) shards: Vec<Shard>,
+    pub(super) lineage: Lineage,
 }
 
 impl Versioned for ClusterMap {
@@ -83,7 +85,12 @@ impl Default for ClusterMap {
         });
         let free = |range| Shard { range, epoch: StreamEpoch(0), tenure: Tenure::Free, plan: None };
         let shards = ranges.into_iter().map(free).collect();
-        Self { position: LogPosition(0), members: BTreeMap::new(), shards }
+        Self {
+            position: LogPosition(0),
+            members: BTreeMap::new(),
+            shards,
+            lineage: Lineage::default(),
+        }
     }
 }
 

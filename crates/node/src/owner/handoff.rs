@@ -9,7 +9,7 @@ use freshet_core::codec::Versioned;
 use freshet_host::Event;
 use freshet_meta::{Commit, Wanted};
 use freshet_storage::run::Manifest;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 
 use super::Owner;
 use super::accept::Job;
@@ -46,8 +46,9 @@ impl Owner {
 
         // If the database forgot this handoff, the last owner's heirs would never see what is
         // written here. So the mark comes first, in the time that the filters take anyway.
+        // The others' marks show whether it has forgotten an earlier one.
         let filters = join_all(manifests.iter().map(|manifest| base.archive.warm(manifest)));
-        join(self.save_mark(), filters).await;
+        join3(self.save_mark(), base.check_marks(), filters).await;
 
         let now = base.host.now();
         self.change_holdings(|holdings| {

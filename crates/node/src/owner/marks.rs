@@ -16,8 +16,10 @@ pub(super) struct Marks {
 impl Owner {
     /// Saves how far this node has seen the database get, and then drops its older mark.
     pub async fn save_mark(&self) -> Mark {
-        let (cluster, position) = (self.base.identity.cluster, self.base.map().position);
-        let mark = Mark { cluster, node: self.epoch, commits: self.commits(), position };
+        let (cluster, map) = (self.base.identity.cluster, self.base.map());
+        let (position, fingerprint) = (map.position, map.fingerprint());
+        let mark =
+            Mark { cluster, node: self.epoch, commits: self.commits(), position, fingerprint };
         if *self.marks.latest.lock() == Some(mark) {
             return mark;
         }

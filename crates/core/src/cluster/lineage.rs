@@ -1,0 +1,69 @@
+//! Tells two command logs apart that have reached the same position by different commands, as
+//! happens when a database goes back to a backup and is then written to.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{ClusterMap, Command};
+use crate::LogPosition;
+use crate::codec::Versioned;
+
+/// Marks are checked at every handoff, so a fork is noticed long before it is this old.
+const REMEMBERED: usize = 1024;
+
+/// A hash of every command up to some position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub u32);
+
+/// The fingerprints of the latest positions, newest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lineage(VecDeque<Fingerprint>);
+
+impl Lineage {
+    pub fn extend(&mut self, command: &Command) {
+        let hash = xxh3_64_with_seed(&command.to_bytes(), self.latest().0.into());
+        self.0.truncate(REMEMBERED - 1);
+        self.0.push_front(Fingerprint(hash as u32));
+    }
+
+    fn latest(&self) -> Fingerprint {
+        self.0.front().copied().unwrap_or_default()
+    }
+}
+
+impl ClusterMap {
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.lineage.latest()
+    }
+
+    /// Whether this map came through `position` by other commands than those of `fingerprint`.
+    pub fn has_forked_from(&self, position: LogPosition, fingerprint: Fingerprint) -> bool {
+        let own = self
+            .position
+            .0
+            .checked_sub(position.0)
+            .and_then(|age| self.lineage.0.get(age as usize));
+        own.is_some_and(|&own| own != fingerprint)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NodeEpoch;
+
+    fn after(sealed: &[u64]) -> ClusterMap {
+        let mut map = ClusterMap::default();
+        sealed.iter().for_each(|&node| map.apply(Command::Seal(NodeEpoch(node))));
+        map
+    }
+
+    #[test]
+    fn a_log_that_grew_back_by_other_commands_has_forked() {
+        let lost = after(&[1, 2, 3]);
+        assert!(!after(&[1, 2, 3, 4]).has_forked_from(lost.position, lost.fingerprint()));
+        assert!(after(&[1, 9, 3, 4]).has_forked_from(lost.position, lost.fingerprint()));
+    }
+}
