@@ -12,7 +12,7 @@ use freshet_storage::wal::Contents;
 
 use crate::cluster::Cluster;
 use crate::tally::{self, Fault};
-use crate::world::executor::sleep;
+use crate::world::executor::{self, sleep};
 use crate::world::{dice, with_flipped_bit};
 
 /// Loses or corrupts some objects.
@@ -48,14 +48,31 @@ fn loss_shows(objects: &BTreeMap<String, Bytes>, key: &str) -> bool {
     )
 }
 
-/// Stops the cluster and starts it on `backup`. If it refuses that, it gets the latest state back,
-/// and then must have lost nothing. Either way, it owes full service afterwards.
-pub async fn restore_while_down(cluster: &Arc<Cluster>, backup: Backup) {
-    let machines = 0..=cluster.plan.machines;
-    machines.clone().for_each(|index| cluster.kill(index));
-    // Requests of the dead can still land, and nobody restores a database within a minute.
+/// A database that has gone back in time.
+pub struct Restored {
+    pub at: Duration,
+    /// What it held before.
+    pub latest: Backup,
+}
+
+pub fn restore(cluster: &Cluster, backup: Backup) -> Restored {
+    tracing::info!(target: "nemesis", "the database is restored");
+    tally::count(Fault::DatabaseRestored);
+    cluster.audit.suspend();
+    let latest = cluster.audit.memory.backup();
+    cluster.audit.memory.restore(backup);
+    Restored { at: executor::now(), latest }
+}
+
+/// Stops the cluster, and waits until no request of the dead can land any more.
+pub async fn shut_down(cluster: &Cluster) {
+    (0..=cluster.plan.machines).for_each(|index| cluster.kill(index));
     sleep(Duration::from_secs(65)).await;
-    let latest = restore(cluster, backup);
+}
+
+/// Starts the cluster on the database as it is. If it refuses that, it gets `latest` back.
+pub async fn start_or_fall_back(cluster: &Arc<Cluster>, latest: Backup) {
+    let machines = 0..=cluster.plan.machines;
     machines.clone().for_each(|index| cluster.start(index));
     sleep(Duration::from_secs(8)).await;
     if cluster.excuse_fatal() {
@@ -63,14 +80,4 @@ pub async fn restore_while_down(cluster: &Arc<Cluster>, backup: Backup) {
         cluster.audit.memory.restore(latest);
         machines.for_each(|index| cluster.start(index));
     }
-}
-
-/// Returns what the database held before.
-pub fn restore(cluster: &Cluster, backup: Backup) -> Backup {
-    tracing::info!(target: "nemesis", "the database is restored");
-    tally::count(Fault::DatabaseRestored);
-    cluster.audit.suspend();
-    let latest = cluster.audit.memory.backup();
-    cluster.audit.memory.restore(backup);
-    latest
 }

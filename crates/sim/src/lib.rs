@@ -9,6 +9,8 @@ mod demands;
 mod disaster;
 mod nemesis;
 mod plan;
+#[cfg(test)]
+mod regressions;
 mod scenario;
 mod tally;
 mod world;
@@ -22,16 +24,21 @@ use parking_lot::Mutex;
 
 pub use tally::{Fault, Tally};
 
+use crate::plan::Plan;
 use crate::world::executor::{self, Process};
 
 /// What a seed reached, or what went wrong in it.
 pub type Verdict = Result<Tally, String>;
 
 pub fn run_seed(seed: u64) -> Verdict {
+    run_plan(seed, Plan::draw)
+}
+
+fn run_plan(seed: u64, plan: impl FnOnce() -> Plan + Send + 'static) -> Verdict {
     // A fresh thread has a fresh executor and dice, and no other seed's traces in any library.
     let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || {
         world::dice::seed(seed);
-        executor::run(scenario::play())
+        executor::run(scenario::play(plan()))
     });
     thread.expect("a thread starts").join().unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<&str>().map(|text| text.to_string());

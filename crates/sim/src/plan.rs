@@ -36,7 +36,7 @@ pub struct Plan {
     pub storm: Duration,
     /// One more may join.
     pub machines: usize,
-    config: Config,
+    pub config: Config,
 
     pub blows: Vec<Fault>,
     pub blow_every_ms: u64,
@@ -72,9 +72,10 @@ impl Plan {
             _ => Plot::RestoreWhileDown,
         };
         let gentle = plot == Plot::Handoffs;
-        let mut blows = vec![dice::pick(nemesis::BLOWS)];
+        let kinds = if gentle { nemesis::SURVIVABLE } else { nemesis::BLOWS };
+        let mut blows = vec![dice::pick(kinds)];
         let share = dice::pick(&[15, 40, 80]);
-        blows.extend(nemesis::BLOWS.iter().filter(|_| dice::percent(share)));
+        blows.extend(kinds.iter().filter(|_| dice::percent(share)));
         // What the design expects of a store on an ordinary day.
         let ordinary = Mishaps { fails_before: 5, fails_after: 5, ..Mishaps::default() };
         Self {

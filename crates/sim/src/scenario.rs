@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_host::Event;
 use freshet_meta::Backup;
 use futures::future::join;
 
 use crate::clients::{Clients, Stream, Workload, micros};
 use crate::cluster::Cluster;
+use crate::disaster::Restored;
 use crate::plan::{Plan, Plot};
 use crate::world::executor::{self, Process, sleep};
 use crate::world::{Mishaps, dice};
@@ -17,8 +19,8 @@ use crate::{Tally, Verdict, demands, disaster, nemesis, tally};
 /// Long enough for a delivery to be overdue.
 const CALM: Duration = Duration::from_secs(3);
 
-pub async fn play() -> Verdict {
-    let cluster = Cluster::new(Plan::draw());
+pub async fn play(plan: Plan) -> Verdict {
+    let cluster = Cluster::new(plan);
     let plan = &cluster.plan;
     tracing::info!("{plan:#?}");
     let workload = Arc::new(Workload {
@@ -36,9 +38,11 @@ pub async fn play() -> Verdict {
     if let Some(breach) = freshet_history::check(&transcript.operations).first() {
         return Err(breach.to_string());
     }
-    if let Some(fatal) = cluster.fatal().filter(|_| plan.plot != Plot::RestoreWhileUp) {
-        return Err(format!("a node stopped: {fatal}"));
-    }
+    let lived = match cluster.fatal() {
+        Some(_) if plan.plot == Plot::RestoreWhileUp => Ok(None),
+        Some(fatal) => return Err(format!("a node stopped: {fatal}")),
+        None => lived,
+    };
     if let Some(damage) = transcript.damage.as_ref().filter(|_| plan.plot.spares_data()) {
         return Err(format!("nothing was damaged, but a client was told: {damage}"));
     }
@@ -62,7 +66,7 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
     let suffered = suffer(workload).await;
     tracing::info!(target: "nemesis", "all is healed");
     (*cluster.weather.store.lock(), *cluster.weather.database.lock()) = <(Mishaps, _)>::default();
-    suffered?;
+    let restored = suffered?;
 
     let mut calm = None;
     if plan.plot.spares_data() {
@@ -70,11 +74,20 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
         let _ = meddler.await;
         calm = Some(executor::now());
     }
+    let refusals = || cluster.events()[&Event::Overloaded];
+    let before = refusals();
     sleep(CALM).await;
+    // Timely delivery is promised by a healthy owner, and one that sheds load is not.
+    calm.take_if(|_| refusals() > before);
     workload.over.store(true, Relaxed);
     let _ = clients.await;
-    if plan.plot == Plot::RestoreWhileUp && cluster.fatal().is_some() {
-        return Ok(None);
+    if let Some(Restored { at, latest }) = restored {
+        // A database that has forgotten a seal tells a former owner that it still is one, and
+        // nothing short of a write for every read could show that up. The records must survive.
+        disaster::shut_down(cluster).await;
+        cluster.excuse_fatal();
+        workload.clients.transcript.lock().doubt_confirmations(at);
+        disaster::start_or_fall_back(cluster, latest).await;
     }
 
     demands::read_back(workload).await?;
@@ -90,7 +103,8 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
     Ok(calm)
 }
 
-async fn suffer(workload: &Arc<Workload>) -> Result<(), String> {
+/// Says so if the database was restored under running nodes.
+async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
     let (cluster, plan) = (&workload.cluster, &workload.cluster.plan);
     let sometime = || sleep(plan.storm / 100 * dice::below(50) as u32);
     let backup = async {
@@ -99,7 +113,7 @@ async fn suffer(workload: &Arc<Workload>) -> Result<(), String> {
     };
     match plan.plot {
         Plot::Storm => nemesis::storm(cluster).await,
-        Plot::Handoffs => return handoffs(workload).await,
+        Plot::Handoffs => handoffs(workload).await?,
         Plot::Damage => {
             let damage = async {
                 sometime().await;
@@ -114,17 +128,18 @@ async fn suffer(workload: &Arc<Workload>) -> Result<(), String> {
             let restore = async {
                 let backup = backup.await;
                 sleep(dice::millis(1..5000)).await;
-                disaster::restore(cluster, backup);
+                disaster::restore(cluster, backup)
             };
-            join(nemesis::storm(cluster), restore).await;
+            return Ok(Some(join(nemesis::storm(cluster), restore).await.1));
         }
         Plot::RestoreWhileDown => {
             let ((), backup) = join(nemesis::storm(cluster), backup).await;
             (*cluster.weather.store.lock(), *cluster.weather.database.lock()) = Default::default();
-            disaster::restore_while_down(cluster, backup).await;
+            disaster::shut_down(cluster).await;
+            disaster::start_or_fall_back(cluster, disaster::restore(cluster, backup).latest).await;
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// One machine at a time fails, and stays so until the others have served every stream.
@@ -133,7 +148,7 @@ async fn handoffs(workload: &Arc<Workload>) -> Result<(), String> {
     while executor::now() < cluster.plan.storm {
         demands::service(workload, None).await?;
         sleep(dice::millis(500..4000)).await;
-        let (fault, victim) = (dice::pick(nemesis::SURVIVABLE), dice::below(cluster.plan.machines));
+        let (fault, victim) = (dice::pick(&cluster.plan.blows), dice::below(cluster.plan.machines));
         let mut served = Ok(());
         let over = async { served = demands::service(workload, Some(victim)).await };
         nemesis::strike(cluster, fault, victim, over).await;

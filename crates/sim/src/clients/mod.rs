@@ -12,7 +12,7 @@ use freshet_core::{Bodies, StreamName};
 use freshet_history::Request;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{Either, select};
+use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 
 pub use transcript::{Transcript, micros};
@@ -52,10 +52,43 @@ impl Clients {
         let place = self.transcript.lock().note(name, executor::now(), request, &UNKNOWN);
         executor::sleep(dice::millis(0..2)).await;
         let (node, name) = (server.node.clone(), name.clone());
+        let asked = op.clone();
         let outcome = serve(server.process, async move { node.call(name, op).await }).await;
         let outcome = outcome.unwrap_or(UNKNOWN);
+        if let (Op::Read(read), Ok(Answer::Read(chunk))) = (asked, &outcome) {
+            self.transcript.lock().check_start(read.from, chunk);
+        }
         self.transcript.lock().settle(place, &outcome);
         outcome
+    }
+
+    /// Submits appends to one node without waiting, as on one connection. They must keep that order.
+    pub async fn pipeline(&self, server: &Server, name: &StreamName, appends: Vec<Op>) {
+        let note = |op| {
+            let mut transcript = self.transcript.lock();
+            let request = transcript.request(op);
+            transcript.note(name, executor::now(), request, &UNKNOWN)
+        };
+        let places: Vec<_> = appends.iter().map(note).collect();
+        let (node, process, sent_to) = (server.node.clone(), server.process, name.clone());
+        let calls = async move {
+            let mut calls = Vec::new();
+            for op in appends {
+                calls.push(node.call(sent_to.clone(), op));
+                process.sleep(dice::millis(0..100)).await;
+            }
+            join_all(calls).await
+        };
+        let mut firsts = Vec::new();
+        for (place, outcome) in
+            places.into_iter().zip(serve(process, calls).await.unwrap_or_default())
+        {
+            self.transcript.lock().settle(place, &outcome);
+            if let Ok(Answer::Appended(ack)) = outcome {
+                firsts.extend(ack.records.map(|records| records.start));
+            }
+        }
+        assert!(firsts.is_sorted(), "appends to {name} overtook each other: {firsts:?}");
     }
 
     /// Follows a stream until it ends or `leave` does, and pauses for `dawdle` after each delivery.

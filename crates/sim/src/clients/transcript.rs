@@ -71,6 +71,20 @@ impl Transcript {
         tracing::debug!(target: "client", "{operation:?}");
     }
 
+    /// Takes back the answers since `since` that wrote nothing to the log, and so rested on the
+    /// database's word that their node was still the owner.
+    pub fn doubt_confirmations(&mut self, since: Duration) {
+        for operation in self.operations.iter_mut().filter(|op| op.end >= micros(since)) {
+            operation.reply = match operation.reply {
+                Reply::Found(_)
+                | Reply::Records { .. }
+                | Reply::Appended { duplicate: true, .. } => Reply::Unknown,
+                Reply::NotFound | Reply::Conflict(_) | Reply::ProducerGap { .. } => Reply::Rejected,
+                _ => continue,
+            };
+        }
+    }
+
     pub fn request(&self, op: &Op) -> Request {
         match op {
             Op::Create(create) => Request::Create {
@@ -154,6 +168,20 @@ impl Transcript {
             }
             Err(Refusal::Unknown) => Reply::Unknown,
         }
+    }
+
+    /// A history knows where a read should begin only if it asked for a number.
+    pub fn check_start(&self, from: Start, Chunk { info, start, spans }: &Chunk) {
+        let is_right = match from {
+            Start::At(seq) => *start == seq,
+            Start::Oldest => *start == info.first,
+            Start::Last(count) => *start == Seq(info.next.0.saturating_sub(count)).max(info.first),
+            Start::Time(since) => {
+                let mut skipped = self.timestamps.range((info.id, info.first)..(info.id, *start));
+                skipped.all(|(_, &at)| at < since) && spans.iter().all(|s| s.timestamp >= since)
+            }
+        };
+        assert!(is_right, "a read of {} from {from:?} began at {start}", info.id);
     }
 
     /// What a chunk shows that a history has no words for.

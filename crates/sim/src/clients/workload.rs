@@ -134,6 +134,14 @@ impl Workload {
     async fn dabble(&self) {
         let stream = self.stream();
         let churned = stream.habit == Habit::Churned;
+        // Only where numbers never start again do they show the order.
+        if matches!(stream.habit, Habit::Kept | Habit::Trimmed)
+            && dice::percent(10)
+            && let Some(server) = self.cluster.any_server()
+        {
+            let appends = (0..dice::scale(2..12)).map(|_| Op::Append(self.append(stream)));
+            return self.clients.pipeline(&server, &stream.name, appends.collect()).await;
+        }
         let op = match dice::below(100) {
             0..8 => Op::Create(Create {
                 settings: Settings { expiry: stream.expiry(), ..Settings::default() },

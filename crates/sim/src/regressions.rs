@@ -1,0 +1,85 @@
+//! The bugs that seeds have found. Any change to the node sends a seed another way, so each is kept
+//! as the conditions that bring it out, under enough seeds to fail several times without its fix.
+
+use std::time::Duration;
+
+use crate::Fault::*;
+use crate::plan::{Plan, Plot};
+use crate::run_plan;
+use crate::world::Mishaps;
+
+/// Runs a brief storm with no fault but those that `focus` adds.
+fn holds(seeds: u64, focus: fn(&mut Plan)) {
+    let plan = move || {
+        let mut plan = Plan::draw();
+        (plan.plot, plan.storm, plan.machines) = (Plot::Storm, Duration::from_secs(8), 3);
+        (plan.blows, plan.order_every_ms) = (vec![ClockJump], None);
+        (plan.store, plan.database, plan.skew) = Default::default();
+        (plan.dabblers, plan.producers, plan.tailers, plan.streams) = (2, 0, 0, 4);
+        focus(&mut plan);
+        plan
+    };
+    let failure = |seed| Some(format!("seed {seed}: {}", run_plan(seed, plan).err()?));
+    let failures: Vec<_> = (0..seeds).filter_map(failure).collect();
+    assert!(failures.is_empty(), "{} seeds failed, first {}", failures.len(), failures[0]);
+}
+
+#[test]
+fn a_node_that_is_sealed_while_it_joins_does_not_blame_the_store() {
+    holds(200, |plan| {
+        (plan.blows, plan.blow_every_ms) = (vec![Crash, Pause], 800);
+        (plan.storm, plan.machines) = (Duration::from_secs(15), 5);
+        (plan.store.slow, plan.config.sweep_every) = (700, Duration::from_millis(100));
+    });
+}
+
+#[test]
+fn a_node_that_cannot_hear_the_database_loses_its_shards() {
+    holds(100, |plan| {
+        (plan.plot, plan.blows) = (Plot::Handoffs, vec![CutFromDatabase]);
+        plan.order_every_ms = Some(50);
+    });
+}
+
+#[test]
+fn runs_that_are_swept_before_their_owner_hears_of_its_merge_are_no_damage() {
+    holds(100, |plan| {
+        (plan.database.hangs, plan.store_ms, plan.sql_ms) = (100, 5, 1);
+        (plan.dabblers, plan.rest_ms, plan.record_words) = (4, 100, 256);
+        let (config, often) = (&mut plan.config, Duration::from_millis(100));
+        (config.checkpoint_every, config.sweep_every) = (often, often);
+        (config.memory_bytes, config.tuning.merge_fan_in) = (256 << 10, 2);
+    });
+}
+
+#[test]
+fn readers_that_fill_the_waiting_budget_are_still_answered() {
+    holds(100, |plan| {
+        (plan.config.memory_bytes, plan.store_ms, plan.record_words) = (256 << 10, 75, 256);
+        (plan.machines, plan.streams, plan.dabblers, plan.rest_ms) = (3, 60, 4, 100);
+    });
+}
+
+#[test]
+fn a_lost_listing_after_many_failures_does_not_prolong_an_outage() {
+    holds(100, |plan| {
+        plan.store = Mishaps { fails_before: 900, hangs: 1000, ..Mishaps::default() };
+        plan.machines = 1;
+    });
+}
+
+#[test]
+fn a_restored_command_log_that_grows_back_is_still_refused() {
+    holds(300, |plan| {
+        (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_secs(3));
+        (plan.blows, plan.blow_every_ms, plan.machines) = (vec![Pause], 800, 5);
+    });
+}
+
+#[test]
+fn a_join_that_the_database_has_forgotten_shares_no_epoch() {
+    holds(100, |plan| {
+        (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_millis(500));
+        (plan.database.slow, plan.machines) = (500, 5);
+    });
+}
