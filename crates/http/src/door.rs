@@ -24,7 +24,11 @@ pub async fn serve(
     body_bytes: usize,
     closing: CancellationToken,
 ) {
-    transport::serve(listener, Door(node), Budgets::new(body_bytes), closing).await;
+    let host = node.host().clone();
+    transport::serve(listener, Door(node), Budgets::new(body_bytes), closing, |task| {
+        host.detach(task)
+    })
+    .await;
 }
 
 #[derive(Clone)]

@@ -15,6 +15,10 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
+pub(crate) fn compress(raw: &[u8]) -> Vec<u8> {
+    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw)).expect("any bytes can be compressed")
+}
+
 /// Where a block lies in its table or stream object, and what it must hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockRef {
@@ -27,8 +31,7 @@ pub struct BlockRef {
 impl BlockRef {
     /// Compresses `raw` onto the end of `object`.
     pub(super) fn write(raw: &[u8], object: &mut Vec<u8>) -> Self {
-        let stored = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw));
-        let stored = stored.expect("any bytes can be compressed");
+        let stored = compress(raw);
         let small = |bytes: usize| u32::try_from(bytes).expect("no table nears 4 GiB");
         let offset = small(object.len());
         object.extend_from_slice(&stored);

@@ -119,7 +119,21 @@ pub fn encode_batch(entries: &[Entry]) -> Bytes {
     batch.into()
 }
 
+/// The same batch in a frame that holds it compressed. No entry can begin as zstd's frames do.
+pub fn compress_batch(batch: &[u8]) -> Bytes {
+    let compressed = crate::run::compress(&batch[frame::HEADER_BYTES..]);
+    let mut batch = Vec::with_capacity(frame::HEADER_BYTES + compressed.len());
+    frame::write(&mut batch, |bytes| bytes.extend(compressed));
+    batch.into()
+}
+
 /// The entries in the payload of a batch's frame.
-pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+pub fn decode_batch(batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+    let mut batch = batch;
+    let raw;
+    if batch.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()) {
+        raw = zstd::decode_all(batch).map_err(|_| DecodeError::Malformed)?;
+        batch = &raw;
+    }
     std::iter::from_fn(|| (!batch.is_empty()).then(|| codec::take(&mut batch))).collect()
 }
