@@ -44,7 +44,7 @@ impl<'a> Replay<'a> {
         let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
         let fetches = archive.blocks(&addresses);
         let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
-        let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 8));
+        let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 4));
         archive.blocks(&self.addresses(&later[..ahead]));
 
         let mut spans = Vec::new();
