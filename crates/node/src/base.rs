@@ -180,6 +180,13 @@ impl Base {
             missing.map(|mark| async move { mark.save(&self.bucket, &Manifests::default()).await }),
         )
         .await;
+
+        // Every handoff lists the marks, so the ones that these outdo cannot wait for a sweep.
+        let outdone = marks.iter().filter(|mark| {
+            let is_behind = ledger.epoch(mark.node).is_some_and(|row| mark.commits < row.commits);
+            mark.position == position && is_behind
+        });
+        self.bucket.delete(&outdone.map(Mark::to_string).collect::<Vec<_>>()).await;
     }
 
     /// Stops the node unless the database is this bucket's, and has lost nothing.

@@ -7,6 +7,7 @@ mod stress;
 use std::time::Duration;
 
 use freshet_core::Seq;
+use freshet_core::cluster::{Command, Plan};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_host::Event;
 use freshet_node::Fatal;
@@ -157,4 +158,24 @@ async fn a_bucket_of_another_cluster_is_refused() {
     let mut second = Rig::new();
     second.store = first.store.clone();
     assert!(matches!(second.try_start().await, Err(Fatal::Mismatch(Mismatch::OtherCluster(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn marks_do_not_pile_up_between_sweeps_however_many_shards_move() {
+    let mut rig = Rig::new();
+    rig.config.tuning.merge_fan_in = 2;
+    let nodes = rig.start(3).await;
+    let names: Vec<_> = (0..40).map(name).collect();
+    join_all(names.iter().map(|name| create(&nodes[0], name))).await;
+    // The sweep that a new steward makes is over by then.
+    rig.host.sleep(Duration::from_secs(15)).await;
+    for round in 0..100 {
+        let (map, heir) = (nodes[0].map(), nodes[round % 3].epoch().unwrap());
+        let shard = map.shard_of(nodes[0].seed().hash(&names[round % 40]));
+        nodes[0].propose(Command::Order(vec![shard.order(Some(Plan::Move(heir)))])).await.unwrap();
+        join_all(names.iter().map(|name| append(&nodes[0], name, round as u64, "x"))).await;
+        rig.host.sleep(Duration::from_millis(130)).await;
+    }
+    let marks = rig.keys("marks/").await;
+    assert!(marks.len() <= 3 * nodes.len(), "{} marks", marks.len());
 }
