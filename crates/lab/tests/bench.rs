@@ -5,10 +5,15 @@ use std::process::Command;
 use serde_json::Value;
 
 fn assert_reports(benchmark: &str, figures: &[&str]) {
+    let load = "--rate 500 --streams 100 --workers 1 --warm-up 1s --duration 2s";
+    assert_ends_with(&format!("{benchmark} {load}"), figures);
+}
+
+fn assert_ends_with(benchmark: &str, figures: &[&str]) {
     let output = Command::new(env!("CARGO_BIN_EXE_freshet-lab"))
         .arg("bench")
         .args(benchmark.split(' '))
-        .args("--rate 500 --streams 100 --workers 1 --warm-up 1s --duration 2s --json".split(' '))
+        .arg("--json")
         .output()
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -42,4 +47,9 @@ fn fanout_reports_on_the_crowd_and_on_the_other_streams() {
 #[test]
 fn cpu_compares_a_node_with_the_bare_server() {
     assert_reports("cpu", &["owner_ratio", "relayed_ratio"]);
+}
+
+#[test]
+fn bulk_creates_and_appends_through_the_batch_call() {
+    assert_ends_with("bulk --streams 10000 --appends 3", &["creates_per_s", "appends_per_s"]);
 }

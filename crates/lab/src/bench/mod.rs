@@ -23,7 +23,7 @@ use self::{
     fanout::CrowdOptions,
     options::LoadOptions,
     report::Report,
-    storage::{idle, replay, soak},
+    storage::{bulk, idle, replay, soak},
     target::{Target, TargetOptions},
 };
 use crate::load::Workload;
@@ -50,6 +50,16 @@ pub enum Bench {
     Replay(replay::ReplayOptions),
     /// A long run with creates, deletes and expiry, and what the store's bill comes to
     Soak(soak::SoakOptions),
+    /// Creates and appends through the batch call, as fast as they are taken
+    Bulk {
+        /// End with the figures as one line of JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: TargetOptions,
+        #[command(flatten)]
+        load: bulk::BulkOptions,
+    },
     /// Reports on a load from the files that its shares saved
     Merge {
         #[arg(required = true)]
@@ -93,6 +103,17 @@ impl Bench {
                 target.with(async |target| fanout::run(target, &load, &crowd, &output).await).await
             }
             Self::Cpu(options) => cpu::run(options).await,
+            Self::Bulk { json, target, load } => {
+                let run = async |target: &Target| {
+                    let figures = bulk::run(target, &load).await?;
+                    print_figures(&figures);
+                    if json {
+                        println!("{}", Value::from(figures));
+                    }
+                    Ok(())
+                };
+                target.with(run).await
+            }
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,
             Self::Soak(options) => soak::run(options).await,

@@ -1,6 +1,7 @@
 //! The benchmarks of what is kept: very many idle streams, one very long one, and a long run.
 
 mod bill;
+pub mod bulk;
 mod churn;
 pub mod idle;
 mod probe;

@@ -60,11 +60,20 @@ impl Shelf {
 
     /// Appends the records with these numbers, as the one append of a producer of its own.
     pub fn append(self, stream: u64, records: Range<u64>) -> Write {
-        let producer = ProducerId::new(&format!("writer-{}", records.start));
+        self.stamped(stream, records.clone(), &format!("writer-{}", records.start), 0)
+    }
+
+    /// Appends the record with this number, for the one producer that has followed the create.
+    pub fn next(self, stream: u64, number: u64) -> Write {
+        self.stamped(stream, number..number + 1, "writer", number - 1)
+    }
+
+    fn stamped(self, stream: u64, records: Range<u64>, producer: &str, counter: u64) -> Write {
+        let producer = ProducerId::new(producer);
         let append = Append {
             content_type: ContentType::JSON,
             bodies: self.bodies(stream, records.clone()),
-            stamp: producer.ok().map(|producer| Stamp { producer, epoch: 0, counter: 0 }),
+            stamp: producer.ok().map(|producer| Stamp { producer, epoch: 0, counter }),
             or_create: (records.start == 0).then_some(Expiry::Never),
             ..Append::default()
         };
