@@ -55,6 +55,7 @@ Each rule was taken out in turn, and the first 1,000 seeds were run.
   acknowledgements, stop the cluster, and read back from one that starts afresh. Stop every node
   before a restore.
 - **Delivery in 2 s from a cluster that is shedding load.** A tail that has fallen behind reads
-  again, and is refused like any other reader. Nor are readers served fairly then.
+  again, and is refused like any other reader. Nor are readers served fairly then. The same goes
+  for a node that is sealed as stalled just after an outage of the store has ended.
 - **Noticing the loss of a log's newest objects,** which looks as if they had never landed.
 - **Races between threads.** Tasks switch only where they wait.

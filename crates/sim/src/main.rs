@@ -40,11 +40,16 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (first, count) = (seed.unwrap_or(from), seeds.unwrap_or(1));
     let (mut total, mut failures) = (Tally::default(), 0);
-    run_seeds(first..first + count, threads, |seed, result| match result {
-        Ok(tally) => total.add(&tally),
-        Err(failure) => {
-            failures += 1;
-            println!("seed {seed}: {failure}");
+    run_seeds(first..first + count, threads, |seed, verdict| {
+        match verdict {
+            Ok(tally) => total.add(&tally),
+            Err(failure) => {
+                failures += 1;
+                println!("seed {seed}: {failure}");
+            }
+        }
+        if (seed + 1 - first).is_multiple_of(1000) {
+            eprintln!("{} of {count} seeds done, {failures} failed", seed + 1 - first);
         }
     });
     println!("{total}\n{failures} of {count} seeds failed");

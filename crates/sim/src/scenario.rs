@@ -19,6 +19,8 @@ use crate::{Tally, Verdict, demands, disaster, nemesis, tally};
 /// Long enough for a delivery to be overdue.
 const CALM: Duration = Duration::from_secs(3);
 
+const LONGEST: Duration = Duration::from_secs(1800);
+
 pub async fn play(plan: Plan) -> Verdict {
     let cluster = Cluster::new(plan);
     let plan = &cluster.plan;
@@ -31,7 +33,8 @@ pub async fn play(plan: Plan) -> Verdict {
         over: false.into(),
     });
     (0..plan.machines).for_each(|index| cluster.start(index));
-    let lived = live(&workload).await;
+    let lived = executor::timeout(LONGEST, live(&workload)).await;
+    let lived = lived.unwrap_or_else(|| Err(format!("something still waits after {LONGEST:?}")));
 
     // A wrong answer is the worst news, and often the cause of the rest.
     let transcript = workload.clients.transcript.lock();
@@ -74,11 +77,11 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
         let _ = meddler.await;
         calm = Some(executor::now());
     }
-    let refusals = || cluster.events()[&Event::Overloaded];
-    let before = refusals();
+    let troubles = || [Event::Overloaded, Event::Rejoined].map(|event| cluster.events()[&event]);
+    let before = troubles();
     sleep(CALM).await;
-    // Timely delivery is promised by a healthy owner, and one that sheds load is not.
-    calm.take_if(|_| refusals() > before);
+    // Timely delivery is promised by a healthy owner, not by one that sheds load or is sealed.
+    calm.take_if(|_| troubles() != before);
     workload.over.store(true, Relaxed);
     let _ = clients.await;
     if let Some(Restored { at, latest }) = restored {
