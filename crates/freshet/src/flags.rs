@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use freshet_node::{Config, Tuning};
+use freshet_node::Config;
 use sysinfo::System;
 
 const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
@@ -76,18 +76,6 @@ pub struct Serve {
     /// every node the same
     #[arg(long, env = "FRESHET_CLUSTER_LOG_PUTS_PER_S", value_name = "N")]
     cluster_log_puts_per_s: Option<NonZeroU32>,
-    /// On trial: how much of the earlier batches a log object carries
-    #[arg(long, hide = true, default_value = "2MiB")]
-    carry: ByteSize,
-    /// On trial: how many times each log object is sent
-    #[arg(long, hide = true, default_value = "1")]
-    log_copies: NonZeroU32,
-    /// On trial: compress each batch
-    #[arg(long, hide = true)]
-    compress_log: bool,
-    /// On trial: a runtime of its own for each thread, in place of one that they share
-    #[arg(long, hide = true)]
-    pub thread_per_core: bool,
     /// The time between checkpoints, which bounds the work of a failover
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
@@ -141,12 +129,7 @@ impl Serve {
             reclaim_within: self.reclaim_within,
             sweep_every: self.sweep_every,
             idle_after: self.idle_after,
-            tuning: Tuning {
-                carry_bytes: self.carry.0.try_into()?,
-                log_copies: self.log_copies.get(),
-                compress_log: self.compress_log,
-                ..Tuning::default()
-            },
+            ..Config::default()
         })
     }
 }

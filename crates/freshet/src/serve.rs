@@ -27,7 +27,7 @@ pub fn run(flags: Serve) -> anyhow::Result<()> {
     use_all_allowed_files();
     std::thread::Builder::new().name("allocator".into()).spawn(return_free_memory)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(if flags.thread_per_core { 1 } else { flags.threads() })
+        .worker_threads(flags.threads())
         .thread_name("live")
         .enable_all()
         .build()?;
@@ -62,7 +62,7 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
     tokio::spawn(admin.clone().serve(operators));
     info!(%url, %admin_url, "joining");
     let node = tokio::select! {
-        node = join(homes, peers, &flags, config) => node?,
+        node = join(homes, peers, flags.threads(), config) => node?,
         () = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
@@ -97,12 +97,11 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
 async fn join(
     (sql, store): (&str, &str),
     peers: TcpListener,
-    flags: &Serve,
+    threads: usize,
     config: Config,
 ) -> anyhow::Result<Node> {
-    let cores = if flags.thread_per_core { flags.threads() } else { 0 };
     let world = World {
-        host: Host::new(RealMachine::with_lanes(flags.threads())?.with_cores(cores)?),
+        host: Host::new(RealMachine::with_lanes(threads)?),
         network: Arc::new(Tcp(peers)),
         store: Arc::new(Cloud::open(store).context("cannot use --store")?),
         database: freshet_meta::open(sql).await.context("cannot use --sql")?,

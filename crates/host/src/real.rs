@@ -1,9 +1,7 @@
 //! The real machine, on tokio.
 #![allow(clippy::disallowed_methods, reason = "this is where the ambient world is let in")]
 
-use std::cell::Cell;
 use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use freshet_core::Timestamp;
@@ -12,18 +10,11 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::{Instant, Lane, Machine};
 
-thread_local! {
- static ON_CORE: Cell<bool> = const { Cell::new(false) };
-}
-
 pub struct RealMachine {
     started: tokio::time::Instant,
     /// Set if the time of day follows the runtime's clock, from this start.
     wall_start: Option<Timestamp>,
     live: Handle,
-    /// If there are any, they take the live lane's tasks in turn.
-    cores: Vec<Handle>,
-    next_core: AtomicUsize,
     bulk: Handle,
     spare: Handle,
 }
@@ -35,8 +26,6 @@ impl RealMachine {
         Self {
             started,
             wall_start: Some(time_of_day()),
-            cores: Vec::new(),
-            next_core: AtomicUsize::new(0),
             bulk: live.clone(),
             spare: live.clone(),
             live,
@@ -47,19 +36,6 @@ impl RealMachine {
     pub fn with_lanes(threads: usize) -> io::Result<Self> {
         let (bulk, spare) = (lane("bulk", threads, 0)?, lane("spare", threads, 10)?);
         Ok(Self { bulk, spare, wall_start: None, ..Self::on_current_runtime() })
-    }
-
-    /// Gives the live lane `threads` runtimes of one thread each, between which nothing moves.
-    pub fn with_cores(mut self, threads: usize) -> io::Result<Self> {
-        for _ in 0..threads {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
-            self.cores.push(runtime.handle().clone());
-            std::thread::Builder::new().name("live".into()).spawn(move || {
-                ON_CORE.set(true);
-                runtime.block_on(std::future::pending::<()>());
-            })?;
-        }
-        Ok(self)
     }
 }
 
@@ -95,15 +71,12 @@ impl Machine for RealMachine {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         // Every timer belongs to the live lane, whose threads are never too busy to fire it.
-        let _live = (!ON_CORE.get()).then(|| self.live.enter());
+        let _live = self.live.enter();
         Box::pin(tokio::time::sleep(duration))
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
         match lane {
-            Lane::Live if !self.cores.is_empty() => {
-                self.cores[self.next_core.fetch_add(1, Relaxed) % self.cores.len()].spawn(task)
-            }
             Lane::Live => self.live.spawn(task),
             Lane::Bulk => self.bulk.spawn(task),
             Lane::Spare => self.spare.spawn(task),

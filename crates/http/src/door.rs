@@ -24,11 +24,7 @@ pub async fn serve(
     body_bytes: usize,
     closing: CancellationToken,
 ) {
-    let host = node.host().clone();
-    transport::serve(listener, Door(node), Budgets::new(body_bytes), closing, |task| {
-        host.detach(task)
-    })
-    .await;
+    transport::serve(listener, Door(node), Budgets::new(body_bytes), closing).await;
 }
 
 #[derive(Clone)]

@@ -29,9 +29,6 @@ pub struct Config {
 pub struct Tuning {
     pub window: u16,
     pub carry_bytes: usize,
-    /// Each log object is sent this many times at once, and cut that much less often.
-    pub log_copies: u32,
-    pub compress_log: bool,
     /// With the interval, this bounds the work of a failover.
     pub checkpoint_bytes: usize,
     /// About the most that one read returns.
@@ -68,8 +65,6 @@ impl Default for Tuning {
         Self {
             window: 32,
             carry_bytes: 2 << 20,
-            log_copies: 1,
-            compress_log: false,
             checkpoint_bytes: 32 << 20,
             chunk_bytes: 4 << 20,
             sizes: Sizes::default(),

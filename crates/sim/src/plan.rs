@@ -148,8 +148,6 @@ fn config() -> Config {
         sweep_every: dice::millis(500..20_000),
         idle_after: dice::millis(100..10_000),
         tuning: Tuning {
-            log_copies: 1,
-            compress_log: false,
             window: window(),
             carry_bytes: dice::pick(&[0, 200, 2000, 2 << 20]),
             checkpoint_bytes: dice::pick(&[4 << 10, 32 << 20]),

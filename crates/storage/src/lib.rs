@@ -5,6 +5,7 @@ mod bucket;
 pub mod checkpoint;
 mod cloud;
 pub mod collect;
+mod compression;
 pub mod frame;
 pub mod keys;
 pub mod mark;

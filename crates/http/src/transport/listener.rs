@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -23,20 +22,13 @@ pub async fn serve(
     handler: impl Handler,
     budgets: Arc<Budgets>,
     closing: CancellationToken,
-    spawn: impl Fn(BoxFuture<'static, ()>),
 ) {
     let connections = TaskTracker::new();
     let open = |socket: TcpStream| {
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
         let line = Line::new(budgets.clone(), closing.child_token());
-        let (socket, handler) = (socket.into_std(), handler.clone());
-        spawn(Box::pin(connections.track_future(async move {
-            // The socket belongs with the runtime that serves it.
-            if let Ok(socket) = socket.and_then(TcpStream::from_std) {
-                connection::serve(socket, handler, line).await;
-            }
-        })));
+        connections.spawn(connection::serve(socket, handler.clone(), line));
     };
     while let Some(socket) = closing.run_until_cancelled(accept(&listener)).await {
         open(socket);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_core::stream::{Change, Entry};
 use freshet_host::{Event, Instant};
-use freshet_storage::wal::{Landing, Window, compress_batch, encode_batch, write_slot};
+use freshet_storage::wal::{Landing, Window, encode_batch, write_slot};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
@@ -48,22 +48,16 @@ impl Owner {
                     host.note(Event::BatchHedged);
                 }
                 let overdue = pending.front().is_some_and(|(cut, _)| now - *cut >= HEDGE_AFTER);
-                let mut frame = encode_batch(&batch.entries);
-                if config.tuning.compress_log {
-                    frame = compress_batch(&frame);
-                }
-                let object = window.cut(frame, stranded || overdue);
+                let object = window.cut(encode_batch(&batch.entries), stranded || overdue);
                 if !window.has_room() {
                     host.note(Event::WindowFull);
                 }
                 let bucket = &self.base.bucket;
-                for object in std::iter::repeat_n(object, config.tuning.log_copies as usize) {
-                    writes.push(async move { (write_slot(bucket, log, &object).await, object) });
-                }
+                writes.push(async move { (write_slot(bucket, log, &object).await, object) });
                 pending.push_back((now, batch));
                 self.log.waiting_since.lock().get_or_insert(now);
                 // Timers fire late. Counting from when this cut was due keeps the rate all the same.
-                let interval = self.cut_interval() * config.tuning.log_copies;
+                let interval = self.cut_interval();
                 next_cut = (next_cut + interval).max(now + interval * 3 / 4);
                 continue;
             }

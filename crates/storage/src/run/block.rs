@@ -1,23 +1,11 @@
 //! Blocks: the unit of compression, of checksums and of caching.
 
-use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
 
-const ZSTD_LEVEL: i32 = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-pub(crate) fn compress(raw: &[u8]) -> Vec<u8> {
-    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw)).expect("any bytes can be compressed")
-}
+use crate::compression::{compress, decompress};
 
 /// Where a block lies in its table or stream object, and what it must hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,9 +40,6 @@ impl BlockRef {
 
     /// The same, decompressed.
     pub fn open(self, bytes: &[u8], origin: u64) -> Option<Bytes> {
-        let stored = self.stored(bytes, origin)?;
-        let size = self.raw_bytes as usize;
-        let raw = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(stored, size)).ok()?;
-        (raw.len() == size).then(|| raw.into())
+        decompress(self.stored(bytes, origin)?, self.raw_bytes as usize).map(Bytes::from)
     }
 }

@@ -25,7 +25,6 @@ mod writer;
 
 pub use archive::{Archive, CacheSizes};
 pub use block::BlockRef;
-pub(crate) use block::compress;
 pub use directory::{Extent, Row};
 pub use index::Index;
 pub use manifest::{Manifest, Run};

@@ -7,12 +7,16 @@ use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, NodeEpoch};
 use serde::{Deserialize, Serialize};
 
+use crate::compression::{compress, decompress};
 use crate::frame;
 
-const MAGIC_AND_VERSION: [u8; 4] = *b"FWL1";
+const MAGIC_AND_VERSION: [u8; 4] = *b"FWL2";
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.
 const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
+
+/// Many times what an owner lets into one batch.
+const LARGEST_BATCH_BYTES: usize = 1 << 30;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -112,28 +116,22 @@ impl Contents {
     }
 }
 
-/// The frame of a batch, made once however many objects carry it.
+/// The frame of a batch, compressed once however many objects carry it.
 pub fn encode_batch(entries: &[Entry]) -> Bytes {
-    let mut batch = Vec::with_capacity(entries.iter().map(Entry::bytes).sum());
-    frame::write(&mut batch, |bytes| entries.iter().for_each(|entry| codec::encode(entry, bytes)));
-    batch.into()
-}
-
-/// The same batch in a frame that holds it compressed. No entry can begin as zstd's frames do.
-pub fn compress_batch(batch: &[u8]) -> Bytes {
-    let compressed = crate::run::compress(&batch[frame::HEADER_BYTES..]);
-    let mut batch = Vec::with_capacity(frame::HEADER_BYTES + compressed.len());
-    frame::write(&mut batch, |bytes| bytes.extend(compressed));
+    let mut raw = Vec::with_capacity(entries.iter().map(Entry::bytes).sum());
+    entries.iter().for_each(|entry| codec::encode(entry, &mut raw));
+    let mut batch = Vec::new();
+    frame::write(&mut batch, |bytes| {
+        codec::encode(&raw.len(), bytes);
+        bytes.extend(compress(&raw));
+    });
     batch.into()
 }
 
 /// The entries in the payload of a batch's frame.
-pub fn decode_batch(batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-    let mut batch = batch;
-    let raw;
-    if batch.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()) {
-        raw = zstd::decode_all(batch).map_err(|_| DecodeError::Malformed)?;
-        batch = &raw;
-    }
-    std::iter::from_fn(|| (!batch.is_empty()).then(|| codec::take(&mut batch))).collect()
+pub fn decode_batch(mut batch: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+    let raw_bytes = codec::take(&mut batch)?;
+    let raw = (raw_bytes <= LARGEST_BATCH_BYTES).then(|| decompress(batch, raw_bytes)).flatten();
+    let mut rest = raw.as_deref().ok_or(DecodeError::Malformed)?;
+    std::iter::from_fn(|| (!rest.is_empty()).then(|| codec::take(&mut rest))).collect()
 }
