@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use freshet_history::Micros;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore};
@@ -167,18 +167,28 @@ impl Trial {
     pub async fn finish(mut self, scenario: &str, outcome: Result<()>) -> Result<Report> {
         let end = self.clients.now();
         let testimony = self.clients.finish().await;
-        let errors = [outcome, self.cluster.ensure_no_crash()].into_iter().filter_map(Result::err);
+        let verified = verify(&self.cluster, self.story.damaged_from.is_some()).await;
+        let outcomes = [outcome, verified, self.cluster.ensure_no_crash()];
+        let errors = outcomes.into_iter().filter_map(Result::err);
         self.story.failures.extend(errors.map(|error| format!("{error:#}")));
         let report = judge(scenario, &testimony, self.story, end);
         if report.has_passed() {
             self.cluster.stop().await?;
         } else {
-            let file: PathBuf = self.cluster.log_dir().join("history.jsonl");
+            let file = self.cluster.log_dir().join("history.jsonl");
             save(&testimony, &file)?;
             eprintln!("The logs and the history are in {}.", self.cluster.log_dir().display());
         }
         Ok(report)
     }
+}
+
+/// The clients have read only some of the streams. This reads the whole bucket.
+async fn verify(cluster: &Cluster, is_damaged: bool) -> Result<()> {
+    let found = cluster.verify().await?;
+    ensure!(found.clean || is_damaged, "`freshet verify` found {:?}", found.problems);
+    ensure!(!found.clean || !is_damaged, "`freshet verify` overlooked the damage");
+    Ok(())
 }
 
 pub fn save(testimony: &Testimony, path: &Path) -> Result<()> {
