@@ -62,7 +62,7 @@ pub struct Serve {
     /// Threads that serve requests [default: the available cores]
     #[arg(long, env = "FRESHET_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Memory for records and caches [default: half of the machine's or the container's]
+    /// Memory for the whole process [default: half of the machine's or the container's]
     #[arg(long, env = "FRESHET_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// This node's share of the load, against the others'. With 0 it only relays

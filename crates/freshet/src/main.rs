@@ -2,6 +2,7 @@
 
 mod flags;
 mod listen;
+mod memory;
 mod serve;
 mod verify;
 

@@ -15,11 +15,8 @@ use tracing::info;
 
 use crate::flags::Serve;
 use crate::listen::{listen, use_all_allowed_files};
+use crate::memory::{Allotment, allot};
 
-/// Request bodies on their way in may take this fraction of `--memory`, and so may responses.
-const BODIES_SHARE: usize = 16;
-/// Room for the largest append, however small `--memory` is.
-const LEAST_BODY_BYTES: usize = 32 << 20;
 const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
 const LEAST_RETURNED_KIB: std::ffi::c_long = 64;
 
@@ -54,8 +51,9 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
     let clients = listen(flags.listen, "--listen")?;
     let operators = listen(flags.admin_listen, "--admin-listen")?;
     let peers = listen(flags.peer_listen, "--peer-listen")?;
-    let config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
-    let body_bytes = (config.memory_bytes / BODIES_SHARE).max(LEAST_BODY_BYTES);
+    let mut config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
+    let Allotment { node_bytes, body_bytes } = allot(config.memory_bytes);
+    config.memory_bytes = node_bytes;
     let (url, admin_url) = (config.url.clone(), format!("http://{}", operators.local_addr()?));
 
     let admin = Admin::default();
