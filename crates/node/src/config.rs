@@ -110,6 +110,11 @@ impl Config {
         }
     }
 
+    /// A chunk is copied several times between the store and its reader.
+    pub(crate) fn chunk_bytes(&self) -> usize {
+        self.tuning.chunk_bytes.min(self.memory_bytes / 256)
+    }
+
     pub(crate) fn sizes(&self) -> Sizes {
         let object_bytes = self.tuning.sizes.object_bytes.min(self.memory_bytes / 256);
         Sizes { object_bytes, ..self.tuning.sizes }

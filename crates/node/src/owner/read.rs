@@ -38,7 +38,7 @@ impl Owner {
         let skipped =
             stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
         let in_runs = from < in_memory && skipped == 0;
-        let limit = self.base.config.tuning.chunk_bytes;
+        let limit = self.base.config.chunk_bytes();
         let recent = stream.recent.range(skipped.min(pending)..pending).map(|(_, span)| span);
         let recent = take(recent, from, if in_runs { limit.min(TOP_UP_BYTES) } else { limit });
         if !in_runs {

@@ -25,7 +25,6 @@ const MOST_CONNECTIONS: usize = 4096;
 /// Each calling process's latest connection. It is locked while its calls are being taken.
 type Latest = Mutex<BTreeMap<u64, Arc<Turn>>>;
 
-#[derive(Default)]
 struct Turn {
     outbox: Arc<Outbox>,
     taking_calls: Mutex<()>,
@@ -67,7 +66,8 @@ async fn serve(
 
     // The relay will send again what it sent on its last link. If that link's calls could still
     // come in after those, a change could be made twice.
-    let turn = Arc::<Turn>::default();
+    let outbox = Arc::new(Outbox::within(owner.base.config.waiting_bytes() / 2));
+    let turn = Arc::new(Turn { outbox, taking_calls: Mutex::default() });
     // `latest` stays locked, so that a third link cannot start while the second waits for the first.
     if let Some(earlier) = latest.lock().insert(process, turn.clone()) {
         let _not_now = earlier.taking_calls.lock();

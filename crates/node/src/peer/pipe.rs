@@ -28,6 +28,8 @@ const KEPT_BYTES: usize = 256 << 10;
 pub(crate) struct Outbox {
     state: Mutex<State>,
     filled: Notify,
+    /// Lowers [`CONGESTED_BYTES`] on a node that has little memory.
+    budget_bytes: Option<usize>,
 }
 
 #[derive(Default)]
@@ -37,6 +39,10 @@ struct State {
 }
 
 impl Outbox {
+    pub fn within(budget_bytes: usize) -> Self {
+        Self { budget_bytes: Some(budget_bytes.min(CONGESTED_BYTES)), ..Self::default() }
+    }
+
     pub fn send(&self, message: &impl Serialize) {
         let mut state = self.state.lock();
         if state.closed {
@@ -54,7 +60,7 @@ impl Outbox {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.state.lock().unsent.len() > CONGESTED_BYTES
+        self.state.lock().unsent.len() > self.budget_bytes.unwrap_or(CONGESTED_BYTES)
     }
 
     pub fn close(&self) {
