@@ -100,6 +100,7 @@ impl Clients {
     pub async fn finish(mut self) -> Testimony {
         self.habits.shutdown().await;
         let wire = &self.wire;
+        wire.avoid_the_silent().await;
         let used = |testimony: &Testimony| {
             BTreeSet::from_iter(testimony.attempts.iter().map(|it| it.op.stream.clone()))
         };

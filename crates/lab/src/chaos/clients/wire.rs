@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use freshet_history::{Mark, Micros, Operation, Reply, Request};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::Semaphore;
@@ -94,9 +95,17 @@ impl Wire {
         self.avoided[node].store(avoided, Relaxed);
     }
 
+    pub async fn avoid_the_silent(&self) {
+        let look = async |node| {
+            let ping = self.send(node, http::Request::new(Bytes::new()));
+            self.avoid(node, !matches!(timeout(PATIENCE, ping).await, Ok(Ok(_))));
+        };
+        join_all((0..self.urls.len()).map(look)).await;
+    }
+
     pub fn any_node(&self) -> usize {
         let nodes = (0..self.urls.len()).filter(|&node| !self.avoided[node].load(Relaxed));
-        nodes.choose(&mut rand::rng()).unwrap_or(0)
+        nodes.choose(&mut rand::rng()).unwrap_or_else(|| rand::random_range(0..self.urls.len()))
     }
 
     /// Runs an errand beside the others, unless too many are waiting already.
