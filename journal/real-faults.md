@@ -1,0 +1,39 @@
+# Real faults: how they are judged, and what they broke
+
+**Problem.** The simulation runs the node, but not its threads, sockets, HTTP or allocator.
+`freshet-lab chaos` hurts real processes, and must say afterwards whether the 10 s and the 2 s held.
+Those apply to healthy nodes and owners only, and a loose idea of "healthy" excuses everything.
+
+**What counts.**
+- *Safety* is checked on every attempt, through every node. Clients keep sending to a paused or
+  cut-off node, and an attempt stays open for 30 s after its client has moved on, so that the answers
+  of a node that wakes are in the history. The benchmarks' load cannot do this: it cuts a silent
+  node's connections, and knows each answer in advance only because its clients never race.
+- *Time* is checked on attempts through nodes that were not hurt. Every shard gets an append to a warm
+  stream each 100 ms and a first request for a cold one each 200 ms (500 ms and 1 s at the small size).
+- *A stream is touched* from 10 s before its stream epoch rises until 2 s after, as its own answers
+  show. That needs no map, so `chaos watch` can use it on a cluster that it does not control. Outside
+  those stretches the 2 s apply, and appends count as untouched.
+- A lasting fault is held for 12 s at least, so that waiting it out is no way to pass.
+- Nothing is demanded of time while all nodes are dead or the store is down, nor during an overload
+  and for 5 s after it.
+
+**What broke.** No history broke a promise of safety.
+
+| What | Found by | Fix |
+|---|---|---|
+| The process aborted when a recovery or a merge had to open a connection to PostgreSQL, since their threads have no I/O or timers. An outage of the database killed every node. | `sql-outage`, `partition`, `sealer-dies`, `random` | Sockets are opened on the runtime that the database was opened on. |
+| A HEAD of a missing stream got a body over HTTP/2, and clients reset the request. | `rolling-restart`, which allows no error | No body follows a HEAD. |
+| 1,000 readers who asked for large chunks kept 100-byte reads of other streams waiting for 17 s, in one queue for the memory of blocks. | `overload`, as a breach of P4 | Short reads have a queue of their own, and nobody waits in either for more than 3 s: 0.3 s. |
+| A node with `--memory 256MiB` took 352 MiB. | `overload` | Three parts, below: 226 MiB. |
+
+The memory went three ways. The node's shares were taken of the whole budget, though the program, the
+least room for bodies and the connections need 96 MiB whatever its size; that now comes off the top.
+Half-empty huge pages cost about 45 MiB, and a node under 1 GiB gives them up. That left 270 MiB, and a
+heap profile showed 4 MiB chunks in four copies, and as many unsent bytes on the links to peers as
+to clients. Both now shrink with the budget. A shorter purge delay in the allocator was worth about
+25 MiB, and was left alone.
+
+**Still open.** Connections are not counted against `--memory`, and the limit on a link's unsent
+answers is for each link, not for all together. An overload is refused by each node as a whole, so a
+quiet stream on a flooded node gets 429 too.
