@@ -59,3 +59,12 @@ Each rule was taken out in turn, and the first 1,000 seeds were run.
   for a node that is sealed as stalled just after an outage of the store has ended.
 - **Noticing the loss of a log's newest objects,** which looks as if they had never landed.
 - **Races between threads.** Tasks switch only where they wait.
+
+## Open
+
+Of seeds 31,000 to 44,999 at `bbb5182`, two miss a time bound. Neither gave a wrong answer.
+
+- **32384:** one stream's appends are refused for 10 s by a lone node of 256 KiB, whose budget holds
+  about ten calls while more than fifty clients ask. Admission is not fair.
+- **44953:** a tail waits 2.4 s on a link that holds 512 bytes. Most likely its update is queued
+  behind large reads, since a link has one queue; that has not been confirmed.
