@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::lineage::Lineage;
 use crate::codec::Versioned;
@@ -18,8 +18,19 @@ pub struct ClusterMap {
     /// The node epochs that have joined and are not finished.
     pub members: BTreeMap<NodeEpoch, Member>,
     /// In order, and covering every hash.
+    #[serde(deserialize_with = "covering")]
     pub(super) shards: Vec<Shard>,
     pub(super) lineage: Lineage,
+}
+
+/// Every look-up relies on this, so a map from the database or a peer is held to it.
+fn covering<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D::Error> {
+    let shards = Vec::<Shard>::deserialize(deserializer)?;
+    let end = shards.iter().try_fold(0, |next, &Shard { range, .. }| {
+        let follows = u128::from(range.start.0) == next && range.start <= range.last;
+        follows.then_some(u128::from(range.last.0) + 1)
+    });
+    if end == Some(1 << 64) { Ok(shards) } else { Err(de::Error::custom("hashes lack a shard")) }
 }
 
 impl Versioned for ClusterMap {
