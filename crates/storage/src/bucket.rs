@@ -146,6 +146,9 @@ impl Bucket {
         range: Range<u64>,
         check: impl Fn(Bytes) -> Option<T>,
     ) -> Result<T, ReadError> {
+        if range.is_empty() {
+            return Err(ReadError::Damaged(format!("no block can lie at {range:?} of {key}")));
+        }
         let (started, mut wrong) = (self.host.now(), 0);
         let mut backoff = Backoff::new(&self.host, "a read from the store");
         while wrong < READS_BEFORE_DAMAGE {

@@ -106,7 +106,8 @@ impl Address {
     }
 
     fn range(&self) -> Range<u64> {
-        self.base + self.block.range().start..self.base + self.block.range().end
+        let Range { start, end } = self.block.range();
+        self.base.saturating_add(start)..self.base.saturating_add(end)
     }
 
     fn cache_key(&self) -> (ObjectId, u64) {

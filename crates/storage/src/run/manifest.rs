@@ -36,7 +36,7 @@ impl Run {
     /// About how much of it belongs to a shard with this range.
     pub fn bytes_in(&self, range: HashRange) -> u64 {
         let bytes: u64 = self.0.iter().map(Table::bytes).sum();
-        (bytes as f64 * range.share() / self.0[0].hashes.share()) as u64
+        (bytes as f64 * (range.share() / self.0[0].hashes.share()).min(1.0)) as u64
     }
 
     fn table_of(&self, name: &StreamName) -> Option<&Table> {

@@ -57,7 +57,7 @@ impl<'a> Replay<'a> {
         Ok(spans)
     }
 
-    /// Where the records are, in order, with none missing.
+    /// Where the records are, in order, with none missing and none twice.
     async fn locate(&self, archive: &Archive) -> Result<Vec<Located<'a>>, ReadError> {
         // A reader that is a little behind needs only the newest runs, which are still in memory.
         let tables: Vec<_> = self.manifest.tables_of(self.name).collect();
@@ -68,10 +68,15 @@ impl<'a> Replay<'a> {
             extents.splice(..0, self.extents(archive, older).await?);
         }
         let mut next = self.records.start;
-        for (_, extent) in &extents {
-            if extent.records.contains(&next) {
-                next = extent.records.end;
+        for (at, (_, Extent { records, .. })) in extents.iter().enumerate() {
+            if at > 0 && records.start < next {
+                let twice = format!("two runs hold record {} of {}", records.start, self.name);
+                return Err(ReadError::Damaged(twice));
             }
+            if !records.contains(&next) {
+                break;
+            }
+            next = records.end;
         }
         if next < self.records.end {
             return Err(ReadError::Damaged(format!("no run holds record {next} of {}", self.name)));
