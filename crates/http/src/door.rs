@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshet_host::Duplex;
 use freshet_node::Node;
 use http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS, ORIGIN};
 use http::request::Parts;
@@ -25,6 +26,11 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     transport::serve(listener, Door(node), Budgets::new(body_bytes), closing).await;
+}
+
+/// Serves one connection that has been made in some other way, until it ends.
+pub async fn serve_one(connection: impl Duplex + 'static, node: Node, body_bytes: usize) {
+    transport::serve_one(connection, Door(node), Budgets::new(body_bytes)).await;
 }
 
 #[derive(Clone)]

@@ -13,4 +13,4 @@ mod streams;
 mod transport;
 
 pub use admin::Admin;
-pub use door::serve;
+pub use door::{serve, serve_one};

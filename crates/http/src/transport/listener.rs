@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_host::Duplex;
 use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -42,6 +43,14 @@ pub async fn serve(
     if timeout(FINISH_WITHIN, connections.wait()).await.is_err() {
         tracing::warn!(connections = connections.len(), "some clients did not finish in time");
     }
+}
+
+pub async fn serve_one(
+    socket: impl Duplex + 'static,
+    handler: impl Handler,
+    budgets: Arc<Budgets>,
+) {
+    connection::serve(socket, handler, Line::new(budgets, CancellationToken::new())).await;
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {

@@ -11,5 +11,5 @@ pub use budget::Budgets;
 pub use connection::{Handler, Link};
 pub use content::Content;
 pub use line::Line;
-pub use listener::serve;
+pub use listener::{serve, serve_one};
 pub use upload::Upload;

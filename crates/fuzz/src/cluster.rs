@@ -1,0 +1,57 @@
+//! Snapshots, commands and reports: applied in any order, and then planned from.
+
+use std::time::Duration;
+
+use freshet_core::batch::Routes;
+use freshet_core::cluster::suspicion::{self, Observer};
+use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Report, Survey, Tenure, placement};
+use freshet_core::codec::Versioned;
+use freshet_core::{HashSeed, NameHash, NodeEpoch};
+use serde::{Deserialize, Serialize};
+
+use crate::{assert_travels, sequence};
+
+#[derive(Serialize, Deserialize)]
+pub enum Step {
+    Command(Command),
+    Beat(NodeEpoch, Duration, Report),
+    Snapshot(ClusterMap),
+    /// Does what the steward would.
+    Plan,
+}
+
+pub fn run(input: &[u8]) -> Option<()> {
+    let _ = (Command::from_bytes(input), Report::from_bytes(input), ClusterMap::from_bytes(input));
+    let (mut map, mut survey) = (ClusterMap::default(), Survey::new());
+    for step in sequence(input) {
+        match step {
+            Step::Command(command) => map.apply(command),
+            Step::Beat(node, age, report) => drop(survey.insert(node, Heartbeat { age, report })),
+            Step::Snapshot(snapshot) => map = snapshot,
+            Step::Plan => plan(&mut map, &survey),
+        }
+    }
+    use_map(&map);
+    Some(())
+}
+
+fn plan(map: &mut ClusterMap, survey: &Survey) {
+    let (node, long) = (map.steward().unwrap_or_default(), Duration::from_secs(60));
+    let observer =
+        Observer { node, in_contact: long, store_well: long, refused: [node + 1].into() };
+    suspicion::suspects(map, survey, &observer);
+
+    let fit = suspicion::fit_nodes(map, survey);
+    let free = map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
+    map.apply(Command::Assign(placement::heirs(map, survey, &fit, free)));
+    map.apply(Command::Order(placement::orders(map, survey, &fit)));
+}
+
+pub(crate) fn use_map(map: &ClusterMap) {
+    assert_travels(map);
+    Routes::new(map, HashSeed(0));
+    let edges = map.shards().iter().flat_map(|shard| [shard.id().0, shard.range.last.0]);
+    for hash in edges.chain([0]).flat_map(|edge| [edge.wrapping_sub(1), edge]).map(NameHash) {
+        assert!(map.shard_of(hash).range.contains(hash), "every hash has its shard");
+    }
+}

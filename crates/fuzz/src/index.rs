@@ -1,0 +1,12 @@
+//! A table's index, and probing whatever filter it describes.
+
+use freshet_core::{HashSeed, StreamName};
+use freshet_storage::run::Index;
+
+pub fn run(input: &[u8]) -> Option<()> {
+    let (index, name) = (Index::decode(input).ok()?, StreamName::new("m").ok()?);
+    for seed in 0..256 {
+        index.block_of(&name, HashSeed(seed).hash(&name));
+    }
+    Some(())
+}

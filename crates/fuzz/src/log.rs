@@ -1,0 +1,92 @@
+//! A log of hostile objects, sealed and made into a checkpoint as a dead node's would be.
+
+use freshet_core::cluster::{Shard, Tenure};
+use freshet_core::{BatchNo, HashRange, NodeEpoch, StreamEpoch, codec};
+use freshet_storage::checkpoint::Checkpoint;
+use freshet_storage::frame;
+use freshet_storage::keys::Log;
+use freshet_storage::run::{Manifest, Run};
+use freshet_storage::wal::Inquest;
+use serde::{Deserialize, Serialize};
+
+use crate::shelf::{SEED, SIZES, Shelf, runtime};
+use crate::{encoded, sequence};
+
+const LOG: Log = Log { node: NodeEpoch(1), window: 3 };
+
+#[derive(Serialize, Deserialize)]
+pub enum Object {
+    Raw(Vec<u8>),
+    /// The header and the rest are as given, behind a sound preamble.
+    Header(Vec<u8>, Vec<u8>),
+    /// The writer's durable prefix, and its batches.
+    Batches(BatchNo, Vec<(BatchNo, Packing, Vec<u8>)>),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub enum Packing {
+    FailsItsChecksum,
+    Sound,
+    /// The bytes are not entries, but stand for them as if compressed.
+    AsGiven,
+}
+
+fn framed(payload: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::write(&mut bytes, |bytes| bytes.extend(payload));
+    bytes
+}
+
+impl Object {
+    fn into_bytes(self, slot: BatchNo) -> Vec<u8> {
+        match self {
+            Self::Raw(bytes) => bytes,
+            Self::Header(header, rest) => {
+                let rest = [framed(&header), rest].concat();
+                let length = (frame::HEADER_BYTES + 12 + rest.len()) as u64;
+                [framed(&[&b"FWL2"[..], &length.to_le_bytes()].concat()), rest].concat()
+            }
+            Self::Batches(durable, batches) => {
+                let (mut sizes, mut frames) = (Vec::new(), Vec::new());
+                for (number, packing, mut batch) in batches {
+                    if packing != Packing::AsGiven {
+                        batch = [encoded(&batch.len()), zstd::bulk::compress(&batch, 1).unwrap()]
+                            .concat();
+                    }
+                    let mut frame = framed(&batch);
+                    frame[4] ^= u8::from(packing == Packing::FailsItsChecksum);
+                    sizes.push((number, frame.len()));
+                    frames.extend(frame);
+                }
+                Self::Header(encoded(&(LOG.node, slot, durable, sizes)), frames).into_bytes(slot)
+            }
+        }
+    }
+}
+
+pub fn run(mut input: &[u8]) -> Option<()> {
+    let trim = BatchNo(codec::take::<u8>(&mut input).ok()?.into());
+    runtime().block_on(async {
+        let shelf = Shelf::new();
+        for (slot, object) in sequence::<(u8, Object)>(input) {
+            let slot = BatchNo(slot.into());
+            shelf.put(&LOG.slot(slot), object.into_bytes(slot)).await;
+        }
+        let (first, second) = (seal(&shelf, trim).await, seal(&shelf, trim).await);
+        assert_eq!(first.verdict(), second.verdict(), "all sealers agree");
+
+        let (range, end, (batches, _)) = (HashRange::ALL, first.end(), first.verdict());
+        let shards = &[Shard { range, epoch: StreamEpoch(1), tenure: Tenure::Free, plan: None }];
+        let checkpoint = Checkpoint { seed: SEED, sizes: SIZES, shards, end };
+        let written = checkpoint.write(shelf.archive.bucket(), &shelf.mint.lease(), &batches).await;
+        let runs = vec![Run::new(vec![written.unwrap().pop()?.table])];
+        let names: Vec<_> = batches.iter().flatten().map(|entry| entry.name.clone()).collect();
+        shelf.use_runs(&Manifest { range, runs }, &names).await
+    })
+}
+
+async fn seal(shelf: &Shelf, trim: BatchNo) -> Inquest {
+    let mut inquest = Inquest::open(shelf.archive.bucket(), LOG, trim).await;
+    inquest.fence(shelf.archive.bucket()).await;
+    inquest
+}

@@ -1,0 +1,52 @@
+//! What SQL says of tables, planned from and followed into the bucket; and the bucket's own keys.
+
+use std::time::Duration;
+
+use freshet_core::codec::Versioned;
+use freshet_core::{HashRange, StreamName, Timestamp};
+use freshet_storage::keys::{self, Log};
+use freshet_storage::mark::{Manifests, Mark};
+use freshet_storage::merge::Tiers;
+use freshet_storage::run::{Manifest, Table};
+
+use crate::sequence;
+use crate::shelf::{Shelf, runtime};
+
+pub fn run(input: &[u8]) -> Option<()> {
+    if let Ok(key) = str::from_utf8(input) {
+        parse_key(key);
+    }
+    let _ = (Manifests::from_bytes(input), Table::from_bytes(input));
+    let range = HashRange::ALL;
+    let rows: Vec<_> = sequence::<Table>(input).map(|table| table.row(range.start)).collect();
+    let manifest = Manifest::from_rows(range, &rows).ok().filter(|_| !rows.is_empty())?;
+    let _ = (manifest.bytes(), manifest.forgotten());
+
+    let tiers = Tiers { fan_in: 2, lowest_bytes: 64, reclaim_within: Duration::from_secs(3) };
+    for first_idle in 0..=manifest.runs.len() {
+        if let Some(due) = tiers.due(&manifest, first_idle, Timestamp(1050)) {
+            assert!(due.start >= first_idle && !manifest.runs[due].is_empty());
+        }
+    }
+    runtime().block_on(async {
+        let shelf = Shelf::new();
+        for table in manifest.tables() {
+            shelf.put(&table.object_key(), input.to_vec()).await;
+        }
+        shelf.archive.warm(&manifest).await;
+        shelf.use_runs(&manifest, &[StreamName::new("m").ok()?]).await;
+        Some(())
+    })
+}
+
+fn parse_key(key: &str) {
+    if let Some(mark) = Mark::parse(key) {
+        assert_eq!(Mark::parse(&mark.to_string()), Some(mark));
+    }
+    if let Some((log, slot)) = Log::parse_slot(key) {
+        assert_eq!(Log::parse_slot(&log.slot(slot)), Some((log, slot)));
+    }
+    if let Some(object) = keys::parse_run_object(key).or(keys::parse_stream_object(key)) {
+        assert_eq!(keys::parse_run_object(&keys::run_object(object)), Some(object));
+    }
+}

@@ -1,0 +1,65 @@
+//! What peers say. Requests go to a real node, from a stranger or from one that knows the secret.
+
+use bytes::Bytes;
+use freshet_core::codec;
+use freshet_meta::Database;
+use freshet_node::wire::{Response, Update};
+use freshet_storage::frame;
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+
+use crate::batch::use_outcome;
+use crate::cluster::use_map;
+use crate::solo::{Solo, connection, send};
+use crate::{assert_travels, sequence};
+
+pub fn run(input: &[u8]) -> Option<()> {
+    let mut packet = Vec::new();
+    match input.split_first()? {
+        (0, bytes) => call(false, bytes),
+        (1, packets) => call(true, packets),
+        (2, requests) => {
+            frame::write(&mut packet, |payload| payload.extend(requests));
+            call(true, &packet);
+        }
+        (_, responses) => sequence(responses).for_each(use_response),
+    }
+    Some(())
+}
+
+fn use_response(response: Response) {
+    assert_travels(&response);
+    match response {
+        Response::Answer(_, outcome) => use_outcome(&outcome),
+        Response::Update(_, Update::Written { span, .. }) => {
+            drop(span.clone().starting_at(span.first + 1))
+        }
+        Response::Map(map) => use_map(&map),
+        _ => {}
+    }
+}
+
+fn call(as_a_peer: bool, bytes: &[u8]) {
+    Solo::withstands(async |solo| {
+        let (mut near, far) = connection();
+        solo.peers.send(Box::new(far)).await.unwrap();
+        if as_a_peer {
+            greet(solo, &mut near).await;
+        }
+        send(near, bytes).await;
+    });
+}
+
+async fn greet(solo: &Solo, connection: &mut DuplexStream) {
+    let identity = solo.database.identify(Bytes::new()).await.unwrap();
+    let (_version, _cluster, _seed, secret): (u8, u64, u64, [u64; 4]) =
+        codec::decode(&identity).unwrap();
+    let hello = [u64::from_be_bytes(*b"freshet1"), 0, solo.node.epoch().unwrap().0, 0, 0, 0];
+    let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 24 + 32]);
+    connection.write_all(&hello).await.unwrap();
+    connection.read_exact(&mut welcome).await.unwrap();
+    let proof = Hmac::<Sha256>::new_from_slice(&secret.map(u64::to_be_bytes).concat()).unwrap();
+    let proof = proof.chain_update(b"dialer").chain_update(hello).chain_update(&welcome[..24]);
+    connection.write_all(&proof.finalize().into_bytes()).await.unwrap();
+}

@@ -1,0 +1,84 @@
+//! A bucket in memory, and everything that a node does with the runs that it finds there.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::{HashSeed, StreamName, Timestamp};
+use freshet_host::{Host, RealMachine};
+use freshet_storage::merge::Merge;
+use freshet_storage::run::{Archive, CacheSizes, Manifest, Replay, Run, Sizes};
+use freshet_storage::{Bucket, Cloud, Mint, Put, Store, verify};
+use tokio::runtime::{Builder, Runtime};
+
+pub const SEED: HashSeed = HashSeed(1);
+/// So small that a few records fill several of each.
+pub const SIZES: Sizes = Sizes {
+    directory_block_bytes: 64,
+    record_block_bytes: 32,
+    stream_block_bytes: 32,
+    object_bytes: 256,
+};
+
+/// Its clock jumps ahead whenever everything waits.
+pub fn runtime() -> Runtime {
+    Builder::new_current_thread().enable_time().start_paused(true).build().unwrap()
+}
+
+pub struct Shelf {
+    store: Arc<Cloud>,
+    pub archive: Arc<Archive>,
+    pub mint: Arc<Mint>,
+}
+
+impl Shelf {
+    pub fn new() -> Self {
+        let store = Arc::new(Cloud::in_memory());
+        let bucket = Bucket::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
+        let [index_bytes, block_bytes, fresh_bytes, reading_bytes] = [1 << 20; 4];
+        let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes };
+        let mint = Mint::on_behalf_of(Default::default(), 0);
+        Self { store, archive: Arc::new(Archive::new(bucket, sizes)), mint }
+    }
+
+    pub async fn put(&self, key: &str, object: impl Into<Bytes>) {
+        self.store.put(key, vec![object.into()], Put::Overwrite).await.unwrap();
+    }
+
+    /// Reads, verifies and merges the runs. If they were sound, their merge must hold the same.
+    pub async fn use_runs(&self, manifest: &Manifest, names: &[StreamName]) -> Option<()> {
+        for name in names {
+            self.read(manifest, name).await;
+        }
+        let before = verify::shard(&self.archive, SEED, manifest).await;
+        manifest.runs.first()?;
+        let merge = Merge {
+            archive: self.archive.clone(),
+            lease: self.mint.lease(),
+            seed: SEED,
+            sizes: SIZES,
+            stream_object_bytes: 24,
+            range: manifest.range,
+            inputs: manifest.runs.clone(),
+            from_oldest: true,
+        };
+        let merged = manifest.with(&manifest.runs, Run::new(merge.run().await.ok()?.tables));
+        let before = before.ok().filter(|found| found.problems.is_empty())?;
+        let after = verify::shard(&self.archive, SEED, &merged).await.unwrap();
+        assert_eq!(after.problems, [""; 0]);
+        assert_eq!((after.streams, after.live_bytes), (before.streams, before.live_bytes));
+        Some(())
+    }
+
+    async fn read(&self, manifest: &Manifest, name: &StreamName) -> Option<()> {
+        let hash = SEED.hash(name);
+        let head = self.archive.head(manifest, name, hash).await.ok()?;
+        let (stream, records, since) = (head.id, head.first..head.next, Timestamp(0));
+        let replay = Replay { manifest, name, hash, stream, records, since, bytes: 64 };
+        let mut next = head.first;
+        for span in replay.read(&self.archive).await.ok()? {
+            assert_eq!(span.first, next, "a read skips or repeats no record");
+            next = span.end();
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,39 @@
+//! Heads and entries folded together, and ops decided against whatever they add up to.
+
+use freshet_core::stream::{Context, Decision, Entry, Head, Op, decide, lapse};
+use freshet_core::{Moment, StreamId, StreamName, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{assert_travels, sequence};
+
+#[derive(Serialize, Deserialize)]
+pub enum Step {
+    Op(Op, Timestamp, Option<Moment>),
+    Entry(Entry),
+    Head(Head),
+}
+
+pub fn run(input: &[u8]) -> Option<()> {
+    let (name, mut head) = (StreamName::new("s").ok()?, Head::default());
+    for step in sequence(input) {
+        match step {
+            Step::Head(newer) => head.absorb(newer),
+            Step::Entry(entry) => head.apply(&entry),
+            Step::Op(op, now, first_sent) => {
+                let (after, forgotten, fresh_id) =
+                    (Moment::default(), Moment::default(), StreamId::default());
+                let context = Context { now, after, forgotten, fresh_id, first_sent };
+                if let Some(change) = lapse(&head, true, false, &context) {
+                    head.apply(&Entry { name: name.clone(), stream: head.id, change });
+                }
+                if let Decision::Log(stream, change, _) = decide(&head, op, &context) {
+                    let entry = Entry { name: name.clone(), stream, change };
+                    assert_travels(&entry);
+                    head.apply(&entry);
+                }
+            }
+        }
+    }
+    assert_travels(&head);
+    Some(())
+}
