@@ -18,7 +18,7 @@ ordinary build. The price is that three targets repeat a few lines of a format.
 
 | Target | Input, and what is done with it | Runs | Edges | Kept |
 |---|---|--:|--:|--:|
-| `log` | Log objects and batches: sealed twice, with the same verdict, then checkpointed, read and merged. | 214,000 | 6,565 | 196 |
+| `log` | Log objects and batches: sealed twice, with the same verdict, then checkpointed, read and merged. | 220,000 | 6,668 | 222 |
 | `table` | Rows, heads, extents and record blocks: read without gaps or repeats, verified, and merged into the same. | 398,000 | 6,879 | 407 |
 | `index` | An index, whose filter is probed. | 53,900,000 | 338 | 108 |
 | `manifest` | Tables in SQL, planned from and followed into the bucket; the bucket's keys. | 581,000 | 3,827 | 145 |
