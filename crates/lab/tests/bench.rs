@@ -53,3 +53,9 @@ fn cpu_compares_a_node_with_the_bare_server() {
 fn bulk_creates_and_appends_through_the_batch_call() {
     assert_ends_with("bulk --streams 10000 --appends 3", &["creates_per_s", "appends_per_s"]);
 }
+
+#[test]
+fn twenty_nodes_behind_pgbouncer_lose_two_and_every_stream_is_back_within_ten_seconds() {
+    let figures = ["idle_sql_statements_per_s", "loaded_postgres_cores", "longest_unavailable_s"];
+    assert_ends_with("scale --nodes 20 --duration 2s", &figures);
+}

@@ -8,6 +8,7 @@ mod measure;
 mod options;
 pub(crate) mod process;
 mod report;
+mod scale;
 mod storage;
 mod store_meter;
 mod target;
@@ -23,6 +24,7 @@ use self::{
     fanout::CrowdOptions,
     options::LoadOptions,
     report::Report,
+    scale::ScaleOptions,
     storage::{bulk, idle, replay, soak},
     target::{Target, TargetOptions},
 };
@@ -44,6 +46,8 @@ pub enum Bench {
     },
     /// CPU per append at the owner and when relayed, against a bare HTTP server
     Cpu(CpuOptions),
+    /// Very many light nodes on one database, and the loss of a tenth of them
+    Scale(ScaleOptions),
     /// What very many idle streams cost, and how fast a cold one answers
     Idle(idle::IdleOptions),
     /// A long stream read cold, and a stream with very many producers
@@ -114,6 +118,7 @@ impl Bench {
                 };
                 target.with(run).await
             }
+            Self::Scale(options) => scale::run(options).await,
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,
             Self::Soak(options) => soak::run(options).await,

@@ -9,16 +9,31 @@ const TICK: Duration = Duration::from_millis(10);
 
 /// The user and system time of these processes together, over all their threads.
 pub fn cpu_time(pids: &[u32]) -> anyhow::Result<Duration> {
-    let mut ticks = 0;
-    for pid in pids {
-        let stat = read(*pid, "stat")?;
-        // The command's name, in parentheses, is the only field that may hold spaces.
-        let (_, after_name) = stat.rsplit_once(')').context("a stat line has a name")?;
-        for field in after_name.split_whitespace().skip(11).take(2) {
-            ticks += field.parse::<u32>()?;
-        }
-    }
-    Ok(TICK * ticks)
+    pids.iter().map(|&pid| Ok(stat(pid)?.own)).sum()
+}
+
+/// The same for a process and its children, past and present.
+pub fn family_cpu_time(parent: u32) -> anyhow::Result<Duration> {
+    let pids = fs::read_dir("/proc")?.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok());
+    let children = pids.filter_map(|pid| stat(pid).ok()).filter(|stat| stat.parent == parent);
+    let (living, parent) = (children.map(|child| child.own).sum::<Duration>(), stat(parent)?);
+    Ok(parent.own + parent.of_ended_children + living)
+}
+
+struct Stat {
+    parent: u32,
+    own: Duration,
+    of_ended_children: Duration,
+}
+
+fn stat(pid: u32) -> anyhow::Result<Stat> {
+    let stat = read(pid, "stat")?;
+    // The command's name, in parentheses, is the only field that may hold spaces.
+    let (_, after_name) = stat.rsplit_once(')').context("a stat line has a name")?;
+    let field =
+        |at| anyhow::Ok(after_name.split_whitespace().nth(at).unwrap_or("").parse::<u32>()?);
+    let time = |at| anyhow::Ok(TICK * (field(at)? + field(at + 1)?));
+    Ok(Stat { parent: field(1)?, own: time(11)?, of_ended_children: time(13)? })
 }
 
 /// The resident memory of a process.

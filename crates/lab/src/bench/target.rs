@@ -73,16 +73,19 @@ impl TargetOptions {
 }
 
 impl OwnCluster {
-    /// Returns when the shards are balanced.
-    pub async fn start(self, nodes: usize) -> anyhow::Result<Cluster> {
-        let mut cluster = Cluster::start(ClusterOptions {
+    pub fn options(self, nodes: usize) -> ClusterOptions {
+        ClusterOptions {
             nodes,
             node_flags: self.node_flags,
             store: StoreChoice::Lab(self.conditions),
             log_dir: self.logs,
             ..ClusterOptions::default()
-        })
-        .await?;
+        }
+    }
+
+    /// Returns when the shards are balanced.
+    pub async fn start(self, nodes: usize) -> anyhow::Result<Cluster> {
+        let mut cluster = Cluster::start(self.options(nodes)).await?;
         cluster.wait_balanced().await?;
         Ok(cluster)
     }

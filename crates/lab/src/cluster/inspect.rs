@@ -33,6 +33,17 @@ impl Cluster {
         self.admin.get(&self.nodes[node].state().admin_url, "/stats").await
     }
 
+    /// How often these nodes, since they started, have outlived an epoch and joined again.
+    pub async fn rejoins(&self, nodes: &[usize]) -> Result<u64> {
+        let mut rejoins = 0;
+        for &node in nodes {
+            let stats: serde_json::Value =
+                self.admin.get(&self.nodes[node].state().admin_url, "/stats").await?;
+            rejoins += stats["events"]["rejoined"].as_u64().context("rejoins are not counted")?;
+        }
+        Ok(rejoins)
+    }
+
     /// The node that owns a stream, as the first node that is awake sees it.
     pub async fn owner(&self, stream: &str) -> Result<usize> {
         #[derive(Deserialize)]
@@ -44,6 +55,11 @@ impl Cluster {
             self.admin.get(&awake.state().admin_url, &format!("/owner/{stream}")).await?;
         let owner = self.nodes.iter().position(|node| Some(node.state().url) == url);
         owner.with_context(|| format!("{stream} is owned by {url:?}"))
+    }
+
+    /// PgBouncer's process ID, and how many statements have gone through it.
+    pub async fn bouncer_totals(&self) -> Result<(u32, u64)> {
+        self.sql.bouncer_totals().await
     }
 
     /// All of its tables and indexes, PostgreSQL's own included.

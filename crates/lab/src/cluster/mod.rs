@@ -50,6 +50,8 @@ pub struct ClusterOptions {
     pub balancer: bool,
     /// Send the nodes' traffic through proxies in this process, for [`Cluster::cut`].
     pub cuttable: bool,
+    /// Let the database and the store go first when the nodes want all of the machine's cores.
+    pub nice_nodes: bool,
     /// Where to keep the logs. By default they are kept only after a failure.
     pub log_dir: Option<PathBuf>,
 }
@@ -63,6 +65,7 @@ impl Default for ClusterOptions {
             pgbouncer: false,
             balancer: false,
             cuttable: false,
+            nice_nodes: false,
             log_dir: None,
         }
     }
@@ -80,6 +83,7 @@ pub struct Cluster {
     sql: Postgres,
     admin: Admin,
     node_flags: Vec<String>,
+    nice_nodes: bool,
     logs: Logs,
 }
 
@@ -101,14 +105,10 @@ impl Cluster {
             sql,
             admin,
             node_flags: options.node_flags,
+            nice_nodes: options.nice_nodes,
             logs,
         };
-        for _ in 0..options.nodes {
-            cluster.spawn_new_node()?;
-        }
-        for node in 0..options.nodes {
-            cluster.wait_ready(node).await?;
-        }
+        cluster.add_nodes(options.nodes).await?;
         Ok(cluster)
     }
 
@@ -147,6 +147,17 @@ impl Cluster {
         self.nodes[node].end(Some(Signal::SIGKILL)).await.map(drop).with_context(about(node))
     }
 
+    /// kill -9 of them all in one instant. The signals are sent before this first waits.
+    pub async fn kill_all(&mut self, nodes: &[usize]) -> Result<()> {
+        for &node in nodes {
+            self.nodes[node].signal(Signal::SIGKILL).with_context(about(node))?;
+        }
+        for &node in nodes {
+            self.wait_exit(node).await?;
+        }
+        Ok(())
+    }
+
     /// SIGTERM. Returns when the node has handed over its shards and exited with success.
     pub async fn terminate(&mut self, node: usize) -> Result<()> {
         let status = self.nodes[node].end(Some(Signal::SIGTERM)).await.with_context(about(node))?;
@@ -180,7 +191,7 @@ impl Cluster {
         if self.nodes[node].is_up() {
             self.kill(node).await?;
         }
-        self.nodes[node].spawn(&self.node_flags).with_context(about(node))
+        self.nodes[node].spawn(&self.node_flags, self.nice_nodes).with_context(about(node))
     }
 
     pub async fn wait_ready(&mut self, node: usize) -> Result<()> {
@@ -192,6 +203,14 @@ impl Cluster {
         let node = self.spawn_new_node()?;
         self.wait_ready(node).await?;
         Ok(node)
+    }
+
+    /// Starts this many more together, and returns when all are ready.
+    pub async fn add_nodes(&mut self, count: usize) -> Result<()> {
+        for node in (0..count).map(|_| self.spawn_new_node()).collect::<Result<Vec<_>>>()? {
+            self.wait_ready(node).await?;
+        }
+        Ok(())
     }
 
     /// Black-holes a link of `node`, on top of its other cuts.
@@ -256,7 +275,7 @@ impl Cluster {
             balancer.add(node.address());
         }
         self.nodes.push(node);
-        self.nodes[number].spawn(&self.node_flags).with_context(about(number))?;
+        self.nodes[number].spawn(&self.node_flags, self.nice_nodes).with_context(about(number))?;
         Ok(number)
     }
 }

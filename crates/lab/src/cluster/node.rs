@@ -72,10 +72,11 @@ impl Node {
     }
 
     /// Starts a process in a new, empty directory.
-    pub fn spawn(&mut self, flags: &[String]) -> Result<()> {
+    pub fn spawn(&mut self, flags: &[String], nice: bool) -> Result<()> {
         let dir = TempDir::with_prefix("freshet-node-")?;
         let peer_proxy = self.routes.as_ref().map(Routes::open_to_peers).transpose()?;
-        let process = Launch::new(&programs::freshet()?)
+        let launch = if nice { Launch::nice } else { Launch::new };
+        let process = launch(&programs::freshet()?)
             .args(["serve", "--sql", &sql::url(self.sql)])
             .args(["--store", &format!("s3://{}", store::BUCKET)])
             .args(["--listen", &self.client_port.address().to_string()])
@@ -115,6 +116,10 @@ impl Node {
         let life = self.life()?;
         life.paused = paused;
         life.process.signal(if paused { Signal::SIGSTOP } else { Signal::SIGCONT })
+    }
+
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        self.life()?.process.signal(signal)
     }
 
     /// Sends `signal`, if any, and waits for the process to end.

@@ -34,6 +34,11 @@ impl Launch {
         Self::with(program, None, Signal::SIGKILL)
     }
 
+    /// Runs at a lower priority than the lab.
+    pub fn nice(program: &Path) -> Self {
+        Self { name: Self::new(program).name, ..Self::new(Path::new("nice")).args([program]) }
+    }
+
     /// Runs as `user`, if given, and is ended with `end_signal`.
     pub fn with(program: &Path, user: Option<&User>, end_signal: Signal) -> Self {
         let mut command = Command::new("setpriv");

@@ -145,9 +145,21 @@ impl Postgres {
 
     /// Runs `statements` as a client would, and returns the rows, one on each line.
     pub async fn query(&self, statements: &str) -> Result<String> {
+        self.psql(&self.url(), statements).await
+    }
+
+    pub(super) async fn bouncer_totals(&self) -> Result<(u32, u64)> {
+        let (bouncer, port) = self.bouncer.as_ref().context("there is no PgBouncer")?;
+        let console = format!("postgres://freshet@{}/pgbouncer", port.address());
+        let totals = self.psql(&console, "SHOW TOTALS").await?;
+        let count = totals.lines().find_map(|line| line.strip_prefix("total_query_count|"));
+        Ok((bouncer.pid(), count.context("PgBouncer counts no queries")?.parse()?))
+    }
+
+    async fn psql(&self, url: &str, statements: &str) -> Result<String> {
         let output = tokio::process::Command::new(self.programs.join("psql"))
             .args(["--no-psqlrc", "--quiet", "--tuples-only", "--no-align"])
-            .args(["--dbname", &self.url(), "--command", statements])
+            .args(["--dbname", url, "--command", statements])
             .kill_on_drop(true)
             .output()
             .await?;

@@ -1,0 +1,173 @@
+//! `bench scale`: very many light nodes on one PostgreSQL behind PgBouncer. They start together,
+//! balance, rest, serve a light load, and then a tenth of them are killed at once.
+
+mod roll_call;
+mod usage;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use rand::seq::index::sample;
+use serde_json::{Map, Value, json};
+use tokio::time::{sleep, timeout};
+
+use self::roll_call::RollCall;
+use super::{print_figures, report::figures, target::OwnCluster};
+use crate::{
+    cluster::{Cluster, ClusterOptions, ClusterView},
+    load::{Load, Plan},
+};
+
+/// The longest that a stream may be out of service.
+const PROMISE: Duration = Duration::from_secs(10);
+const BALANCE_LIMIT: Duration = Duration::from_secs(120);
+/// Only the machine's sake asks for these. Nothing is set for the size of the cluster.
+const LIGHT: [&str; 2] = ["--threads=1", "--memory=64MiB"];
+
+#[derive(Args, Debug)]
+pub struct ScaleOptions {
+    /// Node processes to start
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(2..))]
+    nodes: u16,
+    /// Appends per second for each node, spread evenly over 8 streams of which 2 are tailed
+    #[arg(long, default_value_t = 2.0)]
+    rate_per_node: f64,
+    /// Time to measure for, at rest and again under load
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// End with the figures as one line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: OwnCluster,
+}
+
+pub async fn run(options: ScaleOptions) -> anyhow::Result<()> {
+    let mut own = options.cluster.clone();
+    own.node_flags.extend(LIGHT.map(String::from));
+    // Otherwise PgBouncer's one thread would get no more of a busy machine than one node does.
+    let empty = ClusterOptions { pgbouncer: true, nice_nodes: true, ..own.options(0) };
+    let mut cluster = Cluster::start(empty).await?;
+    let mut trial = Trial { options: &options, cluster: &mut cluster, found: Map::new() };
+    let outcome = trial.run().await;
+    if options.json {
+        println!("{}", Value::from(trial.found));
+    }
+    outcome?;
+    cluster.stop().await
+}
+
+struct Trial<'a> {
+    options: &'a ScaleOptions,
+    cluster: &'a mut Cluster,
+    found: Map<String, Value>,
+}
+
+impl Trial<'_> {
+    async fn run(&mut self) -> anyhow::Result<()> {
+        let (nodes, duration) = (usize::from(self.options.nodes), self.options.duration);
+        let everyone = Vec::from_iter(0..nodes);
+        self.gather(&everyone).await?;
+        self.note(usage::over(self.cluster, "idle", duration).await?);
+
+        let urls = self.cluster.state().urls();
+        let load = Load::prepare(self.plan(), &urls).await?;
+        load.begin();
+        // Long enough for the first checkpoints.
+        load.run_for(duration / 2).await;
+        load.measure();
+        self.note(usage::over(self.cluster, "loaded", duration).await?);
+
+        let victims = sample(&mut rand::rng(), nodes, nodes.div_ceil(10)).into_vec();
+        let survivors = Vec::from_iter(everyone.into_iter().filter(|n| !victims.contains(n)));
+        let urls_of = |nodes: &[usize]| Vec::from_iter(nodes.iter().map(|&n| urls[n].clone()));
+        let roll_call = RollCall::enrol(&urls_of(&victims), urls_of(&survivors)).await?;
+        let mut wrongful_seals = self.cluster.rejoins(&victims).await?;
+
+        let killed = Instant::now();
+        let (ended, back) = tokio::join!(self.cluster.kill_all(&victims), roll_call.call());
+        let back = ended.and(back)?;
+        load.route_to(&urls_of(&survivors))?;
+        self.note(figures([
+            ("killed", json!(victims.len())),
+            ("shards_lost", json!(back.len())),
+            ("median_shard_back_s", json!(back[back.len() / 2].as_secs_f64())),
+            ("last_shard_back_s", json!(back[back.len() - 1].as_secs_f64())),
+        ]));
+        self.balance(&survivors).await?;
+        self.note(figures([("rebalance_s", json!(killed.elapsed().as_secs_f64()))]));
+
+        let tally = load.finish().await?;
+        wrongful_seals += self.cluster.rejoins(&survivors).await?;
+        let unavailable = tally.longest_unavailable.max(back[back.len() - 1]);
+        self.note(figures([
+            ("ack_p50_ms", json!(tally.ack.percentile_ms(50.0))),
+            ("wrongful_seals", json!(wrongful_seals)),
+            ("longest_unavailable_s", json!(unavailable.as_secs_f64())),
+        ]));
+        tally.verdict()?;
+        ensure!(unavailable < PROMISE, "a stream was out of service for {unavailable:?}");
+        Ok(())
+    }
+
+    /// Starts all of the nodes at once, and waits for them to share the shards.
+    async fn gather(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
+        let begun = Instant::now();
+        self.cluster.add_nodes(nodes.len()).await?;
+        self.note(figures([
+            ("nodes", json!(nodes.len())),
+            ("join_s", json!(begun.elapsed().as_secs_f64())),
+        ]));
+        let view = self.balance(nodes).await?;
+        let shards = view.nodes.iter().map(|node| node.shards);
+        self.note(figures([
+            ("balance_s", json!(begun.elapsed().as_secs_f64())),
+            ("commands", json!(view.position)),
+            ("shards", json!(view.shards.len())),
+            ("fewest_shards_per_node", json!(shards.clone().min())),
+            ("most_shards_per_node", json!(shards.max())),
+        ]));
+        Ok(())
+    }
+
+    /// Only the steward is asked: its survey is the freshest, and all the maps together are gigabytes.
+    async fn balance(&mut self, nodes: &[usize]) -> anyhow::Result<ClusterView> {
+        let (urls, mut asked) = (self.cluster.state().urls(), nodes[0]);
+        let balanced = async {
+            loop {
+                self.cluster.ensure_no_crash()?;
+                if let Ok(view) = self.cluster.view(asked).await {
+                    let live = Vec::from_iter(view.nodes.iter().filter(|node| !node.sealed));
+                    let is_steward = |&&n: &&usize| live.first().is_some_and(|s| s.url == urls[n]);
+                    let steward = nodes.iter().find(is_steward).copied();
+                    if steward == Some(asked) && view.balanced && live.len() == nodes.len() {
+                        return Ok(view);
+                    }
+                    asked = steward.unwrap_or(asked);
+                }
+                sleep(Duration::from_millis(250)).await;
+            }
+        };
+        timeout(BALANCE_LIMIT, balanced).await.context("the cluster does not balance")?
+    }
+
+    fn plan(&self) -> Plan {
+        let nodes = self.options.nodes;
+        Plan {
+            appends_per_s: self.options.rate_per_node * f64::from(nodes),
+            streams: 8 * u64::from(nodes),
+            tailers: 2 * u64::from(nodes),
+            zipf_exponent: 0.0,
+            // Each worker has a connection to every node.
+            workers: 1,
+            ..Plan::for_nodes(nodes.into())
+        }
+    }
+
+    /// Figures are shown as they come, since a run that fails has most need of them.
+    fn note(&mut self, mut figures: Map<String, Value>) {
+        print_figures(&figures);
+        self.found.append(&mut figures);
+    }
+}
