@@ -280,6 +280,13 @@ impl Cluster {
     }
 }
 
+impl Drop for Cluster {
+    /// If the nodes went one by one, the rest would set about recovering them.
+    fn drop(&mut self) {
+        self.nodes.iter_mut().for_each(|node| drop(node.signal(Signal::SIGKILL)));
+    }
+}
+
 fn about(node: usize) -> impl FnOnce() -> String {
     move || format!("node {node}")
 }
