@@ -1,5 +1,6 @@
 //! The operator's port: health, the cluster map, counters, and commands.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -83,6 +84,8 @@ async fn owner(State(admin): State<Admin>, Path(name): Path<String>) -> Answer<J
 async fn cluster(State(admin): State<Admin>) -> Answer<Json<Value>> {
     let node = admin.node()?;
     let map = node.map();
+    let mut shares = BTreeMap::<_, usize>::new();
+    map.shards().iter().for_each(|shard| *shares.entry(shard.owner()).or_default() += 1);
     let nodes = map.members.iter().map(|(&epoch, member)| {
         json!({
             "epoch": epoch,
@@ -90,7 +93,7 @@ async fn cluster(State(admin): State<Admin>) -> Answer<Json<Value>> {
             "peer_address": member.peer_address,
             "weight": member.weight,
             "sealed": member.sealed,
-            "shards": map.shards_of(epoch).count(),
+            "shards": shares.get(&Some(epoch)).unwrap_or(&0),
         })
     });
     Ok(Json(json!({

@@ -4,6 +4,8 @@
 //! Applying such a command changes nothing. Policy lives elsewhere: commands name their heirs, so
 //! that releases with different ideas of balance still agree on the map.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMap, Member, Plan, Shard, Tenure};
@@ -91,9 +93,7 @@ impl ClusterMap {
                 }
                 self.assign(&heirs);
             }
-            Command::Split { node, shards } => {
-                shards.into_iter().for_each(|id| self.split(node, id))
-            }
+            Command::Split { node, shards } => self.split(node, &shards),
             Command::Assign(heirs) => self.assign(&heirs),
             Command::Order(orders) => orders.into_iter().for_each(|order| self.order(order)),
             Command::Resume(resumed) => {
@@ -133,13 +133,20 @@ impl ClusterMap {
         }
     }
 
-    fn split(&mut self, node: NodeEpoch, id: NameHash) {
-        let Some(at) = self.held_by(node, id) else { return };
-        let parent = self.shards[at].clone();
-        if let Some(halves) = parent.range.halves() {
-            let halves = halves.map(|range| Shard { range, plan: None, ..parent.clone() });
-            self.shards.splice(at..=at, halves);
+    /// In one pass, since a cluster that starts large splits thousands of shards at a time.
+    fn split(&mut self, node: NodeEpoch, ids: &[NameHash]) {
+        let parents: BTreeSet<_> = ids.iter().filter_map(|&id| self.held_by(node, id)).collect();
+        let (Some(&first), Some(&last)) = (parents.first(), parents.last()) else { return };
+        let mut split = Vec::with_capacity(last + 1 - first + parents.len());
+        for (at, shard) in (first..=last).zip(&self.shards[first..]) {
+            match shard.range.halves().filter(|_| parents.contains(&at)) {
+                Some(halves) => {
+                    split.extend(halves.map(|range| Shard { range, plan: None, ..shard.clone() }))
+                }
+                None => split.push(shard.clone()),
+            }
         }
+        self.shards.splice(first..=last, split);
     }
 
     fn order(&mut self, order: Order) {

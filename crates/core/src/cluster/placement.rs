@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::{ClusterMap, Heir, Order, Plan, Shard, ShardLoad, Survey};
 use crate::{NameHash, NodeEpoch};
 
@@ -15,6 +17,8 @@ const NARROWEST_SHARD: f64 = 1.0 / 128.0;
 const LARGEST_RUN_BYTES: u64 = 8 << 30;
 /// Shards move while some node is this far from its fair load.
 const TOLERANCE: f64 = 0.2;
+/// Heirs are chosen among this many nodes, or among two for each shard if that is more.
+const CANDIDATES: usize = 32;
 
 /// The load of every shard, and of every node that can take more.
 struct Scales<'a> {
@@ -57,6 +61,17 @@ impl<'a> Scales<'a> {
             scales.ranks.entry(pan.weight).or_default().insert((pan.load, node));
         }
         scales
+    }
+
+    /// Keeps only `count` nodes in the running, drawn by `occasion`.
+    fn shortlist(&mut self, count: usize, occasion: u64) {
+        let mut lots: Vec<_> = self.nodes.keys().map(|&node| lot(node, occasion)).collect();
+        if count < lots.len() {
+            let (_, &mut first_out, _) = lots.select_nth_unstable(count);
+            for rank in self.ranks.values_mut() {
+                rank.retain(|&(_, node)| lot(node, occasion) < first_out);
+            }
+        }
     }
 
     fn reported(&self, shard: &Shard) -> ShardLoad {
@@ -109,6 +124,11 @@ fn destination(shard: &Shard) -> Option<NodeEpoch> {
     }
 }
 
+/// Puts the nodes in an order that all agree on, and that is different for each occasion.
+pub fn lot(node: NodeEpoch, occasion: u64) -> u64 {
+    xxh3_64_with_seed(&node.0.to_le_bytes(), occasion)
+}
+
 /// Spreads `shards` over the `fit` nodes. Names no heirs if none of those has any weight.
 pub fn heirs<'a>(
     map: &ClusterMap,
@@ -119,6 +139,10 @@ pub fn heirs<'a>(
     let mut scales = Scales::new(map, survey, fit);
     let mut shards: Vec<_> = shards.into_iter().collect();
     shards.sort_by_cached_key(|shard| -scales.load_of(shard));
+    // When many nodes go at once, their heirs are chosen at once, from one map. If every choice
+    // were among all nodes, the lightest few would get everything.
+    let occasion = shards.first().map_or(0, |shard| shard.id().0);
+    scales.shortlist(CANDIDATES.max(2 * shards.len()), occasion);
     let heir = |shard: &Shard| Some(Heir { shard: shard.id(), node: scales.place(shard)? });
     shards.into_iter().filter_map(heir).collect()
 }

@@ -14,6 +14,11 @@ pub fn beat_interval(map: &ClusterMap) -> Duration {
     Duration::from_micros(500 * map.members.len() as u64).max(Duration::from_millis(100))
 }
 
+/// A node that refuses connections is dead once it has been silent for longer than this.
+pub fn dead_after(map: &ClusterMap) -> Duration {
+    beat_interval(map) * 5 / 2
+}
+
 /// What one node has seen for itself.
 #[derive(Clone, Debug, Default)]
 pub struct Observer {
@@ -47,7 +52,7 @@ pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(
         let silence = heartbeat.age.min(observer.in_contact);
         if node == observer.node {
             (isolated == Some(node)).then_some(Cause::Isolated)
-        } else if observer.refused.contains(&node) && silence > beat * 5 / 2 {
+        } else if observer.refused.contains(&node) && silence > dead_after(map) {
             Some(Cause::Dead)
         } else if silence > beat * 3 + Duration::from_millis(1500) {
             Some(Cause::Silent)

@@ -132,3 +132,18 @@ proptest! {
         fleet.settle();
     }
 }
+
+#[test]
+fn heirs_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
+    let mut fleet = Fleet::of(repeat_n(1, 1000));
+    let lost = (1..=100).map(NodeEpoch);
+    lost.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
+    let (map, survey, fit) = (fleet.map.clone(), fleet.survey(), fleet.fit());
+    for node in lost {
+        let heirs = heirs(&map, &survey, &fit, map.shards_of(node));
+        fleet.map.apply(Command::Finish { node, heirs, damage: None });
+    }
+    assert!(fleet.map.shards().iter().all(|shard| shard.owner().is_some()));
+    let heaviest = fleet.levels().into_values().fold(0.0, f64::max);
+    assert!(heaviest < 2.0, "a node has {heaviest} of its share");
+}

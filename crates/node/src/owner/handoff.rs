@@ -92,6 +92,7 @@ impl Owner {
 
         let now = self.base.host.now();
         self.change_holdings(|holdings| {
+            let mut highs = Vec::new();
             for halves in halves {
                 self.base.host.note(Event::ShardSplit);
                 let parent = holdings.get_mut(halves[0].start);
@@ -104,9 +105,10 @@ impl Owner {
                 };
                 let [low, high] = halves.map(half);
                 *parent = low;
-                holdings.shards.push(high);
-                holdings.shards.sort_by_key(Holding::id);
+                highs.push(high);
             }
+            holdings.shards.extend(highs);
+            holdings.shards.sort_by_key(Holding::id);
         });
         drop(turn);
         self.base.follower.reach(position).await;

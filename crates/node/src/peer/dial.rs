@@ -23,11 +23,14 @@ const TICK: Duration = Duration::from_millis(200);
 const UNREACHABLE: u32 = 6;
 const BROKEN: u32 = 15;
 const UNUSED: u32 = 450;
-/// A node with many links pings those that have nothing to do only this often.
+/// A node with many links pings those that have nothing to do only this often. Any other waits a
+/// tick for each `FEW_LINKS` nodes in the cluster.
 const FEW_LINKS: usize = 32;
 const RARE_PING: u32 = 25;
 /// A node keeps links to this many successors, so that a death is noticed in an idle cluster too.
 const NEIGHBOURS: usize = 4;
+/// It looks into the deaths of only this many at once, since a look is a survey of every node.
+const WARDS: usize = 2;
 
 pub(crate) struct Links {
     network: Arc<dyn Network>,
@@ -71,6 +74,15 @@ impl Links {
     /// Peers at whose address nobody listens, or somebody else does.
     pub fn refused(&self) -> BTreeSet<NodeEpoch> {
         self.peers.read().iter().filter(|(_, peer)| peer.refused).map(|(&node, _)| node).collect()
+    }
+
+    /// Those of them whose death this node is among the first to look into.
+    pub fn refused_wards(&self, map: &ClusterMap) -> Vec<NodeEpoch> {
+        let refused = self.refused();
+        if refused.is_empty() {
+            return Vec::new();
+        }
+        self.neighbours(map).take(WARDS).filter(|node| refused.contains(node)).collect()
     }
 
     pub fn unreachable(&self) -> Vec<NodeEpoch> {
@@ -251,19 +263,32 @@ impl Relay {
         Err(io::ErrorKind::UnexpectedEof.into())
     }
 
+    /// On a link that has nothing to do.
+    fn ticks_between_pings(&self) -> u32 {
+        if self.links.peers.read().len() > FEW_LINKS {
+            return RARE_PING;
+        }
+        let nodes = self.base.follower.peek(|map| map.members.len());
+        ((nodes / FEW_LINKS) as u32).clamp(1, RARE_PING)
+    }
+
     async fn ping(&self, node: NodeEpoch, remote: &Remote, silent: &AtomicU32) -> io::Result<()> {
         let mut unused = 0;
         loop {
-            let attentive = unused == 0 || self.links.peers.read().len() <= FEW_LINKS;
-            if attentive || unused % RARE_PING == 0 || remote.unanswered.load(Relaxed) > 0 {
+            let mut pause = TICK;
+            if unused % self.ticks_between_pings() == 0 || remote.unanswered.load(Relaxed) > 0 {
                 silent.fetch_add(1, Relaxed);
                 match remote.unanswered.fetch_add(1, Relaxed) {
                     0 => remote.outbox.send(&Request::Ping),
                     BROKEN.. => return Err(io::ErrorKind::TimedOut.into()),
                     _ => {}
                 }
+            } else {
+                // Idle links fall into step, so that one wake-up serves them all.
+                let into_tick = self.base.host.now().0.as_nanos() % TICK.as_nanos();
+                pause -= Duration::from_nanos(into_tick as u64);
             }
-            self.base.host.sleep(TICK).await;
+            self.base.host.sleep(pause).await;
             unused = if remote.used.swap(false, Relaxed) { 0 } else { unused + 1 };
             if unused > UNUSED
                 && !self.links.neighbours(&self.base.map()).any(|other| other == node)

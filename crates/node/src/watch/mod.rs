@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
+use freshet_core::cluster::placement::lot;
 use freshet_core::cluster::suspicion::{self, Cause, Observer, STALL};
 use freshet_core::cluster::{ClusterMap, Survey};
 use freshet_host::{Event, Instant, Lane, Task};
@@ -25,6 +26,10 @@ use crate::relay::Relay;
 /// A sealed node is recovered by whoever sealed it. Each this long, one more node joins in.
 const HELP_AFTER: Duration = Duration::from_millis(1500);
 const PARALLEL_RECOVERIES: usize = 8;
+/// The oldest nodes survey at every beat: the steward, and those who would take over from it.
+const ELDERS: usize = 3;
+/// A stall that a survey has shown is a reason to probe the store for this long.
+const DOUBT_LASTS: Duration = Duration::from_secs(3);
 
 pub(crate) struct Watch {
     base: Arc<Base>,
@@ -35,6 +40,8 @@ pub(crate) struct Watch {
     /// Since when every probe of the store has succeeded.
     store_well: Mutex<Option<Instant>>,
     survey: Mutex<Arc<Survey>>,
+    /// When the latest survey was taken, if it shows a stalled node.
+    stall_seen: Mutex<Option<Instant>>,
 }
 
 /// A sealed node, since this node has known of it.
@@ -46,8 +53,9 @@ struct Orphaned {
 
 impl Watch {
     pub fn new(relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
-        let (contact, store_well, survey) = Default::default();
-        Arc::new(Self { base: relay.base.clone(), relay, owner, contact, store_well, survey })
+        let (contact, store_well, survey, stall_seen) = Default::default();
+        let base = relay.base.clone();
+        Arc::new(Self { base, relay, owner, contact, store_well, survey, stall_seen })
     }
 
     pub fn survey(&self) -> Arc<Survey> {
@@ -67,23 +75,30 @@ impl Watch {
 
     async fn keep_watch(&self) {
         let host = &self.base.host;
-        let (mut orphaned, mut next_survey) = (BTreeMap::new(), host.now());
+        let (mut orphaned, mut next_survey, mut next_alarm) =
+            (BTreeMap::new(), host.now(), host.now());
         loop {
             let map = self.base.map();
             let beat = suspicion::beat_interval(&map);
-            let alarmed = !self.relay.links.refused().is_empty();
-            if alarmed || host.now() >= next_survey {
+            let refused = self.relay.links.refused_wards(&map);
+            if host.now() >= next_survey || !refused.is_empty() && host.now() >= next_alarm {
                 // Whatever its size, the cluster takes about fifty surveys a second between its nodes.
-                let nodes =
-                    if map.steward() == Some(self.owner.epoch) { 1 } else { map.members.len() };
+                let is_elder = map.live().take(ELDERS).any(|(node, _)| node == self.owner.epoch);
+                let nodes = if is_elder { 1 } else { map.members.len() };
                 let pace = (Duration::from_millis(20) * nodes as u32).max(beat);
-                next_survey = host.now() + pace / 2 + pace * (host.random() % 16) as u32 / 16;
+                let asked = host.now();
+                next_survey = asked + pace / 2 + pace * (host.random() % 16) as u32 / 16;
                 for node in self.seal_suspects().await {
                     orphaned.insert(
                         node,
                         Orphaned { since: host.now(), sealed_here: true, recovery: None },
                     );
                 }
+                // No survey can show one of them dead before it has been silent for long enough.
+                let survey = self.survey();
+                let silence = refused.iter().filter_map(|node| Some(survey.get(node)?.age)).max();
+                let to_go = silence.map(|age| suspicion::dead_after(&map).saturating_sub(age));
+                next_alarm = asked + to_go.unwrap_or_default();
             }
             self.tend(&mut orphaned);
             host.sleep(beat / 3).await;
@@ -95,8 +110,13 @@ impl Watch {
         let (base, mut sealed) = (&self.base, Vec::new());
         let Ok(survey) = base.catalog.survey().await.map(Arc::new) else { return sealed };
         *self.survey.lock() = survey.clone();
+        let has_stall = survey.values().any(|heartbeat| heartbeat.report.stalled > STALL / 3);
+        *self.stall_seen.lock() = has_stall.then(|| base.host.now());
         let map = base.map();
         for (node, cause) in suspicion::suspects(&map, &survey, &self.observe(&map, &survey)) {
+            if !base.follower.peek(|map| map.is_live(node)) {
+                continue;
+            }
             match base.catalog.seal(node).await {
                 Ok(true) => {
                     tracing::warn!(%node, ?cause, "sealed a node");
@@ -144,12 +164,9 @@ impl Watch {
         }
         let mut running = orphaned.values().filter(|orphan| orphan.recovery.is_some()).count();
         for (&node, orphan) in orphaned.iter_mut().filter(|(_, orphan)| orphan.recovery.is_none()) {
-            let lot = |other: NodeEpoch| {
-                (other.0 ^ node.0.rotate_left(32)).wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes()
-            };
-            let ahead = map.live().filter(|&(other, _)| lot(other) < lot(own)).count();
-            let is_turn =
-                orphan.sealed_here || host.now() - orphan.since > HELP_AFTER * (1 + ahead as u32);
+            let turns = (host.now() - orphan.since).div_duration_f64(HELP_AFTER) as usize;
+            let ahead = map.live().filter(|&(other, _)| lot(other, node.0) < lot(own, node.0));
+            let is_turn = orphan.sealed_here || ahead.take(turns).count() < turns;
             if is_turn && running < PARALLEL_RECOVERIES {
                 running += 1;
                 orphan.recovery = Some(host.spawn(Lane::Bulk, recover(self.base.clone(), node)));
@@ -160,8 +177,8 @@ impl Watch {
     /// While any node is stalled, finds out whether the store is to blame.
     async fn keep_probing(&self) {
         loop {
-            let others = self.survey().values().map(|heartbeat| heartbeat.report.stalled).max();
-            let in_doubt = others.unwrap_or_default().max(self.base.bucket.stalled()) > STALL / 3;
+            let seen = self.stall_seen.lock().filter(|&at| self.base.host.now() - at < DOUBT_LASTS);
+            let in_doubt = seen.is_some() || self.base.bucket.stalled() > STALL / 3;
             let probe = self.base.host.timeout(STALL / 2, self.base.bucket.probe());
             let well = in_doubt && probe.await == Some(true) && self.owner.stalled() < STALL / 2;
             {
