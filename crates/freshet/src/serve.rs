@@ -1,7 +1,6 @@
 //! One node's life as a process: start, join, serve, and leave without a client noticing.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use freshet_host::{Host, RealMachine, Tcp};
@@ -17,12 +16,8 @@ use crate::flags::Serve;
 use crate::listen::{listen, use_all_allowed_files};
 use crate::memory::{Allotment, allot};
 
-const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(5);
-const LEAST_RETURNED_KIB: std::ffi::c_long = 64;
-
 pub fn run(flags: Serve) -> anyhow::Result<()> {
     use_all_allowed_files();
-    std::thread::Builder::new().name("allocator".into()).spawn(return_free_memory)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(flags.threads())
         .thread_name("live")
@@ -32,17 +27,6 @@ pub fn run(flags: Serve) -> anyhow::Result<()> {
     // Nothing that is still running was promised to anybody.
     runtime.shutdown_background();
     outcome
-}
-
-/// The allocator returns memory to the system only in the course of other work, so a node that
-/// has fallen idle would keep its peak.
-fn return_free_memory() {
-    // By default only whole huge pages go back, and what stays in use is scattered over most.
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, LEAST_RETURNED_KIB);
-    loop {
-        std::thread::sleep(RETURN_MEMORY_EVERY);
-        mimalloc::collect(true);
-    }
 }
 
 async fn live(flags: Serve) -> anyhow::Result<()> {
