@@ -55,13 +55,17 @@ impl Budget {
         self.used.load(Relaxed)
     }
 
+    pub fn has_room(&self) -> bool {
+        self.used() < self.limit
+    }
+
     pub fn is_mostly_free(&self) -> bool {
         self.used() < self.limit / 8
     }
 
     /// Anything is let in while there is room at all, so nothing is too large ever to be served.
     pub fn take(self: &Arc<Self>, bytes: usize) -> Option<Share> {
-        (self.used() < self.limit).then(|| {
+        self.has_room().then(|| {
             self.used.fetch_add(bytes, Relaxed);
             Share { budget: self.clone(), bytes }
         })

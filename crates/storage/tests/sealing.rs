@@ -8,7 +8,7 @@ use freshet_core::{BatchNo, NodeEpoch, StreamId, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
 use freshet_storage::keys::Log;
 use freshet_storage::wal::{Inquest, Landing, SlotObject, Window, encode_batch, write_slot};
-use freshet_storage::{Bucket, Cloud, Put, Store};
+use freshet_storage::{Bucket, Cloud, Put, Store, frame};
 
 const LOG: Log = Log { node: NodeEpoch(7), window: 4 };
 
@@ -160,4 +160,16 @@ async fn no_flipped_bit_in_the_last_object_passes_for_the_end_of_the_log() {
         writer.tamper(&last, |bytes| bytes[bit / 8] ^= 1 << (bit % 8)).await;
         assert_eq!(writer.seal(0).await, (vec![0], true), "bit {bit}");
     }
+}
+
+#[tokio::test]
+async fn a_log_of_another_release_is_not_taken_for_damage() {
+    let mut writer = Writer::new(0);
+    let object = writer.write_next().await;
+    let newer = |bytes: &mut Vec<u8>| {
+        bytes.clear();
+        frame::write(bytes, |preamble| preamble.extend(b"FWL9 and so."));
+    };
+    writer.tamper(&object, newer).await;
+    assert!(Inquest::open(&writer.bucket, LOG, BatchNo(0)).await.check_format().is_err());
 }

@@ -45,17 +45,17 @@ impl Owner {
         hash: NameHash,
         error: ReadError,
     ) -> Option<Refusal> {
-        if matches!(error, ReadError::Gone(_)) {
+        let is_current = || {
+            let same = |now: &Holding| now.open && Arc::ptr_eq(&now.manifest, &holding.manifest);
+            self.holdings().find(hash).is_some_and(same)
+        };
+        if matches!(error, ReadError::Gone(_)) && is_current() {
             // A sweeper may have acted on a commit of which this owner has yet to hear.
             drop(self.take_turn().await);
         }
-        let holdings = self.holdings();
-        let is_current = holdings
-            .find(hash)
-            .is_some_and(|now| now.open && Arc::ptr_eq(&now.manifest, &holding.manifest));
         match error {
             ReadError::Unavailable(_) => Some(Refusal::Unavailable),
-            ReadError::Gone(_) if !is_current => {
+            ReadError::Gone(_) if !is_current() => {
                 self.base.host.note(Event::ReadReloaded);
                 None
             }

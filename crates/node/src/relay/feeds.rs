@@ -121,6 +121,19 @@ impl Relay {
         }
     }
 
+    /// Takes the budget back from readers that have stalled, whose streams may never stir again.
+    pub(super) fn shed_unread(&self) {
+        if self.inbox_budget.has_room() {
+            return;
+        }
+        for feeds in self.feeds.each() {
+            let inboxes = feeds.iter().flat_map(|feed| &feed.readers).map(|(_, inbox)| inbox);
+            for inbox in inboxes.filter(|inbox| inbox.0.lock().bytes > 0) {
+                inbox.leave(None);
+            }
+        }
+    }
+
     pub fn readers(&self) -> usize {
         self.feeds
             .each()

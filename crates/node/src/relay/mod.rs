@@ -83,6 +83,7 @@ impl Relay {
                 });
                 known = map;
             }
+            self.shed_unread();
             let holding = self.review_calls();
             if holding {
                 self.base.follower.hurry();

@@ -75,6 +75,10 @@ async fn write(
     inquest: Inquest,
     shards: Arc<[Shard]>,
 ) -> Verdict {
+    if let Err(error) = inquest.check_format() {
+        tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
+        return std::future::pending().await;
+    }
     let (batches, damage) = inquest.verdict();
     let (seed, sizes, end) = (base.identity.seed, base.config.sizes(), inquest.end());
     let lease = Mint::on_behalf_of(node, base.host.random()).lease();

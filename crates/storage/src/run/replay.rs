@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 
 use super::archive::Address;
 use super::{Archive, Extent, Manifest, Table, decode_spans};
@@ -45,7 +46,11 @@ impl<'a> Replay<'a> {
         let fetches = archive.blocks(&addresses);
         let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
         let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 4));
-        archive.blocks(&self.addresses(&later[..ahead]));
+        if ahead > 0 {
+            // Somebody must see these through, or a failure would wait in the cache for a reader.
+            let fetches = archive.blocks(&self.addresses(&later[..ahead]));
+            archive.bucket.host().detach(join_all(fetches).map(drop));
+        }
 
         let mut spans = Vec::new();
         for ((_, extent), block) in now.iter().zip(try_join_all(fetches).await?) {

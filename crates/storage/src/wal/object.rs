@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::compression::{compress, decompress};
 use crate::frame;
 
-const MAGIC_AND_VERSION: [u8; 4] = *b"FWL2";
+const MAGIC: [u8; 3] = *b"FWL";
+const VERSION: u8 = b'2';
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.
 const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
@@ -51,7 +52,8 @@ impl SlotObject {
         let length = PREAMBLE_BYTES + header.len() + frames.iter().map(Bytes::len).sum::<usize>();
         let mut front = Vec::with_capacity(PREAMBLE_BYTES + header.len());
         frame::write(&mut front, |bytes| {
-            bytes.extend(MAGIC_AND_VERSION);
+            bytes.extend(MAGIC);
+            bytes.push(VERSION);
             bytes.extend((length as u64).to_le_bytes());
         });
         front.extend(header);
@@ -71,6 +73,8 @@ pub enum Contents {
     Torn,
     /// It may have covered any batch up to its own.
     Unreadable,
+    /// Sound, but in a format that only another release can read.
+    Foreign(u8),
     Batches {
         /// The writer's durable prefix when it cut this slot.
         durable: BatchNo,
@@ -90,8 +94,11 @@ impl Contents {
 
     fn parse_whole(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Option<Self> {
         let preamble = frame::read(&object.slice(..PREAMBLE_BYTES))?;
-        let length =
-            u64::from_le_bytes(preamble.strip_prefix(&MAGIC_AND_VERSION)?.try_into().ok()?);
+        let (&version, length) = preamble.strip_prefix(&MAGIC)?.split_first()?;
+        if version != VERSION {
+            return Some(Self::Foreign(version));
+        }
+        let length = u64::from_le_bytes(length.try_into().ok()?);
         if (object.len() as u64) < length {
             return Some(Self::Torn);
         }
@@ -109,7 +116,7 @@ impl Contents {
 
     pub(super) fn is_damaged(&self) -> bool {
         match self {
-            Self::Fence | Self::Torn => false,
+            Self::Fence | Self::Torn | Self::Foreign(_) => false,
             Self::Unreadable => true,
             Self::Batches { batches, .. } => batches.iter().any(|(_, batch)| batch.is_none()),
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
+use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
 use freshet_host::{Backoff, Event};
 use futures::{StreamExt, stream};
@@ -76,7 +77,7 @@ impl Inquest {
         for (&slot, contents) in &self.slots {
             match contents {
                 Contents::Fence | Contents::Torn => {}
-                Contents::Unreadable => end = end.max(slot + 1),
+                Contents::Unreadable | Contents::Foreign(_) => end = end.max(slot + 1),
                 Contents::Batches { durable, batches } => {
                     end = end.max(*durable);
                     covered.extend(batches.iter().map(|(number, _)| *number));
@@ -100,6 +101,14 @@ impl Inquest {
 
     fn first_unreadable(&self) -> BatchNo {
         self.trim + self.batches().len() as u64
+    }
+
+    /// Fails if the log is not damaged but merely not for this release to judge.
+    pub fn check_format(&self) -> Result<(), DecodeError> {
+        self.slots.values().try_for_each(|contents| match contents {
+            Contents::Foreign(version) => Err(DecodeError::Version(*version)),
+            _ => Ok(()),
+        })
     }
 
     /// The batches that survive, and what is wrong if any that may have been acknowledged do not.
