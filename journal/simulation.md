@@ -29,6 +29,7 @@ conditions that bring it out. The last column is how many of those seeds fail wi
 | Each failure doubled a listing's time limit, so one lost request after an outage held up a start for longer than 10 s. | no service in 10 s, 1 of 25,000 | A second line of attempts, with a ceiling, starts after 3 s. | 75 of 100 |
 | After a restore, a node that had missed the lost commands sealed its peers until the log was as long as the marks asked. It served their shards as empty and **swept acknowledged records**. | a stream vanished, 2 of 25,000 | Marks carry a fingerprint of the commands, and adoption checks them too. | 4 of 300 |
 | A restore lost a join whose answer was on its way, and another node got the same epoch. | a slot's bytes changed, 3 of 8,000 restores | A joiner checks that the map's member is itself. | 8 of 100 |
+| A restored log grew past a running node between two of its looks. The node applied the new commands to its old map, which then matched the marks, and it recovered a peer from the restored manifests. | **two records with one number**, 1 of 100,000 | News is read together with the last four known commands, which must be the same. | a test in `crates/node` |
 
 ## It bites
 

@@ -9,7 +9,7 @@ use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_host::{Backoff, Event, Host, Instant};
-use freshet_meta::{CatchUp, Database};
+use freshet_meta::{Answered, CatchUp, Database};
 use tokio::sync::{Notify, watch};
 
 use crate::base::{Brake, Fatal, until};
@@ -17,6 +17,10 @@ use crate::catalog::attempt;
 
 /// Past this, the write-ahead log is the quicker way to confirm ownership.
 const SLOW: Duration = Duration::from_millis(100);
+
+/// A database that was restored and then written to can be as long as ever. Its news, applied to
+/// this map, would make one that matches the marks but not the manifests.
+const OVERLAP: u64 = 4;
 
 pub(crate) struct Follower {
     host: Host,
@@ -120,9 +124,7 @@ impl Follower {
                 number = queries.begun;
                 queries.waiting_since.get_or_insert(self.host.now());
             });
-            match attempt(&self.host, backoff.failures(), self.database.catch_up(map.position))
-                .await
-            {
+            match attempt(&self.host, backoff.failures(), self.ask(map.position)).await {
                 Ok(news) => {
                     self.brake.unless(self.apply(&map, news)).await;
                     return self
@@ -134,27 +136,39 @@ impl Follower {
         }
     }
 
-    fn apply(&self, map: &ClusterMap, news: CatchUp) -> Result<(), Fatal> {
-        if news.end < map.position {
-            return Err(Fatal::behind(format!(
-                "its log ends at {}, not {}",
-                news.end, map.position
-            )));
+    /// If there is news, it comes with the last few commands that are known already.
+    async fn ask(&self, position: LogPosition) -> Answered<CatchUp> {
+        let news = self.database.catch_up(position).await?;
+        if news.end <= position || news.snapshot.is_some() {
+            return Ok(news);
         }
-        if news.end > map.position {
-            let mut map = match news.snapshot {
-                Some(snapshot) => {
-                    self.host.note(Event::SnapshotLoaded);
-                    ClusterMap::from_bytes(&snapshot)?
-                }
-                None => map.clone(),
-            };
-            for command in news.commands {
-                map.apply(Command::from_bytes(&command)?);
+        self.database.catch_up(LogPosition(position.0.saturating_sub(OVERLAP))).await
+    }
+
+    fn apply(&self, known: &ClusterMap, news: CatchUp) -> Result<(), Fatal> {
+        let CatchUp { end, snapshot, commands } = news;
+        if end < known.position {
+            return Err(Fatal::behind(format!("its log ends at {end}, not {}", known.position)));
+        } else if end == known.position {
+            return Ok(());
+        }
+        let mut map = match snapshot {
+            Some(snapshot) => {
+                self.host.note(Event::SnapshotLoaded);
+                ClusterMap::from_bytes(&snapshot)?
             }
-            assert_eq!(map.position, news.end, "the command log has a gap");
-            self.adopt(map);
+            None => known.clone(),
+        };
+        let seen = commands.len().checked_sub((end - map.position) as usize);
+        let (seen, unseen) = commands.split_at(seen.expect("the command log has a gap"));
+        let continues = map.ends_with(seen);
+        for command in unseen {
+            map.apply(Command::from_bytes(command)?);
         }
+        if !continues || map.has_forked_from(known.position, known.fingerprint()) {
+            return Err(Fatal::behind("its log has other commands than those that this node read"));
+        }
+        self.adopt(map);
         Ok(())
     }
 }

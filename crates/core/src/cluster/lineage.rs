@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -17,15 +18,21 @@ const REMEMBERED: usize = 1024;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint(pub u32);
 
+impl Fingerprint {
+    fn after(self, command: &[u8]) -> Self {
+        Self(xxh3_64_with_seed(command, self.0.into()) as u32)
+    }
+}
+
 /// The fingerprints of the latest positions, newest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lineage(VecDeque<Fingerprint>);
 
 impl Lineage {
     pub fn extend(&mut self, command: &Command) {
-        let hash = xxh3_64_with_seed(&command.to_bytes(), self.latest().0.into());
+        let next = self.latest().after(&command.to_bytes());
         self.0.truncate(REMEMBERED - 1);
-        self.0.push_front(Fingerprint(hash as u32));
+        self.0.push_front(next);
     }
 
     fn latest(&self) -> Fingerprint {
@@ -36,6 +43,12 @@ impl Lineage {
 impl ClusterMap {
     pub fn fingerprint(&self) -> Fingerprint {
         self.lineage.latest()
+    }
+
+    /// Whether these are the last few commands that were applied, as the log stores them.
+    pub fn ends_with(&self, commands: &[Bytes]) -> bool {
+        let before = self.lineage.0.get(commands.len()).copied().unwrap_or_default();
+        commands.iter().fold(before, |sum, command| sum.after(command)) == self.fingerprint()
     }
 
     /// Whether this map came through `position` by other commands than those of `fingerprint`.

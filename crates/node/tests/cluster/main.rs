@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use freshet_core::Seq;
 use freshet_core::cluster::{Command, Plan};
+use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_host::Event;
+use freshet_meta::Database;
 use freshet_node::Fatal;
 use freshet_storage::mark::Mismatch;
 use futures::future::join_all;
@@ -178,4 +180,22 @@ async fn marks_do_not_pile_up_between_sweeps_however_many_shards_move() {
     }
     let marks = rig.keys("marks/").await;
     assert!(marks.len() <= 3 * nodes.len(), "{} marks", marks.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_node_refuses_a_log_that_went_back_and_has_grown_past_it() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let reweigh = |weight| Command::Reweigh { node: node.epoch().unwrap(), weight };
+    let (backup, before) = (rig.database.backup(), node.map().position);
+    node.propose(reweigh(2)).await.unwrap();
+    rig.until("the lost command", async || node.map().position > before).await;
+
+    // Nothing here waits, so the node never sees the log while it is short.
+    rig.database.restore(backup);
+    for weight in [3, 4] {
+        rig.database.propose(before, reweigh(weight).to_bytes()).await.unwrap();
+    }
+    let stopped = rig.host.timeout(Duration::from_secs(10), node.stopped()).await;
+    assert!(matches!(stopped, Some(Fatal::Mismatch(Mismatch::Behind(_)))));
 }
