@@ -36,6 +36,9 @@ pub struct ScaleOptions {
     /// Time to measure for, at rest and again under load
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
+    /// Freeze the tenth instead of killing it, so that it vanishes as machines do: in silence
+    #[arg(long)]
+    freeze: bool,
     /// End with the figures as one line of JSON
     #[arg(long)]
     json: bool,
@@ -86,11 +89,11 @@ impl Trial<'_> {
         let mut wrongful_seals = self.cluster.rejoins(&victims).await?;
 
         let killed = Instant::now();
-        let (ended, back) = tokio::join!(self.cluster.kill_all(&victims), roll_call.call());
+        let (ended, back) = tokio::join!(biased; self.lose(&victims), roll_call.call());
         let back = ended.and(back)?;
         load.route_to(&urls_of(&survivors))?;
         self.note(figures([
-            ("killed", json!(victims.len())),
+            ("nodes_lost", json!(victims.len())),
             ("shards_lost", json!(back.len())),
             ("median_shard_back_s", json!(back[back.len() / 2].as_secs_f64())),
             ("last_shard_back_s", json!(back[back.len() - 1].as_secs_f64())),
@@ -129,6 +132,14 @@ impl Trial<'_> {
             ("most_shards_per_node", json!(shards.max())),
         ]));
         Ok(())
+    }
+
+    async fn lose(&mut self, victims: &[usize]) -> anyhow::Result<()> {
+        if self.options.freeze {
+            victims.iter().try_for_each(|&node| self.cluster.pause(node))
+        } else {
+            self.cluster.kill_all(victims).await
+        }
     }
 
     /// Only the steward is asked: its survey is the freshest, and all the maps together are gigabytes.
