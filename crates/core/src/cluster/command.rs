@@ -5,6 +5,7 @@
 //! that releases with different ideas of balance still agree on the map.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -74,12 +75,14 @@ impl ClusterMap {
         self.position = self.position + 1;
         self.lineage.extend(&command);
         match command {
-            Command::Join(member) => drop(self.members.insert(NodeEpoch(self.position.0), member)),
+            Command::Join(member) => {
+                drop(self.members.insert(NodeEpoch(self.position.0), member.into()))
+            }
             Command::Reweigh { node, weight } => {
-                self.members.entry(node).and_modify(|member| member.weight = weight);
+                self.members.entry(node).and_modify(|member| Arc::make_mut(member).weight = weight);
             }
             Command::Seal(node) => {
-                self.members.entry(node).and_modify(|member| member.sealed = true);
+                self.members.entry(node).and_modify(|member| Arc::make_mut(member).sealed = true);
                 for shard in &mut self.shards {
                     shard.plan.take_if(|plan| *plan == Plan::Move(node));
                 }

@@ -1,6 +1,7 @@
 //! The cluster map: the nodes, the shards, and which has which. It does not grow with streams.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
@@ -15,8 +16,9 @@ const FIRST_SPLITS: u32 = 4;
 pub struct ClusterMap {
     /// The last command that has been applied.
     pub position: LogPosition,
-    /// The node epochs that have joined and are not finished.
-    pub members: BTreeMap<NodeEpoch, Member>,
+    /// The node epochs that have joined and are not finished. Every change copies the map, so its
+    /// versions share them.
+    pub members: BTreeMap<NodeEpoch, Arc<Member>>,
     /// In order, and covering every hash.
     #[serde(deserialize_with = "covering")]
     pub(super) shards: Vec<Shard>,
@@ -131,7 +133,7 @@ impl ClusterMap {
         self.members
             .iter()
             .filter(|(_, member)| !member.sealed)
-            .map(|(&node, member)| (node, member))
+            .map(|(&node, member)| (node, &**member))
     }
 
     /// The node that does the cluster's chores. No promise depends on there being only one.

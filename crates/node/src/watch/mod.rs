@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::NodeEpoch;
 use freshet_core::cluster::placement::lot;
 use freshet_core::cluster::suspicion::{self, Cause, Observer, STALL};
 use freshet_core::cluster::{ClusterMap, Survey};
+use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Instant, Lane, Task};
 use parking_lot::Mutex;
 
@@ -77,6 +77,7 @@ impl Watch {
         let host = &self.base.host;
         let (mut orphaned, mut next_survey, mut next_alarm) =
             (BTreeMap::new(), host.now(), host.now());
+        let mut tended = LogPosition(0);
         loop {
             let map = self.base.map();
             let beat = suspicion::beat_interval(&map);
@@ -100,7 +101,11 @@ impl Watch {
                 let to_go = silence.map(|age| suspicion::dead_after(&map).saturating_sub(age));
                 next_alarm = asked + to_go.unwrap_or_default();
             }
-            self.tend(&mut orphaned);
+            let map = self.base.map();
+            if std::mem::replace(&mut tended, map.position) != map.position || !orphaned.is_empty()
+            {
+                self.tend(&map, &mut orphaned);
+            }
             host.sleep(beat / 3).await;
         }
     }
@@ -152,8 +157,8 @@ impl Watch {
     }
 
     /// A sealed node is every node's job until it is finished, but not all at once.
-    fn tend(&self, orphaned: &mut BTreeMap<NodeEpoch, Orphaned>) {
-        let (host, map, own) = (&self.base.host, self.base.map(), self.owner.epoch);
+    fn tend(&self, map: &ClusterMap, orphaned: &mut BTreeMap<NodeEpoch, Orphaned>) {
+        let (host, own) = (&self.base.host, self.owner.epoch);
         orphaned.retain(|node, _| map.members.contains_key(node));
         for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
             orphaned.entry(node).or_insert(Orphaned {
