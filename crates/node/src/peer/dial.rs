@@ -23,6 +23,8 @@ const TICK: Duration = Duration::from_millis(200);
 const UNREACHABLE: u32 = 6;
 const BROKEN: u32 = 15;
 const UNUSED: u32 = 450;
+/// A pong can be stuck behind large answers, so for this many ticks any bytes stand in for it.
+const PONG_OVERDUE: u32 = 5;
 /// A node with many links pings those that have nothing to do only this often. Any other waits a
 /// tick for each `FEW_LINKS` nodes in the cluster.
 const FEW_LINKS: usize = 32;
@@ -233,14 +235,20 @@ impl Relay {
         let link = Link::remote(node, remote.clone());
         let (from, to) = tokio::io::split(connection);
         let heard = || {
-            remote.unanswered.store(0, Relaxed);
-            silent.store(0, Relaxed);
+            if remote.since_pong.load(Relaxed) <= PONG_OVERDUE {
+                remote.unanswered.store(0, Relaxed);
+                silent.store(0, Relaxed);
+            }
         };
         let mut announced = false;
         let receive = |responses: &mut dyn Iterator<Item = Response>| {
             for response in responses {
                 match response {
                     Response::Durable(durable) => remote.durable.store(durable.0, Relaxed),
+                    Response::Pong => {
+                        remote.since_pong.store(0, Relaxed);
+                        heard();
+                    }
                     Response::Map(map) => {
                         if self.base.follower.adopt(*map) {
                             self.base.host.note(Event::MapFromPeer);
@@ -278,6 +286,7 @@ impl Relay {
             let mut pause = TICK;
             if unused % self.ticks_between_pings() == 0 || remote.unanswered.load(Relaxed) > 0 {
                 silent.fetch_add(1, Relaxed);
+                remote.since_pong.fetch_add(1, Relaxed);
                 match remote.unanswered.fetch_add(1, Relaxed) {
                     0 => remote.outbox.send(&Request::Ping),
                     BROKEN.. => return Err(io::ErrorKind::TimedOut.into()),

@@ -29,6 +29,8 @@ pub(super) struct Remote {
     /// Ticks since a ping that nothing has followed. Ticks, unlike time, stop while this node is
     /// paused, so it does not wake up to find that everybody else has gone quiet.
     pub unanswered: AtomicU32,
+    /// Ticks since a ping was last answered.
+    pub since_pong: AtomicU32,
     /// A call has been sent since the last tick.
     pub used: AtomicBool,
 }

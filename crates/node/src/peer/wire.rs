@@ -64,6 +64,8 @@ pub enum Response {
     /// The owner's durable prefix. It ends every packet, and so also answers a ping.
     Durable(BatchNo),
     Map(Box<ClusterMap>),
+    /// To a ping. Updates flow without one, and so do not show that the owner can hear.
+    Pong,
 }
 
 /// Something durable has happened to a stream that the relay follows.

@@ -59,7 +59,7 @@ impl Relay {
             Response::Answer(ticket, outcome) => self.answer(link, ticket, outcome),
             Response::Elsewhere(ticket) => self.turn_back(link, ticket),
             Response::Update(name, update) => self.deliver(&name, update),
-            Response::Durable(_) | Response::Map(_) => {}
+            Response::Durable(_) | Response::Map(_) | Response::Pong => {}
         }
     }
 
