@@ -50,13 +50,15 @@ pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(
     let cause = |node| {
         let heartbeat = survey.get(&node)?;
         let silence = heartbeat.age.min(observer.in_contact);
+        // After a long outage of the store, each node has a pile of requests to get through first.
+        let grace = (heartbeat.report.stalled / 4).clamp(STALL / 2, STALL * 2) + beat;
         if node == observer.node {
             (isolated == Some(node)).then_some(Cause::Isolated)
         } else if observer.refused.contains(&node) && silence > dead_after(map) {
             Some(Cause::Dead)
         } else if silence > beat * 3 + Duration::from_millis(1500) {
             Some(Cause::Silent)
-        } else if heartbeat.report.stalled > STALL && observer.store_well > STALL / 2 + beat {
+        } else if heartbeat.report.stalled > STALL && observer.store_well > grace {
             map.shards_of(node).next().map(|_| Cause::Stalled)
         } else {
             (isolated == Some(node)).then_some(Cause::Isolated)

@@ -93,6 +93,16 @@ fn a_stalled_owner_is_suspected_only_while_the_store_works_for_others() {
 }
 
 #[test]
+fn a_node_gets_time_to_catch_up_after_a_long_outage_of_the_store() {
+    let mut scene = Scene::of(&[1, 1]);
+    scene.observer.store_well = Duration::from_secs(1);
+    scene.node(2).report.stalled = Duration::from_secs(12);
+    assert_eq!(scene.suspects(), []);
+    scene.node(2).report.stalled = Duration::from_millis(1500);
+    assert_eq!(scene.suspects(), [(2, Cause::Stalled)]);
+}
+
+#[test]
 fn a_node_cut_from_its_peers_is_blamed_whichever_side_complains() {
     for complains in [true, false] {
         let mut scene = Scene::of(&[1; 4]);
