@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
@@ -156,8 +157,19 @@ impl Network {
         self.relay(ends, opening, socket, target).await
     }
 
-    /// Asks all nodes at once, because some may be paused. The caller knows its own epoch.
+    /// A node dials before it shows its epoch, and a link whose caller is unknown escapes its cuts.
     async fn node_with_epoch(&self, epoch: u64) -> Option<usize> {
+        for _ in 0..40 {
+            if let Some(node) = self.ask_for_epoch(epoch).await {
+                return Some(node);
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        None
+    }
+
+    /// Asks all nodes at once, because some may be paused. The caller knows its own epoch.
+    async fn ask_for_epoch(&self, epoch: u64) -> Option<usize> {
         let Shared { admin, admin_urls, nodes_by_epoch, .. } = &*self.0;
         let known = || nodes_by_epoch.lock().get(&epoch).copied();
         let ask = |(node, url): (usize, String)| async move { (node, admin.view(&url).await) };
