@@ -26,6 +26,10 @@ Those apply to healthy nodes and owners only, and a loose idea of "healthy" excu
 | A HEAD of a missing stream got a body over HTTP/2, and clients reset the request. | `rolling-restart`, which allows no error | No body follows a HEAD. |
 | 1,000 readers who asked for large chunks kept 100-byte reads of other streams waiting for 17 s, in one queue for the memory of blocks. | `overload`, as a breach of P4 | Short reads have a queue of their own, and nobody waits in either for more than 3 s: 0.3 s. |
 | A node with `--memory 256MiB` took 352 MiB. | `overload` | Three parts, below: 226 MiB. |
+| A node that could send but not hear kept its shards for all 8 s of a cut, because its updates to tailing readers passed for answers to pings. A gap in the lab's cuts had left it unable to notice by itself. | `random --seed 1` | Other bytes stand in for a pong for 1 s only. |
+| After 12 s without the store, on a machine far short of CPU, the first node to recover sealed the others as stalled. Streams were away for 8 s, and tails waited for 3 s. | `random --seed 1`, as a breach of P3 | The longer a stall, the longer the store must have been well: a quarter of it, up to 2.4 s. |
+
+With the check of ownership taken out of reads, `zombie` fails with a stale read.
 
 The memory went three ways. The node's shares were taken of the whole budget, though the program, the
 least room for bodies and the connections need 96 MiB whatever its size; that now comes off the top.
