@@ -41,3 +41,7 @@ to clients. Both now shrink with the budget. A shorter purge delay in the alloca
 **Still open.** Connections are not counted against `--memory`, and the limit on a link's unsent
 answers is for each link, not for all together. An overload is refused by each node as a whole, so a
 quiet stream on a flooded node gets 429 too.
+
+A database that fails in the middle of a move keeps the moving shards closed until it is back, since
+a release that has been sent cannot be taken back. A full disk under PostgreSQL did that for 11 s
+during `random`, which is a breach of P4. No scenario does it on purpose yet.
