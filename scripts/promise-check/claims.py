@@ -1,0 +1,200 @@
+"""Scripted exchanges for the sentences of docs/protocol.md and docs/batch.md. Each goes to the next node."""
+
+import asyncio
+import itertools
+from contextlib import suppress
+from datetime import datetime, timedelta, timezone
+from time import monotonic as now
+
+from wire import BROKEN, call, offset, path, producer_headers, server_sent_events
+
+TTL, KEPT_ALIVE = 45, [f"alive/{n}" for n in range(32)]
+CREATE = {"Freshet-Create": "true"}
+NUMBERS = ("freshet-first-seq", "freshet-record-count", "stream-next-offset")
+TEXT, BYTES = {"Content-Type": "text/plain"}, {"Content-Type": "application/octet-stream"}
+
+
+def in_seconds(seconds):
+    return (datetime.now(timezone.utc) + timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+class Claims:
+    def __init__(self, ports, recorder):
+        self.ports, self.claim, self.note = itertools.cycle(ports), recorder.claim, recorder.note
+
+    async def send(self, method, stream, body=b"", headers=None, query=""):
+        return await call(next(self.ports), method, path(stream, query), body, headers)
+
+    async def expect(self, says, expected, *request, show=(), **options):
+        """`expected` is the status, and then each header in `show`, or the body."""
+        answer = await self.send(*request, **options)
+        shown = [answer.body.decode() if name == "body" else answer.number(name) for name in show]
+        self.claim(says, [answer.status, *shown], expected)
+
+    async def batch(self, *items):
+        answer = await call(next(self.ports), "POST", "/v1/batch", items)
+        if answer.status != 200:
+            return answer.status
+        return [got["error"]["code"] if "error" in got else next(iter(got)) for got in answer.json()]
+
+    async def in_calm(self):
+        scripts = (self.records, self.producers, self.limits, self.batches, self.expiry, self.live, self.long_poll)
+        await asyncio.gather(*(script() for script in scripts), self.lay_down())
+
+    async def records(self):
+        expect, odd = self.expect, '{"b":1.50, "a":1e2}'
+        await expect("an absent stream is a 404", [404], "POST", "r", [0])
+        await expect("Freshet-Create creates", [204, 0, 2, 2], "POST", "r", f"[{odd},1]".encode(), CREATE, show=NUMBERS)
+        await expect("JSON is kept as written", [200, f"[{odd},1]"], "GET", "r", show=["body"])
+        await asyncio.sleep(0.01)
+        between = in_seconds(0)
+        await expect("If-Next gives the real end", [412, 2], "POST", "r", [2], {"Freshet-If-Next": offset(1)}, show=NUMBERS[2:])
+        await expect("If-Next appends at the end", [204], "POST", "r", [2], {"Freshet-If-Next": offset(2)})
+        await expect("since starts then", [200, "[2]"], "GET", "r", query=f"since={between}", show=["body"])
+        await expect("last counts back", [200, "[1,2]"], "GET", "r", query="last=2", show=["body"])
+        await expect("last stops at the oldest", [200, 0, 3, 3], "GET", "r", query="last=9", show=NUMBERS)
+        await expect("an offset past the end is a 400", [400], "GET", "r", query=f"offset={offset(4)}")
+        await expect("a misspelt trim is refused", [400], "DELETE", "r", query=f"befor={offset(1)}")
+        await expect("another content type is a 409", [409], "POST", "r", b"x", TEXT)
+        await expect("a fork is a 501", [501], "PUT", "fork", b"", {"Stream-Forked-From": path("r")})
+        answers = [await self.send("GET", "r"), await self.send("GET", "r", query="last=0"), await self.send("GET", "no")]
+        self.claim("caching", [a.headers.get("cache-control") for a in answers], ["no-cache", "no-store", "no-store"])
+        cached = {"If-None-Match": answers[0].headers.get("etag")}
+        await expect("an ETag revalidates", [304], "GET", "r", b"", cached)
+        await self.send("DELETE", "r")
+        await self.send("PUT", "r", [7, 8, 9])
+        await expect("an ETag does not outlive its stream", [200, "[7,8,9]"], "GET", "r", b"", cached, show=["body"])
+
+    async def producers(self):
+        await self.send("PUT", "p")
+        second = asyncio.create_task(self.send("POST", "p", [1], producer_headers("p", 0, 1)))
+        await asyncio.sleep(0.01)
+        await self.send("POST", "p", [0], producer_headers("p", 0, 0))
+        self.claim("an append that overtakes waits", (await second).status, 200)
+        gap = producer_headers("p", 0, 5)
+        await self.expect("a gap is a 409", [409, 2], "POST", "p", [5], gap, show=["producer-expected-seq"])
+        await self.send("DELETE", "p")
+        again = CREATE | producer_headers("p", 0, 0)
+        await self.expect("a producer is forgotten with its stream", [200, 0, 1, 1], "POST", "p", [0], again, show=NUMBERS)
+
+    async def limits(self):
+        expect = self.expect
+        for name, status in (("n" * 512, 201), ("n" * 513, 400), ("a//b", 400), ("a/../b", 400), ("a%01", 400), ("__ds/a", 400)):
+            await expect(f"the name {name[:8]} of {len(name)} bytes", [status], "PUT", name)
+        for more, fine in ((0, True), (1, False)):
+            await expect(f"1 MiB + {more}", [204 if fine else 413], "POST", "big", bytes(2**20 + more), CREATE | BYTES)
+            await expect(f"100,000 + {more} records", [204 if fine else 413], "POST", "many", [0] * (100_000 + more), CREATE)
+            long, high = producer_headers("i" * (256 + more), 0, 0), producer_headers("e", 2**53 - 1 + more, 0)
+            await expect(f"a Producer-Id of 256 + {more}", [200 if fine else 400], "POST", "many", [0], long)
+            await expect(f"an epoch of 2^53 - 1 + {more}", [200 if fine else 400], "POST", "many", [0], high)
+        await expect("a leading zero", [400], "POST", "many", [0], producer_headers("z", 0, "00"))
+
+    async def batches(self):
+        def item(kind, **fields):
+            return {kind: {"stream": "b", **fields}}
+
+        steps = [
+            (item("inspect"), "not_found"),
+            (item("create", records=[0]), "created"),
+            (item("create", ttl=9), "exists"),
+            (item("append", records=[1], if_next=0), "not_next"),
+            (item("append", records=[1], if_next=1, stream_seq="b"), "appended"),
+            (item("append", records=[2], stream_seq="a"), "stream_seq_regressed"),
+            (item("append", base64=["AA=="]), "wrong_content_type"),
+            (item("read", **{"from": 3}), "beyond_tail"),
+            (item("read", **{"from": 1}), "read"),
+            (item("trim", before=2), "found"),
+            (item("read", **{"from": 1}), "trimmed"),
+            (item("close"), "appended"),
+            (item("append", records=[2]), "closed"),
+            (item("delete"), "deleted"),
+            (item("read"), "not_found"),
+        ]
+        items, results = zip(*steps)
+        self.claim("a batch is done in order, and each item fails alone", await self.batch(*items), results)
+        got = [await self.batch(item("create"), item("trim")), await self.batch(item("inspect"))]
+        self.claim("a malformed item stops the whole batch", got, [400, ["not_found"]])
+        got = [await self.batch(*[item("read")] * 64), await self.batch(*[item("read")] * 65) in range(400, 500)]
+        self.claim("a batch may have 64 reads", got, [["not_found"] * 64, True])
+
+    async def expiry(self):
+        for name in ("read", "head", "tailed"):
+            await self.send("PUT", f"ttl/{name}", [0], {"Stream-TTL": 4})
+        await self.send("PUT", "ttl/fixed", [0], {"Stream-Expires-At": in_seconds(4)})
+        await self.send("POST", "ttl/fixed", [1], CREATE | {"Stream-TTL": 999})
+        tail = asyncio.create_task(self.data_events("ttl/tailed", 20))
+        for _ in range(8):
+            await asyncio.sleep(1)
+            await asyncio.gather(self.send("GET", "ttl/read"), self.send("HEAD", "ttl/head"), self.send("GET", "ttl/fixed"))
+        await self.expect("reads renew a TTL", [200], "HEAD", "ttl/read")
+        await self.expect("HEAD does not renew a TTL", [404], "HEAD", "ttl/head")
+        await self.expect("a stream with a live reader does not expire", [200], "HEAD", "ttl/tailed")
+        await self.expect("an existing stream keeps its own expiry", [404], "HEAD", "ttl/fixed")
+        tail.cancel()
+
+    async def data_events(self, stream, seconds):
+        """What SSE delivers, and then "ended" if it does so in good order and in time."""
+        got = []
+        with suppress(*BROKEN):
+            async with asyncio.timeout(seconds):
+                async for kind, data in server_sent_events(next(self.ports), path(stream, "offset=-1&live=sse")):
+                    got += [data] * (kind == "data")
+                got.append("ended")
+        return got
+
+    async def live(self):
+        closed = {"Stream-Closed": "true"}
+        await self.send("PUT", "text", b"  a\r\nb\rc", TEXT | closed)
+        self.claim("SSE keeps spaces, and sends CR as LF", await self.data_events("text", 5), ["  a\nb\nc", "ended"])
+        await self.send("PUT", "bytes", b"\0\r\xff", BYTES | closed)
+        self.claim("SSE sends bytes in base64", await self.data_events("bytes", 5), ["AA3/", "ended"])
+        await self.send("PUT", "doomed")
+        tail = asyncio.create_task(self.data_events("doomed", 5))
+        await asyncio.sleep(1)
+        await self.send("DELETE", "doomed")
+        self.claim("SSE ends when its stream is deleted", await tail, ["ended"])
+
+    async def long_poll(self):
+        await self.send("PUT", "quiet")
+        t0, answer = now(), await self.send("GET", "quiet", query=f"offset={offset(0)}&live=long-poll")
+        self.claim("a long-poll gets its 204 after 15 s", [answer.status, int(now() - t0)], [204, 15])
+
+    async def lay_down(self):
+        """State other than records, which `after_faults` looks for."""
+        await self.send("PUT", "kept/trimmed", [0, 1, 2])
+        await self.send("DELETE", "kept/trimmed", query=f"before={offset(2)}")
+        await self.send("PUT", "kept/deleted", [0])
+        await self.send("DELETE", "kept/deleted")
+        await self.send("POST", "kept/closed", [0], CREATE | {"Stream-Closed": "true"} | producer_headers("p", 0, 0))
+        await self.send("POST", "kept/seq", [0], CREATE | {"Stream-Seq": "m"})
+        await self.send("PUT", "kept/untouched", [0], {"Stream-TTL": 20})
+        producer = ({"id": "p", "epoch": 3, "seq": n} for n in range(33))
+        await self.batch(*({"append": {"stream": "kept/p", "records": [0], "create": True, "producer": p}} for p in producer))
+
+    async def keep_alive(self, stream):
+        """Until cancelled, only reads keep this stream from expiring."""
+        await self.expect(f"{stream} is created", [201], "PUT", stream, [0], {"Stream-TTL": TTL})
+        while True:
+            t0, answer = now(), await call(next(self.ports), "GET", path(stream), patience=0.5)
+            self.note("renewal", t0=t0, stream=stream, status=answer.status)
+            await asyncio.sleep(1)
+
+    async def after_faults(self):
+        def expect(says, *rest, **options):
+            return self.expect(f"after the faults, {says}", *rest, **options)
+
+        for name in ("ttl/head", "ttl/fixed", "ttl/read", "kept/untouched"):
+            await expect(f"{name} is expired", [404], "GET", name)
+        await expect("a trim holds", [410, 2], "GET", "kept/trimmed", query=f"offset={offset(1)}", show=["freshet-first-offset"])
+        await expect("the rest keep their numbers", [200, 2, 1, 3], "GET", "kept/trimmed", query="last=9", show=NUMBERS)
+        await expect("a delete holds", [404], "GET", "kept/deleted")
+        await expect("a close holds", [409], "POST", "kept/closed", [1])
+        await expect("the closing append is a duplicate", [204], "POST", "kept/closed", [0], producer_headers("p", 0, 0))
+        await expect("Stream-Seq holds", [409], "POST", "kept/seq", [1], {"Stream-Seq": "l"})
+        await expect("a new stream of an old name is the new one", [200, "[7,8,9]"], "GET", "r", show=["body"])
+        for says, expected, epoch, seq, show in (
+            ("the 32nd latest duplicate has its numbers", [204, 1, 1, 2], 3, 1, NUMBERS),
+            ("the 33rd has none", [204, None, None, None], 3, 0, NUMBERS),
+            ("a stale epoch is fenced", [403, 3], 2, 0, ["producer-epoch"]),
+        ):
+            await expect(says, expected, "POST", "kept/p", [0], producer_headers("p", epoch, seq), show=show)

@@ -1,0 +1,123 @@
+"""Four nodes, each of which reaches the database, the store and its peers through links of its own."""
+
+import asyncio
+import json
+import os
+import random
+import socket
+import subprocess
+import sys
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from wire import call, until
+
+NODES = range(4)
+HERE = Path(__file__).parent
+# Small enough that streams leave memory and get objects of their own within one run.
+FLAGS = "--threads 2 --memory 1GiB --idle-after 5s --stream-object-size 32KiB".split()
+
+
+def free_ports():
+    """Ports below the ephemeral range, so that no connection takes one while its node is down."""
+    for port in random.sample(range(10_000, 30_000), 1000):
+        with socket.socket() as probe:
+            if probe.connect_ex(("127.0.0.1", port)):
+                yield port
+
+
+class Cluster:
+    def __init__(self, binaries, out):
+        self.binaries, self.out = binaries, out
+        self.nodes, self.services = {}, []
+        self.free = free_ports()
+        self.ports, self.admins, self.peers = ([next(self.free) for _ in NODES] for _ in range(3))
+
+    async def up(self):
+        state = self.out / "lab.json"
+        lab = [self.binaries / "freshet-lab", "up", "--nodes", "0", "--state", state, "--logs", self.out / "lab"]
+        self.services.append(subprocess.Popen(lab, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        assert await until(lambda: asyncio.to_thread(state.exists), 60), "freshet-lab did not start"
+        self.lab = json.loads(state.read_text())
+        sql, store = (urlsplit(self.lab[url]).port for url in ("sql_url", "store_url"))
+        self.routes = {
+            f"{kind}{node}": (next(self.free), target)
+            for node in NODES
+            for kind, target in (("sql", sql), ("store", store), ("peers", self.peers[node]))
+        }
+        self.links = subprocess.Popen(
+            [sys.executable, HERE / "links.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        self.services.append(self.links)
+        self.order(open=self.routes)
+        for node in NODES:
+            self.start(node)
+        assert await until(self.whole, 60), "the nodes did not form a cluster"
+
+    def down(self):
+        for process in self.nodes.values():
+            process.kill()
+        for process in self.services:
+            process.terminate()
+        for process in [*self.nodes.values(), *self.services]:
+            process.wait()
+
+    def order(self, **order):
+        print(json.dumps(order), file=self.links.stdin, flush=True)
+        self.links.stdout.readline()
+
+    def freshet(self, command, node, *flags, database="postgres", **options):
+        sql = f"postgres://freshet@127.0.0.1:{self.routes[f'sql{node}'][0]}/{database}"
+        environment = {
+            "PATH": os.environ["PATH"],
+            "NO_COLOR": "1",
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.routes[f'store{node}'][0]}",
+            "AWS_REGION": "us-east-1",
+            "AWS_ACCESS_KEY_ID": "any",
+            "AWS_SECRET_ACCESS_KEY": "any",
+        }
+        line = [self.binaries / "freshet", command, "--sql", sql, "--store", "s3://freshet", *flags]
+        return subprocess.Popen(line, env=environment, stderr=subprocess.STDOUT, **options)
+
+    def start(self, node, database="postgres"):
+        route = {f"peers{node}": self.routes[f"peers{node}"]}
+        addresses = {
+            "listen": self.ports[node],
+            "admin-listen": self.admins[node],
+            "peer-listen": self.peers[node],
+            "advertise": route[f"peers{node}"][0],
+        }
+        flags = [f"--{flag}=127.0.0.1:{port}" for flag, port in addresses.items()]
+        with open(self.out / f"node{node}.log", "a") as log:
+            self.nodes[node] = self.freshet("serve", node, *FLAGS, *flags, database=database, stdout=log)
+        self.order(open=route, pids=[process.pid for process in self.nodes.values()])
+
+    def kill(self, *nodes):
+        """Closes their proxies too, since peers would find a dead node's port closed."""
+        for node in nodes:
+            self.nodes[node].kill()
+        self.order(close=[f"peers{node}" for node in nodes])
+        for node in nodes:
+            self.nodes[node].wait()
+
+    def logs(self):
+        return [(self.out / f"node{node}.log").read_text() for node in NODES]
+
+    async def admin(self, node, target):
+        return await call(self.admins[node], "GET", target, patience=2)
+
+    async def ready(self, node):
+        return (await self.admin(node, "/ready")).status == 200
+
+    async def shards_of(self, node, asking):
+        answer = await self.admin(asking, "/cluster")
+        members = answer.json()["nodes"] if answer.status == 200 else []
+        return sum(m["shards"] for m in members if m["url"].endswith(f":{self.ports[node]}") and not m["sealed"])
+
+    async def whole(self):
+        return all([await self.ready(node) and await self.shards_of(node, node) for node in NODES])
+
+    async def owners(self, streams):
+        """Each stream's node and stream epoch."""
+        found = {stream: (await self.admin(0, f"/owner/{stream}")).json() for stream in streams}
+        return {s: (self.ports.index(urlsplit(o["url"]).port), o["stream_epoch"]) for s, o in found.items()}

@@ -1,0 +1,133 @@
+"""The failures, one after another, with what docs/promises.md says that the operator sees in each."""
+
+import asyncio
+import signal
+from collections import Counter
+from time import monotonic as now
+
+from cluster import NODES
+from wire import call, offset, path, until
+
+HOLD = 13  # Longer than P4's 10 s, so that mending a fault cannot be what keeps the promise.
+
+
+class Faults:
+    def __init__(self, cluster, recorder, streams):
+        self.cluster, self.recorder, self.streams = cluster, recorder, streams
+
+    async def run(self):
+        everyone = len(NODES)
+        for fault, victims, logged in (
+            (self.kill, 1, ["sealed a node", "cause=Dead", "recovered a sealed node"]),
+            (self.pause, 1, ["cause=Silent", "this node's epoch is over; joining again"]),
+            (self.cut_database, 1, ["cause=Silent"]),
+            (self.cut_store, 1, ["cause=Stalled"]),
+            (self.cut_peers, 1, ["cause=Isolated"]),
+            (self.terminate, 1, []),
+            (self.wake_alone, 1, []),
+            (self.kill_then_pause, 2, []),
+            (self.database_down, everyone, ["a call to the database keeps failing"]),
+            (self.store_down, everyone, ["a request to the store keeps failing"]),
+            (self.kill_all, everyone, []),
+        ):
+            await self.inflict(fault, victims, logged)
+
+    async def inflict(self, fault, count, logged):
+        cluster, self.name = self.cluster, fault.__name__
+        owners = await cluster.owners(self.streams)
+        busiest = Counter(node for node, _ in owners.values())
+        nodes = sorted(NODES, key=lambda node: -busiest[node])[:count]
+        print(f"{self.name} {nodes}", flush=True)
+        self.marks, t0 = [len(log) for log in cluster.logs()], now()
+        await fault(*nodes)
+        cluster.order(cut=[])
+        mended = now()
+        for node in nodes:
+            await until(lambda: cluster.ready(node), 30)
+        owned = {stream: epoch for stream, (node, epoch) in owners.items() if node in nodes}
+        self.recorder.note("fault", name=self.name, nodes=nodes, owned=owned, t0=t0, mended=mended)
+        self.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
+        await asyncio.sleep(3)
+        for line in logged:
+            self.claim(f"the log says `{line}`", line in self.logged())
+        if fault in (self.database_down, self.terminate):
+            self.claim("nobody is sealed", [line for line in self.logged().splitlines() if "sealed a node" in line], [])
+
+    def claim(self, says, *outcome):
+        self.recorder.claim(f"{self.name}: {says}", *outcome)
+
+    def logged(self):
+        return "".join(log[mark:] for log, mark in zip(self.cluster.logs(), self.marks))
+
+    async def hold_until_moved(self, node):
+        await asyncio.sleep(HOLD)
+        self.claim("it has no shards", await self.cluster.shards_of(node, asking=(node + 1) % len(NODES)), 0)
+
+    async def kill(self, node):
+        self.cluster.kill(node)
+        await self.hold_until_moved(node)
+        self.cluster.start(node)
+
+    async def pause(self, node):
+        self.cluster.nodes[node].send_signal(signal.SIGSTOP)
+        await self.hold_until_moved(node)
+        self.cluster.nodes[node].send_signal(signal.SIGCONT)
+
+    async def cut_database(self, node):
+        self.cluster.order(cut=[f"sql{node}"])
+        await self.hold_until_moved(node)
+        self.claim("its /ready fails", (await self.cluster.admin(node, "/ready")).status, 503)
+
+    async def cut_store(self, node):
+        self.cluster.order(cut=[f"store{node}"])
+        await self.hold_until_moved(node)
+
+    async def cut_peers(self, node):
+        self.cluster.order(cut=[f"peers{node}"])
+        await self.hold_until_moved(node)
+
+    async def terminate(self, node):
+        process = self.cluster.nodes[node]
+        waiting = path("quiet", f"offset={offset(0)}&live=long-poll")
+        poll = asyncio.create_task(call(self.cluster.ports[node], "GET", waiting))
+        await asyncio.sleep(0.5)
+        process.terminate()
+        statuses = set()
+
+        async def gone():
+            statuses.add((await self.cluster.admin(node, "/ready")).status)
+            return process.poll() is not None
+
+        await until(gone, 30)
+        self.claim("/ready turns 503, and it exits with 0", [503 in statuses, process.poll()], [True, 0])
+        self.claim("a long-poll ends without an error", (await poll).status, 204)
+        self.cluster.kill(node)
+        self.cluster.start(node)
+
+    async def wake_alone(self, node):
+        """It wakes with a store to write to, and nobody to tell it that it has been replaced."""
+        self.cluster.nodes[node].send_signal(signal.SIGSTOP)
+        self.cluster.order(cut=[f"sql{node}", f"peers{node}"])
+        await asyncio.sleep(HOLD - 5)
+        self.cluster.nodes[node].send_signal(signal.SIGCONT)
+        await asyncio.sleep(5)
+
+    async def kill_then_pause(self, first, second):
+        """The second stops while the first is being recovered."""
+        self.cluster.kill(first)
+        await asyncio.sleep(0.5)
+        await self.pause(second)
+        self.cluster.start(first)
+
+    async def database_down(self, *nodes):
+        self.cluster.order(cut=[f"sql{node}" for node in nodes])
+        await asyncio.sleep(HOLD)
+
+    async def store_down(self, *nodes):
+        self.cluster.order(cut=[f"store{node}" for node in nodes])
+        await asyncio.sleep(HOLD)
+
+    async def kill_all(self, *nodes):
+        self.cluster.kill(*nodes)
+        for node in nodes:
+            self.cluster.start(node)

@@ -1,0 +1,84 @@
+"""TCP proxies that can be cut, as a process that takes JSON orders on its standard input.
+
+A cut link holds its bytes and delivers them when it is mended, so writes also arrive very late.
+"""
+
+import asyncio
+import json
+import os
+import socket
+import struct
+import sys
+from contextlib import suppress
+from functools import partial
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
+state = {"cut": [], "pids": []}
+
+
+def inode(port, far_port):
+    """Of a loopback socket, by sock_diag(7): /proc/net/tcp takes seconds on a busy machine."""
+    address = socket.inet_aton("127.0.0.1").ljust(16, b"\0")
+    which = struct.pack("!HH", port, far_port) + address * 2 + struct.pack("Iii", 0, -1, -1)
+    request = struct.pack("BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + which
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0) + request)
+        return struct.unpack_from("I", kernel.recv(4096), 84)[0]
+
+
+def dialler(port, proxy_port):
+    """The node that owns a connection. All dial from loopback, so only the kernel knows."""
+    wanted = f"socket:[{inode(port, proxy_port)}]"
+    for node, pid in enumerate(state["pids"]):
+        with suppress(OSError):
+            for descriptor in os.listdir(f"/proc/{pid}/fd"):
+                with suppress(OSError):
+                    if os.readlink(f"/proc/{pid}/fd/{descriptor}") == wanted:
+                        return node
+    return None
+
+
+async def mended(names):
+    while names.intersection(state["cut"]):
+        await asyncio.sleep(0.02)
+
+
+async def pump(names, reader, writer):
+    with suppress(OSError):
+        while data := await reader.read(1 << 18):
+            await mended(names)
+            writer.write(data)
+            await writer.drain()
+    await mended(names)
+    writer.close()
+
+
+async def carry(name, port, target, reader, writer):
+    names = {name}
+    try:
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", target)
+    except OSError:
+        await mended(names)
+        writer.transport.abort()
+        return
+    if name.startswith("peers"):
+        names.add(f"peers{dialler(writer.get_extra_info('peername')[1], port)}")
+    await asyncio.gather(pump(names, reader, far_writer), pump(names, far_reader, writer))
+
+
+async def main():
+    servers = {}
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        order = json.loads(line)
+        state.update(order)
+        for name, (port, target) in order.get("open", {}).items():
+            if name not in servers:
+                servers[name] = await asyncio.start_server(partial(carry, name, port, target), "127.0.0.1", port)
+        for name in order.get("close", []):
+            servers.pop(name).close()
+        print(flush=True)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

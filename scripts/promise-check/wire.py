@@ -1,0 +1,127 @@
+"""An HTTP/1.1 client that never retries, so that the record holds every attempt."""
+
+import asyncio
+import json
+from collections import defaultdict
+from dataclasses import dataclass, field
+from time import monotonic as now
+
+BROKEN = (OSError, EOFError)  # Timeouts are OSErrors, and a response cut short is an EOFError.
+idle = defaultdict(list)
+
+
+@dataclass
+class Answer:
+    status: int = 0  # 0: none came.
+    headers: dict = field(default_factory=dict)
+    body: bytes = b""
+
+    def json(self):
+        return json.loads(self.body)
+
+    def number(self, header):
+        value = self.headers.get(header)
+        return None if value is None else position(value)
+
+
+def offset(number):
+    return f"{0:016}_{number:016}"
+
+
+def position(text):
+    return int(text.split("_")[-1])
+
+
+def path(stream, query=""):
+    return f"/v1/stream/{stream}{query and '?'}{query}"
+
+
+def producer_headers(name, epoch, seq):
+    return {"Producer-Id": name, "Producer-Epoch": epoch, "Producer-Seq": seq}
+
+
+async def connect(port):
+    while idle[port]:
+        reader, writer = idle[port].pop()
+        if not reader.at_eof() and not writer.is_closing():
+            return reader, writer
+        writer.close()
+    return await asyncio.open_connection("127.0.0.1", port)
+
+
+async def exchange(reader, writer, method, target, body, headers):
+    """Sends a request, and reads the answer up to its body. Anything but bytes goes as JSON."""
+    if not isinstance(body, bytes):
+        body = json.dumps(body).encode()
+    headers = {"Host": "freshet", "Content-Type": "application/json", "Content-Length": len(body), **(headers or {})}
+    head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    writer.write(f"{method} {target} HTTP/1.1\r\n{head}\r\n".encode() + body)
+    first, *rest = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    pairs = (line.split(":", 1) for line in rest)
+    return Answer(int(first.split()[1]), {name.lower(): value.strip() for name, value in pairs})
+
+
+async def chunks(reader, answer):
+    if answer.headers.get("transfer-encoding") != "chunked":
+        yield await reader.readexactly(int(answer.headers.get("content-length", 0)))
+        return
+    while size := int(await reader.readuntil(b"\r\n"), 16):
+        yield (await reader.readexactly(size + 2))[:-2]
+    await reader.readexactly(2)
+
+
+async def call(port, method, target, body=b"", headers=None, patience=30):
+    writer = None
+    try:
+        async with asyncio.timeout(patience):
+            reader, writer = await connect(port)
+            answer = await exchange(reader, writer, method, target, body, headers)
+            if method != "HEAD":
+                answer.body = b"".join([chunk async for chunk in chunks(reader, answer)])
+        if answer.status < 400 and answer.headers.get("connection") != "close":
+            idle[port].append((reader, writer))
+            writer = None
+        return answer
+    except BROKEN:
+        return Answer()
+    finally:
+        if writer:
+            writer.close()
+
+
+async def lines(port, method, target, body=b""):
+    """The lines of a live response. Raises one of BROKEN unless it is a 200 that ends in good order."""
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    try:
+        answer = await exchange(reader, writer, method, target, body, None)
+        if answer.status != 200:
+            raise ConnectionError(f"status {answer.status}")
+        partial = b""
+        async for chunk in chunks(reader, answer):
+            *whole, partial = (partial + chunk).split(b"\n")
+            for line in whole:
+                yield line.decode()
+    finally:
+        writer.close()
+
+
+async def server_sent_events(port, target):
+    kind, data = None, []
+    async for line in lines(port, "GET", target):
+        if line.startswith("event:"):
+            kind = line[6:].strip()
+        elif line.startswith("data:"):
+            data.append(line[5:].removeprefix(" "))
+        elif not line and kind:
+            yield kind, "\n".join(data)
+            kind, data = None, []
+
+
+async def until(condition, seconds):
+    """Whether the asynchronous condition came true in time."""
+    deadline = now() + seconds
+    while not await condition():
+        if now() > deadline:
+            return False
+        await asyncio.sleep(0.1)
+    return True
