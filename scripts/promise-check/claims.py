@@ -168,12 +168,13 @@ class Claims:
         await self.send("POST", "kept/closed", [0], CREATE | {"Stream-Closed": "true"} | producer_headers("p", 0, 0))
         await self.send("POST", "kept/seq", [0], CREATE | {"Stream-Seq": "m"})
         await self.send("PUT", "kept/untouched", [0], {"Stream-TTL": 20})
+        created = await self.batch(*({"create": {"stream": stream, "ttl": TTL}} for stream in KEPT_ALIVE))
+        self.claim("streams with a TTL are created", created, ["created"] * len(KEPT_ALIVE))
         producer = ({"id": "p", "epoch": 3, "seq": n} for n in range(33))
         await self.batch(*({"append": {"stream": "kept/p", "records": [0], "create": True, "producer": p}} for p in producer))
 
     async def keep_alive(self, stream):
         """Until cancelled, only reads keep this stream from expiring."""
-        await self.expect(f"{stream} is created", [201], "PUT", stream, [0], {"Stream-TTL": TTL})
         while True:
             t0, answer = now(), await call(next(self.ports), "GET", path(stream), patience=0.5)
             self.note("renewal", t0=t0, stream=stream, status=answer.status)

@@ -114,6 +114,10 @@ class Cluster:
         members = answer.json()["nodes"] if answer.status == 200 else []
         return sum(m["shards"] for m in members if m["url"].endswith(f":{self.ports[node]}") and not m["sealed"])
 
+    async def steward(self):
+        oldest = min((await self.admin(0, "/cluster")).json()["nodes"], key=lambda member: member["epoch"])
+        return self.ports.index(urlsplit(oldest["url"]).port)
+
     async def whole(self):
         return all([await self.ready(node) and await self.shards_of(node, node) for node in NODES])
 

@@ -26,6 +26,7 @@ class Faults:
             (self.terminate, 1, []),
             (self.wake_alone, 1, []),
             (self.kill_then_pause, 2, []),
+            (self.kill_steward, 1, ["cause=Dead"]),
             (self.database_down, everyone, ["a call to the database keeps failing"]),
             (self.store_down, everyone, ["a request to the store keeps failing"]),
             (self.kill_all, everyone, []),
@@ -37,6 +38,8 @@ class Faults:
         owners = await cluster.owners(self.streams)
         busiest = Counter(node for node, _ in owners.values())
         nodes = sorted(NODES, key=lambda node: -busiest[node])[:count]
+        if fault == self.kill_steward:
+            nodes = [await cluster.steward()]
         print(f"{self.name} {nodes}", flush=True)
         self.marks, t0 = [len(log) for log in cluster.logs()], now()
         await fault(*nodes)
@@ -67,6 +70,9 @@ class Faults:
         self.cluster.kill(node)
         await self.hold_until_moved(node)
         self.cluster.start(node)
+
+    async def kill_steward(self, node):
+        await self.kill(node)
 
     async def pause(self, node):
         self.cluster.nodes[node].send_signal(signal.SIGSTOP)

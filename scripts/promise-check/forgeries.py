@@ -121,6 +121,6 @@ FORGERIES = {
     t.without_the_store_appends_get_503_after_10_s: hang_without_the_store,
     t.without_the_store_still_streams_in_memory_can_be_read: fail_reads_without_the_store,
     t.without_the_store_busy_streams_in_memory_can_be_read: fail_reads_without_the_store,
-    t.a_stream_lives_for_its_ttl_after_each_read: lambda h: h.renewal[len(h.renewal) // 20].update(status=404),
+    t.a_stream_lives_for_its_ttl_after_each_read: lambda h: middle(h.renewal, status=200).update(status=404),
     t.sse_ends_in_good_order_when_its_node_shuts_down: lambda h: [end.update(why="reset") for end in h.tail_end],
 }

@@ -7,7 +7,7 @@ from claims import TTL
 from safety import ACKNOWLEDGED, grouped, unless
 
 # "A second or two", and "about two seconds more", each with one second's grace.
-TAKEOVER = {"kill": 3, "pause": 5}
+TAKEOVER = {"kill": 3, "kill_steward": 3, "pause": 5}
 
 
 def overlaps(fault, t0, t1):
