@@ -83,3 +83,15 @@ async fn no_cache_may_answer_a_read_without_asking() {
     stream.put("2").expect(201).await;
     revalidate().expect(200).await;
 }
+
+#[tokio::test]
+async fn a_stream_that_is_created_again_shares_no_entity_tag_with_the_last() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    // With no records, no timestamp tells the two apart.
+    stream.put("").expect(201).await;
+    let first = stream.get("").expect(200).await;
+    stream.request(Method::DELETE, "").expect(204).await;
+    stream.put("").expect(201).await;
+    stream.get("").header("if-none-match", header(&first, "etag").unwrap()).expect(200).await;
+}

@@ -1,6 +1,13 @@
 //! Whole nodes, one situation at a time. The simulation mixes them all.
 
+mod answers;
 mod cold;
+mod database;
+mod faults;
+mod marks;
+mod objects;
+mod recovery;
+mod repeats;
 mod rig;
 mod stress;
 
@@ -142,7 +149,7 @@ async fn a_database_from_an_old_backup_is_refused_and_nothing_is_deleted() {
     let nodes = rig.start(1).await;
     let backup = rig.database.backup();
     create(&nodes[0], &name(0)).await;
-    rig.until("a trimmed log", async || rig.keys("log/").await.is_empty()).await;
+    rig.until_trimmed().await;
 
     rig.database.restore(backup);
     let before = rig.keys("runs/").await;

@@ -6,14 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use freshet_core::cluster::{Command, Plan};
+use freshet_core::codec::Versioned;
 use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
-use freshet_core::{Bodies, StreamName};
+use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
-use freshet_meta::Memory;
+use freshet_meta::{Database, Memory};
 use freshet_node::{Config, Fatal, Node, Verification, World, verify};
 use freshet_storage::{Cloud, Store};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
+
+use crate::faults::Faults;
+
+const PATIENCE: Duration = Duration::from_secs(120);
 
 type Listeners = Arc<Mutex<BTreeMap<String, mpsc::UnboundedSender<Connection>>>>;
 
@@ -58,6 +64,14 @@ impl Rig {
     }
 
     pub async fn try_start(&self) -> Result<Node, Fatal> {
+        self.try_start_with(self.store.clone(), self.database.clone()).await
+    }
+
+    pub async fn try_start_with(
+        &self,
+        store: Arc<dyn Store>,
+        database: Arc<dyn Database>,
+    ) -> Result<Node, Fatal> {
         let (sender, incoming) = mpsc::unbounded_channel();
         let peer_address = format!("node-{}", self.listeners.lock().len());
         self.listeners.lock().insert(peer_address.clone(), sender);
@@ -67,8 +81,8 @@ impl Rig {
                 listeners: self.listeners.clone(),
                 incoming: incoming.into(),
             }),
-            store: self.store.clone(),
-            database: self.database.clone(),
+            store,
+            database,
         };
         Node::start(world, Config { peer_address, ..self.config.clone() }).await
     }
@@ -82,8 +96,35 @@ impl Rig {
         nodes
     }
 
+    pub async fn start_faulty(&self) -> (Node, Arc<Faults>) {
+        let faults = Faults::new(self.store.clone(), self.database.clone());
+        let node = self.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+        self.until("balance", async || node.is_balanced()).await;
+        (node, faults)
+    }
+
+    /// Takes the node's address, and moves the node to `hidden`.
+    pub fn intercept(&self, node: &Node, hidden: &str) -> impl Network + use<> {
+        let address = node.map().members[&node.epoch().unwrap()].peer_address.clone();
+        let (sender, incoming) = mpsc::unbounded_channel();
+        let mut listeners = self.listeners.lock();
+        let own = listeners.insert(address, sender).unwrap();
+        listeners.insert(hidden.to_owned(), own);
+        Pipes { listeners: self.listeners.clone(), incoming: incoming.into() }
+    }
+
+    /// As a node would that did nothing more about it.
+    pub async fn seal(&self, node: NodeEpoch) {
+        self.database.seal(LogPosition(0), node, Command::Seal(node).to_bytes()).await.unwrap();
+    }
+
+    /// Until all that was logged is in committed checkpoints, and has left the log.
+    pub async fn until_trimmed(&self) {
+        self.until("a trimmed log", async || self.keys("log/").await.is_empty()).await;
+    }
+
     pub async fn until(&self, what: &str, condition: impl AsyncFn() -> bool) {
-        let deadline = self.host.now() + Duration::from_secs(120);
+        let deadline = self.host.now() + PATIENCE;
         while !condition().await {
             assert!(self.host.now() < deadline, "gave up waiting for {what}");
             self.host.sleep(Duration::from_millis(50)).await;
@@ -99,8 +140,25 @@ impl Rig {
     }
 }
 
+/// Fails a test that would otherwise wait for ever.
+pub async fn soon<T>(work: impl Future<Output = T>) -> T {
+    let host = Host::new(RealMachine::on_current_runtime());
+    host.timeout(PATIENCE, work).await.expect("gave up waiting")
+}
+
+/// A name whose shard the node has.
+pub fn name_at(node: &Node) -> StreamName {
+    let is_own = |name: &_| node.map().shard_of(node.seed().hash(name)).owner() == node.epoch();
+    (0..1000).map(name).find(is_own).expect("the node has no shard")
+}
+
 pub fn name(number: usize) -> StreamName {
     StreamName::new(&format!("streams/{number}")).unwrap()
+}
+
+pub async fn order(node: &Node, shard_of: &StreamName, plan: Plan) {
+    let order = node.map().shard_of(node.seed().hash(shard_of)).order(Some(plan));
+    node.propose(Command::Order(vec![order])).await.unwrap();
 }
 
 pub async fn create(node: &Node, name: &StreamName) {

@@ -1,0 +1,129 @@
+//! What an answer waits for: the changes that it rests on, and proof that the node is the owner.
+
+use std::time::Duration;
+
+use freshet_core::stream::{Answer, Create, Op, Refusal, Start};
+use futures::FutureExt;
+use futures::future::join_all;
+
+use crate::rig::{Rig, append, create, name, read_all, soon, stamped};
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    join_all([0, 1].map(async |stream| create(&node, &name(stream)).await)).await;
+    let mut tail = node.tail(name(0), Start::Oldest);
+    tail.next().await.unwrap();
+    rig.until_trimmed().await;
+    let checkpoints = faults.calls("put runs/");
+
+    let log = faults.hold("put log/");
+    let mut calls = [
+        ("an acknowledgement", 0, stamped(0, "a")),
+        ("a duplicate's answer", 0, stamped(0, "a")),
+        ("a tail position", 0, Op::Inspect),
+        ("a deletion", 1, Op::Delete),
+        ("not found", 1, Op::read(Start::Oldest)),
+        ("a creation", 2, Op::Create(Create::default())),
+        ("a conflict", 2, Op::Create(Create { closed: true, ..Create::default() })),
+        ("a new stream", 2, Op::read(Start::Oldest)),
+    ]
+    .map(|(what, stream, op)| (what, node.call(name(stream), op)));
+    assert_eq!(read_all(&node, &name(0)).await, Ok(Vec::new()));
+    log.caught(10).await;
+    for (what, call) in &mut calls {
+        assert_eq!(call.now_or_never(), None, "{what}");
+    }
+    assert_eq!(tail.next().now_or_never(), None);
+    assert_eq!(faults.calls("put runs/"), checkpoints);
+
+    drop(log);
+    let refusals = join_all(calls.map(|(_, call)| call)).await.into_iter().filter_map(Result::err);
+    assert_eq!(refusals.collect::<Vec<_>>(), [Refusal::NotFound, Refusal::Exists]);
+    assert_eq!(tail.next().await.unwrap().bodies().collect::<Vec<_>>(), [b"a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_has_been_replaced_unawares_answers_nothing() {
+    let ops = [
+        (0, Op::read(Start::Oldest)),
+        (0, Op::Inspect),
+        (0, Op::Create(Create::default())),
+        (0, stamped(0, "stale")),
+        (1, Op::Inspect),
+    ];
+    for (stream, op) in ops {
+        let rig = Rig::new();
+        let (old, faults) = rig.start_faulty().await;
+        create(&old, &name(0)).await;
+        let _cut = faults.hold("sql");
+        let heir = &rig.start(1).await[0];
+        append(heir, &name(0), 0, "fresh").await;
+        create(heir, &name(1)).await;
+
+        let slots = faults.calls("put log/").len();
+        let outcome = old.call(name(stream), op.clone()).await;
+        assert!(matches!(outcome, Err(Refusal::Unavailable | Refusal::Unknown)), "{outcome:?}");
+        assert_eq!(old.epoch(), None, "{op:?}");
+        assert_eq!(faults.calls("put log/").len(), slots + 1, "it wrote on past a fence");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_check_from_before_a_request_counts_however_recent() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let tenure = node.map().shard_of(node.seed().hash(&name(0))).epoch;
+
+    let check = faults.hold_answers("sql catch up");
+    check.caught(1).await;
+    rig.seal(node.epoch().unwrap()).await;
+    let call = node.call(name(0), Op::Inspect);
+    rig.host.sleep(Duration::from_millis(1)).await;
+    drop(check);
+    let Ok(Answer::Found(info)) = call.await else { panic!("the stream is lost") };
+    assert!(info.epoch > tenure, "the sealed epoch answered");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_waits_for_the_last_entry_and_nothing_is_answered_once_it_is_sent() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    rig.until_trimmed().await;
+
+    let (_map, log) = (faults.hold("sql catch up"), faults.hold("put log/"));
+    let release = faults.hold_answers("sql commit command");
+    let last = node.call(name(0), stamped(0, "last"));
+    let checks = async {
+        log.caught(10).await;
+        assert_eq!(faults.calls("sql commit command"), [""; 0]);
+        drop(log);
+        last.await.unwrap();
+        release.caught(1).await;
+        assert_eq!(read_all(&node, &name(0)).await, Err(Refusal::Unavailable));
+    };
+    soon(async { futures::join!(node.drain(), checks) }).await;
+    drop(node);
+    assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), ["last"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard_to_land() {
+    let rig = Rig::new();
+    let (old, faults) = rig.start_faulty().await;
+    create(&old, &name(0)).await;
+    let (_cut, landing) = (faults.hold("sql"), faults.hold_answers("put log/"));
+    let deletion = old.call(name(0), Op::Delete);
+    landing.caught(1).await;
+
+    let heir = &rig.start(1).await[0];
+    create(heir, &name(0)).await;
+
+    let inspection = old.call(name(0), Op::Inspect);
+    drop(landing);
+    assert_eq!(deletion.await, Ok(Answer::Deleted));
+    assert_eq!(inspection.await, Err(Refusal::Unavailable));
+}

@@ -1,0 +1,75 @@
+//! How little a node asks of the database, and how it commits to it.
+
+use freshet_core::StreamName;
+use freshet_core::stream::Refusal;
+use freshet_meta::{Database, Wanted};
+use futures::future::join_all;
+
+use crate::rig::{Rig, append, create, name, read_all, stamped};
+
+#[tokio::test(start_paused = true)]
+async fn neither_the_database_nor_a_start_grows_with_the_streams() {
+    let footprint = async |streams: usize| {
+        let mut rig = Rig::new();
+        let owner = &rig.start(1).await[0];
+        let names: Vec<StreamName> = (0..streams).map(name).collect();
+        join_all(names.iter().map(|name| create(owner, name))).await;
+        rig.until_trimmed().await;
+        let ledger = rig.database.ledger(&Wanted::Everything).await.unwrap();
+
+        rig.config.weight = 0;
+        let (_relay, faults) = rig.start_faulty().await;
+        assert_eq!(faults.calls("get"), [""; 0]);
+        (ledger.end.0, ledger.tables.iter().map(|row| row.table.len()).sum::<usize>())
+    };
+    let (few, many) = (footprint(500).await, footprint(10_000).await);
+    assert!(many.0 < 2 * few.0 && many.1 < 2 * few.1, "{few:?} became {many:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_database_an_owner_serves_until_its_memory_is_spent() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 16 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    let (outage, body) = (faults.hold("sql"), "x".repeat(50_000));
+
+    join_all([0, 1].map(async |stream| create(&node, &name(stream)).await)).await;
+    append(&node, &name(1), 0, "small").await;
+    let mut stored = 0;
+    let refusal = loop {
+        match node.call(name(0), stamped(stored, &body)).await {
+            Ok(_) => stored += 1,
+            Err(refusal) => break refusal,
+        }
+        assert!(stored as usize * body.len() < rig.config.memory_bytes, "it never pushed back");
+    };
+    assert_eq!(refusal, Refusal::Overloaded);
+    assert!(stored > 20, "it pushed back after {stored} appends");
+    assert_eq!(read_all(&node, &name(1)).await.unwrap(), ["small"]);
+
+    drop(outage);
+    rig.until_trimmed().await;
+    append(&node, &name(0), stored, "last").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_in_doubt_is_sent_again_and_no_other_is_sent_meanwhile() {
+    let mut rig = Rig::new();
+    rig.config.tuning.merge_fan_in = 2;
+    let (node, faults) = rig.start_faulty().await;
+    let merge = faults.hold("sql commit merge");
+    create(&node, &name(0)).await;
+    rig.until_trimmed().await;
+    append(&node, &name(0), 0, "a").await;
+    merge.caught(1).await;
+
+    let checkpoints = faults.calls("sql commit checkpoint");
+    append(&node, &name(0), 1, "b").await;
+    merge.caught(3).await;
+    assert_eq!(faults.calls("sql commit checkpoint"), checkpoints);
+
+    drop(merge);
+    rig.until_trimmed().await;
+    drop(node);
+    assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), ["a", "b"]);
+}

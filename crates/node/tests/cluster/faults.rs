@@ -1,0 +1,185 @@
+//! One node's way to the store and the database, on which a test can see calls and hold them up.
+//!
+//! A call is known by a line of text, such as `put log/1-32/000000000007` or `sql commit merge`.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::{LogPosition, NodeEpoch};
+use freshet_meta::{
+    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, TableRow, Wanted, Written,
+};
+use freshet_storage::{Listed, Put, Store, StoreError};
+use tokio::sync::watch;
+
+pub struct Faults {
+    store: Arc<dyn Store>,
+    database: Arc<Memory>,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Every call so far, at each stage that it has come to.
+    passages: Vec<(Stage, String)>,
+    holds: Vec<(Stage, &'static str)>,
+    unconditional: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Request,
+    Answer,
+}
+
+/// Lets the calls go on when it is dropped.
+#[must_use]
+pub struct Hold {
+    state: watch::Sender<State>,
+    on: (Stage, &'static str),
+    since: usize,
+}
+
+impl Faults {
+    pub fn new(store: Arc<dyn Store>, database: Arc<Memory>) -> Arc<Self> {
+        Arc::new(Self { store, database, state: watch::Sender::default() })
+    }
+
+    /// Keeps the calls that begin so from taking effect.
+    pub fn hold(&self, calls: &'static str) -> Hold {
+        self.hold_at((Stage::Request, calls))
+    }
+
+    /// Lets them take effect, and keeps the node from hearing of it.
+    pub fn hold_answers(&self, calls: &'static str) -> Hold {
+        self.hold_at((Stage::Answer, calls))
+    }
+
+    fn hold_at(&self, on: (Stage, &'static str)) -> Hold {
+        self.state.send_modify(|state| state.holds.push(on));
+        Hold { state: self.state.clone(), on, since: self.state.borrow().passages.len() }
+    }
+
+    pub fn ignore_conditions(&self) {
+        self.state.send_modify(|state| state.unconditional = true);
+    }
+
+    /// The calls so far that begin so.
+    pub fn calls(&self, beginning: &str) -> Vec<String> {
+        self.state.borrow().calls((Stage::Request, beginning), 0).cloned().collect()
+    }
+
+    async fn pass<T>(&self, call: &str, effect: impl Future<Output = T>) -> T {
+        self.come_to(Stage::Request, call).await;
+        let answer = effect.await;
+        self.come_to(Stage::Answer, call).await;
+        answer
+    }
+
+    async fn come_to(&self, stage: Stage, call: &str) {
+        self.state.send_modify(|state| state.passages.push((stage, call.to_owned())));
+        let is_held = |&(at, beginning): &(Stage, &str)| at == stage && call.starts_with(beginning);
+        self.state.subscribe().wait_for(|state| !state.holds.iter().any(is_held)).await.unwrap();
+    }
+}
+
+impl State {
+    fn calls(&self, of: (Stage, &str), since: usize) -> impl Iterator<Item = &String> {
+        let passages = self.passages[since..].iter();
+        passages.filter(move |(at, call)| *at == of.0 && call.starts_with(of.1)).map(|p| &p.1)
+    }
+}
+
+impl Hold {
+    /// Waits until so many calls have been held. One that the node sends again counts again.
+    pub async fn caught(&self, count: usize) {
+        let has_caught = |state: &State| state.calls(self.on, self.since).count() >= count;
+        crate::rig::soon(self.state.subscribe().wait_for(has_caught)).await.unwrap();
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        self.state.send_modify(|state| state.holds.retain(|hold| *hold != self.on));
+    }
+}
+
+#[async_trait]
+impl Store for Faults {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        let mode = if self.state.borrow().unconditional { Put::Overwrite } else { mode };
+        self.pass(&format!("put {key}"), self.store.put(key, body, mode)).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.pass(&format!("get {key}"), self.store.get(key, range)).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        self.pass(&format!("list {folder}"), self.store.list(folder, keys)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.pass("delete", self.store.delete(keys)).await
+    }
+}
+
+#[async_trait]
+impl Database for Faults {
+    async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
+        self.pass("sql identify", self.database.identify(fresh)).await
+    }
+
+    async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
+        self.pass("sql catch up", self.database.catch_up(after)).await
+    }
+
+    async fn save_snapshot(&self, at: LogPosition, map: Bytes, drop: LogPosition) -> Answered<()> {
+        self.pass("sql snapshot", self.database.save_snapshot(at, map, drop)).await
+    }
+
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+        self.pass("sql propose", self.database.propose(seen, command)).await
+    }
+
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+        self.pass("sql join", self.database.join(seen, nonce, command)).await
+    }
+
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+        let call = match commit {
+            Commit { command: Some(_), .. } => "sql commit command",
+            Commit { remove, .. } if remove.is_empty() => "sql commit checkpoint",
+            _ => "sql commit merge",
+        };
+        self.pass(call, self.database.commit(seen, commit)).await
+    }
+
+    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+        self.pass("sql seal", self.database.seal(seen, node, command)).await
+    }
+
+    async fn finish(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        tables: &[TableRow],
+        command: Bytes,
+    ) -> Answered<Written> {
+        self.pass("sql finish", self.database.finish(seen, node, tables, command)).await
+    }
+
+    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+        self.pass("sql ledger", self.database.ledger(wanted)).await
+    }
+
+    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+        self.pass("sql beat", self.database.beat(node, report)).await
+    }
+
+    async fn survey(&self) -> Answered<Vec<Beat>> {
+        self.pass("sql survey", self.database.survey()).await
+    }
+}

@@ -1,0 +1,129 @@
+//! Each step that a restored database must not be able to forget, and each that checks for one.
+
+use std::time::Duration;
+
+use freshet_core::cluster::Plan;
+use freshet_core::codec::Versioned;
+use freshet_meta::{Backup, Database, Wanted};
+use freshet_node::{Fatal, Node};
+use freshet_storage::mark::{Manifests, Mismatch};
+
+use crate::faults::Faults;
+use crate::rig::{Rig, create, name, name_at, order, soon};
+
+fn is_behind(fatal: Fatal) -> bool {
+    matches!(fatal, Fatal::Mismatch(Mismatch::Behind(_)))
+}
+
+async fn is_refused(rig: &Rig, backup: Backup) -> bool {
+    rig.database.restore(backup);
+    rig.try_start().await.err().is_some_and(is_behind)
+}
+
+/// Makes the database forget a commit of `owner`, and nothing that any other node has seen.
+async fn lose_a_commit(rig: &Rig, owner: &Node) {
+    let backup = rig.database.backup();
+    create(owner, &name_at(owner)).await;
+    rig.until_trimmed().await;
+    rig.database.restore(backup);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_has_forgotten_a_join_is_refused() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await;
+    let backup = rig.database.backup();
+    rig.config.weight = 0;
+    drop((rig.try_start().await.unwrap(), first));
+    assert!(is_refused(&rig, backup).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_has_forgotten_a_handoff_is_refused() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let (backup, name, shards) =
+        (rig.database.backup(), name_at(&nodes[0]), nodes[1].gauges().shards);
+    order(&nodes[0], &name, Plan::Move(nodes[1].epoch().unwrap())).await;
+    rig.until("the move", async || nodes[1].gauges().shards > shards).await;
+    create(&nodes[1], &name).await;
+    drop(nodes);
+    assert!(is_refused(&rig, backup).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused() {
+    let mut rig = Rig::new();
+    rig.config.sweep_every = Duration::from_secs(1);
+    let (steward, (owner, faults)) = (rig.start(1).await, rig.start_faulty().await);
+    let (backup, _tidying) = (rig.database.backup(), faults.hold("sql ledger"));
+    create(&owner, &name_at(&owner)).await;
+    rig.until_trimmed().await;
+    drop((steward, owner));
+    assert!(is_refused(&rig, backup).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_has_forgotten_a_node_whose_mark_was_swept_is_refused() {
+    let mut rig = Rig::new();
+    let steward = rig.start(1).await;
+    let backup = rig.database.backup();
+    rig.config.weight = 0;
+    drop(rig.try_start().await.unwrap());
+    assert_eq!(rig.keys("marks/").await.len(), 2);
+    rig.until("a sweep", async || rig.keys("marks/").await.len() == 1).await;
+    drop(steward);
+    assert!(is_refused(&rig, backup).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_seal_is_finished_on_a_database_that_is_behind() {
+    let rig = Rig::new();
+    let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    lose_a_commit(&rig, &owner).await;
+    drop(owner);
+    assert!(is_behind(soon(sealer.stopped()).await));
+    assert_eq!(faults.calls("sql finish"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_sweep_is_made_on_a_database_that_is_behind() {
+    let mut rig = Rig::new();
+    rig.config.sweep_every = Duration::from_secs(1);
+    let nodes = rig.start(2).await;
+    lose_a_commit(&rig, &nodes[1]).await;
+    assert!(is_behind(soon(nodes[0].stopped()).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_shard_is_adopted_from_a_database_that_is_behind() {
+    let rig = Rig::new();
+    let ((steward, faults), nodes) = (rig.start_faulty().await, rig.start(2).await);
+    let _sweeps = faults.hold("list runs/");
+    lose_a_commit(&rig, &nodes[0]).await;
+    order(&steward, &name_at(&steward), Plan::Move(nodes[1].epoch().unwrap())).await;
+    assert!(is_behind(soon(nodes[1].stopped()).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_holds_the_manifests_that_a_lost_database_had() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    rig.until_trimmed().await;
+
+    let mark = rig.store.get(&rig.keys("marks/").await.pop().unwrap(), None).await.unwrap();
+    let rows = rig.database.ledger(&Wanted::Everything).await.unwrap().tables;
+    assert_eq!(
+        Manifests::from_bytes(&mark).unwrap().0,
+        [(rows[0].key.shard, rows[0].table.clone())]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_ignores_conditions_is_refused() {
+    let rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    faults.ignore_conditions();
+    assert_eq!(rig.try_start_with(faults.clone(), faults).await.err(), Some(Fatal::Unconditional));
+}

@@ -1,0 +1,99 @@
+//! An owner dies or is cut off: who finishes its seal, and what they may conclude.
+
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_core::stream::Refusal;
+use freshet_host::Event;
+
+use crate::faults::Faults;
+use crate::rig::{Rig, append, create, name, name_at, read_all};
+
+/// Starts a node that dies with a stream in three slots of its log, and in no checkpoint.
+async fn leave_a_log(rig: &mut Rig) -> NodeEpoch {
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    append(node, &name(0), 0, "a").await;
+    append(node, &name(0), 1, "b").await;
+    node.epoch().unwrap()
+}
+
+async fn lose_a_slot(rig: &Rig) {
+    rig.store.delete(&rig.keys("log/").await[1..2]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_is_finished_although_whoever_made_it_is_gone() {
+    let mut rig = Rig::new();
+    let dead = leave_a_log(&mut rig).await;
+    rig.seal(dead).await;
+    assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealer_fences_the_window_of_the_dead_node_and_not_its_own() {
+    let mut rig = Rig::new();
+    leave_a_log(&mut rig).await;
+    let window = std::mem::replace(&mut rig.config.tuning.window, 4);
+    let _sealer = rig.start(1).await;
+    assert_eq!(rig.keys("log/").await.len(), 3 + usize::from(window));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_log_stops_its_shards_with_a_clear_error() {
+    let mut rig = Rig::new();
+    leave_a_log(&mut rig).await;
+    lose_a_slot(&rig).await;
+    let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
+    assert!(matches!(&read, Err(Refusal::Damaged(why)) if why.contains("log/")), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_damage_that_an_overtaken_sealer_sees_counts_for_nothing() {
+    let mut rig = Rig::new();
+    leave_a_log(&mut rig).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let reading = faults.hold("get log/");
+    let slow = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    reading.caught(1).await;
+    let _quick = rig.try_start().await.unwrap();
+    rig.until("the recovery", async || rig.host.count(Event::RecoveryFinished) > 0).await;
+
+    lose_a_slot(&rig).await;
+    drop(reading);
+    assert_eq!(read_all(&slow, &name(0)).await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_cannot_hear_the_database_relays_by_the_map_of_its_peers() {
+    let rig = Rig::new();
+    let (peer, (deaf, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&deaf);
+    create(&peer, &name).await;
+    let _cut = faults.hold("sql");
+    let sealed = deaf.epoch().unwrap();
+    rig.until("the seal", async || !peer.map().members.contains_key(&sealed)).await;
+    append(&peer, &name, 0, "a").await;
+    assert_eq!(read_all(&deaf, &name).await.unwrap(), ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer() {
+    let rig = Rig::new();
+    let (peer, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    let _cut = ["put", "get", "list", "delete"].map(|calls| faults.hold(calls));
+    create(&peer, &name).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_was_sealed_gets_no_shards_during_its_probation() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let (sealed, since) = (nodes[1].epoch().unwrap(), rig.host.now());
+    rig.seal(sealed).await;
+    let is_back = || nodes[1].epoch() > Some(sealed) && nodes[1].gauges().shards > 0;
+    rig.until("its return", async || is_back()).await;
+    assert!(rig.host.now() - since >= Duration::from_secs(3));
+}

@@ -1,0 +1,107 @@
+//! Changes whose answer a relay never got, and which of them it may send again.
+
+use std::time::Duration;
+
+use freshet_core::Bodies;
+use freshet_core::stream::{Answer, Append, Create, Op, Refusal};
+use freshet_host::{Event, Network};
+use futures::FutureExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+
+use crate::rig::{Rig, create, name, name_at, read_all, stamped};
+
+#[tokio::test(start_paused = true)]
+async fn an_append_without_a_producer_is_never_sent_again() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&relay, &name).await;
+
+    let stored = faults.hold_answers("put log/");
+    let plain = Append { bodies: Bodies::one(b"once").unwrap(), ..Append::default() };
+    let call = relay.call(name.clone(), Op::Append(plain));
+    stored.caught(1).await;
+    drop(owner);
+    assert_eq!(call.await, Err(Refusal::Unknown));
+    assert_eq!(read_all(&relay, &name).await.unwrap(), ["once"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_that_is_sent_again_knows_its_own_stream() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let stored = faults.hold_answers("put log/");
+    let call = relay.call(name_at(&owner), Op::Create(Create::default()));
+    stored.caught(1).await;
+    drop(owner);
+    assert!(matches!(call.await, Ok(Answer::Created(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone() {
+    let mut rig = Rig::new();
+    let brief = Duration::from_millis(100);
+    (rig.config.reclaim_within, rig.config.idle_after) = (3 * brief, brief);
+    let (owner, faults) = rig.start_faulty().await;
+    rig.config.weight = 0;
+    let (relay, relay_faults) = rig.start_faulty().await;
+    create(&relay, &name(0)).await;
+
+    let (stored, map) = (faults.hold_answers("put log/"), relay_faults.hold("sql catch up"));
+    let mut call = relay.call(name(0), stamped(0, "old"));
+    stored.caught(1).await;
+    let dead = owner.epoch().unwrap();
+    drop(owner);
+    rig.seal(dead).await;
+    rig.config.weight = 1;
+    let heir = rig.try_start().await.unwrap();
+    assert_eq!(heir.call(name(0), Op::Delete).await, Ok(Answer::Deleted));
+    rig.until("eviction", async || heir.gauges().warm_streams == 0).await;
+    let merges = rig.host.count(Event::Merged);
+    rig.until("a merge", async || rig.host.count(Event::Merged) > merges).await;
+    create(&heir, &name(0)).await;
+
+    assert_eq!((&mut call).now_or_never(), None);
+    drop(map);
+    assert_eq!(call.await, Err(Refusal::Unknown));
+    assert_eq!(read_all(&heir, &name(0)).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_sending_cannot_arrive_after_the_second() {
+    let mut rig = Rig::new();
+    let owner = &rig.start(1).await[0];
+    let middle = rig.intercept(owner, "owner");
+    let link = async || (middle.accept().await.unwrap(), middle.connect("owner").await.unwrap());
+    rig.config.weight = 0;
+    let relay = rig.try_start().await.unwrap();
+
+    let (mut near, mut far) = link().await;
+    tokio::select! {
+        biased;
+        () = async { create(&relay, &name(0)).await } => {}
+        _ = copy_bidirectional(&mut near, &mut far) => panic!("the first link broke"),
+    }
+    let (deletion, mut stray) = (relay.call(name(0), Op::Delete), Vec::new());
+    while !String::from_utf8_lossy(&stray).contains(name(0).as_str()) {
+        near.read_buf(&mut stray).await.unwrap();
+    }
+    drop(near);
+
+    let second_link = async {
+        let (mut near, mut far) = link().await;
+        copy_bidirectional(&mut near, &mut far).await
+    };
+    let checks = async {
+        assert_eq!(deletion.await, Ok(Answer::Deleted));
+        create(&relay, &name(0)).await;
+        // The owner may well have hung up.
+        let _ = far.write_all(&stray).await;
+        assert_eq!(read_all(&relay, &name(0)).await, Ok(Vec::new()));
+    };
+    tokio::select! {
+        biased;
+        () = checks => {}
+        _ = second_link => panic!("the second link broke"),
+    }
+}

@@ -1,0 +1,100 @@
+//! What a sweep may call an orphan.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::cluster::ClusterMap;
+use freshet_core::stream::{Change, Entry};
+use freshet_core::{
+    BatchNo, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, StreamName, Timestamp,
+};
+use freshet_host::{Host, RealMachine};
+use freshet_meta::{EpochRow, Ledger, TableKey, TableRow};
+use freshet_storage::checkpoint::Checkpoint;
+use freshet_storage::collect::{self, Inventory, Orphans};
+use freshet_storage::keys::{self, Log};
+use freshet_storage::run::{Archive, CacheSizes, Manifest, Sizes};
+use freshet_storage::{Bucket, Cloud, Mint, Put, Store};
+
+const NODE: NodeEpoch = NodeEpoch(7);
+const LIVE: EpochRow =
+    EpochRow { node: NODE, sealed: false, commits: 1, trim: BatchNo(3), floor: 2 };
+const SEALED: EpochRow = EpochRow { sealed: true, ..LIVE };
+
+async fn bucket_with(keys: &[String]) -> Bucket {
+    let store = Arc::new(Cloud::in_memory());
+    for key in keys {
+        store.put(key, vec![Bytes::from("records")], Put::Overwrite).await.unwrap();
+    }
+    Bucket::new(store, Host::new(RealMachine::on_current_runtime()))
+}
+
+/// With no `epoch`, the node is finished.
+async fn orphans(bucket: &Bucket, epoch: Option<EpochRow>, referred: &[ObjectId]) -> Orphans {
+    let row =
+        |&object| TableRow { key: TableKey { shard: NameHash(0), object }, table: Bytes::new() };
+    let (epochs, tables) = (Vec::from_iter(epoch), referred.iter().map(row).collect());
+    let ledger = Ledger { epochs, tables, ..Ledger::default() };
+    Inventory::take(bucket).await.orphans(&ledger, &ClusterMap::default())
+}
+
+fn objects() -> [ObjectId; 3] {
+    [0, 1, 2].map(|serial| ObjectId { node: NODE, serial })
+}
+
+fn slots() -> Vec<String> {
+    (0..20).map(|slot| Log { node: NODE, window: 4 }.slot(BatchNo(slot))).collect()
+}
+
+#[tokio::test]
+async fn a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it() {
+    let keys = objects().map(keys::run_object);
+    let bucket = bucket_with(&keys).await;
+    assert_eq!(orphans(&bucket, Some(LIVE), &objects()[..1]).await.delete, keys[1..2]);
+    assert_eq!(orphans(&bucket, None, &objects()[..1]).await.delete, keys[1..]);
+}
+
+#[tokio::test]
+async fn a_stream_object_stays_while_a_merge_of_its_owner_can_commit_it() {
+    let keys = objects().map(|id| keys::stream_object(NameHash(1), StreamId::default(), id));
+    let bucket = bucket_with(&keys).await;
+    let listed = collect::list_stream_objects(&bucket, HashRange::ALL).await;
+    let [index_bytes, block_bytes, fresh_bytes, reading_bytes] = [1 << 20; 4];
+    let archive =
+        Archive::new(bucket, CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes });
+    let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
+    let orphans =
+        collect::orphaned_stream_objects(&archive, HashSeed(0), &manifest, listed, (NODE, 2));
+    assert_eq!(orphans.await.unwrap(), keys[..2]);
+}
+
+#[tokio::test]
+async fn the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished() {
+    let (bucket, map) = (bucket_with(&[]).await, ClusterMap::default());
+    let (name, change) = (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(0) });
+    let batches = [vec![Entry { name, stream: StreamId::default(), change }]];
+    let (seed, sizes, end) = (HashSeed(0), Sizes::default(), BatchNo(4));
+    let checkpoint = Checkpoint { seed, sizes, shards: map.shards(), end };
+    checkpoint.write(&bucket, &Mint::on_behalf_of(NODE, 0).lease(), &batches).await.unwrap();
+
+    assert_eq!(orphans(&bucket, Some(SEALED), &[]).await.count(), 0);
+    assert_eq!(orphans(&bucket, None, &[]).await.count(), 1);
+}
+
+#[tokio::test]
+async fn slots_from_the_trim_point_on_stay_until_the_seal_is_finished() {
+    let bucket = bucket_with(&slots()).await;
+    for epoch in [LIVE, SEALED] {
+        let trimmed = Orphans { delete: slots()[..3].to_vec(), empty: Vec::new() };
+        assert_eq!(orphans(&bucket, Some(epoch), &[]).await, trimmed);
+    }
+}
+
+#[tokio::test]
+async fn the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences() {
+    let bucket = bucket_with(&slots()).await;
+    let first = orphans(&bucket, None, &[]).await;
+    assert_eq!(first, Orphans { delete: slots()[..12].to_vec(), empty: slots()[12..].to_vec() });
+    first.clear(&bucket).await;
+    assert_eq!(orphans(&bucket, None, &[]).await.count(), 0);
+}
