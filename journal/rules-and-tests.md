@@ -1,0 +1,167 @@
+# Each rule, and the test that fails without it
+
+**Problem.** A test that passes says nothing about a rule unless it fails once the rule is gone.
+
+**Method.** Each rule of the design was split into its clauses, and each clause was taken out of the
+code by a small mutation. All 100 were run, and in each the test named below failed. It passes
+without the mutation, and runs in `scripts/test`. To need only one build, nearly all were compiled
+in together, each behind a test of an environment variable. None is in the repository: to repeat one,
+make the change by hand and run `cargo test --workspace` with the test's name.
+
+**Why not just the simulation?** It notices many of these (see `simulation.md`), but some in only 5
+seeds of 1,000, and any change to the node sends a seed another way. So 44 tests were written, marked
+*new*. Most run whole nodes on a paused clock and hold up one call to the store or the database at the
+dangerous moment (`crates/node/tests/cluster/faults.rs`). *New* does not mean that no older test would
+have noticed: the simulation and the real faults were not run against every mutation.
+
+No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `crates/node/src/a.rs`.
+
+## Clocks
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| No safety rests on a clock: reads | `node/follower.rs` | `current` returns its own map if SQL has been silent for under 1 s | `no_check_from_before_a_request_counts_however_recent` | new |
+| No safety rests on a clock: seals | `node/watch/recovery.rs` | Sleep 1 s and read the log again, in place of `fence` | `an_owner_that_has_been_replaced_unawares_answers_nothing` | new |
+
+## Ownership
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| SQL does not grow with streams | `node/owner/checkpoint.rs` | Propose an empty `Order` for each stream created | `neither_the_database_nor_a_start_grows_with_the_streams` | new |
+| Nor does what a node loads at start | `node/node.rs` | `serve_epoch` warms every shard's manifest | `neither_the_database_nor_a_start_grows_with_the_streams` | new |
+| One commit at a time | `node/owner/merges.rs` | `commit_merge` lets go of the turn's lock before it commits | `a_commit_in_doubt_is_sent_again_and_no_other_is_sent_meanwhile` | new |
+| A commit is a compare-and-swap | `meta/database.rs` | `preempted` gives `None` for `Some(0)` | `memory::an_epoch_commits_in_turn_until_it_is_sealed_and_finished` | old |
+| The same, on PostgreSQL | `meta/postgres/writes.sql` | `commit` without the line for `commits = _number` | `postgresql::an_epoch_commits_in_turn_until_it_is_sealed_and_finished` | old |
+| It is atomic | `meta/postgres/writes.sql` | `commit` reads the epoch without `for update` | `postgresql::a_call_sent_many_times_at_once_takes_effect_once` | old |
+| A sealed epoch commits nothing | `meta/database.rs` | `preempted` without `if !row.sealed` | `memory::an_epoch_commits_in_turn_until_it_is_sealed_and_finished` | old |
+| The same, on PostgreSQL | `meta/postgres/writes.sql` | `commit` without `or _epoch.sealed` | `postgresql::an_epoch_commits_in_turn_until_it_is_sealed_and_finished` | old |
+| A commit in doubt is sent again | `node/catalog.rs` | `commit` tries once, and takes no answer for `Done` | `a_commit_in_doubt_is_sent_again_and_no_other_is_sent_meanwhile` | new |
+| A split loses nothing | `node/owner/handoff.rs` | The split adds no rows for the upper half | `both_halves_of_a_split_shard_keep_its_runs` | new |
+| SQL is not on an append's path | `node/owner/writer.rs` | Read the ledger before `window.landed` | `without_the_database_an_owner_serves_until_its_memory_is_spent` | new |
+| Reads go on without SQL | `node/owner/confirm.rs` | The `None` arm waits for the ledger and checks again | `without_the_database_an_owner_serves_until_its_memory_is_spent` | new |
+| Then an owner pushes back | `node/owner/log.rs` | `is_full` ignores `limit` | `without_the_database_an_owner_serves_until_its_memory_is_spent` | new |
+| No lock across a round trip | `meta/postgres/lane.rs` | `write` sends `begin` and `commit` by themselves | `a_node_frozen_in_a_commit_stalls_nobody_and_recovers_by_dropping_the_call` | old |
+| Nor between two messages | `meta/postgres/lane.rs` | Commits go through `query_typed` | `a_node_frozen_in_a_commit_stalls_nobody_and_recovers_by_dropping_the_call` | old |
+| No session state | `meta/postgres/lane.rs` | `read` uses `query`, which names a statement | `pgbouncer::the_log_has_no_gaps_while_many_append_and_drop` | old |
+| A shard leaves only by release or seal | `core/cluster/command.rs` | `assign` also takes owned shards | `a_shard_leaves_its_owner_only_by_release_or_seal_and_a_new_owner_raises_its_epoch` | old |
+| The same | `core/cluster/command.rs` | `finish` without `is_live` | `a_shard_leaves_its_owner_only_by_release_or_seal_and_a_new_owner_raises_its_epoch` | old |
+| The same, on PostgreSQL | `meta/postgres/writes.sql` | `finish` without `and sealed` | `postgresql::an_epoch_commits_in_turn_until_it_is_sealed_and_finished` | old |
+| A release reaches past the last entry | `node/owner/handoff.rs` | `BatchNo(0)` in place of `log.flush()` | `changes_keep_their_order_while_shards_move` | old |
+| Nothing is answered once it is sent | `node/owner/accept.rs` | `take_up` serves reads from a holding that is not `open` | `a_release_waits_for_the_last_entry_and_nothing_is_answered_once_it_is_sent` | new |
+
+## The write-ahead log
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| No slot starts past the window | `storage/wal/window.rs` | `has_room` is always true | `no_slot_that_a_sealed_writer_may_start_is_free` | old |
+| The whole window is fenced | `storage/wal/seal.rs` | `fence` takes one slot | `no_slot_that_a_sealed_writer_may_start_is_free` | old |
+| The window is the epoch's own | `node/watch/recovery.rs` | The sealer's setting in place of `member.window` | `a_sealer_fences_the_window_of_the_dead_node_and_not_its_own` | new |
+| A slot's bytes never change | `storage/bucket.rs` | `put` adds a byte when it retries a slot | `the_first_seeds_keep_every_promise` (seed 2) | old |
+| "Already exists" may be a fence | `storage/wal/slot.rs` | Any answer to the PUT is `Landed` | `no_slot_that_a_sealed_writer_may_start_is_free` | old |
+| Or a torn upload | `storage/wal/slot.rs` | `Landed` in place of `Spoiled` | `a_writer_tells_its_own_earlier_attempt_from_a_torn_one` | old |
+| Or a conflict | `storage/wal/slot.rs` | An empty slot, read back, is `Landed` | `a_conflict_that_leaves_a_slot_free_is_no_landing` | new |
+| A sealer reads back too | `storage/wal/seal.rs` | `take` gives `Fence` for any answer | `data_that_beats_a_fence_is_recovered_and_fenced_past` | old |
+| And tries again after a conflict | `storage/wal/seal.rs` | `take` gives `Fence` for `None` | `a_conflict_that_leaves_a_slot_free_is_no_fence` | new |
+| A fence ends the epoch | `node/owner/writer.rs` | `Fenced` does not return | `an_owner_that_has_been_replaced_unawares_answers_nothing` | new |
+| Nothing counts beyond a hole | `storage/wal/window.rs` | `landed` covers every earlier batch | `an_object_beyond_a_hole_counts_for_nothing` | old |
+| Only the durable is acknowledged | `node/owner/accept.rs` | `reply.send` in place of `batch.hold` | `nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable` | new |
+| So too duplicates, conflicts, 404s and tail positions | `node/owner/accept.rs` | `answer` never waits for a batch | `nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable` | new |
+| So too records | `node/owner/read.rs` | `pending` takes in every batch | `nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable` | new |
+| So too a new stream | `node/owner/read.rs` | `unsettled` is false | `nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable` | new |
+| So too what tails are told | `node/owner/writer.rs` | `tell_followers` when the batch is cut | `nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable` | new |
+| So too checkpoints | `node/owner/writer.rs` | `shelve` when the batch is cut | `nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable` | new |
+
+## Sealing
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| A sealed epoch is every node's job | `node/watch/mod.rs` | `is_turn` is `sealed_here` alone | `a_seal_is_finished_although_whoever_made_it_is_gone` | new |
+| It is assigned nothing | `core/cluster/command.rs` | `assign` accepts sealed heirs | `a_shard_leaves_its_owner_only_by_release_or_seal_and_a_new_owner_raises_its_epoch` | old |
+| A verdict counts only through its commit | `node/watch/recovery.rs` | On damage, stop the node before `finish` | `the_damage_that_an_overtaken_sealer_sees_counts_for_nothing` | new |
+| Only the first such commit counts | `meta/memory.rs` | `finish` accepts an epoch that is gone | `memory::a_call_sent_many_times_at_once_takes_effect_once` | old |
+| The final slots stay | `storage/collect.rs` | `kept` is 0 | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
+| Damage is not the end: a lost object | `storage/wal/seal.rs` | `end` ignores the stated `durable` | `a_lost_batch_that_a_later_object_calls_durable_is_damage` | old |
+| Nor a bad one | `storage/wal/seal.rs` | `end` passes over `Unreadable` | `no_flipped_bit_in_the_last_object_passes_for_the_end_of_the_log` | old |
+| A batch is read from any carrier | `storage/wal/seal.rs` | `batches` takes only each object's last | `a_lost_object_is_read_from_one_that_carries_its_batch` | old |
+| Damage stops the shards | `node/watch/recovery.rs` | `Finish` with `damage: None` | `a_damaged_log_stops_its_shards_with_a_clear_error` | new |
+| A torn upload counts as a fence | `storage/wal/object.rs` | `parse_whole` gives `None` for a short object | `a_writer_tells_its_own_earlier_attempt_from_a_torn_one` | old |
+
+## Reads
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| A read waits for a check | `node/owner/read.rs` | `reply.send` in place of `unconfirmed.push` | `an_owner_that_has_been_replaced_unawares_answers_nothing` | new |
+| So does any answer that logs nothing | `node/owner/accept.rs` | The same | `an_owner_that_has_been_replaced_unawares_answers_nothing` | new |
+| The check begins after the request | `node/follower.rs` | `begun` in place of `begun + 1` | `no_check_from_before_a_request_counts_however_recent` | new |
+| With SQL slow, a batch must land | `node/owner/confirm.rs` | `reply.send` in place of `answer_after` | `an_owner_that_has_been_replaced_unawares_answers_nothing` | new |
+
+## Storage
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| Each creation has a new ID | `node/owner/accept.rs` | `fresh_id` is the default | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
+| It is in objects' keys | `storage/keys.rs` | `stream_object` writes the default ID | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
+| And in ETags | `http/streams/read.rs` | `entity_tag` writes the default ID | `a_stream_that_is_created_again_shares_no_entity_tag_with_the_last` | new |
+| Only a merge from the oldest run drops a tombstone | `storage/merge/mod.rs` | `add` ignores `from_oldest` | `a_tombstone_outlives_a_merge_that_leaves_out_an_older_run` | new |
+| What is referred to stays | `storage/collect.rs` | `orphans` ignores `referred` | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
+| Also if only another node's shard refers to it | `node/owner/litter.rs` | `tidy` ignores the ledger's tables | `a_checkpoint_stays_while_a_shard_of_another_node_refers_to_it` | new |
+| What a future commit may refer to stays | `storage/collect.rs` | `orphans` ignores the floor | `a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it` | new |
+| The same, for stream objects | `storage/collect.rs` | `orphaned_stream_objects` ignores the floor | `a_stream_object_stays_while_a_merge_of_its_owner_can_commit_it` | new |
+| The judging snapshot follows the listing | `node/watch/steward.rs` | `sweep` reads the ledger first | `a_sweep_judges_by_the_database_as_it_is_after_the_listing` | new |
+| Slots stay until the seal is finished | `storage/collect.rs` | `judge_slots` takes a sealed epoch for finished | `slots_from_the_trim_point_on_stay_until_the_seal_is_finished` | new |
+| A stream object goes after the commit | `node/owner/merges.rs` | Delete `retired` before `commit_merge` | `a_stream_object_stays_until_its_removal_is_committed` | new |
+| A reader that meets a 404 reloads | `node/owner/load.rs` | `diagnose` without the arm for `!is_current()` | `a_reader_whose_object_is_deleted_under_it_reads_again` | new |
+| A new epoch has a mark | `node/node.rs` | Delete the mark after the store's probe | `a_database_that_has_forgotten_a_join_is_refused` | new |
+| An owner marks before it deletes | `node/owner/litter.rs` | `tidy` without `save_mark` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
+| So does a sweep | `node/watch/steward.rs` | `sweep` without `save_mark` | `a_database_that_has_forgotten_a_node_whose_mark_was_swept_is_refused` | new |
+| A mark has the manifests | `node/owner/marks.rs` | `Manifests` is empty | `a_mark_holds_the_manifests_that_a_lost_database_had` | new |
+| A start checks the marks | `node/node.rs` | Without either `check_marks` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
+| So does a seal | `node/watch/recovery.rs` | Without `check_marks` | `no_seal_is_finished_on_a_database_that_is_behind` | new |
+| So does a sweep | `node/watch/steward.rs` | `checked_ledger` is given no marks | `no_sweep_is_made_on_a_database_that_is_behind` | new |
+| Lost commits are noticed | `storage/mark.rs` | `check` ignores `lost_commits` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
+| So is another cluster | `storage/mark.rs` | `check` ignores `cluster` | `a_bucket_of_another_cluster_is_refused` | old |
+| A store must honour conditions | `node/node.rs` | Never pull the brake for `Unconditional` | `a_store_that_ignores_conditions_is_refused` | new |
+
+## Safeguards from `holes-in-the-design.md`
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| Each upload attempt has its own key | `storage/bucket.rs` | `upload` mints once, and deletes nothing | `no_upload_that_was_given_up_on_can_land_on_a_committed_object` | new |
+| A sealer's checkpoint is the dead epoch's | `storage/mint.rs` | `on_behalf_of` names epoch 0 | `the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished` | new |
+| The length has its own checksum | `storage/wal/object.rs` | Compare the length before `frame::read` | `no_flipped_bit_in_the_last_object_passes_for_the_end_of_the_log` | old |
+| A mark before a shard is served | `node/owner/handoff.rs` | `adopt` without `save_mark` | `a_database_that_has_forgotten_a_handoff_is_refused` | new |
+| And a check | `node/owner/handoff.rs` | `adopt` without `check_marks` | `no_shard_is_adopted_from_a_database_that_is_behind` | new |
+| Marks for other nodes' commits | `node/base.rs` | `vouch` returns at once | `a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused` | new |
+| Marks know a log that grew back | `storage/mark.rs` | `check_lineage` always passes | `a_restored_command_log_that_grows_back_is_still_refused` (3 of 300 seeds, first 130) | old |
+| Two windows are kept | `storage/collect.rs` | `kept` is one window | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
+| They are emptied | `storage/collect.rs` | Nothing is added to `empty` | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
+| Tables in checkpoints are rewritten in time | `storage/merge/tiers.rs` | `pins_others` is false | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
+| Only the log expires a stream | `storage/merge/mod.rs` | `add` returns early if `expired` | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
+| An answer waits for the open batch | `node/owner/accept.rs` | `answer` waits only until `stream.changed` is durable | `a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard_to_land` | new |
+| Duplicates come before closing | `core/stream/rules.rs` | `append` refuses any stamp first if closed | `a_refused_append_uses_up_no_counter_and_a_stored_one_is_never_refused` | old |
+| Peers probe for a stalled node | `node/watch/mod.rs` | `well` is false | `an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer` | new |
+| Of a broken pair, the younger goes | `core/cluster/suspicion.rs` | `>=` in `blame` | `of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other` | old |
+| Probation | `node/node.rs` | `probation` is zero | `a_node_that_was_sealed_gets_no_shards_during_its_probation` | new |
+| Peers are asked for the map | `node/relay/mod.rs` | Never `ask_for_map` | `a_node_that_cannot_hear_the_database_relays_by_the_map_of_its_peers` | new |
+
+## Safeguards from `sending-again.md`
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| No change is repeated across a deletion | `core/stream/rules.rs` | `decide` ignores `first_sent` | `a_change_sent_again_never_reaches_a_later_stream_even_if_the_tombstone_is_gone` | old |
+| Even once the tombstone is gone | `storage/merge/mod.rs` | `forgotten` is not raised | `an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone` | new |
+| A create knows its own work | `core/stream/rules.rs` | Without the arm for `fresh_id` | `a_create_that_is_sent_again_knows_its_own_stream` | new |
+| A plain append is never repeated | `node/relay/calls.rs` | `review` ignores `unrepeatable` | `an_append_without_a_producer_is_never_sent_again` | new |
+| An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |
+| Changes queue by name | `node/relay/calls.rs` | `submit` and `review` send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
+| A new link ends the old | `node/peer/listen.rs` | Without `earlier.outbox.close()` | `a_first_sending_cannot_arrive_after_the_second` | new |
+
+## Not mutated
+
+- "A split includes a checkpoint" and "guarded by both epochs" were replaced: see
+  `holes-in-the-design.md`. "A fork refers to its source stream" has no code, since forks are not built.
+- The pace that holds ownership checks to 10,000 a second limits load and carries no promise. No test
+  here shows it.
+- `vouch` was removed as a whole, and the test that fails reaches it through a sweep. Its other
+  caller, an owner's `tidy`, has no test of its own.
+- The database's guards were mutated in memory and on PostgreSQL, but not in SQLite's own statements.
