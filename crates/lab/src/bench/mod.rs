@@ -37,6 +37,8 @@ pub enum Bench {
     Steady(Run),
     /// Streams that are created, tailed, written in bursts, closed and replayed
     Conversations(Run),
+    /// Nothing but new streams, at --rate a second
+    Creates(Run),
     /// The steady load, with and without a crowd of readers on one more stream
     Fanout {
         #[command(flatten)]
@@ -103,6 +105,7 @@ impl Bench {
         match self {
             Self::Steady(run) => run.once(Workload::Steady).await,
             Self::Conversations(run) => run.once(Workload::Conversations).await,
+            Self::Creates(run) => run.once(Workload::Creates).await,
             Self::Fanout { run: Run { output, target, load }, crowd } => {
                 target.with(async |target| fanout::run(target, &load, &crowd, &output).await).await
             }

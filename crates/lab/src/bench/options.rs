@@ -64,7 +64,8 @@ pub struct Timing {
 impl LoadOptions {
     pub fn plan(&self, workload: Workload, nodes: usize) -> Plan {
         let usual = Plan::for_nodes(nodes);
-        let tailers = self.tailers.unwrap_or(usual.tailers);
+        let usual_tailers = if workload == Workload::Creates { 0 } else { usual.tailers };
+        let tailers = self.tailers.unwrap_or(usual_tailers);
         let one_each = (workload == Workload::Conversations && tailers > 0).then_some(tailers);
         Plan {
             seed: self.seed.unwrap_or(usual.seed),

@@ -35,9 +35,21 @@ impl Report {
         self.tally.ack.count() as f64 / self.tally.measured_for.as_secs_f64()
     }
 
-    /// The nodes' CPU time for a million appends, and for the reads that went with them.
+    fn creates_per_s(&self) -> f64 {
+        self.tally.create.count() as f64 / self.tally.measured_for.as_secs_f64()
+    }
+
+    /// What the load is counted in, and how many there were: appends, unless it only creates.
+    fn work(&self) -> (&'static str, u64) {
+        match (self.tally.ack.count(), self.tally.create.count()) {
+            (0, creates @ 1..) => ("creates", creates),
+            (appends, _) => ("appends", appends),
+        }
+    }
+
+    /// The nodes' CPU time for a million of those, and for the reads that went with them.
     pub fn cpu_s_per_million(&self) -> Option<f64> {
-        Some(self.nodes.as_ref()?.cpu_s * 1e6 / self.tally.ack.count() as f64)
+        Some(self.nodes.as_ref()?.cpu_s * 1e6 / self.work().1 as f64)
     }
 
     fn delivery_p99_over_bare_put(&self) -> Option<f64> {
@@ -79,6 +91,7 @@ impl Report {
             ("seed", json!(self.seed.to_string())),
             ("measured_s", json!(tally.measured_for.as_secs_f64())),
             ("appends_per_s", json!(self.appends_per_s())),
+            ("creates_per_s", json!(self.creates_per_s())),
             ("delivery_p99_over_bare_put", json!(self.delivery_p99_over_bare_put())),
             ("cpu_s_per_million", json!(self.cpu_s_per_million())),
             ("node_rss_mib", json!(self.resident_mib())),
@@ -122,7 +135,8 @@ impl fmt::Display for Report {
 
         let mut line = |name: &str, text: String| writeln!(out, "{name:<16}{text}");
         let seconds = tally.measured_for.as_secs_f64();
-        line("appends", format!("{:.0} a second for {seconds:.0} s", self.appends_per_s()))?;
+        let (work, count) = self.work();
+        line(work, format!("{:.0} a second for {seconds:.0} s", count as f64 / seconds))?;
         if let Some(ratio) = self.delivery_p99_over_bare_put() {
             line("delivery p99", format!("{ratio:.2} times a bare PUT's"))?;
         }
@@ -135,7 +149,7 @@ impl fmt::Display for Report {
             line("retries", format!("{:?}", tally.retries))?;
         }
         if let (Some(cpu), Some(resident)) = (self.cpu_s_per_million(), self.resident_mib()) {
-            line("nodes", format!("{cpu:.1} CPU-seconds per million appends, {resident:?} MiB"))?;
+            line("nodes", format!("{cpu:.1} CPU-seconds per million {work}, {resident:?} MiB"))?;
         }
         if let Some(StoreUse { per_s, .. }) = &self.store {
             line("store", format!("{per_s}: ${:.0} a month", per_s.dollars_per_month()))?;

@@ -66,6 +66,8 @@ pub enum Workload {
     Steady,
     /// Streams get appends in bursts, and are soon closed, replayed and replaced by new ones.
     Conversations,
+    /// Each append that would be due creates a new stream instead. The latest are read back.
+    Creates,
     /// The appends of `Steady` and nothing else, for a server that keeps nothing.
     Bare,
 }

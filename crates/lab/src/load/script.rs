@@ -2,7 +2,8 @@
 //! everything is delivered, and read it all back.
 //!
 //! A worker has a fixed row of seats, each holding one stream at a time. In a steady load a
-//! stream keeps its seat; a conversation hands it to a successor when it has run its length.
+//! stream keeps its seat; a conversation hands it to a successor when it has run its length; in a
+//! load of creates, every arrival brings a successor.
 
 use std::{
     cell::{Cell, RefCell},
@@ -114,7 +115,7 @@ impl Script {
     }
 
     async fn write(self: &Rc<Self>, arrivals: Arrivals, start: Instant) {
-        let worker = &self.worker;
+        let (worker, plan) = (&self.worker, self.worker.plan());
         for burst in arrivals {
             let due = start + burst.after_start;
             if due > Instant::now() {
@@ -126,12 +127,23 @@ impl Script {
                 worker.tally().lag.record(due.elapsed());
             }
             let seat = &mut self.seats.borrow_mut()[burst.seat];
+            if plan.workload == Workload::Creates {
+                seat.stream = Arc::new(Stream::new(plan, seat.stream.number + plan.streams, 0));
+                self.successions_under_way.update(|count| count + 1);
+                spawn_local(self.clone().create(seat.stream.clone()));
+                continue;
+            }
             producer::schedule(worker, &seat.stream, burst.records, due);
             if seat.leaves_at.take_if(|end| seat.stream.ledger().scheduled() >= *end).is_some() {
                 self.successions_under_way.update(|count| count + 1);
                 spawn_local(self.clone().succeed(burst.seat, seat.stream.clone()));
             }
         }
+    }
+
+    async fn create(self: Rc<Self>, stream: Arc<Stream>) {
+        self.worker.judge(&stream, producer::create(&self.worker, &stream).await);
+        self.successions_under_way.update(|count| count - 1);
     }
 
     /// A conversation goes on until its successor is open, so no append waits for a create.
