@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::sleep;
 
 use super::content::{Content, Outgoing};
+use super::gathering::Gathering;
 use super::line::{Line, Round};
 
 const ROUND: Duration = Duration::from_secs(45);
@@ -51,7 +52,8 @@ impl<H> Link<H> {
 
 fn settings() -> Builder<TokioExecutor> {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().max_buf_size(64 << 10);
+    // Without `writev`, hyper would copy each parcel, and the line would count it as written.
+    builder.http1().max_buf_size(64 << 10).writev(true);
     builder
         .http2()
         // A gateway brings all of its readers over a few connections, and drops many at once.
@@ -85,8 +87,9 @@ pub(super) async fn serve<H: Handler>(
             Ok::<_, Infallible>(response.map(|content| Outgoing { content, line }))
         })
     });
-    let mut connection =
-        pin!(settings().serve_connection(TokioIo::new(socket), service).into_owned());
+    let mut connection = pin!(
+        settings().serve_connection(TokioIo::new(Gathering::new(socket)), service).into_owned()
+    );
     let shutdown = async {
         line.closing().await;
         // HTTP/1.1 has no GOAWAY: a request that crosses the closing of its connection is lost.

@@ -3,6 +3,7 @@
 mod budget;
 mod connection;
 mod content;
+mod gathering;
 mod line;
 mod listener;
 mod upload;
