@@ -12,7 +12,7 @@ use super::{
     report::figures,
     target::Target,
 };
-use crate::load::{Crowd, Plan, Workload};
+use crate::load::{Crowd, Load, Plan, Workload};
 
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Crowd")]
@@ -41,20 +41,7 @@ pub async fn run(
     let timing = Timing { begin_at: None, ..load.timing };
 
     // First, while the nodes have no freed memory to use again.
-    let resident_before: u64 = target.resident_bytes()?.iter().sum();
-    let waiting = Plan {
-        seed: steady.seed.wrapping_add(1),
-        appends_per_s: 0.0,
-        streams: 0,
-        tailers: 0,
-        crowd: Some(Crowd { appends_per_s: 0.0, ..crowd }),
-        ..steady.clone()
-    };
-    let waiting = measure(target, waiting, Timing { duration: Duration::ZERO, ..timing }).await?;
-    waiting.tally.verdict()?;
-    let bytes_per_reader = waiting.nodes.map(|nodes| {
-        nodes.resident_bytes.iter().sum::<u64>().saturating_sub(resident_before) / readers as u64
-    });
+    let bytes_per_reader = bytes_per_reader(target, &steady, crowd, timing).await?;
 
     let alone = Plan { seed: steady.seed.wrapping_add(2), ..steady.clone() };
     let alone = measure(target, alone, timing).await?;
@@ -69,4 +56,31 @@ pub async fn run(
         ("delivery_p99_crowd_ratio", json!(p99_ratio)),
     ]);
     output.publish(&both, comparison)
+}
+
+/// What half of the crowd adds to the other half. The first readers also bring each of a node's
+/// threads its first huge pages, which further readers do not cost again.
+async fn bytes_per_reader(
+    target: &Target,
+    steady: &Plan,
+    crowd: Crowd,
+    timing: Timing,
+) -> anyhow::Result<Option<u64>> {
+    let readers = crowd.readers.div_ceil(2);
+    let half = |seed| Plan {
+        seed: steady.seed.wrapping_sub(seed),
+        appends_per_s: 0.0,
+        streams: 0,
+        tailers: 0,
+        crowd: Some(Crowd { readers, appends_per_s: 0.0, ..crowd }),
+        ..steady.clone()
+    };
+    let first = Load::prepare(half(1), &target.urls).await?;
+    first.run_for(timing.warm_up).await;
+    let before: u64 = target.resident_bytes()?.iter().sum();
+    let second = measure(target, half(2), Timing { duration: Duration::ZERO, ..timing }).await?;
+    second.tally.verdict()?;
+    first.finish().await?.verdict()?;
+    let after = second.nodes.map(|nodes| nodes.resident_bytes.iter().sum::<u64>());
+    Ok(after.map(|after| after.saturating_sub(before) / u64::from(readers)))
 }
