@@ -36,18 +36,24 @@ pub struct Sighting<'a> {
     pub epoch: Bounds,
 }
 
+fn would_create(op: &Operation) -> bool {
+    matches!(op.request, Request::Append(Append { or_create: Some(_), .. }))
+}
+
+/// To an append that would create it, a missing stream is one that is empty.
+pub fn is_missing_or_empty(op: &Operation) -> bool {
+    would_create(op)
+        && matches!(op.reply, Reply::Conflict(View { next: Some(0), closed: None, .. }))
+}
+
 impl<'a> Sighting<'a> {
     pub fn of(op: &'a Operation) -> Option<Self> {
-        // To an append that would create it, a missing stream is one that is empty.
-        let would_create = matches!(op.request, Request::Append(Append { or_create: Some(_), .. }));
         let view = match op.reply {
-            Reply::Conflict(View { next: Some(0), closed: None, .. }) if would_create => {
-                return None;
-            }
+            _ if is_missing_or_empty(op) => return None,
             Reply::Created(view) | Reply::Found(view) | Reply::Conflict(view) => view,
             Reply::Appended { view, .. } | Reply::Records { view, .. } => view,
             Reply::Deleted => View::default(),
-            Reply::ProducerGap { .. } if !would_create => View::default(),
+            Reply::ProducerGap { .. } if !would_create(op) => View::default(),
             _ => return None,
         };
         let mut first = Bounds::of(view.first);

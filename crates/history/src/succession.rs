@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::earlier::{Earlier, Later};
 use crate::lives::{Extent, Life};
+use crate::sighting::is_missing_or_empty;
 use crate::{Breach, Expiry, Micros, Operation, Promise, Reply, Request};
 
 /// From when to when something can have taken effect.
@@ -38,6 +39,8 @@ pub fn check(operations: &[&Operation], lives: &[Life]) -> Result<(), Breach> {
         .filter(|op| matches!(op.reply, Reply::NotFound | Reply::Deleted | Reply::Created(_)));
     let absent_before = Earlier::new(absences.clone().map(|op| (op.end, op.start, op)));
     let absent_after = Later::new(absences.map(|op| (op.start, op.end, op)));
+    let blanks = operations.iter().filter(|op| is_missing_or_empty(op));
+    let blank_before = Earlier::new(blanks.map(|&op| (op.end, op.start, op)));
     let named = lives.iter().map(|life| life.extent).filter(|extent| extent.id.is_some());
     let elders = Earlier::new(named.clone().map(|e| (e.born_by(), e.alive_at(), e.latest)));
     let heirs = Later::new(named.map(|e| (e.alive_at(), e.born_by(), e.earliest)));
@@ -50,6 +53,16 @@ pub fn check(operations: &[&Operation], lives: &[Life]) -> Result<(), Breach> {
         if let Some((_, absent)) = absent_before.highest(alive_at).filter(|&(at, _)| at > born_by) {
             let what = "the stream was gone between two sightings";
             return Err(Promise::P3.broken(what, &[earliest, absent, latest]));
+        }
+        let acks = life.sightings.iter().map(|seen| seen.op);
+        let acks = acks.filter(
+            |op| matches!(&op.reply, Reply::Appended { records: Some(r), .. } if r.end > 0),
+        );
+        if let Some(ack) = acks.min_by_key(|ack| ack.end)
+            && let Some((_, blank)) = blank_before.highest(alive_at).filter(|&(at, _)| at > ack.end)
+        {
+            return Err(Promise::P3
+                .broken("a stream with records was taken for empty", &[ack, blank, latest]));
         }
         let mut creates = life.sightings.iter().filter(|s| matches!(s.op.reply, Reply::Created(_)));
         if let (Some(one), Some(another)) = (creates.next(), creates.next()) {

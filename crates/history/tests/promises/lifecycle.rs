@@ -66,6 +66,13 @@ fn an_append_that_would_create_a_stream_takes_a_missing_one_for_empty() {
 }
 
 #[test]
+fn a_former_owner_may_not_take_a_stream_for_empty() {
+    let append = Append { marks: vec![8], or_create: Some(Expiry::Never), ..Append::default() };
+    let script = seen().then(Request::Append(append), Reply::Conflict(tail(0)));
+    script.then(READ, stream(1, &[7])).breaks(P3, "taken for empty");
+}
+
+#[test]
 fn only_one_create_wins() {
     let script = Script::created().meanwhile(create(Expiry::Never), Reply::Created(tail(0)));
     script.breaks(P4, "created twice");
