@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_core::cluster::{ClusterMap, Fingerprint};
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::{HashSeed, LogPosition, NameHash, StreamName};
+use freshet_core::{HashSeed, LogPosition, NameHash, NodeEpoch, StreamName};
 use freshet_host::{Host, Network};
 use freshet_meta::{Database, Ledger, Wanted};
 use freshet_storage::checkpoint::ForeignEntry;
@@ -161,6 +161,14 @@ impl Base {
         let furthest = marks.iter().map(|mark| mark.position).max().unwrap_or_default();
         let map = self.follower.reach(furthest).await;
         self.brake.unless(marks.iter().try_for_each(|mark| mark.check_lineage(&map))).await;
+        // A node that ran on through a restore can leave a snapshot of the log that was lost. In
+        // it a sealed node may be live, and then nobody would ever recover that node's shards.
+        let is_ghost = |node: NodeEpoch| {
+            node.0 <= ledger.end.0 && ledger.epoch(node).is_none_or(|row| row.sealed)
+        };
+        if map.position >= ledger.end && map.live().any(|(node, _)| is_ghost(node)) {
+            self.brake.pull(Fatal::behind("its snapshot is of another command log")).await
+        }
         ledger
     }
 

@@ -35,6 +35,8 @@ pub(crate) struct Follower {
 struct Queries {
     begun: u64,
     answered: u64,
+    /// The log is known to have been this long, though this node may not have read that far.
+    heard_of: LogPosition,
     /// When the first query since the last answer was sent.
     waiting_since: Option<Instant>,
 }
@@ -67,8 +69,10 @@ impl Follower {
         self.wanted.notify_one();
     }
 
+    /// The log must have got that far. If a restore has undone that, the node is stopped.
     pub async fn reach(&self, position: LogPosition) -> Arc<ClusterMap> {
         if self.peek(|map| map.position < position) {
+            self.queries.send_modify(|queries| queries.heard_of = queries.heard_of.max(position));
             self.hurry();
         }
         self.wait_for(|map| map.position >= position).await
@@ -119,6 +123,7 @@ impl Follower {
         let mut backoff = Backoff::new(&self.host, "reading the command log");
         loop {
             let (map, mut number) = (self.map(), 0);
+            let least = map.position.max(self.queries.borrow().heard_of);
             self.queries.send_modify(|queries| {
                 queries.begun += 1;
                 number = queries.begun;
@@ -126,7 +131,7 @@ impl Follower {
             });
             match attempt(&self.host, backoff.failures(), self.ask(map.position)).await {
                 Ok(news) => {
-                    self.brake.unless(self.apply(&map, news)).await;
+                    self.brake.unless(self.apply(&map, least, news)).await;
                     return self
                         .queries
                         .send_modify(|q| (q.answered, q.waiting_since) = (number, None));
@@ -145,10 +150,10 @@ impl Follower {
         self.database.catch_up(LogPosition(position.0.saturating_sub(OVERLAP))).await
     }
 
-    fn apply(&self, known: &ClusterMap, news: CatchUp) -> Result<(), Fatal> {
+    fn apply(&self, known: &ClusterMap, least: LogPosition, news: CatchUp) -> Result<(), Fatal> {
         let CatchUp { end, snapshot, commands } = news;
-        if end < known.position {
-            return Err(Fatal::behind(format!("its log ends at {end}, not {}", known.position)));
+        if end < least {
+            return Err(Fatal::behind(format!("its log ends at {end}, not {least}")));
         } else if end == known.position {
             return Ok(());
         }

@@ -206,3 +206,16 @@ async fn a_running_node_refuses_a_log_that_went_back_and_has_grown_past_it() {
     let stopped = rig.host.timeout(Duration::from_secs(10), node.stopped()).await;
     assert!(matches!(stopped, Some(Fatal::Mismatch(Mismatch::Behind(_)))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_in_which_a_sealed_node_is_live_is_refused_and_not_waited_on() {
+    let rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let (node, mut lost) = (first.epoch().unwrap(), (*first.map()).clone());
+    drop(first);
+
+    rig.database.seal(lost.position, node, Command::Seal(node).to_bytes()).await.unwrap();
+    lost.apply(Command::Reweigh { node, weight: 2 });
+    rig.database.save_snapshot(lost.position, lost.to_bytes(), lost.position).await.unwrap();
+    assert!(matches!(rig.try_start().await, Err(Fatal::Mismatch(Mismatch::Behind(_)))));
+}
