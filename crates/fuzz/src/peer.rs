@@ -20,7 +20,8 @@ pub fn run(input: &[u8]) -> Option<()> {
         (0, bytes) => call(false, bytes),
         (1, packets) => call(true, packets),
         (2, requests) => {
-            frame::write(&mut packet, |payload| payload.extend(requests));
+            let no_slice = [0, 0].iter();
+            frame::write(&mut packet, |payload| payload.extend(no_slice.chain(requests)));
             call(true, &packet);
         }
         (_, responses) => sequence(responses).for_each(use_response),

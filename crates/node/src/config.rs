@@ -75,7 +75,7 @@ impl Default for Tuning {
     }
 }
 
-/// The shares of the budget, in percent. They come to 70: the rest is for merges, connections and
+/// The shares of the budget, in percent. They come to 74: the rest is for merges, connections and
 /// the allocator.
 impl Config {
     fn share(&self, percent: usize) -> usize {
@@ -94,6 +94,11 @@ impl Config {
     /// For requests that wait: in the relay for their answer, and at the owner for their stream.
     pub(crate) fn waiting_bytes(&self) -> usize {
         self.share(4)
+    }
+
+    /// On top of that, in both places, for streams that have been turned away.
+    pub(crate) fn reserve_bytes(&self) -> usize {
+        self.share(2)
     }
 
     /// For records that wait for slow readers.

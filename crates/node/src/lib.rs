@@ -6,6 +6,7 @@
 //!
 //! Relays reach owners over [`peer`] links.
 
+mod admission;
 mod base;
 mod catalog;
 mod config;

@@ -121,7 +121,7 @@ impl Node {
         let Life { base, relay, .. } = &*self.life;
         let mut gauges = Gauges {
             cached_bytes: base.archive.cached_bytes(),
-            waiting_bytes: relay.call_budget.used(),
+            waiting_bytes: relay.room.used(),
             readers: relay.readers(),
             ..Gauges::default()
         };

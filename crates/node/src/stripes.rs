@@ -65,10 +65,17 @@ impl Budget {
 
     /// Anything is let in while there is room at all, so nothing is too large ever to be served.
     pub fn take(self: &Arc<Self>, bytes: usize) -> Option<Share> {
-        self.has_room().then(|| {
-            self.used.fetch_add(bytes, Relaxed);
-            Share { budget: self.clone(), bytes }
-        })
+        self.has_room().then(|| self.share(bytes))
+    }
+
+    /// The same, as if the limit were only so many 256ths of what it is.
+    pub fn take_within(self: &Arc<Self>, bytes: usize, part: u8) -> Option<Share> {
+        (self.used() < self.limit / 256 * usize::from(part)).then(|| self.share(bytes))
+    }
+
+    fn share(self: &Arc<Self>, bytes: usize) -> Share {
+        self.used.fetch_add(bytes, Relaxed);
+        Share { budget: self.clone(), bytes }
     }
 }
 

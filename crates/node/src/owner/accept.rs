@@ -34,18 +34,15 @@ impl Job {
 impl Owner {
     pub fn submit(self: &Arc<Self>, call: Call, caller: &Caller) {
         let ticket = Ticket { hash: self.base.hash(&call.name), serial: call.id.serial };
-        let job = Job {
-            call,
-            reply: Reply { caller: caller.clone(), ticket, share: None },
-            patient: true,
-        };
+        let (seniority, is_tail) = (call.seniority, matches!(call.errand, Errand::Follow(_)));
+        let reply = Reply { caller: caller.clone(), ticket, seniority, is_tail, share: None };
+        let job = Job { call, reply, patient: true };
         self.take_up(&mut self.streams.lock(ticket.hash), job);
     }
 
     /// Has the stream deleted, if it really has expired.
     pub(super) fn expire(self: &Arc<Self>, name: StreamName, epoch: StreamEpoch) {
-        let (id, errand) = (StreamId::default(), Errand::Do(Op::Inspect));
-        self.submit(Call { id, name, epoch, first_sent: None, errand }, &Caller::Nobody);
+        self.submit(Call::internal(name, epoch, Errand::Do(Op::Inspect)), &Caller::Nobody);
     }
 
     pub(super) fn take_up(self: &Arc<Self>, stripe: &mut Stripe, job: Job) {
@@ -110,7 +107,8 @@ impl Owner {
 
     /// Gives the job back if there is room for it to wait, and refuses it otherwise.
     pub(super) fn let_wait(&self, mut job: Job) -> Option<Job> {
-        job.reply.share = job.reply.share.or_else(|| self.waiting.take(job.call.errand.bytes()));
+        let (bytes, seniority) = (job.call.errand.bytes(), job.reply.seniority);
+        job.reply.share = job.reply.share.or_else(|| self.waiting.take(bytes, seniority));
         if job.reply.share.is_some() || matches!(job.call.errand, Errand::Unfollow) {
             return Some(job);
         }
@@ -138,7 +136,8 @@ impl Owner {
     }
 
     fn decide(self: &Arc<Self>, holding: &Holding, stream: &mut Stream, job: Job) {
-        let Job { call: Call { id, name, epoch, first_sent, errand }, reply, patient } = job;
+        let Job { call: Call { id, name, epoch, first_sent, seniority, errand }, reply, patient } =
+            job;
         let (op, follow) = match errand {
             Errand::Do(op) => (op, false),
             Errand::Follow(read) => (Op::Read(read), true),
@@ -179,8 +178,8 @@ impl Owner {
             Decision::Early(append, _) => {
                 drop(batch);
                 let stamp = append.stamp.clone().expect("only a stamped append can be early");
-                let call =
-                    Call { id, name, epoch, first_sent, errand: Errand::Do(Op::Append(append)) };
+                let errand = Errand::Do(Op::Append(append));
+                let call = Call { id, name, epoch, first_sent, seniority, errand };
                 self.set_aside(stream, stamp, Job { call, reply, patient });
             }
         }

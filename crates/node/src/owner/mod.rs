@@ -35,10 +35,11 @@ use futures::future::select_all;
 use tokio::sync::{Notify, watch};
 
 use self::holdings::Holdings;
+use crate::admission::{Room, Seniority};
 use crate::base::Base;
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Ticket};
-use crate::stripes::{Budget, Share, Stripes};
+use crate::stripes::{Share, Stripes};
 
 /// Locks are taken in this order: the books, the holdings, a stripe of streams, the open batch.
 pub(crate) struct Owner {
@@ -46,7 +47,7 @@ pub(crate) struct Owner {
     pub epoch: NodeEpoch,
     streams: Stripes<streams::Stripe>,
     /// For calls that wait for their shard, their stream, their predecessor or the store.
-    waiting: Arc<Budget>,
+    waiting: Room,
     early: early::Deadlines,
     log: log::WriteAhead,
     unconfirmed: confirm::Unconfirmed,
@@ -65,6 +66,9 @@ pub(crate) struct Owner {
 struct Reply {
     caller: Caller,
     ticket: Ticket,
+    seniority: Seniority,
+    /// A tail's records go ahead of other reads', in chunks that suit the link.
+    is_tail: bool,
     /// Taken when the call has to wait, or its answer is large.
     share: Option<Share>,
 }
@@ -74,7 +78,12 @@ impl Reply {
         let is_bulky = matches!(&outcome, Ok(Answer::Read(chunk)) if !chunk.spans.is_empty());
         let outcome =
             if is_bulky && self.caller.is_congested() { Err(Refusal::Overloaded) } else { outcome };
-        self.caller.send(Response::Answer(self.ticket, outcome));
+        let answer = Response::Answer(self.ticket, outcome);
+        if is_bulky && !self.is_tail {
+            self.caller.send_bulky(answer)
+        } else {
+            self.caller.send(answer)
+        }
     }
 
     fn send_elsewhere(self) {
@@ -87,7 +96,7 @@ impl Owner {
         Arc::new(Self {
             epoch,
             streams: Stripes::default(),
-            waiting: Budget::new(base.config.waiting_bytes()),
+            waiting: Room::new(&base.config),
             early: early::Deadlines::default(),
             log: log::WriteAhead::new(base.config.log_bytes()),
             unconfirmed: confirm::Unconfirmed::default(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_core::stream::{Answer, Chunk, Info, Op, Outcome, Read, Refusal, Start};
-use freshet_core::{Seq, Span, StreamId, Timestamp};
+use freshet_core::{Seq, Span, Timestamp};
 use freshet_storage::run::Replay;
 
 use super::accept::Job;
@@ -39,15 +39,14 @@ impl Owner {
             stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
         let in_runs = from < in_memory && skipped == 0;
         let limit = self.base.config.chunk_bytes();
+        let limit = if reply.is_tail { limit.min(reply.caller.turn_bytes()) } else { limit };
         let recent = stream.recent.range(skipped.min(pending)..pending).map(|(_, span)| span);
         let recent = take(recent, from, if in_runs { limit.min(TOP_UP_BYTES) } else { limit });
         if !in_runs {
             return self.answer_with(unsettled, reply, info, recent);
         }
 
-        let (id, errand) = (StreamId::default(), Errand::Do(Op::Read(read)));
-        let call =
-            Call { id, name: stream.name.clone(), epoch: holding.epoch, first_sent: None, errand };
+        let call = Call::internal(stream.name.clone(), holding.epoch, Errand::Do(Op::Read(read)));
         let Some(job) = self.let_wait(Job { call, reply, patient: false }) else { return };
         let (this, holding) = (self.clone(), holding.clone());
         self.base.host.detach(async move {
@@ -80,8 +79,8 @@ impl Owner {
         if !spans.is_empty() {
             // Its own share goes first, or a budget full of reads would refuse each one when done.
             reply.share = None;
-            reply.share =
-                self.waiting.take(spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum());
+            let bytes = spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum();
+            reply.share = self.waiting.take(bytes, reply.seniority);
             if reply.share.is_none() {
                 return self.overloaded(reply);
             }

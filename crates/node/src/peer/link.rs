@@ -109,6 +109,21 @@ impl Caller {
         }
     }
 
+    /// Whatever is sent later may overtake this.
+    pub fn send_bulky(&self, response: Response) {
+        match self {
+            Self::Remote(outbox) => outbox.send_bulky(&response),
+            Self::Local(_) | Self::Nobody => self.send(response),
+        }
+    }
+
+    pub fn turn_bytes(&self) -> usize {
+        match self {
+            Self::Remote(outbox) => outbox.turn_bytes(),
+            Self::Local(_) | Self::Nobody => usize::MAX,
+        }
+    }
+
     pub fn is_congested(&self) -> bool {
         matches!(self, Self::Remote(outbox) if outbox.is_congested())
     }

@@ -1,12 +1,17 @@
 //! Messages over a connection, gathered into checksummed packets.
+//!
+//! Bulky messages form a stream of their own, of which each packet brings one slice. So an update
+//! or an acknowledgement waits for a slice, and not for every large read that was answered first.
 
+use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use freshet_core::codec;
 use freshet_host::Host;
 use freshet_storage::frame;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -16,6 +21,12 @@ use tokio::sync::Notify;
 /// A busy link writes no more often than this. System calls are most of what relaying costs, and
 /// the store takes a hundred times as long.
 const GATHER: Duration = Duration::from_micros(500);
+/// The most of a bulky message that goes into one packet.
+const SLICE_BYTES: usize = 16 << 10;
+/// How long one message that is not sent as bulky should hold up the link.
+const TURN: Duration = Duration::from_millis(100);
+/// The writing of a smaller packet says little about the link's speed.
+const MEASURED_BYTES: usize = 2 << 10;
 /// With this much unsent, whatever can be refused is.
 const CONGESTED_BYTES: usize = 32 << 20;
 /// With this much, the peer is not reading and the link is given up.
@@ -35,7 +46,25 @@ pub(crate) struct Outbox {
 #[derive(Default)]
 struct State {
     unsent: Vec<u8>,
+    bulky: VecDeque<Bytes>,
+    bulky_bytes: usize,
+    /// What the link carries in a [`TURN`], going by the last packet that was measured.
+    turn_bytes: Option<usize>,
     closed: bool,
+}
+
+impl State {
+    fn bytes(&self) -> usize {
+        self.unsent.len() + self.bulky_bytes
+    }
+
+    /// The next slice, and whether it ends its message.
+    fn take_slice(&mut self) -> (Bytes, bool) {
+        let Some(message) = self.bulky.front_mut() else { return (Bytes::new(), false) };
+        let slice = message.split_to(message.len().min(SLICE_BYTES));
+        self.bulky_bytes -= slice.len();
+        (slice, self.bulky.pop_front_if(|rest| rest.is_empty()).is_some())
+    }
 }
 
 impl Outbox {
@@ -44,13 +73,31 @@ impl Outbox {
     }
 
     pub fn send(&self, message: &impl Serialize) {
+        self.fill(|state| codec::encode(message, &mut state.unsent));
+    }
+
+    /// Lets later messages overtake this one, if it is longer than a slice.
+    pub fn send_bulky(&self, message: &impl Serialize) {
+        let mut bytes = Vec::new();
+        codec::encode(message, &mut bytes);
+        self.fill(|state| {
+            if bytes.len() <= SLICE_BYTES {
+                state.unsent.extend(bytes);
+            } else {
+                state.bulky_bytes += bytes.len();
+                state.bulky.push_back(bytes.into());
+            }
+        });
+    }
+
+    fn fill(&self, add: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
         if state.closed {
             return;
         }
-        let was_empty = state.unsent.is_empty();
-        codec::encode(message, &mut state.unsent);
-        let broken = state.unsent.len() > BROKEN_BYTES;
+        let was_empty = state.bytes() == 0;
+        add(&mut state);
+        let broken = state.bytes() > BROKEN_BYTES;
         drop(state);
         if broken {
             self.close();
@@ -60,11 +107,16 @@ impl Outbox {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.state.lock().unsent.len() > self.budget_bytes.unwrap_or(CONGESTED_BYTES)
+        self.state.lock().bytes() > self.budget_bytes.unwrap_or(CONGESTED_BYTES)
+    }
+
+    /// About the most that can be sent at once without holding up what follows.
+    pub fn turn_bytes(&self) -> usize {
+        self.state.lock().turn_bytes.unwrap_or(SLICE_BYTES).max(MEASURED_BYTES)
     }
 
     pub fn close(&self) {
-        *self.state.lock() = State { unsent: Vec::new(), closed: true };
+        *self.state.lock() = State { closed: true, ..State::default() };
         self.filled.notify_one();
     }
 
@@ -81,23 +133,33 @@ impl Outbox {
     ) -> io::Result<()> {
         let (mut messages, mut packet) = (Vec::new(), Vec::new());
         while !self.is_closed() {
-            std::mem::swap(&mut messages, &mut self.state.lock().unsent);
-            if messages.is_empty() {
+            let (slice, is_last) = {
+                let mut state = self.state.lock();
+                std::mem::swap(&mut messages, &mut state.unsent);
+                state.take_slice()
+            };
+            if messages.is_empty() && slice.is_empty() {
                 self.filled.notified().await;
                 continue;
             }
-            let gathered = host.sleep(GATHER);
+            let gathered = slice.is_empty().then(|| host.sleep(GATHER));
             frame::write(&mut packet, |payload| {
+                codec::encode(&(&slice, is_last), payload);
                 payload.extend_from_slice(&messages);
                 trailer(payload);
             });
+            let begun = host.now();
             to.write_all(&packet).await?;
             to.flush().await?;
+            if packet.len() >= MEASURED_BYTES {
+                let packets = TURN.div_duration_f32(host.now() - begun);
+                self.state.lock().turn_bytes = Some((packet.len() as f32 * packets) as usize);
+            }
             for buffer in [&mut messages, &mut packet] {
                 buffer.clear();
                 buffer.shrink_to(KEPT_BYTES);
             }
-            gathered.await;
+            OptionFuture::from(gathered).await;
         }
         Ok(())
     }
@@ -111,10 +173,10 @@ pub(super) async fn read_packets<T: DeserializeOwned>(
     mut receive: impl FnMut(&mut dyn Iterator<Item = T>),
 ) -> io::Result<()> {
     let malformed = || io::Error::new(io::ErrorKind::InvalidData, "a packet is malformed");
-    let mut buffer = BytesMut::new();
+    let (mut buffer, mut bulky) = (BytesMut::new(), Vec::new());
     loop {
         let size = frame::size(&buffer).unwrap_or(frame::HEADER_BYTES);
-        if size > LARGEST_PACKET_BYTES {
+        if size + bulky.len() > LARGEST_PACKET_BYTES {
             return Err(malformed());
         }
         if buffer.len() < size {
@@ -127,7 +189,11 @@ pub(super) async fn read_packets<T: DeserializeOwned>(
         }
         let packet = frame::read(&buffer.split_to(size).freeze()).ok_or_else(malformed)?;
         let mut rest = &packet[..];
-        receive(&mut std::iter::from_fn(|| codec::take(&mut rest).ok()));
+        let (slice, is_last): (&[u8], bool) = codec::take(&mut rest).map_err(|_| malformed())?;
+        bulky.extend_from_slice(slice);
+        let whole = is_last.then(|| codec::decode(&std::mem::take(&mut bulky)));
+        let whole = whole.transpose().map_err(|_| malformed())?;
+        receive(&mut std::iter::from_fn(|| codec::take(&mut rest).ok()).chain(whole));
         if !rest.is_empty() {
             return Err(malformed());
         }

@@ -7,6 +7,8 @@ use freshet_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::admission::Seniority;
+
 #[derive(Debug, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub enum Request {
@@ -25,7 +27,16 @@ pub struct Call {
     pub epoch: StreamEpoch,
     /// Set if an earlier sending may have taken effect.
     pub first_sent: Option<Moment>,
+    pub seniority: Seniority,
     pub errand: Errand,
+}
+
+impl Call {
+    /// One that no client has made, and that creates nothing.
+    pub(crate) fn internal(name: StreamName, epoch: StreamEpoch, errand: Errand) -> Self {
+        let (id, first_sent, seniority) = Default::default();
+        Self { id, name, epoch, first_sent, seniority, errand }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ use hashbrown::HashTable;
 use tokio::sync::oneshot;
 
 use super::Relay;
+use crate::admission::Applicant;
 use crate::peer::Link;
 use crate::peer::wire::{Call, Errand, Ticket};
 use crate::stripes::{Share, table_hash};
@@ -41,6 +42,8 @@ struct Pending {
     call: Call,
     /// The link that it is out on, and a moment no later than its sending.
     sent: Option<(Arc<Link>, Moment)>,
+    /// Since when its stream has been asking in vain.
+    since: Instant,
     deadline: Instant,
     done: oneshot::Sender<Outcome>,
     _share: Share,
@@ -84,7 +87,11 @@ impl Relay {
             answer.map((|answer| answer.unwrap_or(Err(Refusal::Unknown))) as fn(Result<_, _>) -> _);
         let hash = self.base.hash(&name);
         let mut queues = self.calls.lock(hash);
-        let Some(share) = self.call_budget.take(errand.bytes()).filter(|_| !queues.shut) else {
+        let (now, applicant) = (self.base.host.now(), Applicant::new(hash, &errand));
+        let since = self.line.leave(applicant, now);
+        let seniority = applicant.seniority(now - since);
+        let Some(share) = self.room.take(errand.bytes(), seniority).filter(|_| !queues.shut) else {
+            self.line.join(applicant, since, now);
             self.base.host.note(Event::Overloaded);
             let _ = done.send(Err(if queues.shut {
                 Refusal::Unavailable
@@ -95,9 +102,9 @@ impl Relay {
         };
         let id =
             StreamId { node: self.links.own_epoch(), serial: self.serial.fetch_add(1, Relaxed) };
-        let call = Call { id, name, epoch: StreamEpoch(0), first_sent: None, errand };
-        let deadline = self.base.host.now() + PATIENCE;
-        let mut pending = Pending { call, sent: None, deadline, done, _share: share };
+        let call = Call { id, name, epoch: StreamEpoch(0), first_sent: None, seniority, errand };
+        let deadline = now + PATIENCE;
+        let mut pending = Pending { call, sent: None, since, deadline, done, _share: share };
 
         let found =
             queues.by_hash.entry(table_hash(hash), |q| q.hash == hash, |q| table_hash(q.hash));
@@ -127,8 +134,7 @@ impl Relay {
         let (owner, epoch) =
             self.base.follower.peek(|map| (map.shard_of(hash).owner(), map.shard_of(hash).epoch));
         if let Some(link) = owner.and_then(|owner| self.links.get(owner)) {
-            let (id, errand) = (StreamId::default(), Errand::Unfollow);
-            link.call(Call { id, name, epoch, first_sent: None, errand });
+            link.call(Call::internal(name, epoch, Errand::Unfollow));
         }
     }
 
@@ -177,6 +183,10 @@ impl Relay {
         self.with_call(link, ticket, |calls, at| {
             let mut pending = calls.remove(at).expect("it has just been found");
             pending.sent = None;
+            if matches!(outcome, Err(Refusal::Overloaded)) {
+                let applicant = Applicant::new(ticket.hash, &pending.call.errand);
+                self.line.join(applicant, pending.since, self.base.host.now());
+            }
             self.complete(pending, outcome);
         });
     }

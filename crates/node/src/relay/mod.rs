@@ -14,6 +14,7 @@ use freshet_host::Network;
 use tokio::sync::Notify;
 
 pub use self::tail::Tail;
+use crate::admission::{Line, Room};
 use crate::base::Base;
 use crate::peer::wire::Response;
 use crate::peer::{Link, Links};
@@ -23,14 +24,15 @@ use crate::stripes::{Budget, Stripes};
 const ANXIOUS: Duration = Duration::from_millis(20);
 const CALM: Duration = Duration::from_millis(250);
 
-/// Locks are taken in this order: feeds, calls, links, and then the local owner's.
+/// Locks are taken in this order: feeds, calls, the line or links, and then the local owner's.
 pub(crate) struct Relay {
     pub base: Arc<Base>,
     pub links: Links,
     calls: Stripes<calls::Queues>,
     feeds: Stripes<feeds::Feeds>,
     serial: AtomicU64,
-    pub call_budget: Arc<Budget>,
+    pub room: Room,
+    line: Line,
     inbox_budget: Arc<Budget>,
     stirred: Notify,
 }
@@ -42,7 +44,8 @@ impl Relay {
             calls: Stripes::default(),
             feeds: Stripes::default(),
             serial: AtomicU64::new(0),
-            call_budget: Budget::new(base.config.waiting_bytes()),
+            room: Room::new(&base.config),
+            line: Line::default(),
             inbox_budget: Budget::new(base.config.inbox_bytes()),
             stirred: Notify::new(),
             base,
