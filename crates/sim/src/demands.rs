@@ -1,7 +1,6 @@
 //! What a cluster owes its clients once the faults allow it, beyond a clean history.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
@@ -34,35 +33,24 @@ pub async fn service(workload: &Arc<Workload>, spared: Option<usize>) -> Result<
 
 /// Reads every record that is kept, so that the history holds the last word on each.
 pub async fn read_back(workload: &Arc<Workload>) -> Result<(), String> {
-    let answers = Arc::<AtomicU64>::default();
-    for_each_stream(workload, |workload, index| read_stream(workload, index, answers.clone())).await
-}
-
-/// The readers may overload a small node, which then owes progress but no fairness: one of them
-/// gives up only when none has had an answer for the whole time.
-async fn read_stream(
-    workload: Arc<Workload>,
-    index: usize,
-    answers: Arc<AtomicU64>,
-) -> Result<(), String> {
-    let (stream, mut from) = (&workload.streams[index], Start::Oldest);
-    loop {
-        let before = answers.load(Relaxed);
-        let read = insist(&workload, stream, None, || Op::read(from));
-        let Some(outcome) = timeout(Duration::from_micros(OUTAGE_LIMIT), read).await else {
-            if answers.load(Relaxed) == before {
-                return Err(format!("{} could not be read back", stream.name));
+    for_each_stream(workload, |workload, index| async move {
+        let (stream, mut from) = (&workload.streams[index], Start::Oldest);
+        loop {
+            let read = insist(&workload, stream, None, || Op::read(from));
+            match timeout(Duration::from_micros(OUTAGE_LIMIT), read).await {
+                Some(Ok(Answer::Read(chunk))) if !chunk.is_up_to_date() => {
+                    from = Start::At(chunk.end());
+                }
+                // A request from the storm may still land, and trim or replace the stream.
+                Some(Err(Refusal::Trimmed { .. } | Refusal::BeyondTail { .. })) => {
+                    from = Start::Oldest;
+                }
+                Some(_) => return Ok(()),
+                None => return Err(format!("{} could not be read back", stream.name)),
             }
-            continue;
-        };
-        answers.fetch_add(1, Relaxed);
-        from = match outcome {
-            Ok(Answer::Read(chunk)) if !chunk.is_up_to_date() => Start::At(chunk.end()),
-            // A request from the storm may still land, and trim or replace the stream.
-            Err(Refusal::Trimmed { .. } | Refusal::BeyondTail { .. }) => Start::Oldest,
-            _ => return Ok(()),
-        };
-    }
+        }
+    })
+    .await
 }
 
 /// `freshet verify`, run beside the cluster, finds nothing wrong.

@@ -83,3 +83,39 @@ fn a_join_that_the_database_has_forgotten_shares_no_epoch() {
         (plan.database.slow, plan.machines) = (500, 5);
     });
 }
+
+#[test]
+fn an_overloaded_node_shuts_no_stream_out() {
+    holds(100, |plan| {
+        (plan.config.memory_bytes, plan.store_ms, plan.record_words) = (256 << 10, 75, 256);
+        (plan.machines, plan.storm, plan.streams) = (1, Duration::from_secs(6), 40);
+        (plan.dabblers, plan.rest_ms) = (8, 100);
+    });
+}
+
+#[test]
+fn a_tail_does_not_wait_for_the_large_reads_on_its_link() {
+    holds(100, |plan| {
+        (plan.socket_bytes, plan.network_ms, plan.record_words) = (512, 20, 256);
+        (plan.config.memory_bytes, plan.config.tuning.chunk_bytes) = (1 << 30, 4 << 20);
+        (plan.machines, plan.streams, plan.dabblers, plan.tailers) = (2, 2, 4, 4);
+        (plan.rest_ms, plan.storm) = (100, Duration::from_secs(15));
+    });
+}
+
+#[test]
+fn a_tail_that_is_behind_goes_first_on_an_overloaded_node() {
+    holds(100, |plan| {
+        (plan.config.memory_bytes, plan.store_ms, plan.record_words) = (256 << 10, 75, 256);
+        (plan.machines, plan.storm, plan.streams) = (1, Duration::from_secs(4), 20);
+        (plan.dabblers, plan.producers, plan.tailers, plan.rest_ms) = (6, 3, 4, 100);
+    });
+}
+
+#[test]
+fn nobody_waits_for_a_command_that_a_restore_has_undone() {
+    holds(300, |plan| {
+        (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_millis(500));
+        (plan.database.slow, plan.database.fails_before, plan.machines) = (300, 200, 1);
+    });
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_host::Event;
+use freshet_core::StreamName;
 use freshet_meta::Backup;
 use futures::future::join;
 
@@ -20,6 +20,13 @@ use crate::{Tally, Verdict, demands, disaster, nemesis, tally};
 const CALM: Duration = Duration::from_secs(3);
 
 const LONGEST: Duration = Duration::from_secs(1800);
+
+/// A stretch without faults, in which tails are owed their records.
+struct Calm {
+    since: Duration,
+    /// But for these streams, whose owner was sealed as a late result of the faults.
+    orphans: Vec<StreamName>,
+}
 
 pub async fn play(plan: Plan) -> Verdict {
     let cluster = Cluster::new(plan);
@@ -49,17 +56,21 @@ pub async fn play(plan: Plan) -> Verdict {
     if let Some(damage) = transcript.damage.as_ref().filter(|_| plan.plot.spares_data()) {
         return Err(format!("nothing was damaged, but a client was told: {damage}"));
     }
-    let calm = lived?.map(|since| micros(since)..micros(since + CALM));
-    let timing = freshet_history::check_timing(&transcript.operations, calm.as_slice(), &[]);
-    if let Some(breach) = timing.breaches.first() {
-        return Err(breach.to_string());
+    if let Some(Calm { since, orphans }) = lived? {
+        let mut owed = transcript.operations.clone();
+        owed.retain(|op| !orphans.iter().any(|name| name.as_str() == &*op.stream));
+        let healthy = micros(since)..micros(since + CALM);
+        if let Some(breach) = freshet_history::check_timing(&owed, &[healthy], &[]).breaches.first()
+        {
+            return Err(breach.to_string());
+        }
     }
     let operations = transcript.operations.len() as u64;
     Ok(Tally { faults: tally::faults(), events: cluster.events(), operations })
 }
 
-/// Returns when the calm began, if the cluster owed one.
-async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
+/// Returns the calm, if the cluster owed one.
+async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     let (cluster, plan) = (&workload.cluster, &workload.cluster.plan);
     let clients = workload.clone().run(plan.dabblers, plan.producers, plan.tailers);
     let clients = Process::WORLD.ask(clients);
@@ -75,16 +86,17 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
     if plan.plot.spares_data() {
         demands::service(workload, None).await?;
         let _ = meddler.await;
-        calm = Some(executor::now());
+        calm = Some(pass_calm(workload).await);
+    } else {
+        sleep(CALM).await;
     }
-    let troubles = || [Event::Overloaded, Event::Rejoined].map(|event| cluster.events()[&event]);
-    let before = troubles();
-    sleep(CALM).await;
-    // Timely delivery is promised by a healthy owner, not by one that sheds load or is sealed.
-    calm.take_if(|_| troubles() != before);
     workload.over.store(true, Relaxed);
     let _ = clients.await;
     if let Some(Restored { at, latest }) = restored {
+        // Nodes that have not stopped with an error must serve.
+        demands::read_back(workload)
+            .await
+            .or_else(|error| cluster.fatal().map(drop).ok_or(error))?;
         // A database that has forgotten a seal tells a former owner that it still is one, and
         // nothing short of a write for every read could show that up. The records must survive.
         disaster::shut_down(cluster).await;
@@ -104,6 +116,18 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Duration>, String> {
         demands::verification(cluster).await?;
     }
     Ok(calm)
+}
+
+async fn pass_calm(workload: &Workload) -> Calm {
+    let cluster = &workload.cluster;
+    let seed = cluster.servers().first().map(|server| server.node.seed());
+    let (since, before) = (executor::now(), cluster.audit.map());
+    sleep(CALM).await;
+    let after = cluster.audit.map();
+    let owner = |name| before.shard_of(seed?.hash(name)).owner();
+    let names = workload.streams.iter().map(|stream| &stream.name);
+    let orphans = names.filter(|&name| owner(name).is_some_and(|owner| !after.is_live(owner)));
+    Calm { since, orphans: orphans.cloned().collect() }
 }
 
 /// Says so if the database was restored under running nodes.

@@ -72,13 +72,20 @@ impl Transcript {
     }
 
     /// Takes back the answers since `since` that wrote nothing to the log, and so rested on the
-    /// database's word that their node was still the owner.
+    /// database's word that their node was still the owner. Records may then be of any age, but
+    /// must still be the right ones.
     pub fn doubt_confirmations(&mut self, since: Duration) {
-        for operation in self.operations.iter_mut().filter(|op| op.end >= micros(since)) {
+        for operation in &mut self.operations {
+            let is_doubted = operation.end >= micros(since);
+            // A tail's deliveries are kept in order by their starts, so those all move together.
+            let is_tail = matches!(operation.request, Request::Tail { .. });
             operation.reply = match operation.reply {
-                Reply::Found(_)
-                | Reply::Records { .. }
-                | Reply::Appended { duplicate: true, .. } => Reply::Unknown,
+                Reply::Records { .. } if is_doubted || is_tail => {
+                    operation.start = 0;
+                    continue;
+                }
+                _ if !is_doubted => continue,
+                Reply::Found(_) | Reply::Appended { duplicate: true, .. } => Reply::Unknown,
                 Reply::NotFound | Reply::Conflict(_) | Reply::ProducerGap { .. } => Reply::Rejected,
                 _ => continue,
             };

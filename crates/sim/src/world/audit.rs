@@ -75,12 +75,18 @@ impl Audit {
         }
     }
 
-    /// The log of `node`, if it has shards and so must be fenced before its seal is finished.
-    pub(super) fn log_at_stake(&self, node: NodeEpoch) -> Option<Log> {
+    /// The cluster as the database has it.
+    pub fn map(&self) -> ClusterMap {
         let news = at_once(self.memory.catch_up(LogPosition(0)));
         let snapshot = news.snapshot.map(|bytes| ClusterMap::from_bytes(&bytes).expect("a map"));
         let mut map = snapshot.unwrap_or_default();
         news.commands.iter().for_each(|c| map.apply(Command::from_bytes(c).expect("a command")));
+        map
+    }
+
+    /// The log of `node`, if it has shards and so must be fenced before its seal is finished.
+    pub(super) fn log_at_stake(&self, node: NodeEpoch) -> Option<Log> {
+        let map = self.map();
         map.shards_of(node).next().map(|_| Log { node, window: map.members[&node].window })
     }
 
