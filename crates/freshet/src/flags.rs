@@ -91,7 +91,7 @@ pub struct Serve {
     #[arg(long, env = "FRESHET_SWEEP_EVERY", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = period)]
     sweep_every: Duration,
-    /// How long an unused stream stays in memory
+    /// How long an unused stream stays in memory, and an unused cache of records
     #[arg(long, env = "FRESHET_IDLE_AFTER", value_name = "TIME", default_value = "1h")]
     #[arg(value_parser = period)]
     idle_after: Duration,

@@ -36,6 +36,8 @@ pub trait Machine: Send + Sync + 'static {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
+    /// Has a thread to itself, so that a node that is merely busy is not taken for dead.
+    Vital,
     /// Shares threads with requests, so it must not compute for long.
     Live,
     /// Computes for long, and somebody waits for it: a checkpoint, a recovery.

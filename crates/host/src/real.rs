@@ -1,19 +1,25 @@
 //! The real machine, on tokio.
 #![allow(clippy::disallowed_methods, reason = "this is where the ambient world is let in")]
 
+use std::cell::Cell;
 use std::io;
 use std::time::{Duration, SystemTime};
 
 use freshet_core::Timestamp;
 use futures::future::BoxFuture;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{Instant, Lane, Machine};
+
+thread_local! {
+ static IS_VITAL: Cell<bool> = const { Cell::new(false) };
+}
 
 pub struct RealMachine {
     started: tokio::time::Instant,
     /// Set if the time of day follows the runtime's clock, from this start.
     wall_start: Option<Timestamp>,
+    vital: Handle,
     live: Handle,
     bulk: Handle,
     spare: Handle,
@@ -26,16 +32,29 @@ impl RealMachine {
         Self {
             started,
             wall_start: Some(time_of_day()),
+            vital: live.clone(),
             bulk: live.clone(),
             spare: live.clone(),
             live,
         }
     }
 
-    /// Runs the live lane on the current runtime, and each other lane on `threads` of its own.
+    /// Runs the live lane on the current runtime, and each other lane on threads of its own.
     pub fn with_lanes(threads: usize) -> io::Result<Self> {
         let (bulk, spare) = (lane("bulk", threads, 0)?, lane("spare", threads, 10)?);
-        Ok(Self { bulk, spare, wall_start: None, ..Self::on_current_runtime() })
+        let vital = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("vital")
+            .on_thread_start(|| IS_VITAL.set(true))
+            .enable_all()
+            .build()?;
+        Ok(Self {
+            vital: for_ever(vital),
+            bulk,
+            spare,
+            wall_start: None,
+            ..Self::on_current_runtime()
+        })
     }
 }
 
@@ -43,14 +62,18 @@ fn time_of_day() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// Starts threads that last as long as the process.
+/// The threads last as long as the process.
+fn for_ever(runtime: Runtime) -> Handle {
+    Box::leak(Box::new(runtime)).handle().clone()
+}
+
 fn lane(name: &str, threads: usize, niceness: i32) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
         .on_thread_start(move || be_nice(niceness))
         .build()?;
-    Ok(Box::leak(Box::new(runtime)).handle().clone())
+    Ok(for_ever(runtime))
 }
 
 /// Only Linux gives each thread a priority of its own.
@@ -70,13 +93,14 @@ impl Machine for RealMachine {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        // Every timer belongs to the live lane, whose threads are never too busy to fire it.
-        let _live = self.live.enter();
+        // The lanes that compute would fire their timers late, and so have none of their own.
+        let _timers = if IS_VITAL.get() { self.vital.enter() } else { self.live.enter() };
         Box::pin(tokio::time::sleep(duration))
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
         match lane {
+            Lane::Vital => self.vital.spawn(task),
             Lane::Live => self.live.spawn(task),
             Lane::Bulk => self.bulk.spawn(task),
             Lane::Spare => self.spare.spawn(task),

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Member, Report, Survey};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Event, Host};
+use freshet_host::{Backoff, Event, Host, Lane};
 use freshet_meta::{Answered, Commit, Database, Ledger, TableRow, Unavailable, Wanted, Written};
 use tokio::sync::watch;
 
@@ -108,10 +108,6 @@ impl Catalog {
 
     // The calls below are tried once, since what they say would be stale by the end of an outage.
 
-    pub async fn answers(&self) -> bool {
-        attempt(&self.host, 0, self.database.catch_up(self.seen())).await.is_ok()
-    }
-
     /// Whether it was this call that sealed the epoch.
     pub async fn seal(&self, node: NodeEpoch) -> Answered<bool> {
         let seal = self.database.seal(self.seen(), node, Command::Seal(node).to_bytes());
@@ -133,8 +129,11 @@ impl Catalog {
         attempt(&self.host, 0, self.database.beat(node, report.to_bytes())).await
     }
 
+    /// Surveys share the heartbeats' connection, so whoever asks, they run on the heartbeats' lane.
     pub async fn survey(&self) -> Answered<Survey> {
-        let beats = attempt(&self.host, 0, self.database.survey()).await?.into_iter();
+        let (host, database) = (self.host.clone(), self.database.clone());
+        let survey = async move { attempt(&host, 0, database.survey()).await };
+        let beats = self.host.spawn(Lane::Vital, survey).await?.into_iter();
         // A node that has yet to beat has an empty report, and so counts as not settled.
         let report = |bytes: &[u8]| Report::from_bytes(bytes).unwrap_or_default();
         Ok(beats.map(|b| (b.node, Heartbeat { age: b.age, report: report(&b.report) })).collect())

@@ -242,7 +242,7 @@ impl Life {
         self.relay.drop_links(|node| node == epoch);
         let owner = Owner::new(base.clone(), epoch);
         let watch = Watch::new(self.relay.clone(), owner.clone());
-        let _beats = base.host.spawn(Lane::Live, watch.clone().keep_beating(probation));
+        let _beats = base.host.spawn(Lane::Vital, watch.clone().keep_beating(probation));
         let map = base.follower.reach(LogPosition(epoch.0)).await;
         if map.members.get(&epoch).is_some_and(|own| own.peer_address != member.peer_address) {
             return base

@@ -47,6 +47,9 @@ pub enum Cause {
 pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(NodeEpoch, Cause)> {
     let beat = beat_interval(map);
     let isolated = most_isolated(map, survey, beat);
+    // When most are stalled, it is the store that is short, and their heirs would only stall too.
+    let stalled = survey.values().filter(|heartbeat| heartbeat.report.stalled > STALL / 3).count();
+    let patience = if 2 * stalled > survey.len() { STALL * 4 } else { Duration::ZERO };
     let cause = |node| {
         let heartbeat = survey.get(&node)?;
         let silence = heartbeat.age.min(observer.in_contact);
@@ -58,7 +61,7 @@ pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(
             Some(Cause::Dead)
         } else if silence > beat * 3 + Duration::from_millis(1500) {
             Some(Cause::Silent)
-        } else if heartbeat.report.stalled > STALL && observer.store_well > grace {
+        } else if heartbeat.report.stalled > STALL && observer.store_well > grace.max(patience) {
             map.shards_of(node).next().map(|_| Cause::Stalled)
         } else {
             (isolated == Some(node)).then_some(Cause::Isolated)

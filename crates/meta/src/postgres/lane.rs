@@ -18,7 +18,7 @@ pub struct Lane {
     server: Arc<Server>,
     /// Sockets belong to this runtime whoever opens them. A caller's own may have no I/O, or be
     /// too busy to look after a connection that others will use.
-    runtime: Handle,
+    runtime: Option<Handle>,
     /// A call takes the connection out. If the call fails or is dropped, so is the socket.
     idle: Mutex<Option<Connection>>,
 }
@@ -31,7 +31,12 @@ struct Connection {
 
 impl Lane {
     pub fn new(server: Arc<Server>) -> Self {
-        Self { server, runtime: Handle::current(), idle: Mutex::default() }
+        Self { server, runtime: Some(Handle::current()), idle: Mutex::default() }
+    }
+
+    /// For callers whose runtime has I/O, and who must not depend on any other.
+    pub fn on_callers_runtime(server: Arc<Server>) -> Self {
+        Self { server, runtime: None, idle: Mutex::default() }
     }
 
     /// Runs a statement that takes no lock but a reader's.
@@ -75,7 +80,7 @@ impl Lane {
     async fn connect(&self) -> Result<Connection, Error> {
         let mut connecting = pin!(self.server.config.connect(self.server.tls.clone()));
         let connected = poll_fn(|context| {
-            let _runtime = self.runtime.enter();
+            let _runtime = self.runtime.as_ref().map(Handle::enter);
             connecting.as_mut().poll(context)
         });
         let (client, driver) = connected.await?;

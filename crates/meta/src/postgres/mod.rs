@@ -25,7 +25,9 @@ const SCHEMA_VERSION: u32 = 1;
 
 /// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
 pub struct Postgres {
-    /// For the calls by which a node lives, which wait neither for the disk nor for each other.
+    /// For heartbeats and surveys, by which a node lives.
+    vital: Lane,
+    /// For following the command log, which reads wait for.
     urgent: Lane,
     /// For the writes that wait for the disk, and for locks.
     durable: Lane,
@@ -38,7 +40,12 @@ impl Postgres {
     pub fn new(url: &str) -> Result<Self, OpenError> {
         let server = Arc::new(Server::parse(url)?);
         let lane = || Lane::new(server.clone());
-        Ok(Self { urgent: lane(), durable: lane(), bulk: lane() })
+        Ok(Self {
+            vital: Lane::on_callers_runtime(server.clone()),
+            urgent: lane(),
+            durable: lane(),
+            bulk: lane(),
+        })
     }
 
     async fn guarded(&self, function: &str, arguments: &[&dyn Literal]) -> Answered<Written> {
@@ -160,7 +167,7 @@ impl Database for Postgres {
 
     async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let sql = call("beat", &[&node, &report]);
-        self.urgent.write(&sql).await.map(drop)
+        self.vital.write(&sql).await.map(drop)
     }
 
     async fn survey(&self) -> Answered<Vec<Beat>> {
@@ -171,7 +178,7 @@ impl Database for Postgres {
                 report: get::<Vec<u8>>(row, 2)?.into(),
             })
         };
-        self.urgent.read("select * from freshet.survey()", &[]).await?.iter().map(beat).collect()
+        self.vital.read("select * from freshet.survey()", &[]).await?.iter().map(beat).collect()
     }
 }
 

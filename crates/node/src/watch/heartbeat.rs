@@ -37,7 +37,7 @@ impl Watch {
             } else {
                 // Beats may be arriving though no answer does. A node that cannot hear the
                 // database adopts and releases nothing, so it must fall silent and be sealed.
-                while !base.catalog.answers().await {
+                while base.catalog.survey().await.is_err() {
                     base.host.sleep(beat_interval(&map)).await;
                 }
             }

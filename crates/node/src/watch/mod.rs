@@ -66,14 +66,11 @@ impl Watch {
         let host = &self.base.host;
         let _chores = host.spawn(Lane::Bulk, self.clone().keep_order());
         let _sweeps = host.spawn(Lane::Spare, self.clone().keep_sweeping());
-        tokio::select! {
-            biased;
-            () = self.keep_watch() => {}
-            () = self.keep_probing() => {}
-        }
+        let _watch = host.spawn(Lane::Vital, self.clone().keep_watch());
+        self.keep_probing().await;
     }
 
-    async fn keep_watch(&self) {
+    async fn keep_watch(self: Arc<Self>) {
         let host = &self.base.host;
         let (mut orphaned, mut next_survey, mut next_alarm) =
             (BTreeMap::new(), host.now(), host.now());
@@ -144,8 +141,11 @@ impl Watch {
     fn observe(&self, map: &ClusterMap, survey: &Survey) -> Observer {
         let (node, now) = (self.owner.epoch, self.base.host.now());
         let mut contact = self.contact.lock();
-        // A database that answers surveys can still be stuck on writes.
-        if survey.get(&node).is_none_or(|own| own.age > heartbeat::longest_gap(map)) {
+        // A database that answers surveys can still be stuck on writes. And at the end of an outage,
+        // a beat that was stuck on the way can land before this node has noticed the break.
+        let gap = heartbeat::longest_gap(map);
+        let has_lapsed = contact.is_some_and(|(_, until)| now - until > gap);
+        if has_lapsed || survey.get(&node).is_none_or(|own| own.age > gap) {
             *contact = None;
         }
         Observer {

@@ -20,8 +20,8 @@ use super::room::ReadingRoom;
 use super::{BlockRef, Index, Manifest, Row, Table, Written};
 use crate::{Bucket, ReadError};
 
-/// Each takes a connection, and after a failover every stream is cold at once.
-const PARALLEL_GETS: usize = 1024;
+/// Each takes a connection. Many more crowd out the log's PUTs, time out, and reconnect in a storm.
+const PARALLEL_GETS: usize = 256;
 /// Adjacent blocks are fetched together up to this size.
 const COALESCED_BYTES: u64 = 4 << 20;
 /// More than this takes too long to decompress among the requests.
