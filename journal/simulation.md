@@ -30,6 +30,11 @@ conditions that bring it out. The last column is how many of those seeds fail wi
 | After a restore, a node that had missed the lost commands sealed its peers until the log was as long as the marks asked. It served their shards as empty and **swept acknowledged records**. | a stream vanished, 2 of 25,000 | Marks carry a fingerprint of the commands, and adoption checks them too. | 4 of 300 |
 | A restore lost a join whose answer was on its way, and another node got the same epoch. | a slot's bytes changed, 3 of 8,000 restores | A joiner checks that the map's member is itself. | 8 of 100 |
 | A restored log grew past a running node between two of its looks. The node applied the new commands to its old map, which then matched the marks, and it recovered a peer from the restored manifests. | **two records with one number**, 1 of 100,000 | News is read together with the last four known commands, which must be the same. | a test in `crates/node` |
+| Room that came free went to whoever asked next, so a node of 256 KiB could refuse one stream for 10 s while it served the rest. | no service in 10 s, 2 of 100,000 | A reserve, of which a stream may use more the longer it has been turned away. With the same reserve open to all, 3 of 100 still fail. | 26 of 100 |
+| A tail that had fallen behind was refused like any other reader. | hidden by a waiver | It counts as having waited 8 s already. | 4 of 100 |
+| A link had one queue, and a tail's update sat behind read answers of 110 and 183 KB. | a tail waited 2.4 s, 1 of 100,000 | Large answers go in slices of 16 KiB, and all else passes between. Slices alone made it worse, since a tail's own read then came last: that goes first, cut to what the link carries in 100 ms. No regression fails without that cut. | 5 of 100 |
+| A restore undid a command that the steward was waiting to read. It waited for ever, and no shard was placed. | no service and no error, 2 of 8,000 restores | A log that is shorter than a node has heard it to be stops the node. | 24 of 300 |
+| A node that ran on through a restore saved a snapshot in which a sealed node was live. Nobody could seal that node, or would recover it. | the same, 1 confirmed and 1 likely of 8,000 restores | The map's live nodes are checked against the ledger. | a test in `crates/node` |
 
 ## It bites
 
@@ -52,20 +57,38 @@ Each rule was taken out in turn, and the first 1,000 seeds were run.
 
 - **Fresh reads after the database is restored under running nodes.** If the backup is older than a
   seal, it tells the sealed node that it is still the owner, and a read there can be stale (2 of
-  8,000 such restores). Only a write for every read could prevent that. So those seeds check the
-  acknowledgements, stop the cluster, and read back from one that starts afresh. Stop every node
-  before a restore.
-- **Delivery in 2 s from a cluster that is shedding load.** A tail that has fallen behind reads
-  again, and is refused like any other reader. Nor are readers served fairly then. The same goes
-  for a node that is sealed as stalled just after an outage of the store has ended.
+  8,000 such restores). Only a write for every read could prevent that. So in those seeds a read may
+  be old but not wrong, and the cluster must serve or stop with an error, both before and after it
+  starts afresh. Stop every node before a restore.
+- **Delivery in 2 s on the streams of an owner that is sealed** just after the faults have ended.
 - **Noticing the loss of a log's newest objects,** which looks as if they had never landed.
 - **Races between threads.** Tasks switch only where they wait.
 
+## Demands that were changed after they failed
+
+Each was checked by someone who had not written it, against the five promises.
+
+| Change | Verdict |
+|---|---|
+| `caec5ce`: a later owner may answer a repeated create | Right. The epoch in that answer is not the one that stored the records. |
+| `caec5ce`: an append that would create a stream may call it empty | Right, but the answer then went unchecked, even for a stream that had records. That is now a breach of P3. |
+| `347470e`: the read-back asks progress, not fairness | **Excused a defect**, unfair admission. Undone. |
+| `e78f660`: no 2 s once any node has refused a call | **Excused a defect**, and for every stream. Undone. |
+| `bbb5182`: no 2 s once any node has rejoined | Too wide. A sealed owner is not healthy, but the others are. Now only its streams are excused. |
+| `e78f660`: after a restore under running nodes, only acknowledgements and a cold read-back | Stale reads are outside the promises, which assume that a commit is durable. But it also stopped checking what reads held, and **excused a defect**: the steward that waited for ever. Both demands are back. |
+| Final fences are audited only for nodes that held shards | Right. A release commits past a shard's last entry, and a sealed node gets no shard, so such a log holds nothing that could be acknowledged. |
+| `c2ead01`: a log is collected when only fences are left | Right. Up to 64 are kept, and the old count of 32 let data remain. |
+| `003667b`: each phase is measured within its own bounds | Right. It moves reported figures only; breaches are still found over the whole run. |
+| `1af0bd1`: the last read-back avoids silent nodes | Right. It still reads every stream, and a node that exits still fails the run. |
+| `262d214`: the bucket is verified after each run | Only stricter. |
+
 ## Open
 
-Of seeds 31,000 to 44,999 at `bbb5182`, two miss a time bound. Neither gave a wrong answer.
+These need conditions far harsher than a seed usually draws. None gave a wrong answer.
 
-- **32384:** one stream's appends are refused for 10 s by a lone node of 256 KiB, whose budget holds
-  about ten calls while more than fifty clients ask. Admission is not fair.
-- **44953:** a tail waits 2.4 s on a link that holds 512 bytes. Most likely its update is queued
-  behind large reads, since a link has one queue; that has not been confirmed.
+- **Turns go to streams, not to clients.** On a lone node of 256 KiB with about 90 clients, one
+  client of a busy stream was refused for 10 s while others of that stream were served (2 of 1,000).
+- **Reads that ask more than a link carries.** With six clients in place of four in the regression
+  for large reads, on a link of about 50 KB/s, the read-back takes over 10 s in 2 of 100 seeds.
+  Smaller chunks did not help. Most likely the queue of large answers, which is bounded in bytes and
+  not in time, is full of answers that nobody awaits any more.
