@@ -104,7 +104,7 @@ impl Follower {
     }
 
     /// The time between queries that holds the whole cluster to 10,000 a second.
-    fn pace(&self) -> Duration {
+    pub fn pace(&self) -> Duration {
         let nodes = self.peek(|map| map.members.len()) as u32;
         (Duration::from_micros(100) * nodes).max(Duration::from_millis(4))
     }

@@ -75,7 +75,7 @@ impl Relay {
     pub async fn run(self: &Arc<Self>) {
         let (host, mut maps) = (&self.base.host, self.base.follower.maps());
         let mut known = Arc::<ClusterMap>::default();
-        let mut asked = host.now();
+        let (mut asked, mut next_hurry) = (host.now(), host.now());
         loop {
             let map = maps.borrow_and_update().clone();
             self.follow_members(&map);
@@ -88,7 +88,9 @@ impl Relay {
             }
             self.shed_unread();
             let holding = self.review_calls();
-            if holding {
+            // In a failover every node holds calls, and the database has more urgent work.
+            if holding && host.now() >= next_hurry {
+                next_hurry = host.now() + self.base.follower.pace() * 4;
                 self.base.follower.hurry();
             }
             if self.base.follower.silence() > CALM && host.now() - asked >= CALM {

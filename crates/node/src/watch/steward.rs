@@ -13,6 +13,10 @@ use freshet_storage::collect::Inventory;
 
 use super::{Calendar, Watch};
 
+/// Every node reads every order, and what comes of it, from the one database. A cluster that starts
+/// large has many times this to do, which at once would crowd out the heartbeats.
+const MOST_PLANS: usize = 2048;
+
 /// The command that brings the cluster closest to balance, or what to say if there is none.
 enum Step {
     Take(Command),
@@ -36,12 +40,15 @@ fn next_step(map: &ClusterMap, survey: &Survey) -> Step {
     if owned.any(|owned| fit.contains(&owned.0) && !measured.contains(&owned)) {
         return Step::Wait;
     }
-    let orders = placement::orders(map, survey, &fit);
+    let mut orders = placement::orders(map, survey, &fit);
+    // Withdrawals go first. Moves go by heir, since an adoption costs the same for many shards as for one.
+    orders.sort_by_key(|order| order.plan);
+    let withdrawals = orders.partition_point(|order| order.plan.is_none());
+    let planned = map.shards().iter().filter(|shard| shard.plan.is_some()).count();
+    orders.truncate(withdrawals + MOST_PLANS.saturating_sub(planned));
     if !orders.is_empty() {
         Step::Take(Command::Order(orders))
-    } else if fit.len() == map.members.len()
-        && map.shards().iter().all(|shard| shard.plan.is_none())
-    {
+    } else if fit.len() == map.members.len() && planned == 0 {
         Step::Balanced
     } else {
         Step::Wait
