@@ -98,7 +98,10 @@ type Pair = (NodeEpoch, NodeEpoch);
 
 /// Pairs of beating nodes of which one cannot reach the other.
 fn broken_pairs(map: &ClusterMap, survey: &Survey, beat: Duration) -> BTreeSet<Pair> {
-    let beats = |node| map.is_live(node) && survey.get(&node).is_some_and(|h| h.age < beat * 5);
+    // A beat shows that a node is alive only if it is later than its peers' loss of it. Otherwise
+    // whoever has lost several neighbours at once would be the one to blame.
+    let recent = (beat * 3 / 2).max(Duration::from_millis(500));
+    let beats = |node| map.is_live(node) && survey.get(&node).is_some_and(|h| h.age < recent);
     let complaints = survey.iter().flat_map(|(&node, heartbeat)| {
         heartbeat.report.unreachable.iter().map(move |&peer| (node.min(peer), node.max(peer)))
     });

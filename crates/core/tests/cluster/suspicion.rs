@@ -149,3 +149,13 @@ fn a_cluster_cut_in_two_keeps_one_side_fit() {
         assert_eq!(scene.suspects().len(), 1);
     }
 }
+
+#[test]
+fn a_node_is_not_blamed_for_neighbours_that_died_between_the_rare_beats_of_a_large_cluster() {
+    let mut scene = Scene::of(&[1; 1000]);
+    for dead in [8, 9] {
+        scene.node(dead).age = Duration::from_secs(1);
+        scene.cannot_reach(7, dead);
+    }
+    assert_eq!(scene.suspects(), []);
+}
