@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::{ClusterMap, suspicion};
 use freshet_host::{Connection, Event, Lane, Network, Task};
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
@@ -87,9 +87,12 @@ impl Links {
         self.neighbours(map).take(WARDS).filter(|node| refused.contains(node)).collect()
     }
 
-    pub fn unreachable(&self) -> Vec<NodeEpoch> {
+    /// A peer that refuses is most likely dead, and is left out until that would have shown.
+    pub fn unreachable(&self, map: &ClusterMap) -> Vec<NodeEpoch> {
+        let doubt = (suspicion::dead_after(map) * 2).div_duration_f64(TICK) as u32;
+        let limit = |peer: &Peer| if peer.refused { UNREACHABLE.max(doubt) } else { UNREACHABLE };
         let peers = self.peers.read();
-        let silent = peers.iter().filter(|(_, peer)| peer.silent.load(Relaxed) >= UNREACHABLE);
+        let silent = peers.iter().filter(|(_, peer)| peer.silent.load(Relaxed) >= limit(peer));
         silent.map(|(&node, _)| node).collect()
     }
 
@@ -102,12 +105,9 @@ impl Links {
     }
 
     fn neighbours(&self, map: &ClusterMap) -> impl Iterator<Item = NodeEpoch> {
-        let (own, live) = (self.own_epoch(), map.live().map(|(node, _)| node));
-        let ring = live
-            .clone()
-            .filter(move |&node| node > own)
-            .chain(live.filter(move |&node| node < own));
-        ring.take(NEIGHBOURS)
+        let own = self.own_epoch();
+        let ring = map.members.range(NodeEpoch(own.0 + 1)..).chain(map.members.range(..own));
+        ring.filter(|(_, member)| !member.sealed).map(|(&node, _)| node).take(NEIGHBOURS)
     }
 }
 

@@ -99,13 +99,14 @@ impl Relay {
                 let some = links.iter().cycle().skip(host.random() as usize % 1024);
                 some.take(links.len().min(3)).for_each(|link| link.ask_for_map(known.position));
             }
+            let anxious = ANXIOUS.max(self.base.follower.pace() * 2).min(CALM);
             // A burst of calls that are turned back is looked over once, not once for each.
             host.sleep(ANXIOUS / 4).await;
             tokio::select! {
                 biased;
                 _ = maps.changed() => {}
                 () = self.stirred.notified() => {}
-                () = host.sleep(if holding { ANXIOUS } else { CALM }) => {}
+                () = host.sleep(if holding { anxious } else { CALM }) => {}
             }
         }
     }

@@ -26,7 +26,7 @@ impl Watch {
                 && links.has_tried_neighbours(&map);
             let report = Report {
                 settled,
-                unreachable: links.unreachable(),
+                unreachable: links.unreachable(&map),
                 stalled: self.owner.stalled().max(base.bucket.stalled()),
                 loads: self.owner.loads(),
             };
