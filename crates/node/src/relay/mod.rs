@@ -93,7 +93,9 @@ impl Relay {
                 next_hurry = host.now() + self.base.follower.pace() * 4;
                 self.base.follower.hurry();
             }
-            if self.base.follower.silence() > CALM && host.now() - asked >= CALM {
+            // A map grows with the cluster, and a slow database is slow for every node at once.
+            let patience = CALM.max(self.base.follower.pace() * 25);
+            if self.base.follower.silence() > patience && host.now() - asked >= patience {
                 asked = host.now();
                 let links = self.links.open();
                 let some = links.iter().cycle().skip(host.random() as usize % 1024);
