@@ -8,7 +8,6 @@ use freshet_http::Admin;
 use freshet_node::{Config, Node, World};
 use freshet_storage::Cloud;
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -19,27 +18,21 @@ use crate::memory::{Allotment, allot};
 
 pub fn run(flags: Serve) -> anyhow::Result<()> {
     use_all_allowed_files();
-    // Clients have threads of their own. In one queue with a flood of their requests, the log and
-    // the links to peers would wait for seconds, and the node would be sealed for being busy.
-    let (own, door) = (runtime("live", flags.threads())?, runtime("door", flags.threads())?);
-    let outcome = own.block_on(live(flags, door.handle()));
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(flags.threads())
+        .thread_name("live")
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(live(flags));
     // Nothing that is still running was promised to anybody.
-    door.shutdown_background();
-    own.shutdown_background();
+    runtime.shutdown_background();
     outcome
 }
 
-fn runtime(name: &str, threads: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
-}
-
-async fn live(flags: Serve, door: &Handle) -> anyhow::Result<()> {
+async fn live(flags: Serve) -> anyhow::Result<()> {
     let mut stop = StopSignals::new()?;
     let homes = flags.homes.resolve()?;
-    let clients = {
-        let _door = door.enter();
-        listen(flags.listen, "--listen")?
-    };
+    let clients = listen(flags.listen, "--listen")?;
     let operators = listen(flags.admin_listen, "--admin-listen")?;
     let peers = listen(flags.peer_listen, "--peer-listen")?;
     let mut config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
@@ -55,7 +48,8 @@ async fn live(flags: Serve, door: &Handle) -> anyhow::Result<()> {
         () = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
-    let door = door.spawn(freshet_http::serve(clients, node.clone(), body_bytes, closing.clone()));
+    let door =
+        tokio::spawn(freshet_http::serve(clients, node.clone(), body_bytes, closing.clone()));
     admin.joined(node.clone());
     info!("serving streams at {url}/v1/stream/{{name}}");
     tokio::select! {
