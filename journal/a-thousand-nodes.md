@@ -30,7 +30,7 @@ instead, so that only their silence tells, it was 6.4 s. Neither had a wrongful 
 ## What broke
 
 Before these changes 100 nodes were well (1.3 s). 300, on 12 contended cores and without `nice`
-between them and the database, took 10.2 s and went on to seal each other 800 times. After the first
+between them and the database, took 10.2 s and went on to seal each other 630 times. After the first
 five changes, and with `nice`, they took 1.6 s. Those five went in together, and were not measured apart.
 
 | What grew | Now |
