@@ -1,5 +1,7 @@
 //! How little a node asks of the database, and how it commits to it.
 
+use std::time::Duration;
+
 use freshet_core::StreamName;
 use freshet_core::stream::Refusal;
 use freshet_meta::{Database, Wanted};
@@ -72,4 +74,20 @@ async fn a_commit_in_doubt_is_sent_again_and_no_other_is_sent_meanwhile() {
     rig.until_trimmed().await;
     drop(node);
     assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_beat_that_lands_after_a_hang_does_not_make_the_hang_count_against_others() {
+    let rig = Rig::new();
+    let (first, first_faults) = rig.start_faulty().await;
+    let (second, second_faults) = rig.start_faulty().await;
+    rig.host.sleep(Duration::from_secs(5)).await;
+    let (first_hang, _second_hang) = (first_faults.hold("sql"), second_faults.hold("sql"));
+    rig.host.sleep(Duration::from_secs(5)).await;
+
+    rig.database.beat(first.epoch().unwrap(), Default::default()).await.unwrap();
+    let _unheard = first_faults.hold_answers("sql beat");
+    drop(first_hang);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert!(first.map().is_live(second.epoch().unwrap()));
 }
