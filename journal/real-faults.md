@@ -45,3 +45,21 @@ quiet stream on a flooded node gets 429 too.
 A database that fails in the middle of a move keeps the moving shards closed until it is back, since
 a release that has been sent cannot be taken back. A full disk under PostgreSQL did that for 11 s
 during `random`, which is a breach of P4. No scenario does it on purpose yet.
+
+## On separate machines
+
+Ten nodes, the store and PostgreSQL each had a virtual machine, at `c484d2d`. `freshet-lab chaos watch
+--urls ... --duration 130s` checked 1,057,587 operations and found no breach.
+
+| Fault | Sealed as | Longest unavailability |
+|---|---|---|
+| kill -9, and a start 12 s later | dead | 1.17 s |
+| A pause of 20 s | | 3.85 s |
+| One node cut from its peers for 14 s | isolated | not measured |
+| Two nodes cut from everything for 14 s | silent | 3.12 s |
+| The store's answers to one node lost for 13 s | stalled | 2.70 s |
+| A machine destroyed | silent | 3.25 s |
+
+The watcher could still reach the node that was cut from its peers, and that node served its own
+streams until it was sealed. So the watcher took the *other* nodes for the hurt ones, and timed
+nothing. Safety was checked all the same, and `chaos partition` times this cut.

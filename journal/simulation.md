@@ -92,3 +92,9 @@ These need conditions far harsher than a seed usually draws. None gave a wrong a
   for large reads, on a link of about 50 KB/s, the read-back takes over 10 s in 2 of 100 seeds.
   Smaller chunks did not help. Most likely the queue of large answers, which is bounded in bytes and
   not in time, is full of answers that nobody awaits any more.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 at `3c62c6e` had four failures: one wrong answer, after a restore, and three missed
+time bounds. All four were traced to the server, or to conditions like those of a seed that was, and
+fixed there. With stricter demands, the same seeds at `c484d2d` had **none**.

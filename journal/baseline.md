@@ -1,0 +1,39 @@
+# The baseline
+
+`4cf0f4d` is the first commit on which everything works end to end: the conformance suite on three
+nodes, and a checked load through a kill, a pause, and the death of every node. Later versions are
+measured against it.
+
+Both commits were built on one otherwise idle virtual machine (32 cores of an AMD EPYC) and run
+alternately, three times each. Three nodes, 50 log PUTs/s for each, the default store.
+
+## At 3,125 appends/s and 3,750 tailers for each node
+
+    freshet-lab bench steady --warm-up 3s --duration 15s -- --threads 4
+
+| | `4cf0f4d` | `5ff7eb2` |
+|---|---|---|
+| Delivery p50, ms | 90.7, 89.5, 89.3 | 88.7, 92.5, 90.9 |
+| **Delivery p99, ms** | **155.1, 149.0, 151.2** | 152.1, 153.6, 150.1 |
+| Acknowledgement p99, ms | 155.5, 149.4, 151.4 | 152.3, 153.5, 150.9 |
+| One bare PUT's p99, ms | 151.7, 151.0, 150.7 | 150.7, 150.9, 150.8 |
+| CPU-seconds per million appends | 246, 190, 220 | 203, 241, 212 |
+| PUTs a second | 152.5, 152.6, 152.5 | 152.8, 152.4, 153.0 |
+| Resident MiB for each node | 100-117 | 63-70 |
+
+## At ten times that
+
+    freshet-lab bench steady --warm-up 3s --duration 15s --rate 93750 --tailers 112500 \
+      --streams 750000 --workers 8 -- --threads 4
+
+| | `4cf0f4d` | `5ff7eb2` |
+|---|---|---|
+| Delivery p50, ms | 119, 100, 109 | 150, 116, 125 |
+| Delivery p99, ms | 304, 335, 523 | 512, 332, 361 |
+| CPU-seconds per million appends | 101, 89, 89 | 115, 103, 106 |
+
+So `5ff7eb2` is no faster than the baseline, and under heavy load it takes **18% more CPU**. What lies
+between them is mostly fixes for faults and for memory. About half of the loss is known: jemalloc
+does not ask for huge pages (`cost-per-append.md`). The rest has not been traced; compressed batches,
+fair admission and sliced answers all came in between. This machine also needs more than twice the CPU
+for an append that others did, so its four threads were close to full.
