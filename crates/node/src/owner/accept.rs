@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::{self, Change, Context, Decision, Entry, Op, Outcome, Refusal};
+use freshet_core::stream::{self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal};
 use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::Event;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
@@ -157,12 +157,17 @@ impl Owner {
             fresh_id: id,
             first_sent,
         };
-        self.let_time_pass(stream, &mut batch, op != Op::Inspect, &context);
+        let inspects = op == Op::Inspect;
+        self.let_time_pass(stream, &mut batch, !inspects, &context);
 
         match stream::decide(&stream.head, op, &context) {
             Decision::Log(id, change, answer) => {
                 log(stream, &mut batch, id, change);
                 batch.hold(reply, Ok(answer));
+            }
+            Decision::Answer(Ok(Answer::Found(info))) if inspects => {
+                drop(batch);
+                self.inspect(stream, info, reply);
             }
             Decision::Answer(outcome) => self.answer(stream, &mut batch, reply, outcome),
             Decision::Read(read, info) => {

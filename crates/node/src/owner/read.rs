@@ -16,6 +16,21 @@ use crate::peer::wire::{Call, Errand};
 const TOP_UP_BYTES: usize = 256 << 10;
 
 impl Owner {
+    /// Records that are not durable are simply left out, and any other change is waited for. Returns
+    /// whether there is such a change, and how many of the recent spans may be shown.
+    fn hide_undurable(&self, stream: &Stream, info: &mut Info) -> (bool, usize) {
+        let durable = self.durable();
+        let unsettled = stream.reshaped > durable;
+        let shown = stream.recent.partition_point(|(batch, _)| unsettled || *batch < durable);
+        info.next = stream.recent.get(shown).map_or(info.next, |(_, span)| span.first);
+        (unsettled, shown)
+    }
+
+    pub(super) fn inspect(&self, stream: &Stream, mut info: Info, reply: Reply) {
+        let (unsettled, _) = self.hide_undurable(stream, &mut info);
+        self.answer_read(unsettled, reply, Ok(Answer::Found(info)));
+    }
+
     pub(super) fn read(
         self: &Arc<Self>,
         holding: &Holding,
@@ -24,11 +39,7 @@ impl Owner {
         mut info: Info,
         reply: Reply,
     ) {
-        // Records that are not durable are simply left out. Any other change is waited for.
-        let durable = self.durable();
-        let unsettled = stream.reshaped > durable;
-        let pending = stream.recent.partition_point(|(batch, _)| unsettled || *batch < durable);
-        info.next = stream.recent.get(pending).map_or(info.next, |(_, span)| span.first);
+        let (unsettled, pending) = self.hide_undurable(stream, &mut info);
 
         let (from, since) = match resolve(read.from, &info) {
             Ok(start) => start,

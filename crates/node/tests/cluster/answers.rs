@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshet_core::Seq;
 use freshet_core::stream::{Answer, Create, Op, Refusal, Start};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -22,15 +23,17 @@ async fn nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable() {
     let mut calls = [
         ("an acknowledgement", 0, stamped(0, "a")),
         ("a duplicate's answer", 0, stamped(0, "a")),
-        ("a tail position", 0, Op::Inspect),
         ("a deletion", 1, Op::Delete),
         ("not found", 1, Op::read(Start::Oldest)),
         ("a creation", 2, Op::Create(Create::default())),
         ("a conflict", 2, Op::Create(Create { closed: true, ..Create::default() })),
         ("a new stream", 2, Op::read(Start::Oldest)),
+        ("a new stream's tail position", 2, Op::Inspect),
     ]
     .map(|(what, stream, op)| (what, node.call(name(stream), op)));
     assert_eq!(read_all(&node, &name(0)).await, Ok(Vec::new()));
+    let position = node.call(name(0), Op::Inspect).await;
+    assert!(matches!(position, Ok(Answer::Found(info)) if info.next == Seq(0)), "a tail position");
     log.caught(10).await;
     for (what, call) in &mut calls {
         assert_eq!(call.now_or_never(), None, "{what}");
@@ -42,6 +45,8 @@ async fn nothing_is_acknowledged_shown_or_checkpointed_before_it_is_durable() {
     let refusals = join_all(calls.map(|(_, call)| call)).await.into_iter().filter_map(Result::err);
     assert_eq!(refusals.collect::<Vec<_>>(), [Refusal::NotFound, Refusal::Exists]);
     assert_eq!(tail.next().await.unwrap().bodies().collect::<Vec<_>>(), [b"a"]);
+    let position = node.call(name(0), Op::Inspect).await;
+    assert!(matches!(position, Ok(Answer::Found(info)) if info.next == Seq(1)));
 }
 
 #[tokio::test(start_paused = true)]
