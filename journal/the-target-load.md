@@ -40,5 +40,5 @@ second before the kill, on hosts that had grown busier. `c484d2d` took it out ag
 
 A saturated node does not shed load until its memory is spent, and by then its queue is seconds long.
 It should refuse by how long its tasks wait. Retries make it worse: a pipelined append that waits more
-than 1 s for its predecessor is refused, and these runs had up to 8 million such. Until that is done, a
+than 1 s for its predecessor is refused, and these runs had up to 8.6 million such. Until that is done, a
 cluster that runs near its CPU limit can miss the 10 s of P4 after a failure. No run gave a wrong answer.
