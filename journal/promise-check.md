@@ -21,6 +21,8 @@ One with no cases, or that misses its forgery, fails. In run 3 all 31 forgeries 
 | 1 | `fbf5076` | 180-351 | Findings 1, 2 and 3 |
 | 2 | `3c62c6e` | 37-61 | Findings 1, 3 and 4 |
 | 3 | `3c62c6e` | 55-88 | Findings 1, 3 and 4 |
+| 4 | `5ff7eb2` | 1-3 | Finding 3, for HEAD |
+| 5 | `ce410e1` | 13-24 | **Nothing** |
 
 Run 2 added the reads of still streams, and run 3 the steward's death. No
 bound was changed. Runs 1 and 2 also reported a mistake of the check's own: it created its TTL streams
@@ -42,6 +44,11 @@ is inferred. An earlier start formed no cluster, and the proxies' way of telling
 4. **Nor can a stream that is only read**, once `--idle-after` (5 s here) has passed since its last write,
    although it is read every second and `warm_streams` counts it: 35 of 56 reads in run 3. HEAD answers,
    and a GET of its record gets 503. With the default of an hour, the same GET succeeds.
+
+Findings 1 and 2 were fixed in `97407c3`: a beat that landed at the end of a hang let its sender count
+the hang against the others. Finding 3 was fixed for HEAD in `ce410e1`. Finding 4 did not show in runs 4
+and 5, though nothing was changed for it, and the documents now promise only reads that need nothing
+from the store. The check itself is unchanged since run 3.
 
 ## Each promise
 
