@@ -63,3 +63,8 @@ Ten nodes, the store and PostgreSQL each had a virtual machine, at `c484d2d`. `f
 The watcher could still reach the node that was cut from its peers, and that node served its own
 streams until it was sealed. So the watcher took the *other* nodes for the hurt ones, and timed
 nothing. Safety was checked all the same, and `chaos partition` times this cut.
+
+## Thirty minutes of `random`
+
+At `c484d2d`, each on a quiet machine of 8 cores: seeds 1 and 2 passed, with 7.7 and 7.6 million
+operations checked. No stream was unavailable for more than 5.8 and 6.5 s. `chaos all` passed there too.

@@ -97,4 +97,4 @@ These need conditions far harsher than a seed usually draws. None gave a wrong a
 
 Seeds 0 to 99,999 at `3c62c6e` had four failures: one wrong answer, after a restore, and three missed
 time bounds. All four were traced to the server, or to conditions like those of a seed that was, and
-fixed there. With stricter demands, the same seeds at `c484d2d` had **none**.
+fixed there. With stricter demands, the same seeds had **none** at `c484d2d`, and none at `ce410e1`.
