@@ -99,7 +99,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 
 | Rule | File | Mutation | Test that fails | |
 |---|---|---|---|---|
-| Each creation has a new ID | `node/owner/accept.rs` | `fresh_id` is the default | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
+| Each creation has a new ID | `node/owner/accept.rs` | `call` is the default | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
 | It is in objects' keys | `storage/keys.rs` | `stream_object` writes the default ID | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
 | And in ETags | `http/streams/read.rs` | `entity_tag` writes the default ID | `a_stream_that_is_created_again_shares_no_entity_tag_with_the_last` | new |
 | Only a merge from the oldest run drops a tombstone | `storage/merge/mod.rs` | `add` ignores `from_oldest` | `a_tombstone_outlives_a_merge_that_leaves_out_an_older_run` | new |
@@ -150,7 +150,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 |---|---|---|---|---|
 | No change is repeated across a deletion | `core/stream/rules.rs` | `decide` ignores `first_sent` | `a_change_sent_again_never_reaches_a_later_stream_even_if_the_tombstone_is_gone` | old |
 | Even once the tombstone is gone | `storage/merge/mod.rs` | `forgotten` is not raised | `an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone` | new |
-| A create knows its own work | `core/stream/rules.rs` | Without the arm for `fresh_id` | `a_create_that_is_sent_again_knows_its_own_stream` | new |
+| A create knows its own work | `core/stream/rules.rs` | Without the arm for `context.call` | `a_create_that_is_sent_again_knows_its_own_stream` | new |
 | A plain append is never repeated | `node/relay/calls.rs` | `review` ignores `unrepeatable` | `an_append_without_a_producer_is_never_sent_again` | new |
 | An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |
 | Changes queue by name | `node/relay/calls.rs` | `submit` and `review` send past earlier changes | `changes_keep_their_order_while_shards_move` | old |

@@ -22,16 +22,16 @@ pub fn run(input: &[u8]) -> Option<()> {
             Step::Head(newer) => head.absorb(newer),
             Step::Entry(entry) => head.apply(&entry),
             Step::Fork(step) => {
-                let (now, after, forgotten, fresh_id) = Default::default();
-                let context = Context { now, after, forgotten, fresh_id, first_sent: None };
+                let (now, after, forgotten, call) = Default::default();
+                let context = Context { now, after, forgotten, call, first_sent: None };
                 if let Decision::Log(stream, change, _) = decide_step(&head, step, &context) {
                     head.apply(&Entry { name: name.clone(), stream, change });
                 }
             }
             Step::Op(op, now, first_sent) => {
-                let (after, forgotten, fresh_id) =
+                let (after, forgotten, call) =
                     (Moment::default(), Moment::default(), StreamId::default());
-                let context = Context { now, after, forgotten, fresh_id, first_sent };
+                let context = Context { now, after, forgotten, call, first_sent };
                 if let Some(change) = lapse(&head, true, false, &context) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }

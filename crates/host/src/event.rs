@@ -63,6 +63,10 @@ events! {
     AppendWaited,
     CallHeld,
     CallSentAgain,
+    /// An append that its owner never answered was found in that owner's log.
+    AppendFoundInLog,
+    /// Or was found not to be there.
+    AppendAbsentFromLog,
     OutcomeUnknown,
     /// The database was slow, so ownership was confirmed through the write-ahead log.
     ConfirmedByBatch,

@@ -93,6 +93,7 @@ fn entry(stream: u64, record: u64) -> Entry {
         stamp: None,
         writer_seq: None,
         close: false,
+        call: StreamId::default(),
     };
     Entry { name: name(stream), stream: StreamId::default(), change: Change::Write(write) }
 }

@@ -9,9 +9,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, Member, Plan, Shard, Tenure};
+use super::{ClusterMap, FinishedLog, Member, Plan, Shard, Tenure};
 use crate::codec::Versioned;
-use crate::{NameHash, NodeEpoch, StreamEpoch};
+use crate::{BatchNo, NameHash, NodeEpoch, StreamEpoch};
+
+/// A relay wants a log's end within moments of its finish. This is for many at once.
+const REMEMBERED_LOGS: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -27,7 +30,7 @@ pub enum Command {
     Finish {
         node: NodeEpoch,
         heirs: Vec<Heir>,
-        damage: Option<String>,
+        verdict: Verdict,
     },
     Release {
         node: NodeEpoch,
@@ -51,7 +54,18 @@ pub enum Command {
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+}
+
+/// What became of a sealed node's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The node had no shards, so nobody looked.
+    Unread,
+    /// The batches before this one count, and no others ever will.
+    Ends(BatchNo),
+    /// Something that may have been acknowledged is lost.
+    Damaged(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +110,7 @@ impl ClusterMap {
                 }
                 self.unpin(node);
             }
-            Command::Finish { node, heirs, damage } => self.finish(node, damage, &heirs),
+            Command::Finish { node, heirs, verdict } => self.finish(node, verdict, &heirs),
             Command::Release { node, shards, heirs } => {
                 for id in shards {
                     if let Some(at) = self.held_by(node, id) {
@@ -136,11 +150,19 @@ impl ClusterMap {
         (self.is_live(node) && shard.id() == id && shard.owner() == Some(node)).then_some(at)
     }
 
-    fn finish(&mut self, node: NodeEpoch, damage: Option<String>, heirs: &[Heir]) {
-        if self.is_live(node) || self.members.remove(&node).is_none() {
+    fn finish(&mut self, node: NodeEpoch, verdict: Verdict, heirs: &[Heir]) {
+        if self.is_live(node) {
             return;
         }
-        let tenure = damage.map_or(Tenure::Free, |reason| Tenure::Stopped { node, reason });
+        let Some(member) = self.members.remove(&node) else { return };
+        if let Verdict::Ends(end) = verdict {
+            self.finished.truncate(REMEMBERED_LOGS - 1);
+            self.finished.push_front(FinishedLog { node, window: member.window, end });
+        }
+        let tenure = match verdict {
+            Verdict::Unread | Verdict::Ends(_) => Tenure::Free,
+            Verdict::Damaged(reason) => Tenure::Stopped { node, reason },
+        };
         for shard in self.shards.iter_mut().filter(|shard| shard.owner() == Some(node)) {
             (shard.tenure, shard.plan) = (tenure.clone(), None);
         }

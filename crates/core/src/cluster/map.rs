@@ -1,13 +1,13 @@
 //! The cluster map: the nodes, the shards, and which has which. It does not grow with streams.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::fingerprint::Fingerprints;
 use crate::codec::Versioned;
-use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
+use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
 
 /// A new cluster has 2 to the power of this many shards.
 const FIRST_SPLITS: u32 = 4;
@@ -23,6 +23,8 @@ pub struct ClusterMap {
     #[serde(deserialize_with = "covering")]
     pub(super) shards: Vec<Shard>,
     pub(super) fingerprints: Fingerprints,
+    /// The latest few, newest first.
+    pub(super) finished: VecDeque<FinishedLog>,
 }
 
 /// Every look-up relies on this, so a map from the database or a peer is held to it.
@@ -36,7 +38,7 @@ fn covering<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D:
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,15 @@ pub struct Member {
     /// How far past the durable prefix it may write: the number of fences that stop it.
     pub window: u16,
     pub sealed: bool,
+}
+
+/// The log of a node epoch that was recovered whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishedLog {
+    pub node: NodeEpoch,
+    pub window: u16,
+    /// Every batch before this one is part of its streams, and no other.
+    pub end: BatchNo,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +124,7 @@ impl Default for ClusterMap {
             members: BTreeMap::new(),
             shards,
             fingerprints: Fingerprints::default(),
+            finished: VecDeque::new(),
         }
     }
 }
@@ -154,6 +166,10 @@ impl ClusterMap {
     /// The node that does the cluster's chores. No promise depends on there being only one.
     pub fn steward(&self) -> Option<NodeEpoch> {
         self.live().next().map(|(node, _)| node)
+    }
+
+    pub fn finished_log(&self, node: NodeEpoch) -> Option<FinishedLog> {
+        self.finished.iter().find(|log| log.node == node).copied()
     }
 
     /// Whether the log of `node` is kept as evidence for an operator.

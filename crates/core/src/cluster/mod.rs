@@ -7,7 +7,7 @@ pub mod placement;
 mod report;
 pub mod suspicion;
 
-pub use command::{Command, Heir, Order};
+pub use command::{Command, Heir, Order, Verdict};
 pub use fingerprint::Fingerprint;
-pub use map::{ClusterMap, Member, Plan, Shard, Tenure};
+pub use map::{ClusterMap, FinishedLog, Member, Plan, Shard, Tenure};
 pub use report::{Heartbeat, Report, ShardLoad, Survey};

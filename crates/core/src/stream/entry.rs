@@ -57,6 +57,8 @@ pub struct Write {
     pub close: bool,
     /// The stream's retention, if these records begin a new one of its [cohorts](super::Cohorts).
     pub cohort: Option<Retention>,
+    /// The call that asked for it. A relay that never got its answer looks for this in the log.
+    pub call: StreamId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

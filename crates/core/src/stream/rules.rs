@@ -18,9 +18,9 @@ pub struct Context {
     pub after: Moment,
     /// Every deletion that the shard has forgotten came before this moment.
     pub forgotten: Moment,
-    /// The ID for a stream that the op creates. It is the same when the op is sent again, which is
-    /// how a create knows its own work.
-    pub fresh_id: StreamId,
+    /// The call's ID, and so that of any stream that it creates. It is the same when the op is sent
+    /// again, which is how a create knows its own work.
+    pub call: StreamId,
     /// For a change that is sent again: a moment no later than its first sending.
     pub first_sent: Option<Moment>,
 }
@@ -70,7 +70,7 @@ pub fn decide(head: &Head, op: Op, context: &Context) -> Decision {
         }
         (_, None) if head.is_retired() => refuse(Refusal::Gone),
         (Op::Create(create), None) => self::create(head, create, context),
-        (Op::Create(create), Some(info)) if info.id == context.fresh_id => {
+        (Op::Create(create), Some(info)) if info.id == context.call => {
             let (first, next, closed) = (Seq(0), Seq(create.bodies.count()), create.closed);
             Decision::Answer(Ok(Answer::Created(Info { first, next, closed, ..info })))
         }
@@ -115,10 +115,11 @@ fn create(head: &Head, create: Create, context: &Context) -> Decision {
     let cohort = settings.retention;
     let birth =
         Birth { settings: settings.clone(), cleared: cleared(head, context), lineage: None };
-    let (id, epoch) = (context.fresh_id, context.after.epoch);
+    let (id, epoch) = (context.call, context.after.epoch);
     let info = Info { id, settings, first: Seq(0), next: span.end(), closed, epoch };
     let birth = Some(Box::new(birth));
-    let write = Write { birth, span, stamp: None, writer_seq: None, close: closed, cohort };
+    let write =
+        Write { birth, span, stamp: None, writer_seq: None, close: closed, cohort, call: id };
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 
@@ -126,7 +127,7 @@ fn create_by_append(head: &Head, append: Append, context: &Context) -> Decision 
     let Some(expiry) = append.or_create else { return refuse(Refusal::NotFound) };
     let (content_type, retention) = (append.content_type.clone(), append.retention);
     let settings = Settings { content_type, expiry, retention };
-    let newborn = Head { id: context.fresh_id, ..Head::default() };
+    let newborn = Head { id: context.call, ..Head::default() };
     let mut decision = self::append(&newborn, &settings, append, context);
     if let Decision::Log(_, Change::Write(write), _) = &mut decision {
         write.birth =
@@ -182,7 +183,7 @@ fn append(head: &Head, settings: &Settings, append: Append, context: &Context) -
     // With no record left, the runs have forgotten when the latest cohort is due.
     let joins = |retention| head.first < next && head.cohorts.admits(span.timestamp, retention);
     let cohort = settings.retention.filter(|&retention| !joins(retention));
-    let write = Write { birth: None, span, stamp, writer_seq, close, cohort };
+    let write = Write { birth: None, span, stamp, writer_seq, close, cohort, call: context.call };
     Decision::Log(head.id, Change::Write(write), Answer::Appended(ack))
 }
 

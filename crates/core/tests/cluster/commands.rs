@@ -1,8 +1,8 @@
 //! What stays true of the map whatever lands in the log, however stale.
 
-use freshet_core::cluster::{ClusterMap, Command, Heir, Plan, Shard, Tenure};
+use freshet_core::cluster::{ClusterMap, Command, Heir, Plan, Shard, Tenure, Verdict};
 use freshet_core::codec::Versioned;
-use freshet_core::{NameHash, NodeEpoch};
+use freshet_core::{BatchNo, NameHash, NodeEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -23,8 +23,8 @@ fn command(map: &ClusterMap, (kind, [shard, node, heir]): Dice) -> Command {
         0 | 1 => Command::Join(member(1)),
         2 => Command::Reweigh { node, weight: 2 },
         3 => Command::Seal(anyone),
-        4 => Command::Finish { node, heirs, damage: None },
-        5 => Command::Finish { node, heirs, damage: Some("lost".into()) },
+        4 => Command::Finish { node, heirs, verdict: Verdict::Ends(BatchNo(7)) },
+        5 => Command::Finish { node, heirs, verdict: Verdict::Damaged("lost".into()) },
         6 => Command::Release { node, shards, heirs },
         7 => Command::Split { node, shards },
         8 => Command::Order(vec![shard.order(Some(Plan::Move(heir)))]),
@@ -73,9 +73,10 @@ fn assert_lawful(before: &ClusterMap, command: &Command, was: &Shard, is: &Shard
         (Tenure::Owned(owner), Command::Release { node, shards, .. }) => {
             assert!(owner == node && before.is_live(*node) && shards.contains(&was.id()));
         }
-        (Tenure::Owned(owner), Command::Finish { node, damage, .. }) => {
+        (Tenure::Owned(owner), Command::Finish { node, verdict, .. }) => {
             assert!(owner == node && before.members[node].sealed);
-            assert_eq!(matches!(is.tenure, Tenure::Stopped { .. }), damage.is_some());
+            let is_damaged = matches!(verdict, Verdict::Damaged(_));
+            assert_eq!(matches!(is.tenure, Tenure::Stopped { .. }), is_damaged);
         }
         (Tenure::Stopped { node, .. }, Command::Resume(resumed)) => assert_eq!(node, resumed),
         _ => panic!("{command:?} took {was:?}"),
@@ -129,7 +130,11 @@ fn damaged_shards_go_to_nobody_until_an_operator_resumes_them() {
     let mut map = Fleet::of([1, 1]).map;
     let heirs: Vec<_> = map.shards_of(node).map(|s| Heir { shard: s.id(), node: heir }).collect();
     map.apply(Command::Seal(node));
-    map.apply(Command::Finish { node, heirs: heirs.clone(), damage: Some("lost".into()) });
+    map.apply(Command::Finish {
+        node,
+        heirs: heirs.clone(),
+        verdict: Verdict::Damaged("lost".into()),
+    });
     map.apply(Command::Assign(heirs.clone()));
     assert!(map.has_stopped(node));
     assert!(heirs.iter().all(|heir| map.shard_of(heir.shard).owner().is_none()));

@@ -74,7 +74,7 @@ impl Owner {
             now: Timestamp(self.now_ms),
             after: Moment { batch: moment.batch + 1, ..moment },
             forgotten: self.forgotten,
-            fresh_id: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
+            call: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
             first_sent,
         }
     }

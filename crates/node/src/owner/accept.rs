@@ -151,13 +151,8 @@ impl Owner {
             return self.overloaded(reply);
         }
         let after = Moment { epoch, batch: batch.number() + 1 };
-        let context = Context {
-            now,
-            after,
-            forgotten: holding.manifest.forgotten(),
-            fresh_id: id,
-            first_sent,
-        };
+        let context =
+            Context { now, after, forgotten: holding.manifest.forgotten(), call: id, first_sent };
         let inspects = matches!(errand, Errand::Do(Op::Inspect));
         let in_use = !inspects && !matches!(errand, Errand::Fork(_));
         let hash = reply.ticket.hash;

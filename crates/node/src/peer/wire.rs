@@ -89,6 +89,11 @@ impl Errand {
         }
     }
 
+    /// Whether a stream can take it twice with the effect and the answer of once.
+    pub fn is_repeatable(&self) -> bool {
+        !matches!(self, Self::Do(op) if !op.is_repeatable())
+    }
+
     /// Roughly the memory that a call takes while it waits, with the request that it came in.
     pub fn bytes(&self) -> usize {
         1024 + self.record_bytes()

@@ -1,7 +1,5 @@
-//! Calls on their way to an owner and back. Through a handoff they are held, not failed.
-//!
-//! Changes to one stream reach its owner in the order in which they were submitted. A change is
-//! sent a second time only if the owner can tell that it is the second time.
+//! Calls on their way to an owner and back. Changes to one stream reach its owner in the order in
+//! which they were submitted. Calls that cannot go just now are [`held`](super::held).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,49 +26,33 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(9500);
 
 #[derive(Default)]
 pub(super) struct Queues {
-    by_hash: HashTable<Queue>,
+    pub by_hash: HashTable<Queue>,
     shut: bool,
 }
 
 /// The calls for one name, in the order of their serials.
-struct Queue {
-    hash: NameHash,
-    calls: VecDeque<Pending>,
+pub(super) struct Queue {
+    pub hash: NameHash,
+    pub calls: VecDeque<Pending>,
 }
 
-struct Pending {
+pub(super) struct Pending {
     /// Its epoch is the earliest that the call may still be sent to.
-    call: Call,
+    pub call: Call,
     /// The link that it is out on, and a moment no later than its sending.
-    sent: Option<(Arc<Link>, Moment)>,
+    pub sent: Option<(Arc<Link>, Moment)>,
     /// Since when its stream has been asking in vain.
     since: Instant,
-    deadline: Instant,
-    done: oneshot::Sender<Outcome>,
+    pub deadline: Instant,
+    pub done: oneshot::Sender<Outcome>,
     _share: Share,
 }
 
 /// Where a name's calls can go just now.
-enum Route {
+pub(super) enum Route {
     Open(Arc<Link>, StreamEpoch),
     Blocked,
     Stopped(String),
-}
-
-/// Why calls are held.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Hindrance {
-    #[default]
-    None,
-    /// Only a change of the map or of a link can help them.
-    NoRoute,
-    Other,
-}
-
-impl Route {
-    fn hindrance(&self) -> Hindrance {
-        if matches!(self, Self::Blocked) { Hindrance::NoRoute } else { Hindrance::Other }
-    }
 }
 
 pub(crate) type Answering = futures::future::Map<
@@ -79,12 +61,12 @@ pub(crate) type Answering = futures::future::Map<
 >;
 
 impl Pending {
-    fn is_out_on(&self, link: &Arc<Link>, epoch: StreamEpoch) -> bool {
+    pub fn is_out_on(&self, link: &Arc<Link>, epoch: StreamEpoch) -> bool {
         self.sent.as_ref().is_some_and(|(own, at)| Arc::ptr_eq(own, link) && at.epoch == epoch)
     }
 
     /// Sends the call if the tenure is one that it may go to.
-    fn send(&mut self, link: &Arc<Link>, epoch: StreamEpoch) {
+    pub fn send(&mut self, link: &Arc<Link>, epoch: StreamEpoch) {
         if epoch >= self.call.epoch {
             self.call.epoch = epoch;
             self.sent = Some((link.clone(), Moment { epoch, batch: link.durable() }));
@@ -169,7 +151,7 @@ impl Relay {
         }
     }
 
-    fn route(self: &Arc<Self>, hash: NameHash) -> Route {
+    pub(super) fn route(self: &Arc<Self>, hash: NameHash) -> Route {
         let (tenure, epoch) = self.base.follower.peek(|map| match map.shard_of(hash) {
             shard if shard.owner().is_some_and(|owner| !map.is_live(owner)) => {
                 (Tenure::Free, shard.epoch)
@@ -254,7 +236,7 @@ impl Relay {
         self.complete(pending, outcome);
     }
 
-    fn complete(&self, pending: Pending, outcome: Outcome) {
+    pub(super) fn complete(&self, pending: Pending, outcome: Outcome) {
         use Refusal::{Damaged, Overloaded, StaleProducer, Unavailable, Unknown};
         // These refusals, unlike the others, do not show that no earlier sending took effect.
         let inconclusive =
@@ -265,62 +247,6 @@ impl Relay {
             self.base.host.note(Event::OutcomeUnknown);
         }
         let _ = pending.done.send(outcome);
-    }
-
-    /// Takes calls back from lost links, gives up on the overdue, and sends what can be sent.
-    pub(super) fn review_calls(self: &Arc<Self>) -> Hindrance {
-        let (now, mut hindrance) = (self.base.host.now(), Hindrance::None);
-        for mut queues in self.calls.each() {
-            queues.by_hash.retain(|queue| {
-                let on_course = |p: &Pending| {
-                    now < p.deadline && p.sent.as_ref().is_some_and(|(l, _)| !l.is_closed())
-                };
-                if !queue.calls.iter().all(on_course) {
-                    hindrance = hindrance.max(self.review(queue, now));
-                }
-                !queue.calls.is_empty()
-            });
-        }
-        hindrance
-    }
-
-    fn review(self: &Arc<Self>, queue: &mut Queue, now: Instant) -> Hindrance {
-        let route = self.route(queue.hash);
-        let mut behind_a_change = false;
-        for _ in 0..queue.calls.len() {
-            let mut pending = queue.calls.pop_front().expect("each is put back at most once");
-            let is_change = pending.call.errand.is_change();
-            if let Some((_, sent)) = pending.sent.take_if(|(link, _)| link.is_closed())
-                && is_change
-            {
-                pending.call.first_sent.get_or_insert(sent);
-                self.base.host.note(Event::CallSentAgain);
-            }
-            let unrepeatable =
-                matches!(&pending.call.errand, Errand::Do(op) if !op.is_repeatable());
-            if now >= pending.deadline || unrepeatable && pending.call.first_sent.is_some() {
-                self.complete(pending, Err(Refusal::Unavailable));
-                continue;
-            }
-            match &route {
-                _ if pending.sent.is_some() => {}
-                _ if pending.done.is_closed() && !is_change => continue,
-                Route::Stopped(reason) => {
-                    self.complete(pending, Err(Refusal::Damaged(reason.clone())));
-                    continue;
-                }
-                Route::Open(link, epoch) if !(is_change && behind_a_change) => {
-                    pending.send(link, *epoch)
-                }
-                Route::Open(..) | Route::Blocked => {}
-            }
-            let underway =
-                matches!(&route, Route::Open(link, epoch) if pending.is_out_on(link, *epoch));
-            behind_a_change |= is_change && !underway;
-            queue.calls.push_back(pending);
-        }
-        let is_holding = queue.calls.iter().any(|pending| pending.sent.is_none());
-        if is_holding { route.hindrance() } else { Hindrance::None }
     }
 
     pub(super) fn abandon_calls(&self) {

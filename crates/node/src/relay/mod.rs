@@ -1,8 +1,10 @@
 //! The part of a node that takes any request and sees it through to the stream's owner.
 
 mod calls;
+mod fates;
 mod feeds;
 mod forks;
+mod held;
 mod inherited;
 mod listing;
 mod reviews;
@@ -18,7 +20,8 @@ use freshet_host::Network;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::calls::Hindrance;
+use self::fates::Fates;
+use self::held::Hindrance;
 pub(crate) use self::reviews::Reviews;
 pub use self::tail::Tail;
 use crate::admission::{Line, Room};
@@ -97,7 +100,8 @@ impl Relay {
         let (host, mut maps) = (&self.base.host, self.base.follower.maps());
         let mut known = Arc::<ClusterMap>::default();
         let (mut asked, mut next_hurry) = (host.now(), host.now());
-        let (mut reviewed_routes, mut next_review) = (None, host.now());
+        let (mut known_routes, mut next_pass) = (None, host.now());
+        let mut fates = Fates::default();
         loop {
             let map = maps.borrow_and_update().clone();
             self.follow_members(&map);
@@ -111,13 +115,13 @@ impl Relay {
             self.shed_unread();
             // A dead owner leaves tens of thousands of calls held, too many to look over in vain.
             let routes = Some((known.position, self.links.lively()));
-            if routes != reviewed_routes
-                || host.now() >= next_review
+            if routes != known_routes
+                || host.now() >= next_pass
                 || *self.hindrance.lock() == Hindrance::Other
             {
-                (reviewed_routes, next_review) = (routes, host.now() + CALM);
+                (known_routes, next_pass) = (routes, host.now() + CALM);
                 *self.hindrance.lock() = Hindrance::None;
-                let found = self.review_calls();
+                let found = self.attend_to_held(&mut fates);
                 let mut worst = self.hindrance.lock();
                 *worst = found.max(*worst);
             }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::{Command, Shard};
+use freshet_core::cluster::{Command, Shard, Verdict};
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Event, Lane};
 use freshet_meta::{TableRow, Wanted};
@@ -28,8 +28,8 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     };
     let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
     // A node without shards has no entries to lose, and needs no fences.
-    let (tables, damage) = if shards.is_empty() {
-        (Vec::new(), None)
+    let (tables, verdict) = if shards.is_empty() {
+        (Vec::new(), Verdict::Unread)
     } else {
         let survey = base.catalog.survey().await.unwrap_or_default();
         let log = Log { node, window: member.window };
@@ -40,11 +40,13 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
 
     let survey = base.catalog.survey().await.unwrap_or_default();
     let heirs = base.heirs_of(node, &survey);
-    let command = Command::Finish { node, heirs, damage: damage.clone() };
-    match (base.catalog.finish(node, &tables, &command).await, damage) {
+    let command = Command::Finish { node, heirs, verdict: verdict.clone() };
+    match (base.catalog.finish(node, &tables, &command).await, verdict) {
         (None, _) => base.host.note(Event::RecoveryOvertaken),
-        (Some(_), Some(damage)) => tracing::error!(%node, damage, "stopped a sealed node's shards"),
-        (Some(_), None) => {
+        (Some(_), Verdict::Damaged(damage)) => {
+            tracing::error!(%node, damage, "stopped a sealed node's shards");
+        }
+        (Some(_), Verdict::Unread | Verdict::Ends(_)) => {
             base.host.note(Event::RecoveryFinished);
             tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
         }
@@ -52,15 +54,13 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     base.follower.hurry();
 }
 
-type Verdict = (Vec<TableRow>, Option<String>);
-
 async fn last_checkpoint(
     base: &Arc<Base>,
     log: Log,
     trim: BatchNo,
     durable: BatchNo,
     shards: &Arc<[Shard]>,
-) -> Verdict {
+) -> (Vec<TableRow>, Verdict) {
     let inquest = Inquest::open_near(&base.bucket, log, trim, durable);
     let (mut inquest, ()) = join(inquest, base.check_marks()).await;
     // The fences seldom turn up anything new, so the checkpoint is written while they go in.
@@ -79,7 +79,7 @@ async fn write(
     node: NodeEpoch,
     inquest: Inquest,
     shards: Arc<[Shard]>,
-) -> Verdict {
+) -> (Vec<TableRow>, Verdict) {
     if let Err(error) = inquest.check_format() {
         tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
         return std::future::pending().await;
@@ -89,5 +89,6 @@ async fn write(
     let lease = Mint::on_behalf_of(node, base.host.random()).lease();
     let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
     let written = base.brake.unless(checkpoint.write(&base.bucket, &lease, &batches).await).await;
-    (written.iter().map(|written| written.table.row(written.table.hashes.start)).collect(), damage)
+    let rows = written.iter().map(|written| written.table.row(written.table.hashes.start));
+    (rows.collect(), damage.map_or(Verdict::Ends(end), Verdict::Damaged))
 }

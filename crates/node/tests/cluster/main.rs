@@ -3,6 +3,7 @@
 mod answers;
 mod cold;
 mod database;
+mod fates;
 mod faults;
 mod forks;
 mod handoffs;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use freshet_core::Moment;
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{Answer, Append, Create, Op, Refusal};
-use freshet_core::{Bodies, Moment};
+use freshet_core::stream::{Answer, Create, Op, Refusal};
 use freshet_host::Network;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::run::Table;
@@ -12,22 +12,6 @@ use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 
 use crate::rig::{Rig, create, name, name_at, read_all, stamped};
-
-#[tokio::test(start_paused = true)]
-async fn an_append_without_a_producer_is_never_sent_again() {
-    let rig = Rig::new();
-    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
-    let name = name_at(&owner);
-    create(&relay, &name).await;
-
-    let stored = faults.hold_answers("put log/");
-    let plain = Append { bodies: Bodies::one(b"once").unwrap(), ..Append::default() };
-    let call = relay.call(name.clone(), Op::Append(plain));
-    stored.caught(1).await;
-    drop(owner);
-    assert_eq!(call.await, Err(Refusal::Unknown));
-    assert_eq!(read_all(&relay, &name).await.unwrap(), ["once"]);
-}
 
 #[tokio::test(start_paused = true)]
 async fn a_create_that_is_sent_again_knows_its_own_stream() {
@@ -88,7 +72,7 @@ async fn a_first_sending_cannot_arrive_after_the_second() {
         () = async { create(&relay, &name(0)).await } => {}
         _ = copy_bidirectional(&mut near, &mut far) => panic!("the first link broke"),
     }
-    let (deletion, mut stray) = (relay.call(name(0), Op::Delete), Vec::new());
+    let (deletion, mut stray) = (relay.call(name(0), Op::Delete), Vec::with_capacity(4096));
     while !String::from_utf8_lossy(&stray).contains(name(0).as_str()) {
         near.read_buf(&mut stray).await.unwrap();
     }

@@ -51,6 +51,16 @@ impl Inquest {
         this
     }
 
+    /// The last batches before the `end` of a finished log, newest first: back to `from`, or as
+    /// far as collection has left them.
+    pub async fn recall(bucket: &Bucket, log: Log, from: BatchNo, end: BatchNo) -> Vec<Vec<Entry>> {
+        let mut this = Self { log, trim: from, slots: BTreeMap::new() };
+        let slots = from.0..end.0 + u64::from(log.window);
+        this.read(bucket, slots.map(|slot| (BatchNo(slot), USUAL_SLOT_BYTES)).collect()).await;
+        let sound = this.sound_batches();
+        (from.0..end.0).rev().map_while(|number| decode_batch(sound.get(&number)?).ok()).collect()
+    }
+
     /// Takes every slot that the writer could still use. Returns whether that turned up more data.
     pub async fn fence(&mut self, bucket: &Bucket) -> bool {
         let before = (self.end(), self.first_unreadable());
@@ -105,14 +115,19 @@ impl Inquest {
         covered.into_iter().fold(end, |end, batch| if batch == end { end + 1 } else { end })
     }
 
-    /// The sound batches from the trim point on, up to the first that no object can supply.
-    fn batches(&self) -> Vec<&Bytes> {
+    fn sound_batches(&self) -> BTreeMap<u64, &Bytes> {
         let mut sound = BTreeMap::new();
         for contents in self.slots.values() {
             if let Contents::Batches { batches, .. } = contents {
                 sound.extend(batches.iter().filter_map(|(n, batch)| Some((n.0, batch.as_ref()?))));
             }
         }
+        sound
+    }
+
+    /// The sound batches from the trim point on, up to the first that no object can supply.
+    fn batches(&self) -> Vec<&Bytes> {
+        let sound = self.sound_batches();
         (self.trim.0..).map_while(|number| sound.get(&number).copied()).collect()
     }
 

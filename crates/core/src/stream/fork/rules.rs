@@ -92,7 +92,8 @@ fn bear(
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention;
         let birth = Some(Box::new(Birth { settings, cleared, lineage }));
-        let write = Write { birth, span, stamp: None, writer_seq: None, close: closed, cohort };
+        let write =
+            Write { birth, span, stamp: None, writer_seq: None, close: closed, cohort, call: id };
         Decision::Log(id, Change::Write(write), Answer::Created(info))
     }
 }

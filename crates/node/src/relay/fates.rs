@@ -1,0 +1,130 @@
+//! What became of the appends that a lost owner never answered.
+//!
+//! An append without a producer must not be stored twice, and no head remembers it. But each write
+//! in the log names its call, and once the owner's epoch is finished, its log is all that it ever
+//! did. So the relay reads the last few batches, while the heirs are still adopting the shards.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use freshet_core::cluster::{ClusterMap, FinishedLog};
+use freshet_core::stream::{Ack, Change, Entry};
+use freshet_core::{BatchNo, Moment, NodeEpoch, Seq, StreamId, StreamName};
+use freshet_host::{Lane, Task};
+use freshet_storage::keys::Log;
+use freshet_storage::wal::Inquest;
+
+use super::Relay;
+use crate::peer::wire::Call;
+
+/// Bounds what a failover reads. A log has gone further only if its owner lived on unheard.
+const MOST_BATCHES: u64 = 256;
+
+pub(super) enum Fate {
+    Stored(Ack),
+    /// It had no effect, and can have none. If a later write to its stream did, it was refused, and
+    /// would now be out of order.
+    Absent {
+        overtaken: bool,
+    },
+    Unknown,
+}
+
+/// The logs that calls wait for.
+#[derive(Default)]
+pub(super) struct Fates {
+    /// Those asked about in this pass over the calls, with the earliest batch that matters.
+    wanted: BTreeMap<NodeEpoch, (FinishedLog, BatchNo)>,
+    readings: BTreeMap<NodeEpoch, Reading>,
+}
+
+struct Reading {
+    evidence: Arc<OnceLock<Evidence>>,
+    _task: Task<()>,
+}
+
+/// The writes in a log's last batches.
+struct Evidence {
+    /// None is missing from this batch on.
+    from: BatchNo,
+    /// By name and call, which is the order in which each relay submitted them.
+    writes: BTreeMap<(StreamName, StreamId), Written>,
+}
+
+struct Written {
+    records: Range<Seq>,
+    closed: bool,
+}
+
+impl Fates {
+    /// The fate of a call that was `sent` to `owner`, unless it is too early to tell.
+    pub fn of(
+        &mut self,
+        call: &Call,
+        owner: NodeEpoch,
+        sent: Moment,
+        map: &ClusterMap,
+    ) -> Option<Fate> {
+        let Some(log) = map.finished_log(owner) else {
+            return (!map.members.contains_key(&owner)).then_some(Fate::Unknown);
+        };
+        let (_, from) = self.wanted.entry(owner).or_insert((log, log.end));
+        *from = sent.batch.min(*from);
+        Some(self.readings.get(&owner)?.evidence.get()?.fate_of(call, sent))
+    }
+
+    /// Ends a pass: begins to read the logs that were asked about, and forgets the others.
+    pub fn read_logs(&mut self, relay: &Arc<Relay>) {
+        let wanted = std::mem::take(&mut self.wanted);
+        self.readings.retain(|node, _| wanted.contains_key(node));
+        for (node, (log, from)) in wanted {
+            self.readings.entry(node).or_insert_with(|| Reading::begin(relay.clone(), log, from));
+        }
+    }
+}
+
+impl Reading {
+    fn begin(relay: Arc<Relay>, log: FinishedLog, from: BatchNo) -> Self {
+        let FinishedLog { node, window, end } = log;
+        let from = from.max(BatchNo(end.0.saturating_sub(MOST_BATCHES)));
+        let (host, evidence) = (relay.base.host.clone(), Arc::<OnceLock<_>>::default());
+        let found = evidence.clone();
+        let read = async move {
+            let batches =
+                Inquest::recall(&relay.base.bucket, Log { node, window }, from, end).await;
+            found.get_or_init(|| Evidence::new(batches, end));
+            relay.stir();
+        };
+        Self { evidence, _task: host.spawn(Lane::Bulk, read) }
+    }
+}
+
+impl Evidence {
+    fn new(last_batches: Vec<Vec<Entry>>, end: BatchNo) -> Self {
+        let from = BatchNo(end.0 - last_batches.len() as u64);
+        let mut writes = BTreeMap::new();
+        for Entry { name, change, .. } in last_batches.into_iter().flatten() {
+            let Change::Write(write) = change else { continue };
+            let written =
+                Written { records: write.span.first..write.span.end(), closed: write.close };
+            writes.insert((name, write.call), written);
+        }
+        Self { from, writes }
+    }
+
+    fn fate_of(&self, call: &Call, sent: Moment) -> Fate {
+        let key = |serial| (call.name.clone(), StreamId { serial, ..call.id });
+        match self.writes.range(key(call.id.serial)..=key(u64::MAX)).next() {
+            Some(((_, id), Written { records, closed })) if *id == call.id => Fate::Stored(Ack {
+                records: Some(records.clone()),
+                duplicate: false,
+                highest_counter: None,
+                closed_at: closed.then_some(records.end),
+                epoch: sent.epoch,
+            }),
+            later if self.from <= sent.batch => Fate::Absent { overtaken: later.is_some() },
+            _ => Fate::Unknown,
+        }
+    }
+}

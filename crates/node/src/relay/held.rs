@@ -1,0 +1,126 @@
+//! Calls that a handoff has stopped. They are held, not failed, and go on in their order.
+//!
+//! A change is sent a second time only if the owner can tell that it is the second time, or the
+//! last owner's log shows that the first time [came to nothing](super::fates).
+
+use std::sync::Arc;
+
+use freshet_core::stream::{Answer, Outcome, Refusal};
+use freshet_host::{Event, Instant};
+
+use super::Relay;
+use super::calls::{Pending, Queue, Route};
+use super::fates::{Fate, Fates};
+
+/// Why calls are held.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Hindrance {
+    #[default]
+    None,
+    /// Only a change of the map or of a link can help them.
+    NoRoute,
+    Other,
+}
+
+impl Route {
+    pub fn hindrance(&self) -> Hindrance {
+        if matches!(self, Self::Blocked) { Hindrance::NoRoute } else { Hindrance::Other }
+    }
+}
+
+impl Pending {
+    fn is_held(&self) -> bool {
+        self.sent.as_ref().is_none_or(|(link, _)| link.is_closed())
+    }
+}
+
+impl Relay {
+    /// Takes calls back from lost links, gives up on the overdue, and sends what can be sent.
+    pub(super) fn attend_to_held(self: &Arc<Self>, fates: &mut Fates) -> Hindrance {
+        let (now, mut hindrance) = (self.base.host.now(), Hindrance::None);
+        for mut queues in self.calls.each() {
+            queues.by_hash.retain(|queue| {
+                if queue.calls.iter().any(|pending| pending.is_held() || now >= pending.deadline) {
+                    hindrance = hindrance.max(self.attend_to(queue, fates, now));
+                }
+                !queue.calls.is_empty()
+            });
+        }
+        fates.read_logs(self);
+        hindrance
+    }
+
+    fn attend_to(
+        self: &Arc<Self>,
+        queue: &mut Queue,
+        fates: &mut Fates,
+        now: Instant,
+    ) -> Hindrance {
+        let route = self.route(queue.hash);
+        let mut behind_a_change = false;
+        for _ in 0..queue.calls.len() {
+            let mut pending = queue.calls.pop_front().expect("each is put back at most once");
+            let is_change = pending.call.errand.is_change();
+            let overdue = (now >= pending.deadline).then_some(Err(Refusal::Unavailable));
+            if let Some(outcome) = self.take_back(&mut pending, &route, fates).or(overdue) {
+                self.complete(pending, outcome);
+                continue;
+            }
+            match &route {
+                _ if pending.sent.is_some() => {}
+                _ if pending.done.is_closed() && !is_change => continue,
+                Route::Stopped(reason) => {
+                    self.complete(pending, Err(Refusal::Damaged(reason.clone())));
+                    continue;
+                }
+                Route::Open(link, epoch) if !(is_change && behind_a_change) => {
+                    pending.send(link, *epoch)
+                }
+                Route::Open(..) | Route::Blocked => {}
+            }
+            let underway =
+                matches!(&route, Route::Open(link, epoch) if pending.is_out_on(link, *epoch));
+            behind_a_change |= is_change && !underway;
+            queue.calls.push_back(pending);
+        }
+        if queue.calls.iter().any(Pending::is_held) { route.hindrance() } else { Hindrance::None }
+    }
+
+    /// If the call's link is lost, makes it ready to be sent again, or else finds its outcome. One
+    /// for which it is too early to do either stays with that link.
+    fn take_back(
+        &self,
+        pending: &mut Pending,
+        route: &Route,
+        fates: &mut Fates,
+    ) -> Option<Outcome> {
+        let (link, sent) = pending.sent.as_ref().filter(|(link, _)| link.is_closed())?;
+        let (host, call, owner, sent) = (&self.base.host, &mut pending.call, link.peer, *sent);
+        if call.errand.is_repeatable() {
+            if call.errand.is_change() {
+                call.first_sent.get_or_insert(sent);
+                host.note(Event::CallSentAgain);
+            }
+            pending.sent = None;
+            return None;
+        }
+        // An owner that lives on may yet store it, and nothing else is waiting for its end.
+        let has_way = matches!(route, Route::Open(link, _) if !link.is_closed());
+        let fate = self.base.follower.peek(|map| match map.is_live(owner) && has_way {
+            true => Some(Fate::Unknown),
+            false => fates.of(call, owner, sent, map),
+        });
+        match fate? {
+            Fate::Stored(ack) => {
+                host.note(Event::AppendFoundInLog);
+                Some(Ok(Answer::Appended(ack)))
+            }
+            Fate::Absent { overtaken } => {
+                host.note(Event::AppendAbsentFromLog);
+                pending.sent = None;
+                overtaken.then_some(Err(Refusal::Unavailable))
+            }
+            Fate::Unknown => Some(Err(Refusal::Unknown)),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Appends without a producer whose answer a relay never got. None is ever stored twice.
+
+use freshet_core::stream::{Answer, Append, Create, Op, Outcome, Refusal};
+use freshet_core::{Bodies, Seq};
+use freshet_host::Network;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+
+use crate::rig::{Rig, create, name, name_at, read_all};
+
+fn plain(body: &str) -> Op {
+    Op::Append(Append { bodies: Bodies::one(body.as_bytes()).unwrap(), ..Append::default() })
+}
+
+fn number(outcome: Outcome) -> Seq {
+    match outcome {
+        Ok(Answer::Appended(ack)) if !ack.duplicate => ack.records.unwrap().start,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_in_flight_at_a_crash_succeed_once_and_in_order() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&relay, &name).await;
+
+    let unheard = faults.hold_answers("put log/");
+    let stored = relay.call(name.clone(), plain("stored"));
+    unheard.caught(1).await;
+    let unsent = faults.hold("put log/");
+    let lost = relay.call(name.clone(), plain("lost"));
+    unsent.caught(1).await;
+    drop(owner);
+    let late = relay.call(name.clone(), plain("late"));
+
+    assert_eq!([stored.await, lost.await, late.await].map(number), [0, 1, 2].map(Seq));
+    assert_eq!(read_all(&relay, &name).await.unwrap(), ["stored", "lost", "late"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_change() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+
+    let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
+    let too_soon = relay.call(name.clone(), plain("too soon"));
+    let created = relay.call(name.clone(), Op::Create(Create::default()));
+    stored.caught(1).await;
+    drop(owner);
+
+    assert_eq!(too_soon.await, Err(Refusal::Unavailable));
+    assert!(matches!(created.await, Ok(Answer::Created(_))));
+    assert_eq!(read_all(&relay, &name).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_it() {
+    let mut rig = Rig::new();
+    let (heir, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    rig.config.weight = 0;
+    let (relay, relay_faults) = rig.start_faulty().await;
+    let (name, dead) = (name_at(&owner), owner.epoch().unwrap());
+    create(&relay, &name).await;
+
+    let (stored, reads) = (faults.hold_answers("put log/"), relay_faults.hold("get log/"));
+    let call = relay.call(name.clone(), plain("once"));
+    stored.caught(1).await;
+    drop(owner);
+    rig.until("the recovery", async || relay.map().finished_log(dead).is_some()).await;
+    rig.store.delete(&rig.keys(&format!("log/{dead}-32/")).await).await.unwrap();
+    drop(reads);
+
+    assert_eq!(call.await, Err(Refusal::Unknown));
+    assert_eq!(read_all(&heir, &name).await.unwrap(), ["once"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_is_not_sent_again_to_an_owner_that_lives_on() {
+    let mut rig = Rig::new();
+    let owner = &rig.start(1).await[0];
+    let middle = rig.intercept(owner, "owner");
+    let link = async || (middle.accept().await.unwrap(), middle.connect("owner").await.unwrap());
+    rig.config.weight = 0;
+    let relay = rig.try_start().await.unwrap();
+
+    let (mut near, mut far) = link().await;
+    tokio::select! {
+        biased;
+        () = async { create(&relay, &name(0)).await } => {}
+        _ = copy_bidirectional(&mut near, &mut far) => panic!("the first link broke"),
+    }
+    let (call, mut sent) = (relay.call(name(0), plain("once")), Vec::with_capacity(4096));
+    while !String::from_utf8_lossy(&sent).contains("once") {
+        near.read_buf(&mut sent).await.unwrap();
+    }
+    far.write_all(&sent).await.unwrap();
+    rig.until("the append", async || read_all(owner, &name(0)).await.unwrap() == ["once"]).await;
+    drop(near);
+
+    let (mut near, mut far) = link().await;
+    let checks = async {
+        assert_eq!(call.await, Err(Refusal::Unknown));
+        assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["once"]);
+    };
+    tokio::select! {
+        biased;
+        () = checks => {}
+        _ = copy_bidirectional(&mut near, &mut far) => panic!("the second link broke"),
+    }
+}
