@@ -28,7 +28,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Rule | File | Mutation | Test that fails | |
 |---|---|---|---|---|
 | SQL does not grow with streams | `node/owner/checkpoint.rs` | Propose an empty `Order` for each stream created | `neither_the_database_nor_a_start_grows_with_the_streams` | new |
-| Nor does what a node loads at start | `node/node.rs` | `serve_epoch` warms every shard's manifest | `neither_the_database_nor_a_start_grows_with_the_streams` | new |
+| Nor does what a node loads at start | `node/life.rs` | `serve_epoch` warms every shard's manifest | `neither_the_database_nor_a_start_grows_with_the_streams` | new |
 | One commit at a time | `node/owner/merges.rs` | `commit_merge` lets go of the turn's lock before it commits | `a_commit_in_doubt_is_sent_again_and_no_other_is_sent_meanwhile` | new |
 | A commit is a compare-and-swap | `meta/database.rs` | `preempted` gives `None` for `Some(0)` | `memory::an_epoch_commits_in_turn_until_it_is_sealed_and_finished` | old |
 | The same, on PostgreSQL | `meta/postgres/writes.sql` | `commit` without the line for `commits = _number` | `postgresql::an_epoch_commits_in_turn_until_it_is_sealed_and_finished` | old |
@@ -111,16 +111,16 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Slots stay until the seal is finished | `storage/collect.rs` | `judge_slots` takes a sealed epoch for finished | `slots_from_the_trim_point_on_stay_until_the_seal_is_finished` | new |
 | A stream object goes after the commit | `node/owner/merges.rs` | Delete `retired` before `commit_merge` | `a_stream_object_stays_until_its_removal_is_committed` | new |
 | A reader that meets a 404 reloads | `node/owner/load.rs` | `diagnose` without the arm for `!is_current()` | `a_reader_whose_object_is_deleted_under_it_reads_again` | new |
-| A new epoch has a mark | `node/node.rs` | Delete the mark after the store's probe | `a_database_that_has_forgotten_a_join_is_refused` | new |
+| A new epoch has a mark | `node/life.rs` | Delete the mark after the store's probe | `a_database_that_has_forgotten_a_join_is_refused` | new |
 | An owner marks before it deletes | `node/owner/litter.rs` | `tidy` without `save_mark` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
 | So does a sweep | `node/watch/steward.rs` | `sweep` without `save_mark` | `a_database_that_has_forgotten_a_node_whose_mark_was_swept_is_refused` | new |
 | A mark has the manifests | `node/owner/marks.rs` | `Manifests` is empty | `a_mark_holds_the_manifests_that_a_lost_database_had` | new |
-| A start checks the marks | `node/node.rs` | Without either `check_marks` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
+| A start checks the marks | `node/life.rs` | Without either `check_marks` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
 | So does a seal | `node/watch/recovery.rs` | Without `check_marks` | `no_seal_is_finished_on_a_database_that_is_behind` | new |
 | So does a sweep | `node/watch/steward.rs` | `checked_ledger` is given no marks | `no_sweep_is_made_on_a_database_that_is_behind` | new |
 | Lost commits are noticed | `storage/mark.rs` | `check` ignores `lost_commits` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
 | So is another cluster | `storage/mark.rs` | `check` ignores `cluster` | `a_bucket_of_another_cluster_is_refused` | old |
-| A store must honour conditions | `node/node.rs` | Never pull the brake for `Unconditional` | `a_store_that_ignores_conditions_is_refused` | new |
+| A store must honour conditions | `node/life.rs` | Never pull the brake for `Unconditional` | `a_store_that_ignores_conditions_is_refused` | new |
 
 ## Safeguards from `holes-in-the-design.md`
 
@@ -131,7 +131,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | The length has its own checksum | `storage/wal/object.rs` | Compare the length before `frame::read` | `no_flipped_bit_in_the_last_object_passes_for_the_end_of_the_log` | old |
 | A mark before a shard is served | `node/owner/adoption.rs` | `adopt` without `save_mark` | `a_database_that_has_forgotten_a_handoff_is_refused` | new |
 | And a check | `node/owner/adoption.rs` | `adopt` without `check_marks` | `no_shard_is_adopted_from_a_database_that_is_behind` | new |
-| Marks for other nodes' commits | `node/base.rs` | `vouch` returns at once | `a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused` | new |
+| Marks for other nodes' commits | `node/marks.rs` | `vouch` returns at once | `a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused` | new |
 | Marks know a log that grew back | `storage/mark.rs` | `check_fingerprint` always passes | `a_restored_command_log_that_grows_back_is_still_refused` (5 of 900 seeds, first 120) | old |
 | Two windows are kept | `storage/collect.rs` | `kept` is one window | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
 | They are emptied | `storage/collect.rs` | Nothing is added to `empty` | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
@@ -141,7 +141,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Duplicates come before closing | `core/stream/rules.rs` | `append` refuses any stamp first if closed | `a_refused_append_uses_up_no_counter_and_a_stored_one_is_never_refused` | old |
 | Peers probe for a stalled node | `node/watch/mod.rs` | `well` is false | `an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer` | new |
 | Of a broken pair, the younger goes | `core/cluster/suspicion.rs` | `>=` in `blame` | `of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other` | old |
-| Probation | `node/node.rs` | `probation` is zero | `a_node_that_was_sealed_gets_no_shards_during_its_probation` | new |
+| Probation | `node/life.rs` | `probation` is zero | `a_node_that_was_sealed_gets_no_shards_during_its_probation` | new |
 | Peers are asked for the map | `node/relay/mod.rs` | Never `ask_for_map` | `a_node_that_cannot_hear_the_database_relays_by_the_map_of_its_peers` | new |
 
 ## Safeguards from `sending-again.md`
@@ -153,7 +153,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | A create knows its own work | `core/stream/rules.rs` | Without the arm for `context.call` | `a_create_that_is_sent_again_knows_its_own_stream` | new |
 | A plain append is never repeated | `node/relay/calls.rs` | `review` ignores `unrepeatable` | `an_append_without_a_producer_is_never_sent_again` | new |
 | An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |
-| Changes queue by name | `node/relay/calls.rs` | `submit` and `review` send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
+| Changes queue by name | `node/relay/calls.rs` | `submit` and `attend_to` send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
 | A new link ends the old | `node/peer/listen.rs` | Without `earlier.outbox.close()` | `a_first_sending_cannot_arrive_after_the_second` | new |
 
 ## Not mutated

@@ -14,8 +14,9 @@ use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::budget::{Budget, Share};
 use crate::peer::wire::Errand;
-use crate::stripes::{Budget, Share, Stripes};
+use crate::stripes::Stripes;
 
 /// A wait of this long opens half of the reserve.
 const HALF_AFTER: Duration = Duration::from_secs(1);

@@ -11,7 +11,7 @@ use freshet_host::{Backoff, Event, Host, Lane};
 use freshet_meta::{Answered, Commit, Database, Ledger, TableRow, Unavailable, Wanted, Written};
 use tokio::sync::watch;
 
-use crate::base::{Brake, Fatal};
+use crate::brake::{Brake, Fatal};
 
 pub(crate) struct Catalog {
     host: Host,

@@ -12,7 +12,8 @@ use freshet_host::{Backoff, Event, Host, Instant};
 use freshet_meta::{Answered, CatchUp, Database};
 use tokio::sync::{Notify, watch};
 
-use crate::base::{Brake, Fatal, until};
+use crate::base::until;
+use crate::brake::{Brake, Fatal};
 use crate::catalog::Patience;
 
 /// Past this, the write-ahead log is the quicker way to confirm ownership.

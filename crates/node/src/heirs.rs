@@ -14,7 +14,7 @@ impl Base {
         placement::heirs(&map, survey, &fit, map.shards_of(node))
     }
 
-    /// Puts that choice into the map, as planned moves. Only time is lost if this fails.
+    /// Puts that choice into the map, as planned moves.
     pub async fn name_heirs(&self, node: NodeEpoch, survey: &Survey) {
         let map = self.map();
         let order = |heir: Heir| {
@@ -22,10 +22,8 @@ impl Base {
             (shard.owner() == Some(node) && shard.plan != plan).then(|| shard.order(plan))
         };
         let orders: Vec<_> = self.heirs_of(node, survey).into_iter().filter_map(order).collect();
-        if !orders.is_empty()
-            && let Ok(position) = self.catalog.propose(&Command::Order(orders)).await
-        {
-            self.follower.reach(position).await;
+        if !orders.is_empty() {
+            self.enact(&Command::Order(orders)).await;
         }
     }
 }

@@ -8,10 +8,14 @@
 
 mod admission;
 mod base;
+mod brake;
+mod budget;
 mod catalog;
 mod config;
 mod follower;
 mod heirs;
+mod life;
+mod marks;
 mod node;
 mod owner;
 mod peer;
@@ -21,7 +25,8 @@ mod stripes;
 mod verify;
 mod watch;
 
-pub use base::{Fatal, World};
+pub use base::World;
+pub use brake::Fatal;
 pub use config::{Config, Tuning};
 pub use node::{Gauges, Node};
 pub use peer::wire;

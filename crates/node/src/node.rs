@@ -1,54 +1,32 @@
-//! A node as its users see it, and its life: join, serve until sealed, and join again.
+//! A node as its users see it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Member, Survey};
+use freshet_core::cluster::{ClusterMap, Command, Survey};
 use freshet_core::listing::{Names, Page};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
-use freshet_host::{Backoff, Event, Host, Lane, Network, Task};
-use freshet_meta::{Unavailable, Wanted};
+use freshet_host::{Backoff, Host, Lane, Task};
+use freshet_meta::Unavailable;
 use serde::Serialize;
-use tokio::sync::{Notify, watch};
 
-use crate::base::{Base, Fatal, World, until};
-use crate::owner::Owner;
+use crate::Config;
+use crate::base::{Base, World, until};
+use crate::brake::Fatal;
+use crate::life::Life;
 use crate::peer::wire::Errand;
-use crate::pulse::Pulse;
-use crate::relay::{Relay, Tail};
-use crate::watch::{Watch, recover};
-use crate::{Config, peer};
+use crate::relay::Tail;
 
-/// A node that has been sealed takes no shards for this long, in case the cause is still there.
-const PROBATION: Duration = Duration::from_secs(3);
-/// Past these the node just goes, and is recovered like any that has died.
+/// Shards that have not left by then are recovered, as if the node had died.
 const DRAIN_LIMIT: Duration = Duration::from_secs(20);
-const LEAVE_LIMIT: Duration = Duration::from_secs(3);
 
 /// Cheap to clone. The node stops, as if it had crashed, when the last clone is dropped.
 #[derive(Clone)]
 pub struct Node {
     life: Arc<Life>,
     _running: Arc<Task<()>>,
-}
-
-struct Life {
-    base: Arc<Base>,
-    relay: Arc<Relay>,
-    network: Arc<dyn Network>,
-    state: watch::Sender<State>,
-    leave: Notify,
-    pulse: Pulse,
-}
-
-#[derive(Default)]
-struct State {
-    /// `None` between epochs.
-    epoch: Option<(Arc<Owner>, Arc<Watch>)>,
-    draining: bool,
-    over: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -76,11 +54,7 @@ impl Node {
     /// Waits for the database and the store, and returns once the node has joined.
     pub async fn start(world: World, config: Config) -> Result<Self, Fatal> {
         let World { host, network, store, database } = world;
-        let base = Base::open(host, store, database, config).await?;
-        let relay = Relay::new(base.clone(), network.clone());
-        let (state, leave) = Default::default();
-        let pulse = Pulse::new(base.host.clone());
-        let life = Arc::new(Life { base, relay, network, state, leave, pulse });
+        let life = Life::new(Base::open(host, store, database, config).await?, network);
         let running = life.base.host.spawn(Lane::Live, life.clone().run());
         life.base.brake.guard(until(&life.state, |state| state.epoch.as_ref().map(drop))).await?;
         Ok(Self { life, _running: Arc::new(running) })
@@ -219,120 +193,5 @@ impl Node {
     /// Resolves if the node has had to stop.
     pub async fn stopped(&self) -> Fatal {
         self.life.base.brake.pulled().await
-    }
-}
-
-impl Life {
-    fn owner(&self) -> Option<Arc<Owner>> {
-        self.state.borrow().epoch.as_ref().map(|(owner, _)| owner.clone())
-    }
-
-    async fn run(self: Arc<Self>) {
-        struct Shut(Arc<Life>);
-        impl Drop for Shut {
-            fn drop(&mut self) {
-                self.0.relay.shut();
-                self.0.state.send_modify(|state| (state.epoch, state.over) = (None, true));
-            }
-        }
-        let _shut = Shut(self.clone());
-        let (base, relay) = (self.base.clone(), self.relay.clone());
-        let _follower = self.base.host.spawn(Lane::Live, async move { base.follower.run().await });
-        let _relay = self.base.host.spawn(Lane::Live, async move { relay.run().await });
-        let _reviews = self.base.host.spawn(Lane::Live, self.relay.clone().review_anchors());
-        let this = self.clone();
-        let _pulse = self.base.host.spawn(Lane::Vital, async move { this.pulse.run().await });
-        let life = async {
-            tokio::select! {
-                biased;
-                () = self.leave.notified() => {}
-                () = self.live() => {}
-            }
-            let last = self.relay.links.own_epoch();
-            self.base.host.timeout(LEAVE_LIMIT, self.bury(last)).await;
-        };
-        if let Err(fatal) = self.base.brake.guard(life).await {
-            tracing::error!(%fatal, "stopping");
-        }
-    }
-
-    async fn live(&self) {
-        let (host, mut probation) = (&self.base.host, Duration::ZERO);
-        let mut _burial;
-        loop {
-            let epoch = self.serve_epoch(probation).await;
-            self.state.send_modify(|state| state.epoch = None);
-            tracing::warn!(%epoch, "this node's epoch is over; joining again");
-            self.seal(epoch).await;
-            // Its peers have most likely seen to that. A cluster of one has none.
-            _burial = host.spawn(Lane::Bulk, recover(self.base.clone(), epoch));
-            host.note(Event::Rejoined);
-            probation = if self.base.map().live().any(|(node, _)| node != epoch) {
-                PROBATION
-            } else {
-                Duration::ZERO
-            };
-        }
-    }
-
-    async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
-        let (base, config) = (&self.base, &self.base.config);
-        base.check_marks().await;
-        let member = Member {
-            url: config.url.clone(),
-            peer_address: config.peer_address.clone(),
-            weight: if self.state.borrow().draining { 0 } else { config.weight },
-            window: config.tuning.window,
-            sealed: false,
-        };
-        let epoch = base.catalog.join(member.clone()).await;
-        self.relay.links.set_own_epoch(epoch);
-        self.relay.drop_links(|node| node == epoch);
-        let owner = Owner::new(base.clone(), epoch);
-        let watch = Watch::new(self.relay.clone(), owner.clone());
-        let _beats = base.host.spawn(Lane::Vital, watch.clone().keep_beating(probation));
-        let map = base.follower.reach(LogPosition(epoch.0)).await;
-        if map.members.get(&epoch).is_some_and(|own| own.peer_address != member.peer_address) {
-            return base
-                .brake
-                .pull(Fatal::behind("it has given this node's epoch to another"))
-                .await;
-        }
-
-        let (network, listener) = (self.network.clone(), owner.clone());
-        let _peers =
-            base.host.spawn(Lane::Live, async move { peer::listen(&*network, &listener).await });
-        let mark = owner.save_mark().await;
-        // The second look is for another cluster that has started in this bucket at the same time.
-        let (conditional, ()) =
-            futures::join!(mark.is_safe_from_overwriting(&base.bucket), base.check_marks());
-        // If this epoch has been finished meanwhile, the mark was not overwritten but swept away.
-        if !conditional && base.catalog.ledger(&Wanted::Epochs).await.epoch(epoch).is_some() {
-            return base.brake.pull(Fatal::Unconditional).await;
-        }
-
-        let (relay, local) = (self.relay.clone(), owner.clone());
-        let _local = base.host.spawn(Lane::Live, async move { relay.link_locally(local).await });
-        self.state.send_modify(|state| state.epoch = Some((owner.clone(), watch.clone())));
-        tracing::info!(%epoch, "joined the cluster");
-        tokio::select! {
-            biased;
-            () = owner.run() => {}
-            () = watch.run() => {}
-        }
-        epoch
-    }
-
-    async fn seal(&self, epoch: NodeEpoch) {
-        let mut backoff = Backoff::new(&self.base.host, "sealing this node's epoch");
-        while let Err(error) = self.base.catalog.seal(epoch).await {
-            backoff.wait(error).await;
-        }
-    }
-
-    async fn bury(&self, epoch: NodeEpoch) {
-        self.state.send_modify(|state| state.epoch = None);
-        self.seal(epoch).await;
-        recover(self.base.clone(), epoch).await;
     }
 }

@@ -6,7 +6,7 @@ use freshet_storage::mark::{Manifests, Mark};
 use parking_lot::Mutex;
 
 use super::Owner;
-use crate::base::Fatal;
+use crate::brake::Fatal;
 
 #[derive(Default)]
 pub(super) struct Marks {

@@ -39,9 +39,10 @@ use tokio::sync::{Notify, Semaphore, watch};
 use self::holdings::Holdings;
 use crate::admission::{Room, Seniority};
 use crate::base::Base;
+use crate::budget::Share;
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Ticket};
-use crate::stripes::{Share, Stripes};
+use crate::stripes::Stripes;
 
 /// Locks are taken in this order: the books, the holdings, a stripe of streams, the open batch.
 pub(crate) struct Owner {

@@ -3,10 +3,11 @@
 mod dial;
 mod handshake;
 mod link;
+mod links;
 mod listen;
 mod pipe;
 pub mod wire;
 
-pub(crate) use dial::Links;
 pub(crate) use link::{Caller, Link};
+pub(crate) use links::Links;
 pub(crate) use listen::listen;

@@ -17,9 +17,10 @@ use tokio::sync::oneshot;
 
 use super::Relay;
 use crate::admission::Applicant;
+use crate::budget::Share;
 use crate::peer::Link;
 use crate::peer::wire::{Call, Errand, Ticket};
-use crate::stripes::{Share, table_hash};
+use crate::stripes::table_hash;
 
 /// A little under the 10 s within which a client is promised an answer.
 pub(super) const PATIENCE: Duration = Duration::from_millis(9500);

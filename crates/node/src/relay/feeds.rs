@@ -11,8 +11,9 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Relay;
+use crate::budget::Share;
 use crate::peer::wire::Update;
-use crate::stripes::{Share, table_hash};
+use crate::stripes::table_hash;
 
 /// A reader that is further behind than this catches up by reading instead.
 const INBOX_BYTES: usize = 1 << 20;

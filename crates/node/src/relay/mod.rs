@@ -26,9 +26,10 @@ pub(crate) use self::reviews::Reviews;
 pub use self::tail::Tail;
 use crate::admission::{Line, Room};
 use crate::base::Base;
+use crate::budget::Budget;
 use crate::peer::wire::Response;
 use crate::peer::{Link, Links};
-use crate::stripes::{Budget, Stripes};
+use crate::stripes::Stripes;
 
 /// How often the calls are looked over: while some are held, and otherwise.
 const ANXIOUS: Duration = Duration::from_millis(20);

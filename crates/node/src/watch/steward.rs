@@ -81,10 +81,8 @@ impl Watch {
                 base.host.note(Event::SnapshotSaved);
                 snapshot = map.position;
             }
-            if let Step::Take(command) = next_step(&map, &self.survey())
-                && let Ok(position) = base.catalog.propose(&command).await
-            {
-                base.follower.reach(position).await;
+            if let Step::Take(command) = next_step(&map, &self.survey()) {
+                base.enact(&command).await;
             }
             base.host.sleep(suspicion::beat_interval(&map)).await;
         }
@@ -101,9 +99,8 @@ impl Watch {
             base.follower.wait_for(is_needed).await;
             base.host.sleep(STAND_IN_AFTER).await;
             if let Step::Take(assign @ Command::Assign(_)) = next_step(&base.map(), &self.survey())
-                && let Ok(position) = base.catalog.propose(&assign).await
             {
-                base.follower.reach(position).await;
+                base.enact(&assign).await;
             }
         }
     }
