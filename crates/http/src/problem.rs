@@ -83,6 +83,7 @@ fn explain(refusal: &Refusal) -> Reply {
         Refusal::StaleProducer { epoch } => {
             Reply::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
         }
+        Refusal::TooManyForks => conflict(),
         Refusal::Gone => Reply::new(StatusCode::GONE),
         Refusal::EpochStartsLate | Refusal::BeyondRecord | Refusal::ForkTooDeep => {
             Reply::new(StatusCode::BAD_REQUEST)

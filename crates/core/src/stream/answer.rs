@@ -125,4 +125,6 @@ pub enum Refusal {
     BeyondRecord,
     #[error("fork an earlier stream: a fork has at most {} ancestors", Fork::MAX_DEPTH)]
     ForkTooDeep,
+    #[error("delete a fork, or fork one: a stream has at most {} forks", Fork::MAX_PER_SOURCE)]
+    TooManyForks,
 }

@@ -1,6 +1,6 @@
 //! An anchor is dropped only when its fork cannot exist, whatever arrives late.
 
-use freshet_core::stream::fork::{Anchor, Lineage, Step, Word};
+use freshet_core::stream::fork::{Anchor, Fork, Lineage, Step, Word};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal};
 use freshet_core::{Moment, NodeEpoch, Seq, StreamId, StreamName, Timestamp};
 
@@ -96,4 +96,15 @@ fn a_trim_spares_the_anchored_records_and_no_others() {
     owner.ask(Op::Trim { before: Seq(4) }).unwrap();
     let kept = Vec::from_iter(owner.head.kept().within(&(Seq(0)..Seq(5))));
     assert_eq!(kept, [Seq(0)..Seq(2), Seq(4)..Seq(5)]);
+}
+
+#[test]
+fn a_source_takes_only_so_many_anchors_at_a_time() {
+    let mut owner = Owner::with_stream(Expiry::Never);
+    let (source, most) = (owner.head.id, Fork::MAX_PER_SOURCE as u64);
+    (0..most).for_each(|serial| drop(owner.take(anchor(source, serial)).unwrap()));
+    assert_eq!(owner.take(anchor(source, most)), Err(Refusal::TooManyForks));
+    owner.take(anchor(source, 0)).expect("one that is sent again is no new one");
+    owner.take(unanchor(0)).unwrap();
+    owner.take(anchor(source, most)).unwrap();
 }

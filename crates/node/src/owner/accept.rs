@@ -178,8 +178,10 @@ impl Owner {
                 self.inspect(stream, info, reply);
             }
             Decision::Answer(outcome) => {
-                if matches!(outcome, Err(Refusal::Gone)) {
-                    self.review_first_anchor(stream);
+                match outcome {
+                    Err(Refusal::Gone) => self.review_first_anchor(stream),
+                    Err(Refusal::TooManyForks) => self.review_some_anchors(stream),
+                    _ => {}
                 }
                 self.answer(stream, &mut batch, reply, outcome)
             }
@@ -254,14 +256,6 @@ impl Owner {
         batch.add(hash, entry);
         if stream.head.is_retired() {
             self.review_first_anchor(stream);
-        }
-    }
-
-    /// One living fork is reason enough to stay. If this one is not, dropping its anchor leads here
-    /// again.
-    fn review_first_anchor(&self, stream: &Stream) {
-        if let Some((id, anchor)) = stream.head.anchors().next() {
-            self.base.reviews.ask(anchor.review(&stream.name, id));
         }
     }
 }

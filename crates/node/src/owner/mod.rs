@@ -8,6 +8,7 @@
 
 mod accept;
 mod adoption;
+mod anchors;
 mod checkpoint;
 mod commit;
 mod confirm;

@@ -171,7 +171,9 @@ impl Transcript {
             Ok(Answer::Deleted) => Reply::Deleted,
             Ok(Answer::Word(word)) => panic!("a client was told {word:?}"),
             Err(Refusal::Gone) => Reply::Gone,
-            Err(Refusal::BeyondRecord | Refusal::ForkTooDeep) => Reply::Rejected,
+            Err(Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks) => {
+                Reply::Rejected
+            }
             Err(Refusal::NotFound) => Reply::NotFound,
             Err(Refusal::Closed { next }) => Reply::Conflict(closed(next)),
             Err(Refusal::NotNext { next } | Refusal::BeyondTail { next }) => {

@@ -35,6 +35,8 @@ pub struct Fork {
 impl Fork {
     /// Reading a fork's oldest records takes a call for each of its ancestors, one after another.
     pub const MAX_DEPTH: u8 = 64;
+    /// A source's head holds an anchor for each of its forks, and whoever may read it may add one.
+    pub const MAX_PER_SOURCE: usize = 10_000;
 
     /// Everything that the source has, and nothing more.
     pub fn of(source: StreamName) -> Self {

@@ -60,6 +60,8 @@ fn anchor(
         refuse(Refusal::BeyondTail { next: head.next })
     } else if depth > Fork::MAX_DEPTH {
         refuse(Refusal::ForkTooDeep)
+    } else if head.kin.as_ref().is_some_and(|kin| kin.anchors.len() >= Fork::MAX_PER_SOURCE) {
+        refuse(Refusal::TooManyForks)
     } else {
         let anchor = Anchor { fork, records: head.first..point, since };
         let change = Change::Anchor { fork: id, anchor: Box::new(anchor.clone()) };

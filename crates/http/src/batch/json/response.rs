@@ -152,7 +152,9 @@ fn error(refusal: &Refusal) -> Value {
     let mut error = match refusal {
         Refusal::NotFound => json!({"code": "not_found"}),
         Refusal::Gone => json!({"code": "gone"}),
-        Refusal::BeyondRecord | Refusal::ForkTooDeep => json!({"code": "bad_fork"}),
+        Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks => {
+            json!({"code": "bad_fork"})
+        }
         Refusal::Exists => json!({"code": "exists"}),
         Refusal::Closed { next } => json!({"code": "closed", "next": next}),
         Refusal::WrongContentType { expected } => {
