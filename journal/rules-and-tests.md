@@ -56,7 +56,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | No slot starts past the window | `storage/wal/window.rs` | `has_room` is always true | `no_slot_that_a_sealed_writer_may_start_is_free` | old |
 | The whole window is fenced | `storage/wal/seal.rs` | `fence` takes one slot | `no_slot_that_a_sealed_writer_may_start_is_free` | old |
 | The window is the epoch's own | `node/watch/recovery.rs` | The sealer's setting in place of `member.window` | `a_sealer_fences_the_window_of_the_dead_node_and_not_its_own` | new |
-| A slot's bytes never change | `storage/bucket.rs` | `put` adds a byte when it retries a slot | `the_first_seeds_keep_every_promise` (seed 2) | old |
+| A slot's bytes never change | `storage/bucket/write.rs` | `put` adds a byte when it retries a slot | `the_first_seeds_keep_every_promise` (seed 2) | old |
 | "Already exists" may be a fence | `storage/wal/slot.rs` | Any answer to the PUT is `Landed` | `no_slot_that_a_sealed_writer_may_start_is_free` | old |
 | Or a torn upload | `storage/wal/slot.rs` | `Landed` in place of `Spoiled` | `a_writer_tells_its_own_earlier_attempt_from_a_torn_one` | old |
 | Or a conflict | `storage/wal/slot.rs` | An empty slot, read back, is `Landed` | `a_conflict_that_leaves_a_slot_free_is_no_landing` | new |
@@ -126,7 +126,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 
 | Rule | File | Mutation | Test that fails | |
 |---|---|---|---|---|
-| Each upload attempt has its own key | `storage/bucket.rs` | `upload` mints once, and deletes nothing | `no_upload_that_was_given_up_on_can_land_on_a_committed_object` | new |
+| Each upload attempt has its own key | `storage/bucket/write.rs` | `upload` mints once, and deletes nothing | `no_upload_that_was_given_up_on_can_land_on_a_committed_object` | new |
 | A sealer's checkpoint is the dead epoch's | `storage/mint.rs` | `on_behalf_of` names epoch 0 | `the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished` | new |
 | The length has its own checksum | `storage/wal/object.rs` | Compare the length before `frame::read` | `no_flipped_bit_in_the_last_object_passes_for_the_end_of_the_log` | old |
 | A mark before a shard is served | `node/owner/adoption.rs` | `adopt` without `save_mark` | `a_database_that_has_forgotten_a_handoff_is_refused` | new |

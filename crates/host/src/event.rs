@@ -22,7 +22,8 @@ events! {
     WindowFull,
     /// "Already exists" turned out to be the writer's own earlier attempt.
     SlotFoundOwn,
-    SlotFoundTorn,
+    /// It turned out to be a torn upload, or a damaged one.
+    SlotFoundSpoiled,
     SlotFoundFenced,
     /// A fence lost to data that the sealer had not seen.
     FenceLost,

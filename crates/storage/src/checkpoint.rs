@@ -3,6 +3,7 @@
 //! It is made from log entries and nothing else, by the node itself or by whoever seals it.
 
 use std::borrow::Borrow;
+use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -58,7 +59,7 @@ impl Checkpoint<'_> {
         }
 
         let object = Bytes::from(object.into_boxed_slice());
-        let id = bucket.upload(lease, keys::run_object, &object).await;
+        let id = bucket.urgent().upload(lease, keys::run_object, slice::from_ref(&object)).await;
         let written = tables.into_iter().map(|(table, index)| Written {
             table: Table { object: id, in_checkpoint: true, ..table },
             index: Arc::new(index),

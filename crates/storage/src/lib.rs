@@ -13,7 +13,6 @@ pub mod merge;
 mod mint;
 pub mod run;
 mod store;
-mod throttle;
 pub mod verify;
 pub mod wal;
 

@@ -68,16 +68,12 @@ impl Mark {
 
     /// Take the listing before the ledger that it is checked against.
     pub async fn list(bucket: &Bucket) -> Vec<Self> {
-        bucket
-            .list_all(keys::MARKS)
-            .await
-            .iter()
-            .filter_map(|mark| Self::parse(&mark.key))
-            .collect()
+        let listed = bucket.urgent().list_all(keys::MARKS).await;
+        listed.iter().filter_map(|mark| Self::parse(&mark.key)).collect()
     }
 
     pub async fn save(&self, bucket: &Bucket, manifests: &Manifests) {
-        bucket.put(&self.to_string(), &[manifests.to_bytes()], Put::Overwrite).await;
+        bucket.urgent().put(&self.to_string(), &[manifests.to_bytes()], Put::Overwrite).await;
     }
 
     /// Whether the store refuses to replace this mark, which has been saved, when asked not to.

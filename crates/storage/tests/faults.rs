@@ -116,8 +116,8 @@ async fn a_conflict_that_leaves_a_slot_free_is_no_fence() {
     assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Fenced);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
+/// A bucket that has been asked for far more than its store can do, for some seconds.
+async fn flooded_bucket() -> Bucket {
     let bucket = bucket(Ok);
     for _ in 0..3000 {
         let (host, bucket) = (bucket.host(), bucket.clone());
@@ -128,6 +128,23 @@ async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
         });
     }
     bucket.host().sleep(Duration::from_secs(5)).await;
+    bucket
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
+    let bucket = flooded_bucket().await;
+    let recovery = async {
+        Mark::list(&bucket).await;
+        Inquest::open(&bucket, LOG, BatchNo(0)).await.fence(&bucket).await;
+        MARK.save(&bucket, &Manifests::default()).await;
+    };
+    assert_eq!(bucket.host().timeout(Duration::from_secs(10), recovery).await, Some(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
+    let bucket = flooded_bucket().await;
     let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
     let written = bucket.host().timeout(STALL, write_slot(&bucket, LOG, &object)).await;
     assert_eq!(written, Some(Landing::Landed));

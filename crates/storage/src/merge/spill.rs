@@ -107,7 +107,7 @@ impl Spill {
     async fn upload(&self, blocks: RecordBlocks, placed: &mut Vec<Source>) -> String {
         let (bytes, extents) = blocks.finish();
         let object =
-            self.bucket.upload(&self.lease, |object| self.key(object), &bytes.into()).await;
+            self.bucket.upload(&self.lease, |object| self.key(object), &[bytes.into()]).await;
         self.bucket.host().note(Event::StreamObjectWritten);
         let source =
             |extent| Source { extent: Extent { object: Some(object), ..extent }, block: None };

@@ -8,7 +8,6 @@ use freshet_core::stream::{Entry, Head};
 use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
-use super::archive::Address;
 use super::{Archive, Manifest, Row, Run};
 use crate::ReadError;
 
@@ -88,7 +87,7 @@ impl Count<'_> {
         for table in from(tables, names, |table| &table.first_name) {
             let index = archive.index(table).await?;
             for (_, block) in from(&index.blocks, names, |(first, _)| first) {
-                let block = archive.blocks(&[Address::in_table(table, *block)]).remove(0).await?;
+                let block = archive.block_in(table, *block).await?;
                 let mut rest = &block[..];
                 while !rest.is_empty() {
                     let row: Row = codec::take(&mut rest)?;

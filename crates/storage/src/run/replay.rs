@@ -39,7 +39,7 @@ impl<'a> Replay<'a> {
         let addresses = self.addresses(now);
         let block_bytes = now.iter().map(|(_, extent)| extent.block.raw_bytes as usize).sum();
         let own_bytes = now.iter().map(|(_, extent)| extent.bytes()).sum();
-        let _seat = archive.reading.enter(archive.bucket.host(), own_bytes, block_bytes).await?;
+        let _seat = archive.reading.enter(archive.bucket().host(), own_bytes, block_bytes).await?;
 
         // Finding its first block waiting shows that a reader is working through the stream.
         let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
@@ -49,7 +49,7 @@ impl<'a> Replay<'a> {
         if ahead > 0 {
             // Somebody must see these through, or a failure would wait in the cache for a reader.
             let fetches = archive.blocks(&self.addresses(&later[..ahead]));
-            archive.bucket.host().detach(join_all(fetches).map(drop));
+            archive.bucket().host().detach(join_all(fetches).map(drop));
         }
 
         let mut spans = Vec::new();

@@ -58,6 +58,11 @@ impl Table {
         keys::run_object(self.object)
     }
 
+    /// Tells it apart from every other table.
+    pub(super) fn place(&self) -> (ObjectId, u64) {
+        (self.object, self.offset)
+    }
+
     /// Where a part of the table lies in its object.
     pub(crate) fn locate(&self, part: Range<u64>) -> Range<u64> {
         self.offset.saturating_add(part.start)..self.offset.saturating_add(part.end)

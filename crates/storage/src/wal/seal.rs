@@ -37,7 +37,7 @@ impl Inquest {
     /// shows. Both only save time: a slot that matters and that they miss is found by
     /// [`fence`](Self::fence).
     pub async fn open_near(bucket: &Bucket, log: Log, trim: BatchNo, guess: BatchNo) -> Self {
-        let folder = log.folder();
+        let (bucket, folder) = (&bucket.urgent(), log.folder());
         let after = trim.0.checked_sub(1).map_or(folder.clone(), |slot| log.slot(BatchNo(slot)));
         let likely = trim.0..guess.max(trim).0.saturating_add(log.window.into());
         let likely = likely.take(PARALLEL_READS).map(|slot| (BatchNo(slot), USUAL_SLOT_BYTES));
@@ -63,7 +63,7 @@ impl Inquest {
 
     /// Takes every slot that the writer could still use. Returns whether that turned up more data.
     pub async fn fence(&mut self, bucket: &Bucket) -> bool {
-        let before = (self.end(), self.first_unreadable());
+        let (bucket, before) = (&bucket.urgent(), (self.end(), self.first_unreadable()));
         loop {
             let (end, log) = (self.end(), self.log);
             let open = (end.0..end.0 + u64::from(log.window)).map(BatchNo);

@@ -29,9 +29,8 @@ pub async fn write_slot(bucket: &Bucket, log: Log, object: &SlotObject) -> Landi
         let (event, landing) = match bucket.get(&key, own.len() as u64).await {
             Some(found) if found == own => (Event::SlotFoundOwn, Landing::Landed),
             Some(found) if found.is_empty() => (Event::SlotFoundFenced, Landing::Fenced),
-            Some(found) if found.len() < own.len() => (Event::SlotFoundTorn, Landing::Spoiled),
-            Some(_) if wrong_reads == READS_BEFORE_DAMAGE => {
-                (Event::SlotFoundTorn, Landing::Spoiled)
+            Some(found) if found.len() < own.len() || wrong_reads == READS_BEFORE_DAMAGE => {
+                (Event::SlotFoundSpoiled, Landing::Spoiled)
             }
             found => {
                 wrong_reads += usize::from(found.is_some());

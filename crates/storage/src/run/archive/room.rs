@@ -14,7 +14,7 @@ const SHORT_BYTES: usize = 256 << 10;
 /// A reader is turned away while it still listens, so that no queue is worked off for nobody.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-pub(super) struct ReadingRoom {
+pub(crate) struct ReadingRoom {
     short: Queue,
     long: Queue,
 }

@@ -16,7 +16,7 @@ const FEWEST_PLACES: usize = 16;
 /// So the number of places comes to rest where about one request in five is slow.
 const PROMPT_ANSWERS_PER_PLACE: usize = 4;
 
-pub(crate) struct Throttle {
+pub(super) struct Throttle {
     free: Semaphore,
     state: Mutex<State>,
 }
@@ -27,9 +27,9 @@ struct State {
 }
 
 impl Throttle {
-    pub fn new() -> Self {
+    pub fn new() -> Arc<Self> {
         let state = State { places: MOST_PLACES, prompt_answers: 0 };
-        Self { free: Semaphore::new(MOST_PLACES), state: Mutex::new(state) }
+        Arc::new(Self { free: Semaphore::new(MOST_PLACES), state: Mutex::new(state) })
     }
 
     /// A request that takes over `prompt` goes on without its place, or a few that are lost would

@@ -1,0 +1,108 @@
+//! Fetching blocks for readers: through the cache, and with one GET for neighbours.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use freshet_core::ObjectId;
+use freshet_host::Lane;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use super::Archive;
+use super::cache::{Fetch, Place};
+use crate::ReadError;
+use crate::run::{BlockRef, Table};
+
+/// Adjacent blocks are fetched together up to this size.
+const COALESCED_BYTES: u64 = 4 << 20;
+/// More than this takes too long to decompress among the requests.
+const LIVE_LANE_BYTES: u64 = 128 << 10;
+
+/// A block, and the object that it is in.
+#[derive(Clone)]
+pub(crate) struct Address {
+    pub key: Arc<str>,
+    pub object: ObjectId,
+    /// Where the block's own offset counts from.
+    pub base: u64,
+    pub block: BlockRef,
+}
+
+impl Address {
+    pub fn in_table(table: &Table, block: BlockRef) -> Self {
+        Self { key: table.object_key().into(), object: table.object, base: table.offset, block }
+    }
+
+    fn range(&self) -> Range<u64> {
+        let Range { start, end } = self.block.range();
+        self.base.saturating_add(start)..self.base.saturating_add(end)
+    }
+
+    fn place(&self) -> Place {
+        (self.object, self.range().start)
+    }
+}
+
+impl Archive {
+    pub(crate) fn is_cached(&self, address: &Address) -> bool {
+        self.blocks.get(address.place()).is_some()
+    }
+
+    pub(crate) fn block_in(&self, table: &Table, block: BlockRef) -> Fetch<Bytes> {
+        self.blocks(&[Address::in_table(table, block)]).remove(0)
+    }
+
+    /// Starts fetching those of the blocks that are not cached.
+    pub(crate) fn blocks(&self, addresses: &[Address]) -> Vec<Fetch<Bytes>> {
+        self.in_use.store(true, Relaxed);
+        let mut fetches = Vec::with_capacity(addresses.len());
+        while let [first, rest @ ..] = &addresses[fetches.len()..] {
+            if let Some(cached) = self.blocks.get(first.place()) {
+                fetches.push(cached);
+                continue;
+            }
+            let mut group = vec![first.clone()];
+            let mut range = first.range();
+            for next in rest {
+                let adjacent = next.object == first.object && next.range().start == range.end;
+                if !adjacent || range.end - range.start >= COALESCED_BYTES || self.is_cached(next) {
+                    break;
+                }
+                range.end = next.range().end;
+                group.push(next.clone());
+            }
+            let together = self.fetch(group.clone()).shared();
+            for (at, address) in group.iter().enumerate() {
+                let block = together.clone().map(move |all| Ok(all?[at].clone()));
+                fetches.push(self.blocks.expect(address.place(), address.block.raw_bytes, block));
+            }
+        }
+        fetches
+    }
+
+    /// Starts fetching adjacent blocks of one object.
+    pub(super) fn fetch(
+        &self,
+        group: Vec<Address>,
+    ) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
+        let range = group[0].range().start..group[group.len() - 1].range().end;
+        let raw_bytes: u64 = group.iter().map(|address| u64::from(address.block.raw_bytes)).sum();
+        let lane = if raw_bytes > LIVE_LANE_BYTES { Lane::Bulk } else { Lane::Live };
+        let (bucket, fresh) = (self.bucket.clone(), self.fresh(group[0].object, range.clone()));
+        let gets = self.gets.clone();
+        let fetch = async move {
+            let origin = group[0].block.range().start;
+            let open = |bytes: Bytes| group.iter().map(|a| a.block.open(&bytes, origin)).collect();
+            match fresh.and_then(open) {
+                Some(blocks) => Ok(blocks),
+                None => {
+                    let _turn = gets.acquire().await;
+                    bucket.read(&group[0].key, range, open).await
+                }
+            }
+        };
+        self.bucket.host().spawn(lane, fetch).boxed()
+    }
+}

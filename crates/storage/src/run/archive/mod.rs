@@ -1,0 +1,120 @@
+//! A node's way into its runs, and what it keeps of them in memory.
+
+mod blocks;
+mod cache;
+mod fresh;
+mod lookup;
+mod room;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use freshet_core::ObjectId;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+pub(super) use self::blocks::Address;
+use self::cache::Cache;
+use self::fresh::Fresh;
+use self::room::ReadingRoom;
+use super::{Index, Table, Written};
+use crate::Bucket;
+
+/// Each takes a connection. Many more crowd out the log's PUTs, time out, and reconnect in a storm.
+const PARALLEL_GETS: usize = 256;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CacheSizes {
+    pub index_bytes: usize,
+    pub block_bytes: usize,
+    /// For objects that this node has just written, which merges and readers want next.
+    pub fresh_bytes: usize,
+    /// For blocks that readers are waiting for.
+    pub reading_bytes: usize,
+    /// What a merge fetches at once. It holds a few of these for each of its inputs.
+    pub window_bytes: usize,
+}
+
+pub struct Archive {
+    bucket: Bucket,
+    pub(super) sizes: CacheSizes,
+    indexes: Cache<Arc<Index>>,
+    blocks: Arc<Cache<Bytes>>,
+    fresh: Mutex<Fresh>,
+    /// A block has been asked for, or an object written, since the last rest.
+    in_use: AtomicBool,
+    gets: Arc<Semaphore>,
+    pub(super) reading: ReadingRoom,
+}
+
+impl Archive {
+    pub fn new(bucket: Bucket, sizes: CacheSizes) -> Self {
+        let (indexes, blocks) =
+            (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
+        let gets = Arc::new(Semaphore::new(PARALLEL_GETS));
+        let reading = ReadingRoom::new(sizes.reading_bytes);
+        let (fresh, in_use) = Default::default();
+        Self { bucket, sizes, indexes, blocks, fresh, in_use, gets, reading }
+    }
+
+    pub fn bucket(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.indexes.bytes() + self.blocks.bytes() + self.fresh.lock().bytes() as u64
+    }
+
+    /// Lets go of all but the filters, if nothing has been used since the last call.
+    pub fn rest(&self) {
+        if !self.in_use.swap(false, Relaxed) {
+            self.blocks.clear();
+            *self.fresh.lock() = Fresh::default();
+        }
+    }
+
+    /// Keeps at hand what this node has just written.
+    pub fn admit(&self, written: &Written) {
+        self.keep(written, 0, &written.object);
+    }
+
+    /// The same, but for the records.
+    pub fn admit_directory(&self, written: &Written) {
+        let origin = written.table.offset + u64::from(written.table.directory);
+        self.keep(written, origin, &Bytes::copy_from_slice(&written.object[origin as usize..]));
+    }
+
+    fn keep(&self, Written { table, index, .. }: &Written, origin: u64, bytes: &Bytes) {
+        self.in_use.store(true, Relaxed);
+        self.indexes.insert(table.place(), table.index.raw_bytes, index.clone());
+        self.fresh.lock().insert(table.object, origin, bytes, self.sizes.fresh_bytes);
+    }
+
+    /// Lets go of all that is cached of these tables, but for objects that are still `in_use`.
+    /// Left to be evicted, their blocks would fill the cache however little is being read.
+    pub fn forget<'a>(
+        &self,
+        tables: impl IntoIterator<Item = &'a Table>,
+        in_use: impl Fn(ObjectId) -> bool,
+    ) {
+        let mut ends = BTreeMap::new();
+        for table in tables {
+            self.indexes.remove(table.place());
+            if !in_use(table.object) {
+                self.fresh.lock().remove(table.object);
+            }
+            let Range { start, end } = table.locate(0..table.bytes());
+            ends.insert((table.object, start), (table.object, end));
+        }
+        self.blocks
+            .retain(|place| ends.range(..=place).next_back().is_none_or(|(_, end)| end <= place));
+    }
+
+    /// A part of an object that this node wrote not long ago.
+    pub(super) fn fresh(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        self.fresh.lock().get(object, range)
+    }
+}
