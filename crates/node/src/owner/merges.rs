@@ -20,8 +20,7 @@ use super::Owner;
 use super::holdings::Holding;
 
 const PARALLEL_MERGES: usize = 6;
-/// Those whose size follows the shard's, and not the load. They tend to fall due together, and each
-/// holds up to a table in memory.
+/// Those whose size follows the shard's, and not the load. Each holds up to a table in memory.
 const PARALLEL_LARGE_MERGES: usize = 2;
 const RETRY_DAMAGED_AFTER: Duration = Duration::from_secs(60);
 
@@ -31,6 +30,17 @@ struct Claim {
     range: HashRange,
     through: Moment,
     large: bool,
+    from_oldest: bool,
+}
+
+impl Claim {
+    /// Shards that were last rewritten together fall due together, but can as well go in turn.
+    fn fits_beside(&self, running: &[Self]) -> bool {
+        let mut large = running.iter().filter(|other| self.large && other.large);
+        running.len() < PARALLEL_MERGES
+            && large.clone().count() < PARALLEL_LARGE_MERGES
+            && !large.any(|other| self.from_oldest && other.from_oldest)
+    }
 }
 
 impl Owner {
@@ -60,9 +70,7 @@ impl Owner {
             due.sort_by_key(|(holding, _)| std::cmp::Reverse(holding.manifest.runs.len()));
             for (holding, runs) in due {
                 let claim = self.claim(holding, runs.clone());
-                let large = claims.iter().filter(|claim| claim.large).count();
-                if claims.len() < PARALLEL_MERGES && (!claim.large || large < PARALLEL_LARGE_MERGES)
-                {
+                if claim.fits_beside(&claims) {
                     claims.push(claim);
                     let merge = self.merge(holding.clone(), runs);
                     running.push(async move { (claim, merge.await) });
@@ -84,11 +92,16 @@ impl Owner {
     }
 
     fn claim(&self, holding: &Holding, runs: Range<usize>) -> Claim {
-        let inputs = &holding.manifest.runs[runs];
+        let (from_oldest, inputs) = (runs.start == 0, &holding.manifest.runs[runs]);
         let merged = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
         let bytes: u64 = merged.map(Table::bytes).sum();
         let large = bytes > self.base.config.sizes().object_bytes as u64 / 8;
-        Claim { range: holding.range(), through: inputs[inputs.len() - 1].rank(), large }
+        Claim {
+            range: holding.range(),
+            through: inputs[inputs.len() - 1].rank(),
+            large,
+            from_oldest,
+        }
     }
 
     /// Fails only on damage.

@@ -28,8 +28,10 @@ pub(super) struct Spill {
 }
 
 pub(super) struct Spilled {
-    pub stream: Stream,
+    /// Where all of the stream's records are now, in order.
+    pub extents: Vec<Extent>,
     pub created: Vec<String>,
+    pub retired: Vec<String>,
 }
 
 /// Drops the extents that nobody can read. If the stream needs a new object, says which of
@@ -74,45 +76,41 @@ impl Spill {
 
     pub async fn run(mut self) -> Result<Spilled, ReadError> {
         let sources = std::mem::take(&mut self.stream.sources);
-        let (moving, mut placed): (Vec<_>, Vec<_>) =
-            sources.into_iter().partition(|s| self.moves(s));
-        let (mut created, kept) = (Vec::new(), self.stream.head.kept());
-        let mut blocks = RecordBlocks::new(self.sizes.stream_block_bytes);
+        let (moving, staying): (Vec<_>, Vec<_>) = sources.into_iter().partition(|s| self.moves(s));
+        let mut spilled = Spilled {
+            extents: staying.into_iter().map(|source| source.extent).collect(),
+            created: Vec::new(),
+            retired: self.rewritten.iter().map(|&object| self.key(object)).collect(),
+        };
+        let (kept, empty) =
+            (self.stream.head.kept(), || RecordBlocks::new(self.sizes.stream_block_bytes));
+        let mut blocks = empty();
         let mut loads = load(&self.bucket, self.stream.hash, self.stream.head.id, moving);
         while let Some((extent, block)) = loads.try_next().await? {
             copy(&extent, &block, &kept, &mut blocks)?;
             if blocks.bytes() >= self.sizes.object_bytes {
-                let full = std::mem::replace(
-                    &mut blocks,
-                    RecordBlocks::new(self.sizes.stream_block_bytes),
-                );
-                created.push(self.upload(full, &mut placed).await);
+                self.upload(std::mem::replace(&mut blocks, empty()), &mut spilled).await;
             }
         }
-        drop(loads);
         if blocks.bytes() > 0 {
-            created.push(self.upload(blocks, &mut placed).await);
+            self.upload(blocks, &mut spilled).await;
         }
-
-        placed.sort_by_key(|source| source.extent.records.start);
-        let retired: Vec<_> = self.rewritten.iter().map(|&object| self.key(object)).collect();
-        self.stream.superseded.extend(retired);
-        Ok(Spilled { stream: Stream { sources: placed, ..self.stream }, created })
+        spilled.extents.sort_by_key(|extent| extent.records.start);
+        Ok(spilled)
     }
 
     fn key(&self, object: ObjectId) -> String {
         keys::stream_object(self.stream.hash, self.stream.head.id, object)
     }
 
-    async fn upload(&self, blocks: RecordBlocks, placed: &mut Vec<Source>) -> String {
+    async fn upload(&self, blocks: RecordBlocks, spilled: &mut Spilled) {
         let (bytes, extents) = blocks.finish();
         let object =
             self.bucket.upload(&self.lease, |object| self.key(object), &[bytes.into()]).await;
         self.bucket.host().note(Event::StreamObjectWritten);
-        let source =
-            |extent| Source { extent: Extent { object: Some(object), ..extent }, block: None };
-        placed.extend(extents.into_iter().map(source));
-        self.key(object)
+        let placed = |extent| Extent { object: Some(object), ..extent };
+        spilled.extents.extend(extents.into_iter().map(placed));
+        spilled.created.push(self.key(object));
     }
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_core::stream::Head;
 use freshet_core::{HashRange, Moment, NameHash, ObjectId, StreamId, Timestamp, codec};
 
-use super::{BlockRef, Index, RecordBlocks, Row, Table};
+use super::{BlockRef, Extent, Index, RecordBlocks, Row, Table};
 
 /// The sizes that blocks and objects are filled to.
 #[derive(Clone, Copy, Debug)]
@@ -74,7 +74,8 @@ impl TableWriter {
         self.records.bytes() + self.names.len() + self.heads.len() >= self.sizes.object_bytes
     }
 
-    pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &Head) {
+    /// Returns the number of its row.
+    pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &Head) -> usize {
         let (name_start, head_start) = (self.names.len(), self.heads.len());
         self.names.push_str(name);
         codec::encode(head, &mut self.heads);
@@ -88,6 +89,14 @@ impl TableWriter {
         // A fork may have gone unannounced at any time.
         let doubted = head.costly_anchors().next().map(|_| Timestamp(0));
         self.expires = self.expires.into_iter().chain(head.lapses()).chain(doubted).min();
+        self.rows.len() - 1
+    }
+
+    /// Tells a row that was ended without records where they are, in stream objects.
+    pub fn place(&mut self, row: usize, extents: Vec<Extent>) {
+        extents.into_iter().for_each(|extent| self.records.refer(extent));
+        let before = std::mem::replace(&mut self.rows[row].extents, self.records.end_stream());
+        assert!(before.is_empty());
     }
 
     /// The table's bytes, and its description as if it were alone in an object yet to be named.

@@ -1,0 +1,172 @@
+//! Writing a merge's streams into tables, while the large ones go to objects of their own.
+
+use std::collections::VecDeque;
+use std::slice;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::stream::Origin;
+use freshet_core::{Moment, Timestamp};
+use freshet_host::{Lane, Task};
+
+use super::spill::{self, Spill, Spilled};
+use super::{Merge, Merged};
+use crate::run::{Run, Stream, Table, TableWriter, Written};
+use crate::{ReadError, keys};
+
+/// Together they also move no more than one object's worth.
+const PARALLEL_SPILLS: usize = 64;
+/// The rest are found by the next merge.
+const MOST_EXPIRED: usize = 1 << 20;
+
+pub(super) struct Output<'a> {
+    merge: &'a Merge,
+    now: Timestamp,
+    writer: TableWriter,
+    /// Oldest first.
+    spills: VecDeque<Spilling>,
+    forgotten: Moment,
+    merged: Merged,
+}
+
+/// The stream has its row already, so that those after it need not wait in memory for the upload.
+struct Spilling {
+    row: usize,
+    bytes: usize,
+    task: Task<Result<Spilled, ReadError>>,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(merge: &'a Merge) -> Self {
+        Self {
+            merge,
+            now: merge.archive.bucket().host().wall(),
+            writer: TableWriter::new(merge.sizes),
+            spills: VecDeque::new(),
+            forgotten: merge.inputs[0].tables()[0].forgotten,
+            merged: Merged::default(),
+        }
+    }
+
+    pub async fn add(&mut self, mut stream: Stream) -> Result<(), ReadError> {
+        self.merged.retired.append(&mut stream.superseded);
+        if self.merge.from_oldest {
+            // No older run is left for a tombstone to hide.
+            if let Origin::Deleted { cleared } = stream.head.origin {
+                self.forgotten = self.forgotten.max(cleared);
+                return Ok(());
+            }
+            self.note_what_is_due(&stream);
+        }
+        if self.writer.is_empty() {
+            self.make_room();
+        }
+        match spill::plan(self.merge, &mut stream) {
+            None => self.copy(stream)?,
+            Some(rewritten) => {
+                let row = self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
+                self.start(row, Spill::new(self.merge, stream, rewritten)).await?;
+            }
+        }
+        if self.writer.is_full() {
+            self.end_table().await?;
+        }
+        Ok(())
+    }
+
+    fn note_what_is_due(&mut self, Stream { name, head, .. }: &Stream) {
+        let Merged { expired, reviews, .. } = &mut self.merged;
+        let has_lapsed = head.lapses().is_some_and(|deadline| deadline <= self.now);
+        if has_lapsed && expired.len() < MOST_EXPIRED {
+            expired.push(name.clone());
+        }
+        let anchors = head.costly_anchors().take(MOST_EXPIRED - reviews.len());
+        reviews.extend(anchors.map(|(id, anchor)| anchor.review(name, id)));
+    }
+
+    /// All at once, since growing would copy the table and leave as much again with the allocator.
+    fn make_room(&mut self) {
+        let Merge { inputs, range, sizes, .. } = self.merge;
+        let input_bytes: u64 = inputs.iter().map(|run| run.bytes_in(*range)).sum();
+        let bytes = sizes.object_bytes.min(input_bytes as usize);
+        self.writer.records.reserve(bytes + bytes / 16);
+    }
+
+    fn copy(&mut self, stream: Stream) -> Result<(), ReadError> {
+        let kept = stream.head.kept();
+        for source in stream.sources {
+            match &source.block {
+                Some(block) => {
+                    spill::copy(&source.extent, &block.raw()?, &kept, &mut self.writer.records)?;
+                }
+                None => self.writer.records.refer(source.extent),
+            }
+        }
+        self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
+        Ok(())
+    }
+
+    async fn start(&mut self, row: usize, spill: Spill) -> Result<(), ReadError> {
+        let (merge, bytes) = (self.merge, spill.bytes());
+        self.await_spills(|spills| {
+            let under_way: usize = spills.iter().map(|spill| spill.bytes).sum();
+            spills.len() < PARALLEL_SPILLS && under_way < merge.sizes.object_bytes
+        })
+        .await?;
+        let task = merge.archive.bucket().host().spawn(Lane::Spare, spill.run());
+        self.spills.push_back(Spilling { row, bytes, task });
+        Ok(())
+    }
+
+    /// Finishes the rows of the oldest spills, until the rest are `few_enough` or none.
+    async fn await_spills(
+        &mut self,
+        few_enough: impl Fn(&VecDeque<Spilling>) -> bool,
+    ) -> Result<(), ReadError> {
+        while !few_enough(&self.spills)
+            && let Some(Spilling { row, task, .. }) = self.spills.pop_front()
+        {
+            let Spilled { extents, created, retired } = task.await?;
+            self.writer.place(row, extents);
+            self.merged.created.extend(created);
+            self.merged.retired.extend(retired);
+        }
+        Ok(())
+    }
+
+    async fn end_table(&mut self) -> Result<(), ReadError> {
+        self.await_spills(VecDeque::is_empty).await?;
+        let Merge { archive, lease, range, inputs, .. } = self.merge;
+        let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.merge.sizes));
+        let (bytes, table, index) =
+            writer.finish(*range, inputs[inputs.len() - 1].rank(), self.now);
+        let object = Bytes::from(bytes.into_boxed_slice());
+        let id = archive.bucket().upload(lease, keys::run_object, slice::from_ref(&object)).await;
+        let written =
+            Written { table: Table { object: id, ..table }, index: Arc::new(index), object };
+        // Only records of the last minutes are worth keeping: their number follows the load, and
+        // not the shard's size.
+        if inputs.iter().all(|run| run.tables()[0].in_checkpoint) {
+            archive.admit(&written);
+        } else {
+            archive.admit_directory(&written);
+        }
+        self.merged.created.push(written.table.object_key());
+        self.merged.tables.push(written.table);
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Merged, ReadError> {
+        // A run that holds nothing still has a table, to remember what has been forgotten.
+        if !self.writer.is_empty() || self.merged.tables.is_empty() {
+            self.end_table().await?;
+        }
+        let inputs = self.merge.inputs.iter().flat_map(Run::tables);
+        let obsoletes = inputs.filter_map(|table| table.obsoletes).min();
+        for table in &mut self.merged.tables {
+            table.obsoletes = obsoletes.filter(|_| !self.merge.from_oldest);
+            table.forgotten = self.forgotten;
+        }
+        Ok(self.merged)
+    }
+}
