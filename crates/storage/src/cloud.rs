@@ -19,6 +19,8 @@ use tokio::runtime::Handle;
 
 use crate::{Listed, Put, Store, StoreError};
 
+const LONGEST_REQUEST: Duration = Duration::from_secs(600);
+
 pub struct Cloud {
     objects: Arc<dyn ObjectStore>,
     lists_in_order: bool,
@@ -94,8 +96,6 @@ impl Cloud {
         task.await.map_err(|error| StoreError::Failed(error.to_string()))?.map_err(Into::into)
     }
 }
-
-const LONGEST_REQUEST: Duration = Duration::from_secs(600);
 
 impl From<object_store::Error> for StoreError {
     fn from(error: object_store::Error) -> Self {

@@ -30,7 +30,7 @@ impl<'a> Piece<'a> {
 }
 
 /// The spans of an extent. They share the memory of `block`.
-pub fn decode_spans(extent: &Extent, block: &Bytes) -> Result<Vec<Span>, DecodeError> {
+pub(crate) fn decode_spans(extent: &Extent, block: &Bytes) -> Result<Vec<Span>, DecodeError> {
     let mut rest = Piece::of_extent(extent, block)?.bytes;
     let (mut spans, mut first) = (Vec::new(), extent.records.start);
     while !rest.is_empty() {
@@ -52,12 +52,14 @@ pub(crate) struct RecordBlocks {
     first_open: usize,
     /// The extents from here on are the current stream's.
     first_own: usize,
+    /// Taken by the extents of records that are elsewhere.
+    reference_bytes: usize,
 }
 
 impl RecordBlocks {
     pub fn new(block_bytes: usize) -> Self {
         let (stored, open, extents) = Default::default();
-        Self { block_bytes, stored, open, extents, first_open: 0, first_own: 0 }
+        Self { block_bytes, stored, open, extents, first_open: 0, first_own: 0, reference_bytes: 0 }
     }
 
     pub fn reserve(&mut self, stored_bytes: usize) {
@@ -65,7 +67,7 @@ impl RecordBlocks {
     }
 
     pub fn bytes(&self) -> usize {
-        self.stored.len() + self.open.len()
+        self.stored.len() + self.open.len() + self.reference_bytes
     }
 
     pub fn add(&mut self, piece: Piece) {
@@ -93,6 +95,7 @@ impl RecordBlocks {
     /// Lists records that stay where they are, in a stream object.
     pub fn refer(&mut self, extent: Extent) {
         assert!(extent.object.is_some());
+        self.reference_bytes += size_of::<Extent>();
         self.extents.push(extent);
     }
 

@@ -141,3 +141,19 @@ impl TableWriter {
         (bytes, table, index)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_fills_up_even_if_all_its_records_are_in_stream_objects() {
+        let mut writer = TableWriter::new(Sizes { object_bytes: 10_000, ..Sizes::default() });
+        let row = writer.end_stream("long", NameHash(1), &Head::default());
+        assert!(!writer.is_full());
+        let (records, latest, block, within) = Default::default();
+        let extent = Extent { records, latest, object: Some(ObjectId::default()), block, within };
+        writer.place(row, vec![extent; 1000]);
+        assert!(writer.is_full());
+    }
+}

@@ -8,7 +8,7 @@ mod seal;
 mod slot;
 mod window;
 
-pub use object::{Contents, SlotObject, decode_batch, encode_batch};
+pub use object::{Contents, SlotObject, encode_batch};
 pub use seal::Inquest;
 pub use slot::{Landing, write_slot};
 pub use window::Window;

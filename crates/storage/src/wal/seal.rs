@@ -11,7 +11,7 @@ use freshet_host::{Backoff, Event};
 use futures::future::{join, join_all, select};
 use futures::{StreamExt, stream};
 
-use super::{Contents, decode_batch};
+use super::object::{Contents, decode_batch};
 use crate::bucket::READS_BEFORE_DAMAGE;
 use crate::keys::{self, Log};
 use crate::{Bucket, Put};

@@ -82,7 +82,7 @@ impl Archive {
     }
 
     /// The same, but for the records.
-    pub fn admit_directory(&self, written: &Written) {
+    pub(crate) fn admit_directory(&self, written: &Written) {
         let origin = written.table.offset + u64::from(written.table.directory);
         self.keep(written, origin, &Bytes::copy_from_slice(&written.object[origin as usize..]));
     }
