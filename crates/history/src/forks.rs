@@ -112,8 +112,7 @@ pub struct Vacancies<'a>(HashMap<&'a str, Later<&'a Operation>>);
 impl<'a> Vacancies<'a> {
     pub fn new(streams: &[Vec<&'a Operation>], forks: &Forks) -> Self {
         let is_vacancy = |op: &&Operation| {
-            matches!(op.reply, Reply::NotFound | Reply::Created(_))
-                && !matches!(op.request, Request::Tail { .. })
+            matches!(op.reply, Reply::NotFound | Reply::Created(_)) && !op.is_tail()
         };
         let sources = streams.iter().filter(|ops| forks.tried.contains_key(&*ops[0].stream));
         let vacancies = sources.map(|operations| {

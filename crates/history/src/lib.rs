@@ -1,8 +1,7 @@
 //! Checks what clients sent and got back against Freshet's five promises.
 //!
-//! It shares no code with the server. A history is a list of [`Operation`]s in any order, so the
-//! histories of several machines are merged by joining their lines of JSON. It must hold every
-//! change that was ever sent to its streams; reads may be left out.
+//! It shares no code with the server. A history is a list of [`Operation`]s in any order, all timed
+//! by one clock. It must hold every change that was ever sent to its streams; reads may be left out.
 //!
 //! [`check`] finds what no timing could excuse, and [`check_timing`] measures the two time bounds.
 //! Neither searches for an order of events: unique records and sequence numbers give it away, so

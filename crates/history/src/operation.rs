@@ -137,10 +137,18 @@ pub struct View {
 }
 
 impl Operation {
-    /// Allows for a client whose clock may be off by `error`.
-    pub fn blur(&mut self, error: Micros) {
-        self.start = self.start.saturating_sub(error);
-        self.end = self.end.saturating_add(error);
+    /// Whether the reply was an answer at all, even if a refusal.
+    pub fn is_served(&self) -> bool {
+        !matches!(self.reply, Reply::Unavailable | Reply::Unknown)
+    }
+
+    /// Whether it asks once, and changes nothing.
+    pub fn is_read(&self) -> bool {
+        matches!(self.request, Request::Read { .. } | Request::Inspect)
+    }
+
+    pub fn is_tail(&self) -> bool {
+        matches!(self.request, Request::Tail { .. })
     }
 
     /// The records that the request brought.
@@ -204,10 +212,6 @@ impl Operation {
             self.reply,
             NotFound | Gone | Conflict(_) | ProducerGap { .. } | Rejected | Unavailable
         )
-    }
-
-    pub(crate) fn is_served(&self) -> bool {
-        !matches!(self.reply, Reply::Unavailable | Reply::Unknown)
     }
 
     /// The last moment at which the request can have taken effect.

@@ -39,9 +39,8 @@ pub fn check_timing(
             }
         }
         // That reads are served does not show that changes would be.
-        let calls = operations.iter().filter(|op| !matches!(op.request, Request::Tail { .. }));
-        let (reads, changes): (Vec<_>, Vec<_>) =
-            calls.partition(|op| matches!(op.request, Request::Read { .. } | Request::Inspect));
+        let calls = operations.iter().filter(|op| !op.is_tail());
+        let (reads, changes): (Vec<_>, Vec<_>) = calls.partition(|op| op.is_read());
         let outages = outages(&reads).into_iter().chain(outages(&changes));
         if let Some((wait, evidence)) = longest(outages, available) {
             timing.longest_outage = timing.longest_outage.max(wait);

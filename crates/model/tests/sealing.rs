@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::thread::available_parallelism;
 
-use freshet_model::{Design, NO_FALSE_DAMAGE, NOTHING_BEYOND_THE_END, NOTHING_LOST};
+use freshet_model::{
+    Design, FENCES_STAY_HIGHEST, NO_FALSE_DAMAGE, NOTHING_BEYOND_THE_END, NOTHING_LOST,
+};
 use stateright::{Checker, HasDiscoveries, Model};
 
 fn holds(design: Design) {
@@ -55,6 +57,7 @@ fn a_writer_that_does_not_read_back_acknowledges_what_is_not_there() {
 #[test]
 fn collecting_any_of_the_fences_lets_the_writer_go_on() {
     for kept in [0, 1] {
+        breaks(FENCES_STAY_HIGHEST, Design { kept, ..sound() });
         breaks(NOTHING_BEYOND_THE_END, Design { kept, ..sound() });
     }
 }

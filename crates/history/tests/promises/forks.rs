@@ -97,3 +97,14 @@ fn a_fork_that_was_refused_is_never_born() {
     let refused = source().on("f", fork("s", None), Reply::Unavailable);
     refused.on("f", READ, stream(5, &[])).breaks(P3, "nothing had created");
 }
+
+#[test]
+fn only_a_fork_inherits_and_only_what_an_ancestor_was_sent() {
+    let plain = forked().on("f", Request::Delete, Reply::Deleted);
+    let plain = plain.on("f", create(Expiry::Never), born(6, 0));
+    plain.on("f", READ, stream(6, &[1])).breaks(P2, "no fork has inherited");
+
+    let circle = Script::default().on("f", fork("g", None), Reply::Unknown);
+    let circle = circle.on("g", fork("f", None), Reply::Unknown);
+    circle.on("f", READ, stream(5, &[9])).breaks(P2, "no ancestor");
+}

@@ -87,6 +87,22 @@ fn only_a_client_may_carry_an_append_into_the_next_stream() {
 }
 
 #[test]
+fn an_append_is_in_no_more_streams_than_it_was_sent_to() {
+    let sent = |script: Script| script.then(produce(0, 7), Reply::Unknown);
+    let script = sent(sent(Script::created())).then(READ, stream(1, &[7]));
+    let script = created_again(script).then(READ, stream(2, &[7]));
+    script.passes();
+    created_again(script).then(READ, stream(3, &[7])).breaks(P5, "more streams");
+}
+
+#[test]
+fn a_tail_stays_with_its_stream() {
+    let tail = || Request::Tail { reader: 1, from: Some(0) };
+    let script = created_again(Script::created().then(tail(), stream(1, &[])));
+    script.then(tail(), stream(2, &[])).breaks(P2, "changed streams");
+}
+
+#[test]
 fn a_closed_stream_stays_closed() {
     let close = Request::Append(Append { close: true, ..Append::default() });
     let closed = |closed| Reply::Found(View { closed: Some(closed), ..tail(1) });

@@ -128,6 +128,7 @@ fn a_history_survives_being_written_as_lines_and_shuffled() {
     let script = with_one_record().then(READ, records(0, &[]));
     let lines = script.0.iter().rev().map(|op| serde_json::to_string(op).unwrap());
     let read: Vec<Operation> = lines.map(|line| serde_json::from_str(&line).unwrap()).collect();
+    script.breaks(P3, "acknowledged record");
     assert_eq!(check(&read), check(&script.0));
 }
 
@@ -141,4 +142,14 @@ fn one_stale_read_is_found_among_a_million_operations() {
         script = script.during(at + 20..at + 30, Request::Read { from: Some(seq) }, read);
     }
     script.breaks(P3, "acknowledged record");
+}
+
+#[test]
+fn an_answer_must_fit_its_request_and_itself() {
+    Script::created().then(append(&[7]), ack(0..2)).breaks(P1, "more or fewer numbers");
+    with_one_record().then(Request::Inspect, records(0, &[7])).breaks(P2, "unasked");
+    let script = Script::created().then(append(&[7, 8]), Reply::Unknown);
+    script.then(READ, records(0, &[8])).breaks(P2, "lost its first records");
+    let beyond = Reply::Records { start: 0, marks: vec![7], view: tail(0) };
+    Script::created().then(append(&[7]), Reply::Unknown).then(READ, beyond).breaks(P2, "past the");
 }

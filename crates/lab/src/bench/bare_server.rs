@@ -1,7 +1,9 @@
 //! The least that a server on Freshet's HTTP stack can do for an append: take it in, hold it for
 //! as long as a write-ahead object takes, and answer. `bench cpu` compares a node with this.
 
-use std::{pin::pin, process::Stdio, time::Duration};
+use std::pin::pin;
+use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -9,13 +11,13 @@ use freshet_http::Turns;
 use futures::FutureExt;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
-use hyper::{body::Incoming, service::service_fn};
-use hyper_util::{rt::TokioIo, server::conn::auto};
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    net::TcpListener,
-    process::{Child, Command},
-};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::process::{Child, Command};
 
 const HOLD: Duration = Duration::from_millis(85);
 

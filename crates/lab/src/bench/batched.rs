@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use freshet_client::{Client, ContentType, Expiry, ProducerConfig, Receipt, Seq};
-use tokio::{sync::mpsc, time::Instant};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
 
-use super::{options::Timing, process, storage::Shelf, target::Target};
+use super::options::Timing;
+use super::storage::Shelf;
+use super::target::Target;
+use crate::procfs;
 
 /// The nodes' CPU-seconds for a million records. The streams take turns, so that with enough of
 /// them each record is an append of its own.
@@ -34,7 +38,7 @@ pub async fn cpu_s_per_million(
                 }
                 sent = due;
             }
-            anyhow::Ok((sent, process::cpu_time(&target.pids)?))
+            anyhow::Ok((sent, procfs::cpu_time(&target.pids)?))
         };
         let before = produce_until(timing.warm_up).await?;
         let after = produce_until(timing.warm_up + timing.duration).await?;

@@ -7,18 +7,15 @@
 use anyhow::Context;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::Deserialize;
 use serde_json::json;
 
-use super::{
-    bare_server::BareServer,
-    batched,
-    measure::measure,
-    options::Timing,
-    print_figures,
-    report::figures,
-    target::{OwnCluster, Target},
-};
+use super::bare_server::BareServer;
+use super::batched;
+use super::figures::{figures, print_figures};
+use super::measure::measure;
+use super::options::Timing;
+use super::target::{OwnCluster, Target};
+use crate::cluster::Admin;
 use crate::load::{Plan, Workload};
 
 #[derive(Args, Debug)]
@@ -89,15 +86,10 @@ async fn compare(cluster: &Target, options: &CpuOptions) -> anyhow::Result<()> {
 
 /// Sends each stream's appends to the node that is `distance` past its owner.
 async fn routed(cluster: &Target, plan: Plan, distance: usize) -> anyhow::Result<Plan> {
-    #[derive(Deserialize)]
-    struct Owner {
-        url: Option<String>,
-    }
-    let client = reqwest::Client::builder().no_proxy().build()?;
+    let admin = Admin::new()?;
     let entry_node = async |stream| {
         let name = plan.stream_name(stream);
-        let answer = client.get(format!("{}/owner/{name}", cluster.admin_urls[0])).send().await?;
-        let Owner { url } = answer.error_for_status()?.json().await?;
+        let url = admin.owner_url(&cluster.admin_urls[0], &name).await?;
         let owner = cluster.urls.iter().position(|node| Some(node) == url.as_ref());
         anyhow::Ok(owner.with_context(|| format!("{name} is owned by {url:?}"))? + distance)
     };

@@ -5,13 +5,11 @@ use std::time::Duration;
 use clap::Args;
 use serde_json::json;
 
-use super::{
-    Output,
-    measure::measure,
-    options::{LoadOptions, Timing},
-    report::figures,
-    target::Target,
-};
+use super::Output;
+use super::figures::figures;
+use super::measure::measure;
+use super::options::{LoadOptions, Timing};
+use super::target::Target;
 use crate::load::{Crowd, Load, Plan, Workload};
 
 #[derive(Args, Debug)]

@@ -1,17 +1,15 @@
-//! One measured run of a load. Every benchmark is made of these.
+//! One load from its start to its end, with what the nodes and the store used for it.
 
 use std::time::SystemTime;
 
 use anyhow::Context;
 
-use super::{
-    options::Timing,
-    process,
-    report::{NodeUse, Report},
-    store_meter::StoreMeter,
-    target::Target,
-};
+use super::options::Timing;
+use super::report::{NodeUse, Report};
+use super::store_meter::StoreMeter;
+use super::target::Target;
 use crate::load::{Load, Plan, Share};
+use crate::procfs;
 
 /// Runs a load to its end. Wrong answers are in the report, and are not an error here.
 pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Result<Report> {
@@ -36,7 +34,7 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
     load.begin();
     load.run_for(timing.warm_up).await;
 
-    let cpu_before = process::cpu_time(&target.pids);
+    let cpu_before = procfs::cpu_time(&target.pids);
     load.measure();
     let period = load.run_for(timing.duration);
     let store = match store_meter {
@@ -48,7 +46,7 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
     };
     // A node that was killed on the way leaves these figures unknown, and the run still counts.
     let nodes = cpu_before.and_then(|before| {
-        let cpu_s = process::cpu_time(&target.pids)?.saturating_sub(before).as_secs_f64();
+        let cpu_s = procfs::cpu_time(&target.pids)?.saturating_sub(before).as_secs_f64();
         Ok(NodeUse { cpu_s, resident_bytes: target.resident_bytes()? })
     });
     let nodes = nodes.ok().filter(|_| !target.pids.is_empty() && share == Share::WHOLE);

@@ -4,45 +4,45 @@ mod bare_server;
 mod batched;
 mod cpu;
 mod fanout;
+mod figures;
 mod measure;
 mod options;
-pub(crate) mod process;
 mod report;
 mod scale;
 mod storage;
 mod store_meter;
 mod target;
 
-use std::{fs, path::PathBuf};
+use std::fs;
+use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use serde_json::{Map, Value};
+use serde_json::Value;
 
-use self::{
-    cpu::CpuOptions,
-    fanout::CrowdOptions,
-    options::LoadOptions,
-    report::Report,
-    scale::ScaleOptions,
-    storage::{bulk, idle, replay, soak},
-    target::{Target, TargetOptions},
-};
+use self::cpu::CpuOptions;
+use self::fanout::CrowdOptions;
+use self::figures::{Figures, print_figures};
+use self::options::LoadOptions;
+use self::report::Report;
+use self::scale::ScaleOptions;
+use self::storage::{bulk, idle, replay, soak};
+use self::target::{Target, TargetOptions};
 use crate::load::Workload;
 
 /// Each benchmark checks every answer, and fails on a wrong one.
 #[derive(Debug, Subcommand)]
 pub enum Bench {
     /// Single appends to long-lived streams, with tailers
-    Steady(Run),
+    Steady(Setup),
     /// Streams that are created, tailed, written in bursts, closed and replayed
-    Conversations(Run),
+    Conversations(Setup),
     /// Nothing but new streams, at --rate a second
-    Creates(Run),
+    Creates(Setup),
     /// The steady load, with and without a crowd of readers on one more stream
     Fanout {
         #[command(flatten)]
-        run: Run,
+        setup: Setup,
         #[command(flatten)]
         crowd: CrowdOptions,
     },
@@ -80,7 +80,7 @@ pub enum Bench {
 
 /// A load, where to send it, and how to report on it.
 #[derive(Args, Debug)]
-pub struct Run {
+pub struct Setup {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -103,10 +103,10 @@ pub struct Output {
 impl Bench {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Steady(run) => run.once(Workload::Steady).await,
-            Self::Conversations(run) => run.once(Workload::Conversations).await,
-            Self::Creates(run) => run.once(Workload::Creates).await,
-            Self::Fanout { run: Run { output, target, load }, crowd } => {
+            Self::Steady(setup) => setup.run(Workload::Steady).await,
+            Self::Conversations(setup) => setup.run(Workload::Conversations).await,
+            Self::Creates(setup) => setup.run(Workload::Creates).await,
+            Self::Fanout { setup: Setup { output, target, load }, crowd } => {
                 target.with(async |target| fanout::run(target, &load, &crowd, &output).await).await
             }
             Self::Cpu(options) => cpu::run(options).await,
@@ -125,18 +125,18 @@ impl Bench {
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,
             Self::Soak(options) => soak::run(options).await,
-            Self::Merge { files, output } => output.publish(&merge(&files)?, Map::new()),
+            Self::Merge { files, output } => output.publish(&merge(&files)?, Figures::new()),
             Self::BareServer => bare_server::serve().await,
         }
     }
 }
 
-impl Run {
-    async fn once(self, workload: Workload) -> anyhow::Result<()> {
+impl Setup {
+    async fn run(self, workload: Workload) -> anyhow::Result<()> {
         let Self { output, target, load } = self;
         let run = async |target: &Target| {
             let plan = load.plan(workload, target.urls.len());
-            output.publish(&measure::measure(target, plan, load.timing).await?, Map::new())
+            output.publish(&measure::measure(target, plan, load.timing).await?, Figures::new())
         };
         target.with(run).await
     }
@@ -144,7 +144,7 @@ impl Run {
 
 impl Output {
     /// Prints a report and some further figures, and then fails if an answer was wrong.
-    fn publish(&self, report: &Report, mut further: Map<String, Value>) -> anyhow::Result<()> {
+    fn publish(&self, report: &Report, mut further: Figures) -> anyhow::Result<()> {
         print!("{report}");
         print_figures(&further);
         if let Some(file) = &self.save {
@@ -156,18 +156,6 @@ impl Output {
             println!("{}", Value::from(further));
         }
         report.tally.verdict()
-    }
-}
-
-fn print_figures(figures: &Map<String, Value>) {
-    for (name, value) in figures {
-        let shown = match value {
-            Value::Number(number) if number.is_f64() => format!("{:.2}", number.as_f64().unwrap()),
-            Value::Object(_) | Value::Null => continue,
-            Value::Array(list) if list.iter().any(Value::is_object) => continue,
-            _ => value.to_string(),
-        };
-        println!("{:<40}{shown}", name.replace('_', " "));
     }
 }
 

@@ -1,10 +1,11 @@
-//! A run's figures, for people and as JSON.
+//! What was measured of one load, for people and as figures.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
+use serde_json::json;
 
+use super::figures::{Figures, figures};
 use super::store_meter::StoreUse;
 use crate::load::{Latencies, Tally};
 
@@ -76,7 +77,7 @@ impl Report {
     }
 
     /// The figures by name. What was not measured is null or absent.
-    pub fn json(&self) -> Map<String, Value> {
+    pub fn json(&self) -> Figures {
         let (tally, store) = (&self.tally, self.store.as_ref());
         let timeline = tally.timeline.iter().map(|(unix_second, second)| {
             json!({
@@ -114,10 +115,6 @@ impl Report {
         }
         figures
     }
-}
-
-pub fn figures<const N: usize>(named: [(&str, Value); N]) -> Map<String, Value> {
-    named.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
 }
 
 impl fmt::Display for Report {

@@ -1,18 +1,16 @@
 //! Counts the nodes' requests to the stand-in store, and times bare PUTs to it in the meantime.
 
-use std::{
-    fmt,
-    time::{Duration, Instant},
-};
+use std::fmt;
+use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream::FuturesUnordered};
-use object_store::{ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use object_store::aws::AmazonS3;
+use object_store::{ObjectStoreExt, PutPayload, RetryConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    load::Latencies,
-    store::{Stats, StoreControl, client_builder},
-};
+use crate::load::Latencies;
+use crate::store::{Stats, StoreControl, client_builder};
 
 /// A thousand samples in ten seconds, of which ten lie beyond the p99.
 const PROBE_EVERY: Duration = Duration::from_millis(10);

@@ -1,15 +1,14 @@
 //! The cluster under test: one that the benchmark starts, or one that is already running.
 
-use std::{fs, path::PathBuf};
+use std::fs;
+use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
 
-use super::process;
-use crate::{
-    cluster::{Cluster, ClusterOptions, State, StoreChoice},
-    store::Conditions,
-};
+use crate::cluster::{Cluster, ClusterOptions, State, StoreChoice};
+use crate::procfs;
+use crate::store::Conditions;
 
 const OWN_CLUSTER_ONLY: [&str; 6] =
     ["nodes", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "node_flags"];
@@ -110,7 +109,7 @@ impl OwnCluster {
 
 impl Target {
     pub fn resident_bytes(&self) -> anyhow::Result<Vec<u64>> {
-        self.pids.iter().copied().map(process::resident_bytes).collect()
+        self.pids.iter().copied().map(procfs::resident_bytes).collect()
     }
 }
 

@@ -1,21 +1,18 @@
 //! Holds the clients' testimony against the promises, and measures what each fault cost.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_history::{self as history, Micros, OUTAGE_LIMIT, Operation, Reply, Request};
 
-use super::clients::{Attempt, Testimony};
+use super::clients::{Attempt, Testimony, is_cold};
 use super::report::{Phase, Report};
-use super::story::{QUIET, Story, Stretch, overlap, without};
+use super::story::{QUIET, SECOND, Story, Stretch, overlap, without};
+use super::waits::wait;
 use crate::load::Latencies;
 
-pub const SECOND: Micros = 1_000_000;
 /// A stream counts as touched for this long after its new owner has first answered.
 const AFTERMATH: Micros = 2 * SECOND;
-/// A client that comes back within this time has not stopped asking.
-const BREATHER: Micros = SECOND / 5;
 /// A second with fewer appends than this has no 99th percentile to speak of.
 const FEWEST_SAMPLES: u64 = 100;
 
@@ -32,7 +29,7 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
     let onsets = Vec::from_iter(story.excused.iter().map(|it| it.start..it.start));
     let (mut timed, mut untouched) = (Vec::new(), Vec::new());
     let (mut longest_outage, mut longest_wait, mut slowest_delivery) = (0, 0, 0);
-    for attempts in by_stream(attempts) {
+    for attempts in testimony.by_stream() {
         let handoffs = handoffs(&attempts);
         let through_well = attempts.iter().filter(|attempt| !is_through_hurt(attempt, &story));
         let ops = Vec::from_iter(through_well.map(|attempt| attempt.op.clone()));
@@ -45,7 +42,7 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
         let spans = ops.iter().filter(|op| is_measured(op)).map(|op| op.start..op.end);
         let touches = || handoffs.iter().chain(&onsets);
         untouched.extend(spans.filter(|span| !touches().any(|it| overlap(it, span))));
-        timed.extend(ops.into_iter().filter(|op| !matches!(op.request, Request::Tail { .. })));
+        timed.extend(ops.into_iter().filter(|op| !op.is_tail()));
     }
     timed.sort_by_key(|op| op.start);
     untouched.sort_by_key(|span| span.start);
@@ -62,7 +59,7 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
             start_s: seconds(stretch.start),
             is_excused: story.excused.iter().any(|it| it.contains(&stretch.start)),
             unavailable_s: seconds(outage),
-            failed_requests: ops.iter().filter(|op| has_failed(op)).count(),
+            failed_requests: ops.iter().filter(|op| !op.is_served()).count(),
             untouched_p99_ms: p99_ms(appends),
             untouched_worst_second_p99_ms: worst_second_p99_ms(appends, stretch.start),
         }
@@ -90,32 +87,6 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
     }
 }
 
-/// An `outage` that begins with a failed request lasts until another is served, though nobody may
-/// have asked for up to 2 s. Sentries never stop asking. Of other streams, this counts each request,
-/// and each bout of them: a stream may be refused again and again while its shard's sentry is served.
-fn wait(ops: &[Operation], outage: Micros, available: &[Stretch]) -> Micros {
-    if ops.first().is_some_and(|op| op.stream.contains("-sentry-")) {
-        return outage;
-    }
-    let is_call = |op: &&Operation| !matches!(op.request, Request::Tail { .. });
-    let mut calls = Vec::from_iter(ops.iter().filter(is_call).cloned());
-    let is_read = |op: &Operation| matches!(op.request, Request::Read { .. } | Request::Inspect);
-    calls.sort_by_key(|op| (is_read(op), op.start));
-    let (changes, reads) = calls.split_at(calls.partition_point(|op| !is_read(op)));
-    let parts = calls.chunks(1).chain(bouts(changes)).chain(bouts(reads));
-    let waits = parts.map(|part| history::check_timing(part, &[], available).longest_outage);
-    waits.max().unwrap_or(0).min(outage)
-}
-
-/// Cuts `calls`, which are in the order of their starts, wherever nobody was asking.
-fn bouts(calls: &[Operation]) -> impl Iterator<Item = &[Operation]> {
-    let mut asked_until = 0;
-    calls.chunk_by(move |one, next| {
-        asked_until = one.end.max(asked_until);
-        next.start <= asked_until + BREATHER
-    })
-}
-
 /// What is wrong although it breaks none of the five promises.
 fn other_failures(testimony: &Testimony, story: &Story, run: &Stretch) -> Vec<String> {
     let mut failures = [&story.failures[..], &testimony.wrongs].concat();
@@ -130,23 +101,11 @@ fn other_failures(testimony: &Testimony, story: &Story, run: &Stretch) -> Vec<St
         let errors = seen.filter(|it| match it.op.request {
             // A tail's own leaving is written down as unknown.
             Request::Tail { .. } => it.op.reply == Reply::Unavailable,
-            _ => has_failed(&it.op),
+            _ => !it.op.is_served(),
         });
         failures.extend(errors.map(|attempt| format!("a client saw an error: {attempt:?}")));
     }
     failures
-}
-
-pub fn by_stream(attempts: &[Attempt]) -> impl Iterator<Item = Vec<&Attempt>> {
-    let mut streams = HashMap::<&Arc<str>, Vec<_>>::new();
-    attempts
-        .iter()
-        .for_each(|attempt| streams.entry(&attempt.op.stream).or_default().push(attempt));
-    streams.into_values()
-}
-
-pub fn has_failed(op: &Operation) -> bool {
-    matches!(op.reply, Reply::Unavailable | Reply::Unknown)
 }
 
 fn is_through_hurt(Attempt { op, via }: &Attempt, story: &Story) -> bool {
@@ -155,7 +114,7 @@ fn is_through_hurt(Attempt { op, via }: &Attempt, story: &Story) -> bool {
 
 /// Waking a cold stream takes a read from the store, and would drown out all else.
 fn is_measured(op: &Operation) -> bool {
-    matches!(op.request, Request::Append(_)) && !op.stream.contains("-cold-")
+    matches!(op.request, Request::Append(_)) && !is_cold(&op.stream)
 }
 
 /// When the stream's owner was failing or changing, as the stream epochs in the answers show.
@@ -195,34 +154,4 @@ fn worst_second_p99_ms(spans: &[Stretch], origin: Micros) -> Option<f64> {
 
 fn seconds(time: Micros) -> f64 {
     (time / 1000) as f64 / 1000.0
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The outage of a stream whose requests take 10 ms and fail, but for the last, and its wait.
-    fn figures(starts_ms: impl IntoIterator<Item = Micros>) -> (Micros, Micros) {
-        let mut ops = Vec::from_iter(starts_ms.into_iter().map(|ms| Operation {
-            stream: "chaos-cold-1".into(),
-            start: ms * 1000,
-            end: (ms + 10) * 1000,
-            request: Request::Delete,
-            reply: Reply::Unavailable,
-        }));
-        ops.last_mut().unwrap().reply = Reply::Deleted;
-        let available = std::slice::from_ref(&(0..Micros::MAX));
-        let outage = history::check_timing(&ops, &[], available).longest_outage;
-        (outage / 1000, wait(&ops, outage, available) / 1000)
-    }
-
-    #[test]
-    fn a_client_that_is_refused_promptly_again_and_again_has_waited_all_that_time() {
-        assert_eq!(figures((0..=6000).step_by(60)), (6010, 6010));
-    }
-
-    #[test]
-    fn time_in_which_nobody_asks_is_an_outage_but_no_wait() {
-        assert_eq!(figures([0, 1900]), (1910, 10));
-    }
 }

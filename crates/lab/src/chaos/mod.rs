@@ -9,6 +9,7 @@ mod report;
 mod scenarios;
 mod story;
 mod trial;
+mod waits;
 mod watch;
 
 use std::path::PathBuf;

@@ -7,6 +7,8 @@ use freshet_history::Micros;
 
 pub type Stretch = Range<Micros>;
 
+pub const SECOND: Micros = 1_000_000;
+
 /// The name of the first phase, against which the others are measured.
 pub const QUIET: &str = "quiet";
 

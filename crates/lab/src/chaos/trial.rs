@@ -1,26 +1,22 @@
 //! A cluster under load, which notes down each harm that a scenario does to it.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{BufWriter, Write};
-use std::path::Path;
+use std::fs;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use freshet_history::Micros;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::Size;
-use super::clients::{Clients, Mix, Testimony};
+use super::clients::{Clients, Mix};
 use super::judge::judge;
 use super::report::Report;
 use super::story::{QUIET, Story};
 use crate::cluster::{Cluster, ClusterOptions, ClusterView, Direction, Link};
 use crate::store::{self, StoreControl};
-
-const HOPELESS: Duration = Duration::from_secs(120);
 
 pub struct Trial {
     pub size: Size,
@@ -67,12 +63,12 @@ impl Trial {
         sleep(self.size.seconds(3, 10)).await;
     }
 
-    /// Suspends the promises about time, until [`Self::insist`].
+    /// Suspends the promises about time, until [`Self::end_excuse`].
     pub fn excuse(&mut self) {
         self.story.excused.push(self.clients.now()..Micros::MAX);
     }
 
-    pub fn insist(&mut self) {
+    pub fn end_excuse(&mut self) {
         let now = self.clients.now();
         self.story.excused.iter_mut().for_each(|excused| excused.end = excused.end.min(now));
     }
@@ -86,6 +82,14 @@ impl Trial {
         }
     }
 
+    pub async fn hurt_all(&mut self, harm: Harm) -> Result<()> {
+        for node in self.nodes() {
+            self.hurt(node, harm).await?;
+        }
+        Ok(())
+    }
+
+    /// For a harm that will come about by itself, so that it is mended like any other.
     pub fn count_as_hurt(&mut self, node: usize, harm: Harm) {
         let place = self.harms.get(&node).map_or(self.story.hurt.len(), |&(_, place)| place);
         if self.harms.insert(node, (harm, place)).is_none() {
@@ -175,8 +179,7 @@ impl Trial {
         if report.has_passed() {
             self.cluster.stop().await?;
         } else {
-            let file = self.cluster.log_dir().join("history.jsonl");
-            save(&testimony, &file)?;
+            testimony.save(&self.cluster.log_dir().join("history.jsonl"))?;
             eprintln!("The logs and the history are in {}.", self.cluster.log_dir().display());
         }
         Ok(report)
@@ -189,28 +192,4 @@ async fn verify(cluster: &Cluster, is_damaged: bool) -> Result<()> {
     ensure!(found.clean || is_damaged, "`freshet verify` found {:?}", found.problems);
     ensure!(!found.clean || !is_damaged, "`freshet verify` overlooked the damage");
     Ok(())
-}
-
-pub fn save(testimony: &Testimony, path: &Path) -> Result<()> {
-    let mut file = BufWriter::new(File::create(path)?);
-    for attempt in &testimony.attempts {
-        serde_json::to_writer(&mut file, attempt)?;
-        writeln!(file)?;
-    }
-    Ok(file.flush()?)
-}
-
-/// Looks again and again, and quickly, until there is something to find.
-pub async fn wait_for<T>(
-    what: &str,
-    mut look: impl AsyncFnMut() -> Result<Option<T>>,
-) -> Result<T> {
-    let deadline = Instant::now() + HOPELESS;
-    while Instant::now() < deadline {
-        if let Some(found) = look().await? {
-            return Ok(found);
-        }
-        sleep(Duration::from_millis(5)).await;
-    }
-    Err(anyhow!("waited {HOPELESS:?} in vain for {what}"))
 }

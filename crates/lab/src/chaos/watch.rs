@@ -10,11 +10,11 @@ use anyhow::Result;
 use freshet_history::{Micros, Reply, Request};
 use tokio::time::sleep;
 
-use super::clients::{Attempt, Clients, Mix};
-use super::judge::{SECOND, by_stream, has_failed, judge};
+use super::Size;
+use super::clients::{Attempt, Clients, Mix, Testimony};
+use super::judge::judge;
 use super::report::Report;
-use super::story::{QUIET, Story, Stretch};
-use super::{Size, trial};
+use super::story::{QUIET, SECOND, Story, Stretch};
 
 /// The report has a line for each stretch of this length.
 const PHASE: Duration = Duration::from_secs(10);
@@ -65,24 +65,24 @@ impl Watch {
 
         let end = clients.now();
         let testimony = clients.finish().await;
-        story.hurt = hurt_nodes(&testimony.attempts);
+        story.hurt = hurt_nodes(&testimony);
         let hurt = story.hurt.iter().map(|(_, stretch)| stretch.end - stretch.start);
         story.figures.insert("node_seconds_seen_hurt", hurt.sum::<Micros>() as f64 / 1e6);
-        self.history.map(|path| trial::save(&testimony, &path)).transpose()?;
+        self.history.map(|path| testimony.save(&path)).transpose()?;
         Ok(judge("watch", &testimony, story, end))
     }
 }
 
-fn hurt_nodes(attempts: &[Attempt]) -> Vec<(usize, Stretch)> {
+fn hurt_nodes(testimony: &Testimony) -> Vec<(usize, Stretch)> {
     let mut hurt = Vec::new();
-    for mut appends in by_stream(attempts) {
+    for mut appends in testimony.by_stream() {
         appends.retain(|it| matches!(it.op.request, Request::Append(_)));
         appends.sort_by_key(|it| it.op.start);
         // The soonest acknowledgement of an append that was sent later.
         let mut relief = Micros::MAX;
         for Attempt { op, via } in appends.into_iter().rev() {
             let is_overtaken = relief.saturating_add(SECOND) < op.end;
-            if is_overtaken || has_failed(op) && relief < op.start + SECOND {
+            if is_overtaken || !op.is_served() && relief < op.start + SECOND {
                 hurt.push((*via, op.start.saturating_sub(SECOND)..op.end));
             } else if matches!(op.reply, Reply::Appended { .. }) {
                 relief = relief.min(op.end);

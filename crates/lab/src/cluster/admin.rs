@@ -23,7 +23,6 @@ pub struct ClusterView {
 pub struct NodeView {
     pub epoch: u64,
     pub url: String,
-    pub peer_address: String,
     pub sealed: bool,
     pub shards: usize,
 }
@@ -67,6 +66,15 @@ impl Admin {
 
     pub async fn view(&self, admin_url: &str) -> Result<ClusterView> {
         self.get(admin_url, "/cluster").await
+    }
+
+    /// Where clients reach the stream's owner, if it has one.
+    pub async fn owner_url(&self, admin_url: &str, stream: &str) -> Result<Option<String>> {
+        #[derive(Deserialize)]
+        struct Owner {
+            url: Option<String>,
+        }
+        Ok(self.get::<Owner>(admin_url, &format!("/owner/{stream}")).await?.url)
     }
 
     pub async fn get<T: DeserializeOwned>(&self, admin_url: &str, path: &str) -> Result<T> {

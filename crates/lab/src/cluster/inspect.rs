@@ -46,13 +46,8 @@ impl Cluster {
 
     /// The node that owns a stream, as the first node that is awake sees it.
     pub async fn owner(&self, stream: &str) -> Result<usize> {
-        #[derive(Deserialize)]
-        struct Owner {
-            url: Option<String>,
-        }
         let awake = self.nodes.iter().find(|node| node.is_awake()).context("no node is awake")?;
-        let Owner { url } =
-            self.admin.get(&awake.state().admin_url, &format!("/owner/{stream}")).await?;
+        let url = self.admin.owner_url(&awake.state().admin_url, stream).await?;
         let owner = self.nodes.iter().position(|node| Some(node.state().url) == url);
         owner.with_context(|| format!("{stream} is owned by {url:?}"))
     }
@@ -73,10 +68,7 @@ impl Cluster {
             .args(["verify", "--json", "--sql", &self.sql.url()])
             .args(["--store", &format!("s3://{}", store::BUCKET)])
             .env_clear()
-            .env("AWS_ENDPOINT_URL", format!("http://{}", self.store.address()))
-            .env("AWS_ACCESS_KEY_ID", store::ACCESS_KEY)
-            .env("AWS_SECRET_ACCESS_KEY", store::SECRET_KEY)
-            .env("AWS_REGION", store::REGION)
+            .envs(store::client_env(self.store.address()))
             .kill_on_drop(true)
             .output()
             .await?;

@@ -1,7 +1,8 @@
-//! A whole cluster of real processes on loopback, and the ways to hurt it.
+//! A whole cluster of real processes on loopback, from its start to its end.
 
 mod admin;
 mod balancer;
+mod harm;
 mod inspect;
 mod logs;
 mod network;
@@ -13,30 +14,30 @@ mod proxy;
 mod sql;
 mod state;
 mod store_server;
-mod wait;
+pub(crate) mod wait;
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 
-use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
-use nix::sys::signal::Signal;
-
+pub(crate) use admin::Admin;
 pub use admin::{ClusterView, NodeView, ShardView};
+use anyhow::{Context, Result};
+use balancer::Balancer;
+use futures::future::try_join_all;
 pub use inspect::{Gauges, Verification};
+use logs::Logs;
+use network::Network;
 pub use network::{Direction, Link};
+use nix::sys::signal::Signal;
+use node::Node;
 pub use sql::{Backup, Postgres};
 pub use state::{NodeState, State};
 pub use store_server::StoreChoice;
-
-use crate::store::StoreControl;
-use admin::Admin;
-use balancer::Balancer;
-use logs::Logs;
-use network::Network;
-use node::Node;
 use store_server::StoreServer;
 use wait::Patience;
+
+use crate::store::StoreControl;
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -142,42 +143,9 @@ impl Cluster {
         self.admin.view(&self.nodes[node].state().admin_url).await
     }
 
-    /// kill -9. Returns when the process is gone.
-    pub async fn kill(&mut self, node: usize) -> Result<()> {
-        self.nodes[node].end(Some(Signal::SIGKILL)).await.map(drop).with_context(about(node))
-    }
-
-    /// kill -9 of them all in one instant. The signals are sent before this first waits.
-    pub async fn kill_all(&mut self, nodes: &[usize]) -> Result<()> {
-        for &node in nodes {
-            self.nodes[node].signal(Signal::SIGKILL).with_context(about(node))?;
-        }
-        for &node in nodes {
-            self.wait_exit(node).await?;
-        }
-        Ok(())
-    }
-
-    /// SIGTERM. Returns when the node has handed over its shards and exited with success.
-    pub async fn terminate(&mut self, node: usize) -> Result<()> {
-        let status = self.nodes[node].end(Some(Signal::SIGTERM)).await.with_context(about(node))?;
-        ensure!(status.success(), "node {node} answered SIGTERM with {status}");
-        Ok(())
-    }
-
     /// Waits for a node that is expected to give up by itself.
     pub async fn wait_exit(&mut self, node: usize) -> Result<ExitStatus> {
         self.nodes[node].end(None).await.with_context(about(node))
-    }
-
-    /// SIGSTOP.
-    pub fn pause(&mut self, node: usize) -> Result<()> {
-        self.nodes[node].set_paused(true).with_context(about(node))
-    }
-
-    /// SIGCONT.
-    pub fn resume(&mut self, node: usize) -> Result<()> {
-        self.nodes[node].set_paused(false).with_context(about(node))
     }
 
     /// [`Self::spawn`], then [`Self::wait_ready`].
@@ -198,33 +166,14 @@ impl Cluster {
         self.nodes[node].wait_ready(&self.admin).await.with_context(about(node))
     }
 
-    /// Starts one more node, and returns its number when it is ready.
-    pub async fn add_node(&mut self) -> Result<usize> {
-        let node = self.spawn_new_node()?;
-        self.wait_ready(node).await?;
-        Ok(node)
-    }
-
-    /// Starts this many more together, and returns when all are ready.
-    pub async fn add_nodes(&mut self, count: usize) -> Result<()> {
-        for node in (0..count).map(|_| self.spawn_new_node()).collect::<Result<Vec<_>>>()? {
+    /// Starts this many more nodes together, and returns their numbers when all are ready.
+    pub async fn add_nodes(&mut self, count: usize) -> Result<Range<usize>> {
+        let added = self.nodes.len()..self.nodes.len() + count;
+        added.clone().try_for_each(|_| self.spawn_new_node())?;
+        for node in added.clone() {
             self.wait_ready(node).await?;
         }
-        Ok(())
-    }
-
-    /// Black-holes a link of `node`, on top of its other cuts.
-    pub fn cut(&self, node: usize, link: Link, direction: Direction) -> Result<()> {
-        let network = self.network.as_ref().context("the cluster was not started as cuttable")?;
-        network.cut(node, link, direction);
-        Ok(())
-    }
-
-    /// Ends every cut of `node`.
-    pub fn heal(&self, node: usize) {
-        if let Some(network) = &self.network {
-            network.heal(node);
-        }
+        Ok(added)
     }
 
     /// Waits until the nodes that are neither down, paused nor cut share all shards fairly.
@@ -267,7 +216,7 @@ impl Cluster {
         self.logs.dismiss();
     }
 
-    fn spawn_new_node(&mut self) -> Result<usize> {
+    fn spawn_new_node(&mut self) -> Result<()> {
         let number = self.nodes.len();
         let log = self.logs.file(&format!("node-{number}"));
         let node = Node::new(self.sql.address(), self.store.address(), self.network.as_ref(), log)?;
@@ -275,8 +224,7 @@ impl Cluster {
             balancer.add(node.address());
         }
         self.nodes.push(node);
-        self.nodes[number].spawn(&self.node_flags, self.nice_nodes).with_context(about(number))?;
-        Ok(number)
+        self.nodes[number].spawn(&self.node_flags, self.nice_nodes).with_context(about(number))
     }
 }
 

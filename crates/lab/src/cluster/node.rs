@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
 use super::admin::Admin;
-use super::network::{Network, Routes};
+use super::network::{Network, Proxies};
 use super::port::Port;
 use super::process::{Launch, Process};
 use super::proxy::Proxy;
@@ -23,8 +23,8 @@ pub struct Node {
     client_port: Port,
     admin_port: Port,
     peer_port: Port,
-    /// The ways in and out through proxies, in a cluster whose links can be cut.
-    routes: Option<Routes>,
+    /// Only in a cluster whose links can be cut.
+    proxies: Option<Proxies>,
     sql: SocketAddr,
     store: SocketAddr,
     log: PathBuf,
@@ -48,9 +48,19 @@ impl Node {
     ) -> Result<Self> {
         let (client_port, admin_port, peer_port) = (Port::claim()?, Port::claim()?, Port::claim()?);
         let attach = |it: &Network| it.attach(admin_port.url(), peer_port.address(), sql, store);
-        let routes = network.map(attach).transpose()?;
-        let (sql, store) = routes.as_ref().map_or((sql, store), |it| (it.sql(), it.store()));
-        Ok(Self { life: None, pid: 0, client_port, admin_port, peer_port, routes, sql, store, log })
+        let proxies = network.map(attach).transpose()?;
+        let (sql, store) = proxies.as_ref().map_or((sql, store), |it| (it.sql(), it.store()));
+        Ok(Self {
+            life: None,
+            pid: 0,
+            client_port,
+            admin_port,
+            peer_port,
+            proxies,
+            sql,
+            store,
+            log,
+        })
     }
 
     pub fn state(&self) -> NodeState {
@@ -74,7 +84,7 @@ impl Node {
     /// Starts a process in a new, empty directory.
     pub fn spawn(&mut self, flags: &[String], nice: bool) -> Result<()> {
         let dir = TempDir::with_prefix("freshet-node-")?;
-        let peer_proxy = self.routes.as_ref().map(Routes::open_to_peers).transpose()?;
+        let peer_proxy = self.proxies.as_ref().map(Proxies::open_to_peers).transpose()?;
         let launch = if nice { Launch::nice } else { Launch::new };
         let process = launch(&programs::freshet()?)
             .args(["serve", "--sql", &sql::url(self.sql)])
@@ -85,10 +95,7 @@ impl Node {
             .args(peer_proxy.iter().flat_map(|it| ["--advertise".into(), it.address().to_string()]))
             .args(flags)
             .without_env("AWS_")
-            .env("AWS_ENDPOINT_URL", &format!("http://{}", self.store))
-            .env("AWS_ACCESS_KEY_ID", store::ACCESS_KEY)
-            .env("AWS_SECRET_ACCESS_KEY", store::SECRET_KEY)
-            .env("AWS_REGION", store::REGION)
+            .envs(store::client_env(self.store))
             .spawn(dir.path(), &self.log)?;
         self.pid = process.pid();
         self.life = Some(Life { process, paused: false, peer_proxy, _dir: dir });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Error, Result};
+use anyhow::{Error, Result, anyhow};
 use tokio::time::{Instant, sleep};
 
 /// Ends a wait that is hopeless. It measures nothing, so it is generous.
@@ -25,4 +25,19 @@ impl Patience {
         sleep(Duration::from_millis(25)).await;
         Ok(())
     }
+}
+
+/// Looks again and again, and quickly, until there is something to find.
+pub async fn wait_for<T>(
+    what: &str,
+    mut look: impl AsyncFnMut() -> Result<Option<T>>,
+) -> Result<T> {
+    let deadline = Instant::now() + LIMIT;
+    while Instant::now() < deadline {
+        if let Some(found) = look().await? {
+            return Ok(found);
+        }
+        sleep(Duration::from_millis(5)).await;
+    }
+    Err(anyhow!("waited {LIMIT:?} in vain for {what}"))
 }

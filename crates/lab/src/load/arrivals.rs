@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::SmallRng};
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
 use super::{Plan, Share, Workload};

@@ -4,10 +4,14 @@
 use std::future::poll_fn;
 
 use bytes::Bytes;
-use futures::{FutureExt, future::LocalBoxFuture};
-use http::{Request, Response, Uri, header::HOST, uri::Authority, uri::Scheme};
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use http::header::HOST;
+use http::uri::{Authority, Scheme};
+use http::{Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
-use hyper::{body::Incoming, client::conn::http1};
+use hyper::body::Incoming;
+use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 

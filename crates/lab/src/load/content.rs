@@ -2,7 +2,8 @@
 //!
 //! A reader works out what it should have got, so nothing that was sent needs to be kept.
 
-use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, RngExt, SeedableRng};
 
 use super::Sizes;
 

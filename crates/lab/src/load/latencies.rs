@@ -1,6 +1,7 @@
 //! A histogram of durations that can be saved, and added to another.
 
-use std::{ops::AddAssign, time::Duration};
+use std::ops::AddAssign;
+use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@
 
 pub(crate) mod arrivals;
 mod channel;
-pub(crate) mod check;
+mod check;
 pub(crate) mod content;
 mod latencies;
 mod nodes;
@@ -19,34 +19,27 @@ mod stream;
 mod tally;
 mod worker;
 
-use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::{Duration, Instant, SystemTime},
-};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use http::{Uri, uri::Authority};
+use http::Uri;
+use http::uri::Authority;
 use tokio::sync::{Barrier, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-pub use self::{
-    content::Content,
-    latencies::Latencies,
-    plan::{Crowd, Http, Plan, Share, Sizes, Workload},
-    protocol::Setback,
-    tally::{Second, Tally},
-};
-use self::{
-    script::{Part, Script},
-    stream::{CROWDED, Stream},
-    worker::Worker,
-};
+pub use self::content::Content;
+pub use self::latencies::Latencies;
+pub use self::plan::{Crowd, Http, Plan, Share, Sizes, Workload};
+pub use self::protocol::Setback;
+use self::script::{Part, Script};
+use self::stream::{CROWDED, Stream};
+pub use self::tally::{Second, Tally};
+use self::worker::Worker;
 
 /// What all the workers of a load share.
-struct Run {
+struct Shared {
     plan: Plan,
     addresses: watch::Sender<Vec<Authority>>,
     start: SetOnce<Instant>,
@@ -61,7 +54,7 @@ struct Run {
     origin: (Instant, SystemTime),
 }
 
-impl Run {
+impl Shared {
     fn measures(&self, due: Instant) -> bool {
         self.measured_from.get().is_some_and(|&from| due >= from)
     }
@@ -74,7 +67,7 @@ impl Run {
 
 /// A running load. Dropping it ends its workers.
 pub struct Load {
-    run: Arc<Run>,
+    shared: Arc<Shared>,
     tallies: Vec<oneshot::Receiver<Tally>>,
 }
 
@@ -83,7 +76,7 @@ impl Load {
     pub async fn prepare(plan: Plan, urls: &[String]) -> anyhow::Result<Self> {
         ensure!(plan.workers > 0 && plan.pipeline > 0, "a load needs a worker and a pipeline");
         let parts = parts(&plan);
-        let run = Arc::new(Run {
+        let shared = Arc::new(Shared {
             plan,
             addresses: watch::Sender::new(addresses(urls)?),
             start: SetOnce::new(),
@@ -94,7 +87,7 @@ impl Load {
             acknowledged: AtomicU64::new(0),
             origin: (Instant::now(), SystemTime::now()),
         });
-        let mut load = Self { run, tallies: Vec::new() };
+        let mut load = Self { shared, tallies: Vec::new() };
         let readiness: Vec<_> = parts.into_iter().map(|part| load.spawn_worker(part)).collect();
         for ready in readiness {
             if ready?.await.is_err() {
@@ -107,16 +100,16 @@ impl Load {
 
     fn spawn_worker(&mut self, part: Part) -> anyhow::Result<oneshot::Receiver<()>> {
         let ((ready, is_ready), (done, tally)) = (oneshot::channel(), oneshot::channel());
-        let run = self.run.clone();
+        let shared = self.shared.clone();
         std::thread::Builder::new().name("load".into()).spawn(move || {
             // However this thread ends, the others must not wait for it.
-            let leaving = run.failed.clone().drop_guard();
+            let leaving = shared.failed.clone().drop_guard();
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().build_local(Default::default());
             runtime.expect("a runtime for the worker").block_on(async {
-                let worker = Worker::start(run.clone());
+                let worker = Worker::start(shared.clone());
                 let script = Script::play(worker.clone(), part, || _ = ready.send(()));
-                run.failed.run_until_cancelled(script).await;
+                shared.failed.run_until_cancelled(script).await;
                 _ = done.send(std::mem::take(&mut *worker.tally()));
             });
             leaving.disarm();
@@ -127,40 +120,41 @@ impl Load {
 
     /// Starts the appends.
     pub fn begin(&self) {
-        _ = self.run.start.set(Instant::now());
+        _ = self.shared.start.set(Instant::now());
     }
 
     /// Ends the warm-up: appends that are due from now on count in the latencies.
     pub fn measure(&self) {
-        _ = self.run.measured_from.set(Instant::now());
+        _ = self.shared.measured_from.set(Instant::now());
     }
 
     /// Changes the nodes that new requests go to, as a load balancer would.
     pub fn route_to(&self, urls: &[String]) -> anyhow::Result<()> {
-        self.run.addresses.send_replace(addresses(urls)?);
+        self.shared.addresses.send_replace(addresses(urls)?);
         Ok(())
     }
 
     /// How many appends have been acknowledged so far.
     pub fn acknowledged(&self) -> u64 {
-        self.run.acknowledged.load(Ordering::Relaxed)
+        self.shared.acknowledged.load(Ordering::Relaxed)
     }
 
     /// Lets the load run for this long, or until an answer is wrong.
     pub async fn run_for(&self, duration: Duration) {
-        self.run.failed.run_until_cancelled(tokio::time::sleep(duration)).await;
+        self.shared.failed.run_until_cancelled(tokio::time::sleep(duration)).await;
     }
 
     /// Whether a wrong answer has ended the load. [`Self::finish`] says which.
     pub fn has_failed(&self) -> bool {
-        self.run.failed.is_cancelled()
+        self.shared.failed.is_cancelled()
     }
 
     /// Stops appending, waits until all is acknowledged and delivered, and reads every stream
     /// back. The tally's [verdict](Tally::verdict) says whether every answer was right.
     pub async fn finish(mut self) -> anyhow::Result<Tally> {
-        self.run.stopped.cancel();
-        let measured_for = self.run.measured_from.get().map(Instant::elapsed).unwrap_or_default();
+        self.shared.stopped.cancel();
+        let measured_for =
+            self.shared.measured_from.get().map(Instant::elapsed).unwrap_or_default();
         self.begin();
         let mut total = Tally { measured_for, ..Tally::default() };
         for tally in &mut self.tallies {
@@ -172,7 +166,7 @@ impl Load {
 
 impl Drop for Load {
     fn drop(&mut self) {
-        self.run.failed.cancel();
+        self.shared.failed.cancel();
     }
 }
 

@@ -3,24 +3,19 @@
 //! Requests have no timeouts. A node that falls silent is probed, and if the probe goes
 //! unanswered too, its connections are cut, which fails everything that was waiting on it.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::{Rc, Weak},
-    time::Duration,
-};
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderMap, Request, StatusCode, uri::Authority};
-use tokio::{
-    sync::Mutex,
-    task::{JoinSet, spawn_local},
-    time::{sleep, timeout},
-};
+use http::uri::Authority;
+use http::{HeaderMap, Request, StatusCode};
+use tokio::sync::Mutex;
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::{sleep, timeout};
 
-use super::{
-    Http, Setback,
-    channel::{self, Body, Channel},
-};
+use super::channel::{self, Body, Channel};
+use super::{Http, Setback};
 
 const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,6 +1,7 @@
 //! What a load is made of. Every quantity is for the whole load, over all of its shares.
 
-use std::{str::FromStr, sync::Arc};
+use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;

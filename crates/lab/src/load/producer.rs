@@ -1,29 +1,29 @@
 //! Writes a stream: creates it, pipelines its appends until each is acknowledged, and closes it.
 
-use std::{
-    collections::BTreeMap,
-    rc::Rc,
-    sync::{Arc, atomic::Ordering},
-    time::Instant,
-};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
 
-use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
 use http::Uri;
-use tokio::{task::spawn_local, time::sleep_until};
+use tokio::task::spawn_local;
+use tokio::time::sleep_until;
 
-use super::{
-    Setback, Workload,
-    check::Wrong,
-    protocol::{self, Failure},
-    stream::Stream,
-    worker::Worker,
-};
+use super::check::Wrong;
+use super::protocol::{self, Failure};
+use super::stream::Stream;
+use super::worker::Worker;
+use super::{Setback, Workload};
 
 pub async fn create(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
     let began = Instant::now();
     let create = async |node| worker.send(node, protocol::create(worker.uri(stream))).await;
     let reply = worker.insist("a create", stream.entry_node, create).await?;
-    if worker.run.measures(began) {
+    if worker.shared.measures(began) {
         worker.tally().create.record(began.elapsed());
     }
     match protocol::position(&reply)?.next {
@@ -125,12 +125,12 @@ async fn append(
     }
 
     let due = stream.ledger().acknowledge(counter, ack.stream_epoch);
-    worker.run.acknowledged.fetch_add(1, Ordering::Relaxed);
+    worker.shared.acknowledged.fetch_add(1, Ordering::Relaxed);
     let mut tally = worker.tally();
     tally.longest_unavailable = tally.longest_unavailable.max(now - first_sent);
-    if worker.run.measures(due) {
+    if worker.shared.measures(due) {
         tally.ack.record(now - due);
-        tally.second(worker.run.unix_second(due)).ack.record(now - due);
+        tally.second(worker.shared.unix_second(due)).ack.record(now - due);
     }
     Ok(())
 }

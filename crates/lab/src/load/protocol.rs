@@ -3,16 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{
-    HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri,
-    header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER},
-};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    check::{Ack, Position, Wrong},
-    nodes::Reply,
-};
+use super::check::{Ack, Position, Wrong};
+use super::nodes::Reply;
 
 const TEXT: HeaderValue = HeaderValue::from_static("text/plain");
 const OFFSET_PREFIX: &str = "0000000000000000_";

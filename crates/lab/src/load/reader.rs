@@ -1,17 +1,17 @@
 //! Reads a stream from its start and checks every byte, as a tailer or in a replay.
 
-use std::{rc::Rc, sync::Arc, time::Instant};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
 
 use http::Uri;
 use tokio::time::sleep;
 
-use super::{
-    check::{self, Known, Position, Wrong},
-    protocol::{self, Failure, Mode},
-    sse::Events,
-    stream::{CROWDED, Stream},
-    worker::Worker,
-};
+use super::check::{self, Known, Position, Wrong};
+use super::protocol::{self, Failure, Mode};
+use super::sse::Events;
+use super::stream::{CROWDED, Stream};
+use super::worker::Worker;
 
 pub struct Reader {
     worker: Rc<Worker>,
@@ -113,8 +113,8 @@ impl Reader {
 
     fn note_delivery(&self, record: u64, now: Instant) {
         let delivery = self.stream.ledger().deliver(record, now);
-        let (run, mut tally) = (&self.worker.run, self.worker.tally());
-        if !run.measures(delivery.due) {
+        let (shared, mut tally) = (&self.worker.shared, self.worker.tally());
+        if !shared.measures(delivery.due) {
             return;
         }
         let latency = now - delivery.due;
@@ -123,7 +123,7 @@ impl Reader {
             delivery.spread.into_iter().for_each(|spread| tally.crowd_spread.record(spread));
         } else {
             tally.delivery.record(latency);
-            tally.second(run.unix_second(delivery.due)).delivery.record(latency);
+            tally.second(shared.unix_second(delivery.due)).delivery.record(latency);
         }
     }
 }

@@ -5,29 +5,22 @@
 //! stream keeps its seat; a conversation hands it to a successor when it has run its length; in a
 //! load of creates, every arrival brings a successor.
 
-use std::{
-    cell::{Cell, RefCell},
-    ops::RangeInclusive,
-    rc::Rc,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::cell::{Cell, RefCell};
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use tokio::{
-    task::{JoinHandle, spawn_local},
-    time::{sleep, sleep_until, timeout},
-};
+use tokio::task::{JoinHandle, spawn_local};
+use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{
-    Crowd, Share, Workload,
-    arrivals::Arrivals,
-    check::Wrong,
-    producer,
-    reader::Reader,
-    stream::Stream,
-    worker::{PATIENCE, Worker},
-};
+use super::arrivals::Arrivals;
+use super::check::Wrong;
+use super::reader::Reader;
+use super::stream::Stream;
+use super::worker::{PATIENCE, Worker};
+use super::{Crowd, Share, Workload, producer};
 
 /// How many streams one worker opens or reads back at a time.
 const AT_ONCE: usize = 512;
@@ -61,7 +54,7 @@ impl Script {
     pub async fn play(worker: Rc<Worker>, part: Part, ready: impl FnOnce()) {
         let (seats, ended, successions_under_way) = Default::default();
         let script = Rc::new(Self { worker, seats, ended, successions_under_way });
-        let (plan, run) = (script.worker.plan(), &script.worker.run);
+        let (plan, shared) = (script.worker.plan(), &script.worker.shared);
         let arrivals = match part {
             Part::Streams(share) => {
                 let seats = stream::iter(share.of(plan.streams)).map(|rank| {
@@ -80,11 +73,11 @@ impl Script {
             }
         };
         ready();
-        let start = *run.start.wait().await;
-        run.stopped.run_until_cancelled(script.write(arrivals, start)).await;
-        run.stopped.cancelled().await;
+        let start = *shared.start.wait().await;
+        shared.stopped.run_until_cancelled(script.write(arrivals, start)).await;
+        shared.stopped.cancelled().await;
         // The crowd's readers must not leave while its writer may still make a record due.
-        run.all_stopped.wait().await;
+        shared.all_stopped.wait().await;
         script.settle().await;
         if plan.workload != Workload::Bare {
             script.read_back().await;
@@ -123,7 +116,7 @@ impl Script {
             } else {
                 tokio::task::consume_budget().await;
             }
-            if worker.run.measures(due) {
+            if worker.shared.measures(due) {
                 worker.tally().lag.record(due.elapsed());
             }
             let seat = &mut self.seats.borrow_mut()[burst.seat];

@@ -1,14 +1,14 @@
 //! The generator's own account of one stream: what is due, sent, acknowledged and delivered.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::{Plan, check::Known, content::Content};
+use super::Plan;
+use super::check::Known;
+use super::content::Content;
 
 /// The number of the stream that a crowd reads.
 pub const CROWDED: u64 = u64::MAX;

@@ -1,6 +1,8 @@
 //! What a load saw. The tallies of workers, and of machines, add up to that of the whole load.
 
-use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,39 +1,35 @@
 //! What the tasks on one of a load's threads have in common: connections, a tally, and the way
 //! to send a request.
 
-use std::{
-    cell::{RefCell, RefMut},
-    rc::Rc,
-    sync::Arc,
-    time::Duration,
-};
+use std::cell::{RefCell, RefMut};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Uri};
 use tokio::time::{sleep, timeout};
 
-use super::{
-    Plan, Run, Setback, Tally,
-    check::Wrong,
-    nodes::{Nodes, Reply},
-    protocol::{self, Failure},
-    stream::Stream,
-};
+use super::check::Wrong;
+use super::nodes::{Nodes, Reply};
+use super::protocol::{self, Failure};
+use super::stream::Stream;
+use super::{Plan, Setback, Shared, Tally};
 
 /// Three times what a handoff may take. Whatever makes no progress for this long is stuck.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Worker {
-    pub run: Arc<Run>,
+    pub shared: Arc<Shared>,
     pub nodes: Nodes,
     tally: RefCell<Tally>,
 }
 
 impl Worker {
-    /// Makes this thread's worker, whose nodes follow those of the run.
-    pub fn start(run: Arc<Run>) -> Rc<Self> {
-        let mut addresses = run.addresses.subscribe();
-        let worker = Rc::new(Self { run, nodes: Nodes::default(), tally: RefCell::default() });
+    /// Makes this thread's worker, whose nodes follow those of the load.
+    pub fn start(shared: Arc<Shared>) -> Rc<Self> {
+        let mut addresses = shared.addresses.subscribe();
+        let worker = Rc::new(Self { shared, nodes: Nodes::default(), tally: RefCell::default() });
         worker.nodes.replace(&addresses.borrow_and_update(), worker.plan().http);
         let follower = worker.clone();
         tokio::task::spawn_local(async move {
@@ -45,7 +41,7 @@ impl Worker {
     }
 
     pub fn plan(&self) -> &Plan {
-        &self.run.plan
+        &self.shared.plan
     }
 
     pub fn tally(&self) -> RefMut<'_, Tally> {
@@ -98,12 +94,12 @@ impl Worker {
             .map_err(|_| Wrong::Stuck(format!("{what} got no answer")))?
     }
 
-    /// Ends the run if the outcome of some work on a stream is a wrong answer.
+    /// Ends the load if the outcome of some work on a stream is a wrong answer.
     pub fn judge(&self, stream: &Stream, outcome: Result<(), Wrong>) {
         if let Err(wrong) = outcome {
             let name = self.plan().stream_name(stream.number);
             self.tally().note_wrong(format!("{name}: {wrong}"));
-            self.run.failed.cancel();
+            self.shared.failed.cancel();
         }
     }
 }

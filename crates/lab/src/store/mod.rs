@@ -18,15 +18,14 @@ use anyhow::{Context, Result};
 use axum::extract::Request;
 use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
+pub use conditions::{Conditions, Faults, Latency};
+pub use control::StoreControl;
 use http::StatusCode;
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use s3s::service::{S3Service, S3ServiceBuilder};
-use tokio::net::{TcpListener, TcpSocket};
-
-pub use conditions::{Conditions, Faults, Latency};
-pub use control::StoreControl;
 pub use stats::{PrefixStats, Stats};
+use tokio::net::{TcpListener, TcpSocket};
 
 /// The bucket and the credentials of every cluster that the lab starts.
 pub const BUCKET: &str = "freshet";
@@ -71,6 +70,16 @@ pub fn client_builder(url: &str) -> AmazonS3Builder {
         .with_region(REGION)
         .with_access_key_id(ACCESS_KEY)
         .with_secret_access_key(SECRET_KEY)
+}
+
+/// The same, as the environment of a `freshet` process.
+pub(crate) fn client_env(address: SocketAddr) -> [(&'static str, String); 4] {
+    [
+        ("AWS_ENDPOINT_URL", format!("http://{address}")),
+        ("AWS_ACCESS_KEY_ID", ACCESS_KEY.into()),
+        ("AWS_SECRET_ACCESS_KEY", SECRET_KEY.into()),
+        ("AWS_REGION", REGION.into()),
+    ]
 }
 
 /// Listens with a backlog that takes a burst of connections: one that is dropped costs a second.

@@ -9,15 +9,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::Args;
 use rand::seq::index::sample;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
 use self::roll_call::RollCall;
-use super::{print_figures, report::figures, target::OwnCluster};
-use crate::{
-    cluster::{Cluster, ClusterOptions, ClusterView},
-    load::{Load, Plan},
-};
+use super::figures::{Figures, figures, print_figures};
+use super::target::OwnCluster;
+use crate::cluster::{Cluster, ClusterOptions, ClusterView};
+use crate::load::{Load, Plan};
 
 /// The longest that a stream may be out of service.
 const PROMISE: Duration = Duration::from_secs(10);
@@ -52,22 +51,22 @@ pub async fn run(options: ScaleOptions) -> anyhow::Result<()> {
     // Otherwise PgBouncer's one thread would get no more of a busy machine than one node does.
     let empty = ClusterOptions { pgbouncer: true, nice_nodes: true, ..own.options(0) };
     let mut cluster = Cluster::start(empty).await?;
-    let mut trial = Trial { options: &options, cluster: &mut cluster, found: Map::new() };
-    let outcome = trial.run().await;
+    let mut drill = Drill { options: &options, cluster: &mut cluster, found: Figures::new() };
+    let outcome = drill.run().await;
     if options.json {
-        println!("{}", Value::from(trial.found));
+        println!("{}", Value::from(drill.found));
     }
     outcome?;
     cluster.stop().await
 }
 
-struct Trial<'a> {
+struct Drill<'a> {
     options: &'a ScaleOptions,
     cluster: &'a mut Cluster,
-    found: Map<String, Value>,
+    found: Figures,
 }
 
-impl Trial<'_> {
+impl Drill<'_> {
     async fn run(&mut self) -> anyhow::Result<()> {
         let (nodes, duration) = (usize::from(self.options.nodes), self.options.duration);
         let everyone = Vec::from_iter(0..nodes);
@@ -138,7 +137,7 @@ impl Trial<'_> {
         if self.options.freeze {
             victims.iter().try_for_each(|&node| self.cluster.pause(node))
         } else {
-            self.cluster.kill_all(victims).await
+            self.cluster.kill_together(victims).await
         }
     }
 
@@ -177,7 +176,7 @@ impl Trial<'_> {
     }
 
     /// Figures are shown as they come, since a run that fails has most need of them.
-    fn note(&mut self, mut figures: Map<String, Value>) {
+    fn note(&mut self, mut figures: Figures) {
         print_figures(&figures);
         self.found.append(&mut figures);
     }

@@ -1,16 +1,12 @@
 //! A stream in every shard that is about to be lost. A load's streams fall where they may, and are
 //! written when they happen to be; these are all written at the moment of the loss.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use freshet_core::{
-    StreamName,
-    batch::{Route, Routes},
-};
+use freshet_core::StreamName;
+use freshet_core::batch::{Route, Routes};
 use futures::future::try_join_all;
 use http::{Request, StatusCode};
 use tokio::time::{sleep, timeout};

@@ -2,11 +2,10 @@
 
 use serde_json::json;
 
-use super::{Figures, rig::Rig};
-use crate::{
-    bench::store_meter::{PROBE_PREFIX, Requests},
-    store::Stats,
-};
+use super::Figures;
+use super::rig::Rig;
+use crate::bench::store_meter::{PROBE_PREFIX, Requests};
+use crate::store::Stats;
 
 const GB: f64 = 1e9;
 const GB_PER_MONTH: f64 = 30_000.0;

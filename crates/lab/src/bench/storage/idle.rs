@@ -6,14 +6,13 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use freshet_client::{Expiry, Start};
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::index};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::index;
 
-use super::{
-    RigOptions, probe, progress,
-    rig::Rig,
-    shelf::{Shelf, write},
-    wait,
-};
+use super::rig::Rig;
+use super::shelf::{Shelf, write};
+use super::{RigOptions, probe, progress, wait};
 use crate::store::Stats;
 
 const CREATES_PER_BATCH: u64 = 3_000;

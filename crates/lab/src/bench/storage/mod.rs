@@ -1,4 +1,5 @@
-//! The benchmarks of what is kept: very many idle streams, one very long one, and a long run.
+//! The benchmarks of what is kept: very many streams, made in bulk or left idle, one very long one,
+//! and a long run.
 
 mod bill;
 pub mod bulk;
@@ -14,10 +15,9 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-pub use self::{rig::RigOptions, shelf::Shelf};
-
-/// Figures by name, in the form in which they are printed.
-type Figures = serde_json::Map<String, serde_json::Value>;
+pub use self::rig::RigOptions;
+pub use self::shelf::Shelf;
+use super::figures::Figures;
 
 /// Shows a phase of `steps` steps. Off a terminal, it only says that the phase has begun.
 fn progress(phase: &'static str, steps: u64) -> ProgressBar {

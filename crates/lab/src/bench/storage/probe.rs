@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use freshet_client::{ContentType, ProducerConfig};
-use futures::{TryStreamExt, stream::FuturesUnordered};
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep_until};
 

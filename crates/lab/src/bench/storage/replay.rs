@@ -11,11 +11,9 @@ use freshet_client::{
 };
 use futures::TryStreamExt;
 
-use super::{
-    RigOptions, probe, progress,
-    rig::Rig,
-    shelf::{Shelf, write},
-};
+use super::rig::Rig;
+use super::shelf::{Shelf, write};
+use super::{RigOptions, probe, progress};
 use crate::store::Stats;
 
 /// Enough to fill a producer's window.

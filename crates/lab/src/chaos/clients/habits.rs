@@ -1,7 +1,8 @@
 //! What the clients do, for as long as they are left running.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_history::{Append, Expiry, Mark, Reply, Request, Stamp};
@@ -64,7 +65,7 @@ impl Busy {
 }
 
 /// Requests arrive whether or not earlier ones were answered, and mostly for the first streams.
-pub async fn crowd(wire: Arc<Wire>, streams: Vec<Arc<Busy>>, seed: u64, requests_per_s: f64) {
+pub async fn traffic(wire: Arc<Wire>, streams: Vec<Arc<Busy>>, seed: u64, requests_per_s: f64) {
     let weights = (1..=streams.len()).map(|rank| (rank as f64).powf(-ZIPF_EXPONENT));
     let scale = requests_per_s / weights.clone().sum::<f64>();
     let begun = Instant::now();

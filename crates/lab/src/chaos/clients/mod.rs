@@ -3,10 +3,11 @@
 //! They judge nothing themselves. A benchmark's load must know each answer in advance and so cannot
 //! race, whereas these do, and leave it to the history checker to say what was possible.
 
+mod cold;
 mod dialect;
 mod habits;
-mod sleepers;
 mod tail;
+mod testimony;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -24,15 +25,26 @@ use futures::{StreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use self::cold::ColdStreams;
 use self::habits::Busy;
-use self::sleepers::Sleepers;
+pub use self::testimony::{Attempt, Testimony};
 use self::wire::Wire;
-pub use self::wire::{Attempt, Testimony};
 use crate::load::protocol::Mode;
 
 /// Ends a wait for a cluster that will never answer.
 const HOPELESS: Duration = Duration::from_secs(60);
 const STREAMS_AT_ONCE: usize = 256;
+/// Words in the streams' names, by which the judge knows how a stream was used.
+const COLD: &str = "cold";
+const SENTRY: &str = "sentry";
+
+pub fn is_cold(stream: &str) -> bool {
+    stream.rsplit('-').nth(1) == Some(COLD)
+}
+
+pub fn is_sentry(stream: &str) -> bool {
+    stream.rsplit('-').nth(1) == Some(SENTRY)
+}
 
 /// How many clients there are of each habit.
 #[derive(Clone, Copy, Debug)]
@@ -56,14 +68,14 @@ impl Clients {
     /// Creates the streams, under names that begin with `prefix`, and sets the clients going.
     pub async fn start(urls: &[String], prefix: &str, mix: Mix) -> Result<Self> {
         let wire = Wire::new(urls.to_vec())?;
-        let sleepers = Sleepers::create(&wire, urls, prefix, mix.cold_streams).await?;
+        let cold = ColdStreams::create(&wire, urls, prefix, mix.cold_streams).await?;
         let routes = Arc::new(routes(&wire, urls.len()).await?);
         let name =
             |kind: &str, number: usize| Arc::<str>::from(format!("{prefix}-{kind}-{number}"));
         let busy = Vec::from_iter((0..mix.busy_streams).map(|rank| Busy::new(name("busy", rank))));
         let sentries = Vec::from_iter((0..routes.shards.len()).filter_map(|shard| {
             let shard_of = |name: &str| routes.index_of(&StreamName::new(name).ok()?);
-            (0..).map(|number| name("sentry", number)).find(|name| shard_of(name) == Some(shard))
+            (0..).map(|number| name(SENTRY, number)).find(|name| shard_of(name) == Some(shard))
         }));
 
         let lasting = busy.iter().map(|stream| &stream.name).chain(&sentries);
@@ -73,9 +85,9 @@ impl Clients {
 
         let mut all = JoinSet::new();
         for (shard, sentry) in sentries.into_iter().enumerate() {
-            let (sleepers, every) = (sleepers.clone(), mix.probe_every);
+            let (cold, every) = (cold.clone(), mix.probe_every);
             all.spawn(habits::sentry(wire.clone(), sentry, every));
-            all.spawn(sleepers.prowl(wire.clone(), routes.clone(), shard, every * 2));
+            all.spawn(cold.wake(wire.clone(), routes.clone(), shard, every * 2));
         }
         let modes = [Mode::Sse, Mode::LongPoll].into_iter().cycle();
         for (stream, mode) in busy.iter().zip(modes).take(mix.tailers) {
@@ -84,7 +96,7 @@ impl Clients {
         for vandal in 0..mix.contested_names * 2 {
             all.spawn(habits::vandal(wire.clone(), name("contested", vandal / 2)));
         }
-        all.spawn(habits::crowd(wire.clone(), busy, rand::random(), mix.requests_per_s));
+        all.spawn(habits::traffic(wire.clone(), busy, rand::random(), mix.requests_per_s));
         Ok(Self { wire, habits: all })
     }
 

@@ -5,7 +5,8 @@
 
 use std::collections::LinkedList;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::dialect;
+use super::{Attempt, Testimony, dialect};
 
 /// For how long a client waits before it tries another node.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -29,24 +30,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_ERRANDS: usize = 100_000;
 /// Connections to each node over HTTP/2. One more share of the requests goes over HTTP/1.1.
 const MULTIPLEXED: usize = 15;
-
-/// An operation, and the node that it was sent to.
-#[derive(Clone, Debug, serde::Serialize)]
-pub struct Attempt {
-    #[serde(flatten)]
-    pub op: Operation,
-    pub via: usize,
-}
-
-/// All that the clients have to tell.
-#[derive(Default)]
-pub struct Testimony {
-    pub attempts: Vec<Attempt>,
-    /// When a node said that stored data is damaged, and in which words.
-    pub damage: Vec<(Micros, String)>,
-    /// Answers that the protocol has no place for, and streams that could not be read in the end.
-    pub wrongs: Vec<String>,
-}
 
 pub struct Wire {
     urls: Vec<String>,

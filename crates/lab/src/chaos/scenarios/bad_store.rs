@@ -47,7 +47,7 @@ pub async fn take_away(trial: &mut Trial, time: Duration) -> Result<()> {
     trial.store().set_faults(Faults { outage: true, ..Faults::default() }).await?;
     sleep(time).await;
     trial.store().set_faults(Faults::default()).await?;
-    trial.insist();
+    trial.end_excuse();
     trial.phase("  it returns");
     trial.endure(Duration::from_secs(5)).await
 }
@@ -57,9 +57,7 @@ async fn damage(trial: &mut Trial) -> Result<()> {
     let (store, epochs) = (trial.store(), [trial.epoch_of(0).await?, trial.epoch_of(1).await?]);
     trial.excuse();
     trial.phase("objects are lost, and stored bits flip");
-    for node in trial.nodes() {
-        trial.hurt(node, Harm::Kill).await?;
-    }
+    trial.hurt_all(Harm::Kill).await?;
     trial.story.damaged_from = Some(trial.clients.now());
 
     // Not the very end of a log: if that is lost, nothing is left to say that it ever was.
@@ -80,7 +78,7 @@ async fn damage(trial: &mut Trial) -> Result<()> {
             _ => {}
         }
     }
-    trial.insist();
+    trial.end_excuse();
     trial.phase("  the nodes start on what is left");
     trial.revive().await?;
     sleep(LASTING).await;

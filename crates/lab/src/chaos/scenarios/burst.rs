@@ -13,7 +13,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
-use crate::chaos::trial::{Trial, wait_for};
+use crate::chaos::trial::Trial;
+use crate::cluster::wait::wait_for;
 
 /// Each active stream gets an append this often.
 const LAP: Duration = Duration::from_secs(10);

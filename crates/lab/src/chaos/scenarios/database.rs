@@ -39,9 +39,7 @@ pub async fn stale(trial: &mut Trial) -> Result<()> {
     // The nodes are held still only so that there is a latest state to come back to.
     trial.excuse();
     trial.phase("an older database under running nodes");
-    for node in trial.nodes() {
-        trial.hurt(node, Harm::Pause).await?;
-    }
+    trial.hurt_all(Harm::Pause).await?;
     sleep(Duration::from_secs(1)).await;
     let latest = trial.cluster.sql().backup().await?;
     trial.cluster.sql().restore(&old).await?;
@@ -65,7 +63,7 @@ pub async fn stale(trial: &mut Trial) -> Result<()> {
     ensure!(deleted.is_empty(), "a stale database led to the deletion of {deleted:?}");
 
     trial.cluster.sql().restore(&latest).await?;
-    trial.insist();
+    trial.end_excuse();
     trial.phase("the latest database is restored");
     trial.mend().await
 }

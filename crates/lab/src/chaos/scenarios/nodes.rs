@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::time::sleep;
 
-use crate::chaos::trial::{Harm, Trial, wait_for};
+use crate::chaos::trial::{Harm, Trial};
 use crate::cluster::Direction::{Both, Inbound, Outbound};
 use crate::cluster::Link::{Peers, Sql, Store};
+use crate::cluster::wait::wait_for;
 
 /// Longer than a stream may be unavailable, so that waiting a fault out is no way to pass.
 pub const LASTING: Duration = Duration::from_secs(12);
@@ -26,8 +27,10 @@ pub async fn zombie(trial: &mut Trial) -> Result<()> {
     trial.hurt(victim, Harm::Pause).await?;
     trial.endure(LASTING).await?;
     // Of a log that has been collected, only fences are left.
-    let collected =
-        async || Ok(trial.log_of(epoch).await?.iter().all(|slot| slot.size == 0).then_some(()));
+    let collected = async || {
+        let largest = trial.log_of(epoch).await?.iter().map(|slot| slot.size).max();
+        Ok((largest.context("the paused node's log has lost its fences")? == 0).then_some(()))
+    };
     wait_for("the collection of the paused node's log", collected).await?;
     come_back(trial).await
 }
@@ -65,11 +68,9 @@ pub async fn mass_failure(trial: &mut Trial) -> Result<()> {
 pub async fn kill_all(trial: &mut Trial) -> Result<()> {
     trial.excuse();
     trial.phase("kill all nodes");
-    for node in trial.nodes() {
-        trial.hurt(node, Harm::Kill).await?;
-    }
+    trial.hurt_all(Harm::Kill).await?;
     sleep(Duration::from_secs(1)).await;
-    trial.insist();
+    trial.end_excuse();
     trial.phase("start all nodes");
     trial.mend().await
 }
@@ -93,7 +94,7 @@ pub async fn restart(trial: &mut Trial, node: usize) -> Result<()> {
 }
 
 /// Hurts the node with the most streams for some time, and then lets it come back.
-pub async fn fail_over(trial: &mut Trial, name: &str, harm: Harm, time: Duration) -> Result<()> {
+async fn fail_over(trial: &mut Trial, name: &str, harm: Harm, time: Duration) -> Result<()> {
     let (victim, _) = trial.largest_owner().await?;
     trial.phase(name);
     trial.hurt(victim, harm).await?;

@@ -4,7 +4,8 @@
 //! what they manage.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -17,8 +18,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
-use crate::bench::process::peak_resident_bytes;
 use crate::chaos::trial::Trial;
+use crate::procfs::peak_resident_bytes;
 use crate::store::Conditions;
 
 pub const MEMORY_MIB: u64 = 256;
@@ -68,7 +69,7 @@ pub async fn play(trial: &mut Trial) -> Result<()> {
 async fn calm_down(trial: &mut Trial) {
     trial.phase("  the first 5 s after it");
     sleep(GRACE).await;
-    trial.insist();
+    trial.end_excuse();
     trial.phase("  from 5 s after it");
     sleep(GRACE).await;
 }

@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use super::nodes::{LASTING, come_back};
 use crate::chaos::Size;
-use crate::chaos::trial::{Harm, Trial, wait_for};
+use crate::chaos::trial::{Harm, Trial};
+use crate::cluster::wait::wait_for;
 use crate::cluster::{Direction, Link};
 use crate::store::{Conditions, Latency, Stats};
 

@@ -49,8 +49,8 @@ struct Shared {
     nodes_by_epoch: Mutex<HashMap<u64, usize>>,
 }
 
-/// The proxies of one node.
-pub struct Routes {
+/// One node's ways in and out.
+pub struct Proxies {
     network: Network,
     node: usize,
     peer_listener: SocketAddr,
@@ -83,7 +83,7 @@ impl Network {
         peer_listener: SocketAddr,
         sql: SocketAddr,
         store: SocketAddr,
-    ) -> Result<Routes> {
+    ) -> Result<Proxies> {
         let mut admin_urls = self.0.admin_urls.lock();
         let node = admin_urls.len();
         let way_out = |link, target| {
@@ -95,7 +95,7 @@ impl Network {
         let (sql, store) = (way_out(Link::Sql, sql)?, way_out(Link::Store, store)?);
         let peer_port = Port::claim()?;
         admin_urls.push(admin_url);
-        Ok(Routes { network: self.clone(), node, peer_listener, peer_port, sql, store })
+        Ok(Proxies { network: self.clone(), node, peer_listener, peer_port, sql, store })
     }
 
     pub fn cut(&self, node: usize, link: Link, direction: Direction) {
@@ -184,7 +184,7 @@ impl Network {
     }
 }
 
-impl Routes {
+impl Proxies {
     pub fn sql(&self) -> SocketAddr {
         self.sql.0.address()
     }

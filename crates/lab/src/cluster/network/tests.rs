@@ -12,7 +12,7 @@ use super::*;
 
 struct StandIn {
     epoch: u64,
-    routes: Routes,
+    proxies: Proxies,
     advertised: Proxy,
     peers: TcpListener,
     sql: TcpListener,
@@ -34,8 +34,8 @@ async fn stand_ins<const N: usize>() -> (Network, [StandIn; N]) {
         });
         let app = Router::new().route("/cluster", routing::get(async || Json(view)));
         tokio::spawn(axum::serve(admin, app).into_future());
-        let routes = network.attach(url, at(&peers), at(&sql), at(&store)).unwrap();
-        StandIn { epoch, advertised: routes.open_to_peers().unwrap(), routes, peers, sql, store }
+        let proxies = network.attach(url, at(&peers), at(&sql), at(&store)).unwrap();
+        StandIn { epoch, advertised: proxies.open_to_peers().unwrap(), proxies, peers, sql, store }
     });
     (network, nodes)
 }
@@ -73,7 +73,7 @@ async fn is_held(from: &mut TcpStream, to: &mut TcpStream) {
 async fn a_cut_from_peers_holds_calls_made_and_calls_taken_and_nothing_else() {
     let (network, [a, b, c]) = stand_ins().await;
     let (made, taken, mut others) = (dial(&a, &b).await, dial(&b, &a).await, dial(&c, &b).await);
-    let mut sql = open(a.routes.sql(), &a.sql).await;
+    let mut sql = open(a.proxies.sql(), &a.sql).await;
 
     network.cut(0, Link::Peers, Direction::Both);
     let mut held = [made, taken];
@@ -105,13 +105,13 @@ async fn a_one_way_cut_follows_the_bytes_whoever_dialled() {
 async fn an_inbound_cut_from_the_store_delivers_requests_and_holds_replies_and_hang_ups() {
     let (network, [a]) = stand_ins().await;
     network.cut(0, Link::Store, Direction::Inbound);
-    let (mut node, mut store) = open(a.routes.store(), &a.store).await;
+    let (mut node, mut store) = open(a.proxies.store(), &a.store).await;
     passes(&mut node, &mut store).await;
     is_held(&mut store, &mut node).await;
     drop(store);
     stays_silent(&mut node).await;
 
-    let (mut node, mut sql) = open(a.routes.sql(), &a.sql).await;
+    let (mut node, mut sql) = open(a.proxies.sql(), &a.sql).await;
     passes(&mut sql, &mut node).await;
 }
 

@@ -6,10 +6,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use freshet_lab::{
-    cluster::{Cluster, ClusterOptions, StoreChoice},
-    load::{Load, Plan, Setback, Tally},
-};
+use freshet_lab::cluster::{Cluster, ClusterOptions, StoreChoice};
+use freshet_lab::load::{Load, Plan, Setback, Tally};
 
 const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
 const APPENDS_PER_S: u64 = 1_000;
@@ -99,7 +97,7 @@ async fn killing_every_node_loses_nothing(store: StoreChoice) -> Result<()> {
 
 async fn clients_see_no_error_when_a_node_joins(store: StoreChoice) -> Result<()> {
     let mut scene = Scene::start(store).await?;
-    let newcomer = scene.cluster.add_node().await?;
+    let newcomer = scene.cluster.add_nodes(1).await?.start;
     scene.load.route_to(&scene.cluster.state().urls())?;
     scene.cluster.wait_balanced().await?;
     scene.ensure_owner(newcomer).await?;

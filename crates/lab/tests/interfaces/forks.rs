@@ -3,9 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use freshet_lab::cluster::{Cluster, ClusterOptions};
 use futures::future::try_join_all;
 use reqwest::{Client, Method};
+
+use crate::balanced_cluster;
 
 /// Enough for every node to own some sources, and some forks of other nodes' sources.
 const FAMILIES: usize = 24;
@@ -79,9 +80,7 @@ fn names(family: usize) -> [String; 3] {
 
 #[tokio::test]
 async fn a_chain_of_forks_outlives_its_deleted_sources_and_a_killed_node() -> Result<()> {
-    let node_flags = vec!["--threads=2".into()];
-    let mut cluster = Cluster::start(ClusterOptions { node_flags, ..Default::default() }).await?;
-    cluster.wait_balanced().await?;
+    let mut cluster = balanced_cluster(3).await?;
     let (http, urls) = (Client::builder().no_proxy().build()?, cluster.state().urls());
     let doors =
         Vec::from_iter(urls.iter().map(|url| Door { http: http.clone(), url: url.to_string() }));

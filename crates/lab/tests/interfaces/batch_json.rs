@@ -1,9 +1,11 @@
 //! The batch calls in JSON, as docs/batch.md shows them.
 
 use anyhow::Result;
-use freshet_lab::cluster::{Cluster, ClusterOptions};
+use freshet_lab::cluster::Cluster;
 use reqwest::{Response, StatusCode};
 use serde_json::{Value, json};
+
+use crate::balanced_cluster;
 
 struct Door {
     cluster: Cluster,
@@ -12,10 +14,7 @@ struct Door {
 
 impl Door {
     async fn open() -> Result<Self> {
-        let node_flags = vec!["--threads=2".into()];
-        let options = ClusterOptions { nodes: 2, node_flags, ..Default::default() };
-        let mut cluster = Cluster::start(options).await?;
-        cluster.wait_balanced().await?;
+        let cluster = balanced_cluster(2).await?;
         Ok(Self { cluster, http: reqwest::Client::builder().no_proxy().build()? })
     }
 

@@ -1,18 +1,22 @@
 //! The load passes an honest server, and catches one that goes wrong in a single record.
 
-use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_lab::load::{Crowd, Http, Load, Plan, Setback, Sizes, Tally, Workload};
-use http::{Method, Request, Response, response::Builder};
+use http::response::Builder;
+use http::{Method, Request, Response};
 use http_body_util::{BodyExt, Full};
-use hyper::{body::Incoming, service::service_fn};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
-use tokio::{net::TcpListener, sync::watch};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 /// What the server does to record 5 of each stream.
 #[derive(Clone, Copy, PartialEq)]

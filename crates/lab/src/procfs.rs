@@ -1,6 +1,7 @@
 //! What processes on this machine have used, as Linux's /proc tells it.
 
-use std::{fs, time::Duration};
+use std::fs;
+use std::time::Duration;
 
 use anyhow::Context;
 

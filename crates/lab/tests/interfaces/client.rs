@@ -8,15 +8,14 @@ use freshet_client::{
     Client, Config, ContentType, Error, Expiry, Invalid, Item, Op, ProducerConfig, Refusal, Seq,
     Start, StreamName,
 };
-use freshet_lab::cluster::{Cluster, ClusterOptions};
+use freshet_lab::cluster::Cluster;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use tokio::sync::watch;
 
+use crate::balanced_cluster;
+
 async fn start(nodes: usize, config: Config) -> Result<(Cluster, Client)> {
-    let node_flags = vec!["--threads=2".into()];
-    let mut cluster =
-        Cluster::start(ClusterOptions { nodes, node_flags, ..Default::default() }).await?;
-    cluster.wait_balanced().await?;
+    let cluster = balanced_cluster(nodes).await?;
     let client = Client::connect_with(cluster.state().urls(), config).await?;
     Ok((cluster, client))
 }

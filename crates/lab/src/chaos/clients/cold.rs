@@ -10,35 +10,35 @@ use freshet_history::{Mark, Micros, Operation, Reply, View};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
-use super::wire::{Attempt, Wire};
-use super::{dialect, habits};
+use super::wire::Wire;
+use super::{Attempt, COLD, dialect, habits};
 
 const FIRST_MARK: Mark = 0;
 const BATCH: u64 = 1_000;
 const BATCHES_IN_FLIGHT: usize = 16;
 
 #[derive(Clone)]
-pub struct Sleepers {
+pub struct ColdStreams {
     prefix: Arc<str>,
     count: u64,
     created_by: Micros,
 }
 
-impl Sleepers {
+impl ColdStreams {
     pub async fn create(wire: &Wire, urls: &[String], prefix: &str, count: u64) -> Result<Self> {
         let client = Client::connect(urls.iter().cloned()).await?;
-        let sleepers = Self { prefix: format!("{prefix}-cold").into(), count, created_by: 0 };
+        let cold = Self { prefix: format!("{prefix}-{COLD}").into(), count, created_by: 0 };
         let batches = stream::iter((0..count).step_by(BATCH as usize)).map(|first| {
-            let items = (first..count.min(first + BATCH)).map(|number| sleepers.item(number));
+            let items = (first..count.min(first + BATCH)).map(|number| cold.item(number));
             let (client, items) = (client.clone(), Vec::from_iter(items));
             async move { client.batch(items).await.into_iter().try_for_each(|it| it.map(drop)) }
         });
         batches.buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;
-        Ok(Self { created_by: wire.now(), ..sleepers })
+        Ok(Self { created_by: wire.now(), ..cold })
     }
 
-    /// Wakes the sleepers of one shard, one at a time, until none is left.
-    pub async fn prowl(self, wire: Arc<Wire>, routes: Arc<Routes>, shard: usize, every: Duration) {
+    /// Wakes those of one shard, one at a time, until none is left.
+    pub async fn wake(self, wire: Arc<Wire>, routes: Arc<Routes>, shard: usize, every: Duration) {
         sleep(every.mul_f64(rand::random())).await;
         let names = (0..self.count).map(|number| self.name(number));
         for name in names.filter(|name| routes.index_of(name) == Some(shard)) {

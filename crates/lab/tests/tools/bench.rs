@@ -1,0 +1,88 @@
+//! Each benchmark at a small size. It checks every answer, and ends with the figures that scripts
+//! read. Its timings count for nothing here.
+
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+fn bench(line: &str) -> Value {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_freshet-lab"));
+    let output = lab.arg("bench").args(line.split(' ')).stderr(Stdio::inherit()).output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{printed}");
+    serde_json::from_str(printed.lines().last().unwrap()).unwrap()
+}
+
+fn bench_storage(benchmark: &str) -> Value {
+    let cluster = "--nodes=2 --idle-after=2s -- --threads=2 --checkpoint-every=200ms";
+    bench(&format!("{benchmark} --json {cluster}"))
+}
+
+fn assert_reports(benchmark: &str, figures: &[&str]) {
+    let load = "--rate 500 --streams 100 --workers 1 --warm-up 1s --duration 2s";
+    assert_positive(&bench(&format!("{benchmark} {load} --json")), figures);
+}
+
+fn assert_positive(json: &Value, figures: &[&str]) {
+    for figure in figures {
+        assert!(json[figure].as_f64().is_some_and(|value| value > 0.0), "{figure} in {json}");
+    }
+}
+
+#[test]
+fn steady_reports_latency_with_the_cost_that_bought_it() {
+    let figures = ["delivery_p99_ms", "bare_put_p99_ms", "put_per_s", "cpu_s_per_million"];
+    assert_reports("steady --tailers 100 --http 1.1", &figures);
+}
+
+#[test]
+fn conversations_are_created_closed_and_replayed() {
+    assert_reports(
+        "conversations --tailers 100 --sizes mixed",
+        &["conversations", "create_p99_ms"],
+    );
+}
+
+#[test]
+fn fanout_reports_on_the_crowd_and_on_the_other_streams() {
+    let figures = ["crowd_spread_max_ms", "delivery_p99_crowd_ratio"];
+    assert_reports("fanout --tailers 100 --readers 100 --crowd-rate 20", &figures);
+}
+
+#[test]
+fn cpu_compares_a_node_with_the_bare_server() {
+    assert_reports("cpu", &["owner_ratio", "relayed_ratio"]);
+}
+
+#[test]
+fn bulk_creates_and_appends_through_the_batch_call() {
+    let figures = ["creates_per_s", "appends_per_s"];
+    assert_positive(&bench("bulk --streams 10000 --appends 3 --json"), &figures);
+}
+
+#[test]
+fn twenty_nodes_behind_pgbouncer_lose_two_and_every_stream_is_back_within_ten_seconds() {
+    let figures = ["idle_sql_statements_per_s", "loaded_postgres_cores", "longest_unavailable_s"];
+    assert_positive(&bench("scale --nodes 20 --duration 2s --json"), &figures);
+}
+
+#[test]
+fn idle_streams_ask_nothing_of_the_store_and_outlive_every_node() {
+    let figures = bench_storage("idle --streams=20000 --samples=50 --watch=3s");
+    assert_eq!(figures["idle_store_requests"], 0);
+    assert_eq!(figures["streams_read_back"], 600);
+}
+
+#[test]
+fn a_long_stream_replays_cold_and_a_crowded_one_remembers_its_first_producer() {
+    let figures = bench_storage("replay --size=60MB --producers=5000 --samples=20");
+    assert_eq!(figures["verify_clean"], true);
+    assert_positive(&figures, &["replay_gets", "duplicate_refused_after_kill_ms"]);
+}
+
+#[test]
+fn deleted_expired_and_trimmed_records_leave_the_bucket_without_being_touched() {
+    let soak = "soak --duration=12s --scale=0.02 --churn=100 --lifetime=3s --reclaim-within=10s";
+    let figures = bench_storage(soak);
+    assert!(figures["bucket_over_live"].as_f64().unwrap() <= 1.3, "{figures}");
+}
