@@ -1,6 +1,7 @@
 //! The machines of one seed, and the real nodes that run on them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_host::{Event, Host};
@@ -88,6 +89,11 @@ impl Cluster {
             store: Arc::new(Bucket::new(audit.clone(), weather.clone(), place, self.plan.store_ms)),
             database: Arc::new(Sql::new(audit.clone(), weather.clone(), place, self.plan.sql_ms)),
         }
+    }
+
+    /// Every machine that may ever run a node.
+    pub fn machines(&self) -> RangeInclusive<usize> {
+        0..=self.plan.joiner()
     }
 
     /// Whatever is running on the machine, joined or not.

@@ -66,18 +66,17 @@ pub fn restore(cluster: &Cluster, backup: Backup) -> Restored {
 
 /// Stops the cluster, and waits until no request of the dead can land any more.
 pub async fn shut_down(cluster: &Cluster) {
-    (0..=cluster.plan.machines).for_each(|index| cluster.kill(index));
+    cluster.machines().for_each(|index| cluster.kill(index));
     sleep(Duration::from_secs(65)).await;
 }
 
 /// Starts the cluster on the database as it is. If it refuses that, it gets `latest` back.
 pub async fn start_or_fall_back(cluster: &Arc<Cluster>, latest: Backup) {
-    let machines = 0..=cluster.plan.machines;
-    machines.clone().for_each(|index| cluster.start(index));
+    cluster.machines().for_each(|index| cluster.start(index));
     sleep(Duration::from_secs(8)).await;
     if cluster.excuse_fatal() {
-        machines.clone().for_each(|index| cluster.kill(index));
+        cluster.machines().for_each(|index| cluster.kill(index));
         cluster.audit.memory.restore(latest);
-        machines.for_each(|index| cluster.start(index));
+        cluster.machines().for_each(|index| cluster.start(index));
     }
 }

@@ -3,11 +3,13 @@
 //! A seed decides everything: the cluster's settings, what clients do, which faults strike and
 //! when, and the order in which tasks run. So a failure can be replayed, with logging, at will.
 
+mod calm;
 mod clients;
 mod cluster;
 mod demands;
 mod disaster;
 mod nemesis;
+mod operator;
 mod plan;
 #[cfg(test)]
 mod regressions;

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{Command, Plan};
+use freshet_core::cluster::Command;
 use futures::future::join_all;
 
 use crate::cluster::Cluster;
+use crate::operator;
 use crate::tally::{self, Fault};
 use crate::world::executor::{self, Process, sleep};
 use crate::world::{Place, dice};
@@ -68,8 +69,7 @@ pub async fn strike(
 ) {
     tracing::info!(target: "nemesis", victim, "{fault:?}");
     tally::count(fault);
-    let everyone = 0..=cluster.plan.machines;
-    let (here, peers) = (Place::Machine(victim), everyone.clone().map(Place::Machine));
+    let (here, peers) = (Place::Machine(victim), cluster.machines().map(Place::Machine));
     let others = || peers.clone().filter(|&peer| peer != here).collect::<Vec<_>>();
     let all = || peers.clone().collect::<Vec<_>>();
     let one_way = dice::percent(40);
@@ -85,7 +85,7 @@ pub async fn strike(
             crash(cluster, &victims, over).await;
         }
         Fault::Drain => drain(cluster, victim, over).await,
-        Fault::Join => cluster.start(cluster.plan.machines),
+        Fault::Join => cluster.start(cluster.plan.joiner()),
         Fault::Pause | Fault::FrozenPause => {
             let machine = cluster.machine(victim).filter(|machine| !machine.process.is_paused());
             let (Some(machine), since) = (machine, executor::now()) else { return };
@@ -104,7 +104,8 @@ pub async fn strike(
         Fault::ClockJump => cluster.machine(victim).iter().for_each(|m| m.skew(cluster.plan.skew)),
         Fault::Reweigh => {
             let Some(node) = cluster.any_server().and_then(|s| s.node.epoch()) else { return };
-            propose(cluster, Command::Reweigh { node, weight: dice::within(1..5) as u16 });
+            let weight = dice::within(1..5) as u16;
+            operator::propose(cluster, Command::Reweigh { node, weight });
         }
         _ => unreachable!("{fault:?} is no blow"),
     }
@@ -153,26 +154,4 @@ async fn cut(
     cluster.weather.cut(&cuts);
     over.await;
     cluster.weather.mend(&cuts);
-}
-
-/// Orders a shard moved or split, as an operator might.
-pub fn meddle(cluster: &Cluster, names: &[freshet_core::StreamName]) {
-    let Some(server) = cluster.any_server() else { return };
-    let map = server.node.map();
-    // Most shards hold no stream, and moving those would show little.
-    let shard = map.shard_of(server.node.seed().hash(&dice::pick(names)));
-    let live: Vec<_> = map.live().map(|(node, _)| node).collect();
-    let (fault, plan) = if live.is_empty() || dice::percent(30) {
-        (Fault::SplitOrdered, Plan::Split)
-    } else {
-        (Fault::MoveOrdered, Plan::Move(dice::pick(&live)))
-    };
-    tally::count(fault);
-    propose(cluster, Command::Order(vec![shard.order(Some(plan))]));
-}
-
-fn propose(cluster: &Cluster, command: Command) {
-    if let Some(server) = cluster.any_server() {
-        drop(server.process.ask(async move { server.node.propose(command).await }));
-    }
 }

@@ -34,7 +34,7 @@ impl Plot {
 pub struct Plan {
     pub plot: Plot,
     pub storm: Duration,
-    /// One more may join.
+    /// Those that run from the start.
     pub machines: usize,
     pub config: Config,
 
@@ -113,9 +113,14 @@ impl Plan {
         }
     }
 
+    /// The machine that is off at first, and may join later.
+    pub fn joiner(&self) -> usize {
+        self.machines
+    }
+
     pub fn config(&self, machine: usize) -> Config {
         let mut config = self.config.clone();
-        if machine == self.machines {
+        if machine == self.joiner() {
             // The late joiner is a stranger: it may only relay, and its log has a window of its own.
             config.weight = dice::pick(&[0, 1, 3]);
             config.tuning.window = window();

@@ -6,6 +6,8 @@ use std::fmt;
 
 use freshet_host::Event;
 
+use crate::world::dice;
+
 macro_rules! faults {
     ($($fault:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,10 +64,13 @@ thread_local! {
     static FAULTS: RefCell<BTreeMap<Fault, u64>> = RefCell::default();
 }
 
-/// Always true, so that it can end the condition for a fault.
-pub(crate) fn count(fault: Fault) -> bool {
+pub(crate) fn count(fault: Fault) {
     FAULTS.with_borrow_mut(|faults| *faults.entry(fault).or_default() += 1);
-    true
+}
+
+/// Draws a chance in a thousand, and counts the fault if it comes up.
+pub(crate) fn befalls(chance: u64, fault: Fault) -> bool {
+    dice::per_mille(chance).then(|| count(fault)).is_some()
 }
 
 /// The faults of this thread's seed so far.

@@ -1,6 +1,8 @@
 //! Clients that reach the cluster through any node, and keep a transcript.
 
 mod listing;
+mod records;
+mod timestamps;
 mod transcript;
 mod workload;
 
@@ -44,21 +46,21 @@ impl Clients {
     }
 
     pub fn bodies(&self, count: u64) -> Bodies {
-        let body = |_| transcript::body(self.fresh(), dice::scale(1..self.most_words + 1) as usize);
+        let body = |_| records::body(self.fresh(), dice::scale(1..self.most_words + 1) as usize);
         Bodies::new(&(0..count).map(body).collect::<Vec<_>>()).expect("records are small")
     }
 
     /// Dropping the future hangs up, and leaves the outcome unknown.
     pub async fn call(&self, server: &Server, name: &StreamName, op: Op) -> Outcome {
         let request = self.transcript.lock().request(&op);
-        let place = self.transcript.lock().note(name, executor::now(), request, &UNKNOWN);
+        let place = self.transcript.lock().note(name, executor::now(), request);
         executor::sleep(dice::millis(0..2)).await;
         let (node, name) = (server.node.clone(), name.clone());
         let asked = op.clone();
         let outcome = serve(server.process, async move { node.call(name, op).await }).await;
         let outcome = outcome.unwrap_or(UNKNOWN);
         if let (Op::Read(read), Ok(Answer::Read(chunk))) = (asked, &outcome) {
-            self.transcript.lock().check_start(read.from, chunk);
+            self.transcript.lock().timestamps.check_start(read.from, chunk);
         }
         self.transcript.lock().settle(place, &outcome);
         outcome
@@ -66,7 +68,7 @@ impl Clients {
 
     pub async fn fork(&self, server: &Server, name: &StreamName, fork: Fork) -> Outcome {
         let request = self.transcript.lock().fork_request(&fork);
-        let place = self.transcript.lock().note(name, executor::now(), request, &UNKNOWN);
+        let place = self.transcript.lock().note(name, executor::now(), request);
         let (node, name) = (server.node.clone(), name.clone());
         let outcome = serve(server.process, async move { node.fork(name, fork).await }).await;
         let outcome = outcome.unwrap_or(UNKNOWN);
@@ -79,7 +81,7 @@ impl Clients {
         let note = |op| {
             let mut transcript = self.transcript.lock();
             let request = transcript.request(op);
-            transcript.note(name, executor::now(), request, &UNKNOWN)
+            transcript.note(name, executor::now(), request)
         };
         let places: Vec<_> = appends.iter().map(note).collect();
         let (node, process, sent_to) = (server.node.clone(), server.process, name.clone());
@@ -132,7 +134,7 @@ impl Clients {
             } else {
                 start
             };
-            let place = self.transcript.lock().note(name, start, request.clone(), &UNKNOWN);
+            let place = self.transcript.lock().note(name, start, request.clone());
             self.transcript.lock().settle(place, &outcome);
             let (Ok(Answer::Read(chunk)), Some(rest)) = (outcome, rest) else { return };
             if chunk.is_final() {

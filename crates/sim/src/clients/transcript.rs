@@ -1,13 +1,14 @@
 //! Writes down what clients sent and got back, in the checker's terms.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Chunk, Expiry, Info, Op, Outcome, Refusal, Start};
-use freshet_core::{Bodies, Seq, StreamId, StreamName, Timestamp};
-use freshet_history::{self as history, Mark, Micros, Operation, Reply, Request, View};
+use freshet_core::stream::{Answer, Expiry, Info, Op, Outcome, Refusal, Start};
+use freshet_core::{Seq, StreamName};
+use freshet_history::{self as history, Micros, Operation, Reply, Request, View};
 
+use super::records::{mark_of, marks_of};
+use super::timestamps::Timestamps;
 use crate::world::{Machine, executor};
 
 pub struct Transcript {
@@ -16,22 +17,7 @@ pub struct Transcript {
     pub damage: Option<String>,
     /// How far any node's time of day may be from the truth.
     skew: Duration,
-    timestamps: BTreeMap<(StreamId, Seq), Timestamp>,
-}
-
-/// A record that tells its mark, and betrays any change to its bytes.
-pub fn body(mark: Mark, words: usize) -> Vec<u8> {
-    let word = |at: u64| if at == 0 { mark } else { (mark ^ words as u64).wrapping_mul(!at << 7) };
-    (0..words as u64).flat_map(|at| word(at).to_le_bytes()).collect()
-}
-
-fn mark_of(record: &[u8]) -> Mark {
-    let mark = record.first_chunk().map(|&word| Mark::from_le_bytes(word));
-    mark.filter(|&mark| record == body(mark, record.len() / 8)).expect("a record came back changed")
-}
-
-fn marks_of(bodies: &Bodies) -> Vec<Mark> {
-    bodies.iter().map(mark_of).collect()
+    pub timestamps: Timestamps,
 }
 
 pub fn micros(time: Duration) -> Micros {
@@ -47,24 +33,18 @@ pub fn start_of(from: Start) -> Option<u64> {
 
 impl Transcript {
     pub fn new(skew: Duration) -> Self {
-        Self { operations: Vec::new(), damage: None, skew, timestamps: BTreeMap::new() }
+        Self { operations: Vec::new(), damage: None, skew, timestamps: Timestamps::default() }
     }
 
-    /// Notes an operation that ends now, and returns its place.
-    pub fn note(
-        &mut self,
-        name: &StreamName,
-        start: Duration,
-        request: Request,
-        outcome: &Outcome,
-    ) -> usize {
+    /// Notes an operation whose outcome is not known yet, and returns its place.
+    pub fn note(&mut self, name: &StreamName, start: Duration, request: Request) -> usize {
         let (stream, end) = (name.as_str().into(), micros(executor::now()));
-        let reply = self.reply(outcome);
+        let reply = Reply::Unknown;
         self.operations.push(Operation { stream, start: micros(start), end, request, reply });
         self.operations.len() - 1
     }
 
-    /// Gives an operation that was noted as unknown its outcome.
+    /// Gives a noted operation its outcome, which has arrived just now.
     pub fn settle(&mut self, place: usize, outcome: &Outcome) {
         let reply = self.reply(outcome);
         let operation = &mut self.operations[place];
@@ -83,7 +63,7 @@ impl Transcript {
         for operation in &mut self.operations {
             let is_doubted = operation.end >= micros(since);
             // A tail's deliveries are kept in order by their starts, so those all move together.
-            let is_tail = matches!(operation.request, Request::Tail { .. });
+            let is_tail = operation.is_tail();
             operation.reply = match operation.reply {
                 Reply::Records { .. } if is_doubted || is_tail => {
                     operation.start = 0;
@@ -164,7 +144,7 @@ impl Transcript {
                 }
             }
             Ok(Answer::Read(chunk)) => {
-                self.check_spans(chunk);
+                self.timestamps.check_spans(chunk);
                 let marks = chunk.bodies().map(mark_of).collect();
                 Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
             }
@@ -196,36 +176,6 @@ impl Transcript {
                 Reply::Unavailable
             }
             Err(Refusal::Unknown) => Reply::Unknown,
-        }
-    }
-
-    /// A history knows where a read should begin only if it asked for a number.
-    pub fn check_start(&self, from: Start, Chunk { info, start, spans }: &Chunk) {
-        let is_right = match from {
-            Start::At(seq) => *start == seq,
-            Start::Oldest => *start == info.first,
-            Start::Last(count) => *start == Seq(info.next.0.saturating_sub(count)).max(info.first),
-            Start::Time(since) => {
-                let mut skipped = self.timestamps.range((info.id, info.first)..(info.id, *start));
-                skipped.all(|(_, &at)| at < since) && spans.iter().all(|s| s.timestamp >= since)
-            }
-        };
-        assert!(is_right, "a read of {} from {from:?} began at {start}", info.id);
-    }
-
-    /// What a chunk shows that a history has no words for.
-    fn check_spans(&mut self, chunk: &Chunk) {
-        let (id, mut reached) = (chunk.info.id, chunk.start);
-        for span in &chunk.spans {
-            assert_eq!(span.first, reached, "a chunk of stream {id} has a gap");
-            reached = span.end();
-            let key = (id, span.first);
-            let neighbour = |(&(of, _), &at): (&(StreamId, Seq), &_)| (of == id).then_some(at);
-            let before = self.timestamps.range(..=key).next_back().and_then(neighbour);
-            let after = self.timestamps.range(key..).next().and_then(neighbour);
-            let in_order = before.into_iter().chain([span.timestamp]).chain(after).is_sorted();
-            assert!(in_order, "the timestamp of record {} of {id} is out of order", span.first);
-            self.timestamps.insert(key, span.timestamp);
         }
     }
 }

@@ -79,8 +79,8 @@ pub struct Workload {
     pub clients: Clients,
     pub cluster: Arc<Cluster>,
     pub streams: Vec<Stream>,
-    /// The longest rest between a client's requests, in milliseconds.
-    pub rest: u64,
+    /// The longest rest between a client's requests.
+    pub rest_ms: u64,
     pub over: AtomicBool,
 }
 
@@ -91,7 +91,7 @@ impl Workload {
             let this = self.clone();
             executor::Process::WORLD.ask(async move {
                 while !this.over.load(Relaxed) {
-                    sleep(dice::millis(1..this.rest)).await;
+                    sleep(dice::millis(1..this.rest_ms)).await;
                     match number {
                         _ if number < dabblers => this.dabble().await,
                         _ if number < dabblers + producers => this.produce().await,
@@ -224,7 +224,7 @@ impl Workload {
             } else if !stored || dice::percent(5) {
                 (epoch, sent) = (epoch + 1, Vec::new());
             }
-            sleep(dice::millis(1..self.rest)).await;
+            sleep(dice::millis(1..self.rest_ms)).await;
         }
     }
 

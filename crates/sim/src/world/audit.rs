@@ -1,5 +1,5 @@
-//! The design's rules about the bucket, checked at the moment when they could be broken and not
-//! when a client happens to notice.
+//! The rules about the bucket, checked at the moment when they could be broken and not when a
+//! client happens to notice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -26,9 +26,9 @@ pub struct Sql {
 }
 
 impl Sql {
-    pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency: u64) -> Self {
-        let (service, latency) = (Place::Database, 0..latency);
-        let remote = Remote { weather, caller, service, latency, patience: PATIENCE };
+    pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency_ms: u64) -> Self {
+        let (service, latency_ms) = (Place::Database, 0..latency_ms);
+        let remote = Remote { weather, caller, service, latency_ms, patience: PATIENCE };
         Self { audit, remote }
     }
 

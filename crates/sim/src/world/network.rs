@@ -23,18 +23,18 @@ const BACKLOG: usize = 128;
 
 pub struct Internet {
     weather: Arc<Weather>,
-    /// The longest that a packet takes, in milliseconds.
-    latency: u64,
+    /// The longest that a packet takes.
+    latency_ms: u64,
     /// How many bytes a connection holds each way before its writer must wait.
-    buffer: usize,
+    buffer_bytes: usize,
     listeners: Mutex<BTreeMap<usize, (Process, mpsc::Sender<Connection>)>>,
     pipes: Mutex<Vec<Weak<Mutex<Pipe>>>>,
 }
 
 impl Internet {
-    pub fn new(weather: Arc<Weather>, latency: u64, buffer: usize) -> Arc<Self> {
+    pub fn new(weather: Arc<Weather>, latency_ms: u64, buffer_bytes: usize) -> Arc<Self> {
         let (listeners, pipes) = Default::default();
-        Arc::new(Self { weather, latency, buffer, listeners, pipes })
+        Arc::new(Self { weather, latency_ms, buffer_bytes, listeners, pipes })
     }
 
     pub fn address(machine: usize) -> String {
@@ -70,7 +70,7 @@ impl Internet {
     }
 
     fn delay(&self) -> Duration {
-        dice::millis(0..self.latency)
+        dice::millis(0..self.latency_ms)
     }
 }
 
@@ -177,7 +177,7 @@ impl AsyncWrite for Socket {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let mut pipe = self.sends.lock();
-        let room = self.internet.buffer.saturating_sub(pipe.bytes);
+        let room = self.internet.buffer_bytes.saturating_sub(pipe.bytes);
         if pipe.broken {
             return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
         } else if room == 0 {

@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use super::executor::{self, Process};
 use super::{Mishaps, Place, Weather, dice};
-use crate::tally::{self, Fault};
+use crate::tally::{Fault, befalls};
 
 /// The way from one machine to one service.
 pub struct Remote {
     pub weather: Arc<Weather>,
     pub caller: Place,
     pub service: Place,
-    /// Of each half of the round trip, in milliseconds.
-    pub latency: Range<u64>,
+    /// Of each half of the round trip.
+    pub latency_ms: Range<u64>,
     /// After this long, the caller's client library gives up.
     pub patience: Duration,
 }
@@ -27,8 +27,7 @@ impl Remote {
         mishaps: Mishaps,
         effect: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, String> {
-        let befalls = |chance, fault| dice::per_mille(chance) && tally::count(fault);
-        let [mut there, mut back] = [(); 2].map(|()| dice::millis(self.latency.clone()));
+        let [mut there, mut back] = [(); 2].map(|()| dice::millis(self.latency_ms.clone()));
         if befalls(mishaps.slow, Fault::CallSlow) {
             *(if dice::percent(50) { &mut there } else { &mut back }) += dice::millis(50..3000);
         }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::audit::Audit;
 use super::remote::Remote;
 use super::{Mishaps, Place, Weather, dice};
-use crate::tally::{self, Fault};
+use crate::tally::{self, Fault, befalls};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Bytes that are wrong more often than this cannot be told from damage at rest, which is a
@@ -28,9 +28,9 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency: u64) -> Self {
-        let (service, latency) = (Place::Store, latency / 5..latency);
-        let remote = Remote { weather, caller, service, latency, patience: PATIENCE };
+    pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency_ms: u64) -> Self {
+        let (service, latency_ms) = (Place::Store, latency_ms / 5..latency_ms);
+        let remote = Remote { weather, caller, service, latency_ms, patience: PATIENCE };
         Self { audit, remote, flips: Mutex::default() }
     }
 
@@ -63,7 +63,6 @@ impl Store for Bucket {
         self.audit.putting(&key, &body);
         self.call(move |audit| {
             let exists = audit.objects.lock().contains_key(&key);
-            let befalls = |chance, fault| dice::per_mille(chance) && tally::count(fault);
             if mode == Put::IfAbsent
                 && (exists || befalls(mishaps.spurious_exists, Fault::SpuriousExists))
             {
@@ -94,7 +93,8 @@ impl Store for Bucket {
         if !bytes.is_empty() && dice::per_mille(self.mishaps().flipped) {
             let mut flips = self.flips.lock();
             let flips = flips.entry(key.to_owned()).or_default();
-            if *flips < MOST_FLIPS && tally::count(Fault::FlippedBit) {
+            if *flips < MOST_FLIPS {
+                tally::count(Fault::FlippedBit);
                 *flips += 1;
                 return Ok(with_flipped_bit(&bytes));
             }

@@ -31,13 +31,21 @@ pub struct Mishaps {
 pub struct Weather {
     /// Nothing gets from the first place to the second. A cut is listed once for each cause.
     cuts: Mutex<Vec<(Place, Place)>>,
-    pub store: Mutex<Mishaps>,
-    pub database: Mutex<Mishaps>,
+    pub(super) store: Mutex<Mishaps>,
+    pub(super) database: Mutex<Mishaps>,
 }
 
 impl Weather {
     /// How often a sender tries again across a cut.
     pub const RETRANSMIT: Duration = Duration::from_millis(200);
+
+    pub fn set_mishaps(&self, store: Mishaps, database: Mishaps) {
+        (*self.store.lock(), *self.database.lock()) = (store, database);
+    }
+
+    pub fn end_mishaps(&self) {
+        self.set_mishaps(Mishaps::default(), Mishaps::default());
+    }
 
     pub fn cut(&self, cuts: &[(Place, Place)]) {
         self.cuts.lock().extend(cuts);

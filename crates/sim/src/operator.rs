@@ -1,0 +1,43 @@
+//! An operator who cannot leave the shards alone.
+
+use std::sync::Arc;
+
+use freshet_core::cluster::{Command, Plan};
+
+use crate::clients::Workload;
+use crate::cluster::Cluster;
+use crate::tally::{self, Fault};
+use crate::world::dice;
+use crate::world::executor::{self, sleep};
+
+/// Gives orders for as long as the storm lasts.
+pub async fn meddle(workload: Arc<Workload>) {
+    let plan = &workload.cluster.plan;
+    let Some(every) = plan.order_every_ms else { return };
+    while executor::now() < plan.storm {
+        give_order(&workload);
+        sleep(dice::millis(every / 4..every)).await;
+    }
+}
+
+fn give_order(Workload { cluster, streams, .. }: &Workload) {
+    let Some(server) = cluster.any_server() else { return };
+    let map = server.node.map();
+    // Most shards hold no stream, and moving those would show little.
+    let shard = map.shard_of(server.node.seed().hash(&streams[dice::below(streams.len())].name));
+    let live: Vec<_> = map.live().map(|(node, _)| node).collect();
+    let (fault, plan) = if live.is_empty() || dice::percent(30) {
+        (Fault::SplitOrdered, Plan::Split)
+    } else {
+        (Fault::MoveOrdered, Plan::Move(dice::pick(&live)))
+    };
+    tally::count(fault);
+    propose(cluster, Command::Order(vec![shard.order(Some(plan))]));
+}
+
+/// Through any node, and without waiting to hear what came of it.
+pub fn propose(cluster: &Cluster, command: Command) {
+    if let Some(server) = cluster.any_server() {
+        drop(server.process.ask(async move { server.node.propose(command).await }));
+    }
+}
