@@ -37,8 +37,6 @@ conditions that bring it out. The last column is how many of those seeds fail wi
 | A link had one queue, and a tail's update sat behind read answers of 110 and 183 KB. | a tail waited 2.4 s, 1 of 100,000 | Large answers go in slices of 16 KiB, and all else passes between. Slices alone made it worse, since a tail's own read then came last: that goes first, cut to what the link carries in 100 ms. No regression fails without that cut. | 5 of 100 |
 | A restore undid a command that the steward was waiting to read. It waited for ever, and no shard was placed. | no service and no error, 2 of 8,000 restores | A log that is shorter than a node has heard it to be stops the node. | 24 of 300 |
 | A node that ran on through a restore saved a snapshot in which a sealed node was live. Nobody could seal that node, or would recover it. | the same, 1 confirmed and 1 likely of 8,000 restores | The map's live nodes are checked against the ledger. | a test in `crates/node` |
-| Quick failures bought a query of the command log 8 s, and the steward then lost it. Free shards waited. | a tail waited 2.5 s, 1 of 20,000 | Only timeouts buy a call to the database more time. | a test in `crates/node` |
-| After two failures a GET and its hedge had 3 s each, and both were lost. | a tail waited 2.1 s, 1 of 20,000 | Another is sent each second. | a test in `crates/storage` |
 
 ## It bites
 
@@ -105,11 +103,13 @@ fixed there. With stricter demands, the same seeds had **none** at `c484d2d`, an
 
 ## Five seeds in 100,000, after forks
 
-At `09b2efd`, four seeds could not read a stream back on a node of 256 KiB whose relay was full. The likely
-cause was that a read which is referred to a fork's source lost its place in the line; it now keeps it. In
-the fifth, shards stayed free for 3 s while the steward was still joining. The next oldest nodes now give
-them out after half a second. Both changes send those seeds another way, so their passing shows nothing,
-and neither has a test of its own yet.
+At `09b2efd`, seeds 42280, 66898, 81106 and 99890 could not read a fork back on nodes of 256 KiB. A read
+which is referred to a fork's source lost its place in the line; it now keeps it. That the seeds pass with
+the fix shows nothing, since it sends them another way. So it was switched on only where their read-back
+begins, with all before that the same: all four then pass, and still fail with it off.
+
+In the fifth, shards stayed free for 3 s while the steward was still joining. The next oldest nodes now
+give them out after half a second. Each fix has a test in `crates/node` that fails without it.
 
 The next 100,000 had one failure, 13960. A log object was damaged at rest before its writer had heard that
 it landed, and the writer read it back for ever. It now gives the slot up after four wrong reads, as it

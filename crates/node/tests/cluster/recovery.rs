@@ -97,3 +97,16 @@ async fn a_node_that_was_sealed_gets_no_shards_during_its_probation() {
     rig.until("its return", async || is_back()).await;
     assert!(rig.host.now() - since >= Duration::from_secs(3));
 }
+
+#[tokio::test(start_paused = true)]
+async fn free_shards_get_an_owner_although_the_steward_is_stuck() {
+    let rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let assigning = faults.hold("sql propose");
+    let steward = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    assigning.caught(1).await;
+
+    let elder = rig.try_start().await.unwrap();
+    create(&elder, &name(0)).await;
+    assert_eq!(elder.map().steward(), steward.epoch());
+}
