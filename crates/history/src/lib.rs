@@ -9,6 +9,7 @@
 
 mod appends;
 mod breach;
+mod causes;
 mod earlier;
 mod forks;
 mod lives;
@@ -23,7 +24,9 @@ mod timing;
 use std::collections::HashMap;
 
 pub use breach::{Breach, Promise};
-pub use operation::{Append, Expiry, Mark, Micros, Operation, Reply, Request, Stamp, View};
+pub use operation::{
+    Append, Expiry, Mark, Micros, Operation, Reply, Request, Retention, Stamp, View,
+};
 pub use timing::{DELIVERY_LIMIT, OUTAGE_LIMIT, Timing, check_timing};
 
 use self::forks::{Forks, Vacancies};
@@ -60,7 +63,8 @@ fn check_stream(
     succession::check(operations, &lives)?;
     records::check(&lives, &appends)?;
     lives.iter().try_for_each(progress::check_life)?;
-    progress::check_causes(operations, &sightings)?;
+    causes::check_closings(operations, &sightings)?;
+    causes::check_trims(operations, &lives, &appends)?;
     progress::check_epochs(&sightings)?;
     lives.iter().try_for_each(|life| vacancies.check(life))?;
     forks.check_gone(operations)?;

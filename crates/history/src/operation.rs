@@ -31,6 +31,7 @@ pub enum Request {
         marks: Vec<Mark>,
         closed: bool,
         expiry: Expiry,
+        retention: Option<Retention>,
     },
     /// A create that inherits the records of `source` before `point`, or all that it has. Refusals
     /// that are about the source count as [`Reply::Rejected`].
@@ -40,6 +41,7 @@ pub enum Request {
         marks: Vec<Mark>,
         closed: bool,
         expiry: Expiry,
+        retention: Option<Retention>,
     },
     /// What a fork has shown of this stream. The checker writes these, and no client does.
     Inherit,
@@ -70,6 +72,8 @@ pub struct Append {
     pub stamp: Option<Stamp>,
     pub close: bool,
     pub or_create: Option<Expiry>,
+    /// Of the stream that it may create.
+    pub retention: Option<Retention>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +91,10 @@ pub enum Expiry {
     At(Micros),
     Idle(Micros),
 }
+
+/// How soon a record may be trimmed for its age, less whatever the servers' clocks may be off by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Retention(pub Micros);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -201,6 +209,16 @@ impl Operation {
             _ if !self.may_apply() => None,
             Request::Create { expiry, .. } | Request::Fork { expiry, .. } => Some(expiry),
             Request::Append(Append { or_create, .. }) => or_create,
+            _ => None,
+        }
+    }
+
+    /// The retention of the stream that this operation may have created.
+    pub(crate) fn retention(&self) -> Option<Retention> {
+        match self.request {
+            Request::Create { retention, .. }
+            | Request::Fork { retention, .. }
+            | Request::Append(Append { retention, .. }) => self.may_create().and(retention),
             _ => None,
         }
     }

@@ -1,11 +1,11 @@
-//! A stream's tail, trim point, closing and epoch only move forward, and only when asked to.
+//! A stream's tail, trim point, closing and epoch only move forward.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use crate::earlier::Earlier;
 use crate::lives::Life;
 use crate::sighting::{Bounds, Sighting};
-use crate::{Append, Breach, Micros, Operation, Promise, Reply, Request, View};
+use crate::{Append, Breach, Operation, Promise, Reply, Request};
 
 pub fn check_life(life: &Life) -> Result<(), Breach> {
     let sightings = &life.sightings;
@@ -39,46 +39,6 @@ pub fn check_epochs(sightings: &[Sighting]) -> Result<(), Breach> {
         Some(pair) => Err(Promise::P4.broken("a former owner answered", &pair)),
         None => Ok(()),
     }
-}
-
-/// Whatever was seen closed or trimmed, somebody had asked for that.
-pub fn check_causes(operations: &[&Operation], sightings: &[Sighting]) -> Result<(), Breach> {
-    let (mut closed_from, mut trimmed_from) = (Micros::MAX, HashMap::new());
-    for op in operations.iter().filter(|op| op.may_apply()) {
-        match op.request {
-            Request::Create { closed: true, .. }
-            | Request::Fork { closed: true, .. }
-            | Request::Append(Append { close: true, .. }) => {
-                closed_from = closed_from.min(op.start);
-            }
-            Request::Trim { before } => drop(trimmed_from.entry(before).or_insert(op.start)),
-            _ => {}
-        }
-    }
-    // A fork begins where its source did. If its creation went unanswered, that may be anywhere.
-    let mut unanswered_from = Micros::MAX;
-    for op in operations.iter().filter(|op| op.source().is_some() && op.may_apply()) {
-        match op.reply {
-            Reply::Created(View { first: Some(first), .. }) => {
-                let from = trimmed_from.entry(first).or_insert(op.start);
-                *from = op.start.min(*from);
-            }
-            Reply::Found(_) => {}
-            _ => unanswered_from = unanswered_from.min(op.start),
-        }
-    }
-    for &Sighting { op, view, .. } in sightings {
-        if view.closed == Some(true) && op.end < closed_from {
-            return Err(Promise::P5.broken("nothing closed the stream", &[op]));
-        }
-        if let Some(first @ 1..) = view.first
-            && op.end < unanswered_from
-            && trimmed_from.get(&first).is_none_or(|&from| op.end < from)
-        {
-            return Err(Promise::P1.broken(format!("nothing trimmed up to {first}"), &[op]));
-        }
-    }
-    Ok(())
 }
 
 /// Two operations of which the later one saw less.

@@ -20,7 +20,12 @@ pub async fn service(workload: &Arc<Workload>, spared: Option<usize>) -> Result<
         let stream = &workload.streams[index];
         let append = || {
             let (bodies, or_create) = (workload.clients.bodies(1), Some(stream.expiry()));
-            Op::Append(Append { bodies, or_create, ..Append::default() })
+            Op::Append(Append {
+                bodies,
+                or_create,
+                retention: stream.retention,
+                ..Append::default()
+            })
         };
         let append = insist(&workload, stream, spared, append);
         let read = insist(&workload, stream, spared, || Op::read(Start::Last(1)));

@@ -26,13 +26,17 @@ fn give_order(Workload { cluster, streams, .. }: &Workload) {
     // Most shards hold no stream, and moving those would show little.
     let shard = map.shard_of(server.node.seed().hash(&streams[dice::below(streams.len())].name));
     let live: Vec<_> = map.live().map(|(node, _)| node).collect();
-    let (fault, plan) = if live.is_empty() || dice::percent(30) {
-        (Fault::SplitOrdered, Plan::Split)
-    } else {
-        (Fault::MoveOrdered, Plan::Move(dice::pick(&live)))
+    let order = |plan| Command::Order(vec![shard.order(Some(plan))]);
+    let pin = |node| Command::Pin { shard: shard.id(), node };
+    let pins = dice::percent(cluster.plan.pins_percent);
+    let (fault, command) = match (pins, live.is_empty() || dice::percent(30)) {
+        (false, true) => (Fault::SplitOrdered, order(Plan::Split)),
+        (false, false) => (Fault::MoveOrdered, order(Plan::Move(dice::pick(&live)))),
+        (true, true) => (Fault::Unpinned, pin(None)),
+        (true, false) => (Fault::Pinned, pin(Some(dice::pick(&live)))),
     };
     tally::count(fault);
-    propose(cluster, Command::Order(vec![shard.order(Some(plan))]));
+    propose(cluster, command);
 }
 
 /// Through any node, and without waiting to hear what came of it.

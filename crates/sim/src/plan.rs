@@ -41,6 +41,8 @@ pub struct Plan {
     pub blows: Vec<Fault>,
     pub blow_every_ms: u64,
     pub order_every_ms: Option<u64>,
+    /// How many of the orders pin a shard, or let one go.
+    pub pins_percent: u64,
     pub store: Mishaps,
     pub database: Mishaps,
     /// The most that a machine's time of day is wrong by.
@@ -57,6 +59,8 @@ pub struct Plan {
     pub streams: usize,
     /// How many of them are forks of others.
     pub forks_percent: u64,
+    /// How many of them trim their records by age.
+    pub retention_percent: u64,
     /// How many of the dabblers' requests are listings.
     pub listings_percent: u64,
     pub dabblers: usize,
@@ -110,6 +114,8 @@ impl Plan {
             tailers: dice::below(5),
             rest_ms: dice::pick(&[100, 300, 1000]),
             record_words: dice::pick(&[2, 16, 256]),
+            retention_percent: dice::pick(&[0, 0, 20, 60]),
+            pins_percent: dice::pick(&[0, 20, 60]),
         }
     }
 

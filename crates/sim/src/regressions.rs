@@ -17,6 +17,7 @@ fn holds(seeds: u64, focus: fn(&mut Plan)) {
         (plan.store, plan.database, plan.skew) = Default::default();
         (plan.dabblers, plan.producers, plan.tailers, plan.streams) = (2, 0, 0, 4);
         (plan.forks_percent, plan.listings_percent) = (0, 0);
+        (plan.retention_percent, plan.pins_percent) = (0, 0);
         focus(&mut plan);
         plan
     };

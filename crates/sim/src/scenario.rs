@@ -26,7 +26,7 @@ pub async fn play(plan: Plan) -> Verdict {
     let workload = Arc::new(Workload {
         clients: Clients::new(plan.skew, plan.record_words),
         cluster: cluster.clone(),
-        streams: (0..plan.streams).map(|number| Stream::new(number, plan.forks_percent)).collect(),
+        streams: Stream::draw_all(plan),
         rest_ms: plan.rest_ms,
         over: false.into(),
     });

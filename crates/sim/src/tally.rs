@@ -39,6 +39,8 @@ faults! {
     ClockJump,
     MoveOrdered,
     SplitOrdered,
+    Pinned,
+    Unpinned,
     Reweigh,
     CallSlow,
     CallFailedBefore,

@@ -7,7 +7,7 @@ use crate::script::*;
 
 fn fork(source: &str, point: Option<u64>) -> Request {
     let (marks, closed, expiry) = (Vec::new(), false, Expiry::Never);
-    Request::Fork { source: source.into(), point, marks, closed, expiry }
+    Request::Fork { source: source.into(), point, marks, closed, expiry, retention: None }
 }
 
 fn born(id: u64, next: u64) -> Reply {

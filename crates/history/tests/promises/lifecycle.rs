@@ -2,7 +2,7 @@
 
 use freshet_history::Promise::*;
 use freshet_history::Request::{Delete, Inspect, Trim};
-use freshet_history::{Append, Expiry, Reply, Request, View};
+use freshet_history::{Append, Expiry, Reply, Request, Retention, View};
 
 use crate::script::*;
 
@@ -120,6 +120,22 @@ fn records_are_trimmed_when_asked_and_only_then() {
     script.clone().then(READ, Reply::Conflict(trimmed)).passes();
     script.then(READ, records(0, &[7])).breaks(P3, "undone");
     seen().then(READ, Reply::Conflict(trimmed)).breaks(P1, "nothing trimmed");
+}
+
+#[test]
+fn a_record_is_kept_for_its_retention() {
+    let (or_create, retention) = (Some(Expiry::Never), Some(Retention(1000)));
+    let first = Append { marks: vec![7], or_create, retention, ..Append::default() };
+    let script = Script::default().during(100..110, Request::Append(first), ack(0..1));
+    let script = script.during(500..510, append(&[8]), ack(1..2));
+    let begins_at = |first, at| {
+        let view = View { first: Some(first), ..tail(2) };
+        script.clone().during(at..at + 10, Inspect, Reply::Found(view))
+    };
+    begins_at(1, 1000).breaks(P1, "record 0 was trimmed before its time");
+    begins_at(1, 1100).passes();
+    begins_at(2, 1400).breaks(P1, "record 1 was trimmed before its time");
+    begins_at(2, 1500).passes();
 }
 
 #[test]

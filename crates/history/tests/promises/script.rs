@@ -55,7 +55,7 @@ impl Script {
 pub const READ: Request = Request::Read { from: None };
 
 pub fn create(expiry: Expiry) -> Request {
-    Request::Create { marks: Vec::new(), closed: false, expiry }
+    Request::Create { marks: Vec::new(), closed: false, expiry, retention: None }
 }
 
 pub fn append(marks: &[Mark]) -> Request {

@@ -2,6 +2,7 @@
 
 mod listing;
 mod records;
+mod stream;
 mod timestamps;
 mod transcript;
 mod workload;
@@ -19,8 +20,9 @@ use futures::channel::oneshot;
 use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 
+pub use stream::Stream;
 pub use transcript::{Transcript, micros};
-pub use workload::{Stream, Workload};
+pub use workload::Workload;
 
 use crate::cluster::Server;
 use crate::world::dice;

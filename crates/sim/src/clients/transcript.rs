@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Expiry, Info, Op, Outcome, Refusal, Start};
+use freshet_core::stream::{Answer, Expiry, Info, Op, Outcome, Refusal, Retention, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_history::{self as history, Micros, Operation, Reply, Request, View};
 
@@ -85,6 +85,7 @@ impl Transcript {
                 marks: marks_of(&create.bodies),
                 closed: create.closed,
                 expiry: self.expiry(create.settings.expiry),
+                retention: self.retention(create.settings.retention),
             },
             Op::Append(append) => Request::Append(history::Append {
                 marks: marks_of(&append.bodies),
@@ -95,6 +96,7 @@ impl Transcript {
                 }),
                 close: append.close,
                 or_create: append.or_create.map(|expiry| self.expiry(expiry)),
+                retention: self.retention(append.retention),
             }),
             Op::Read(read) => Request::Read { from: start_of(read.from) },
             Op::Inspect => Request::Inspect,
@@ -110,12 +112,22 @@ impl Transcript {
             marks: marks_of(&fork.bodies),
             closed: fork.closed,
             expiry: self.expiry(fork.expiry.expect("a history needs to know a fork's expiry")),
+            retention: self.retention(fork.retention),
         }
     }
 
+    /// Nodes tell the time in whole milliseconds.
+    fn clock_error(&self) -> Duration {
+        self.skew + Duration::from_millis(1)
+    }
+
+    fn retention(&self, retention: Option<Retention>) -> Option<history::Retention> {
+        let kept = Duration::from_secs(retention?.as_secs());
+        Some(history::Retention(micros(kept.saturating_sub(2 * self.clock_error()))))
+    }
+
     fn expiry(&self, expiry: Expiry) -> history::Expiry {
-        // Nodes tell the time in whole milliseconds.
-        let error = self.skew + Duration::from_millis(1);
+        let error = self.clock_error();
         match expiry {
             Expiry::Never => history::Expiry::Never,
             Expiry::At(at) => {

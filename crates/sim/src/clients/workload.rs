@@ -1,79 +1,21 @@
 //! What clients do: a bit of everything, to few streams, so that they get in each other's way.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Expiry, Op, Outcome, ProducerId, Refusal, Settings, Stamp,
-    Start,
+    Answer, Append, ContentType, Create, Op, Outcome, ProducerId, Refusal, Settings, Stamp,
 };
-use freshet_core::{Seq, StreamName};
+use freshet_core::{StreamName, Timestamp};
 use futures::future::join_all;
 
 use super::Clients;
+use super::stream::{Habit, Stream};
 use crate::cluster::{Cluster, Server};
 use crate::world::executor::{self, sleep, timeout};
 use crate::world::{Machine, dice};
-
-pub struct Stream {
-    pub name: StreamName,
-    habit: Habit,
-    /// The earlier stream that this one is nearly always created as a fork of.
-    pub source: Option<usize>,
-    /// The last tail that anybody saw, as a guess at where to read and trim.
-    tail: AtomicU64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Habit {
-    /// Only grows, so that every record is read back at the end.
-    Kept,
-    Trimmed,
-    /// Is closed, deleted and created again.
-    Churned,
-    Idle {
-        seconds: u64,
-    },
-    Dated,
-}
-
-impl Stream {
-    pub fn new(number: usize, forks_percent: u64) -> Self {
-        let idle = Habit::Idle { seconds: dice::within(1..5) };
-        let habits = [Habit::Kept, Habit::Kept, Habit::Trimmed, Habit::Churned, Habit::Churned];
-        let habit =
-            if dice::percent(15) { dice::pick(&[idle, Habit::Dated]) } else { dice::pick(&habits) };
-        let name = StreamName::new(&format!("s{number}")).expect("a valid name");
-        let is_fork = number > 0 && dice::percent(forks_percent);
-        // Either a hot stream, or the next link of a chain.
-        let source = is_fork.then(|| dice::pick(&[dice::below(number.min(3)), number - 1]));
-        Self { name, habit, source, tail: AtomicU64::new(0) }
-    }
-
-    pub fn expiry(&self) -> Expiry {
-        match self.habit {
-            Habit::Idle { seconds } => Expiry::Idle { seconds },
-            Habit::Dated => Expiry::At(Machine::ORIGIN + executor::now() + dice::millis(50..8000)),
-            Habit::Kept | Habit::Trimmed | Habit::Churned => Expiry::Never,
-        }
-    }
-
-    fn somewhere(&self) -> Seq {
-        let tail = self.tail.load(Relaxed);
-        Seq(if dice::percent(40) { tail } else { dice::within(0..tail + 2) })
-    }
-
-    fn start(&self) -> Start {
-        match dice::below(8) {
-            0 | 1 => Start::Oldest,
-            2 => Start::Last(dice::within(0..10)),
-            3 => Start::Time(Machine::ORIGIN + executor::now() / 8 * dice::below(9) as u32),
-            _ => Start::At(self.somewhere()),
-        }
-    }
-}
 
 pub struct Workload {
     pub clients: Clients,
@@ -110,13 +52,21 @@ impl Workload {
 
     async fn call(&self, stream: &Stream, op: Op) -> Outcome {
         let call = async |clients: Clients, server, name| clients.call(&server, &name, op).await;
-        self.send(stream, call).await
+        let slowest_clock =
+            Timestamp(Machine::ORIGIN.0 - self.cluster.plan.skew.as_millis() as u64);
+        let asked = slowest_clock + executor::now();
+        let outcome = self.send(stream, call).await;
+        if let Ok(Answer::Read(chunk)) = &outcome {
+            stream.check_ages(chunk, asked);
+        }
+        outcome
     }
 
     async fn fork(&self, stream: &Stream, source: &Stream) {
         let fork = Fork {
             offset: dice::percent(60).then(|| source.somewhere()),
             expiry: Some(stream.expiry()),
+            retention: stream.retention,
             bodies: self.clients.bodies(dice::within(0..3)),
             closed: stream.habit == Habit::Churned && dice::percent(5),
             ..Fork::of(source.name.clone())
@@ -146,7 +96,7 @@ impl Workload {
             Ok(Answer::Appended(ack)) => ack.records.as_ref().map(|records| records.end),
             _ => None,
         };
-        tail.into_iter().for_each(|tail| stream.tail.store(tail.0, Relaxed));
+        tail.into_iter().for_each(|tail| stream.note_tail(tail));
         outcome
     }
 
@@ -155,6 +105,7 @@ impl Workload {
             bodies: self.clients.bodies(dice::scale(1..5)),
             or_create: dice::percent(if stream.source.is_some() { 2 } else { 50 })
                 .then(|| stream.expiry()),
+            retention: stream.retention,
             close: stream.habit == Habit::Churned && dice::percent(2),
             ..Append::default()
         }
@@ -178,7 +129,11 @@ impl Workload {
         let op = match dice::below(100) {
             1..8 if let Some(source) = source => return self.fork(stream, source).await,
             0..8 => Op::Create(Create {
-                settings: Settings { expiry: stream.expiry(), ..Settings::default() },
+                settings: Settings {
+                    expiry: stream.expiry(),
+                    retention: stream.retention,
+                    ..Settings::default()
+                },
                 bodies: self.clients.bodies(dice::within(0..3)),
                 closed: churned && dice::percent(5),
             }),

@@ -129,7 +129,7 @@ pub async fn wake(wire: Arc<Wire>, stream: Arc<str>) {
 }
 
 pub fn create(marks: Vec<Mark>) -> Request {
-    Request::Create { marks, closed: false, expiry: Expiry::Never }
+    Request::Create { marks, closed: false, expiry: Expiry::Never, retention: None }
 }
 
 fn append(mark: Mark, stamp: Option<Stamp>) -> Request {

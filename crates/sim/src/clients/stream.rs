@@ -1,0 +1,95 @@
+//! One name, and the way in which clients treat it throughout a seed.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::stream::{Chunk, Expiry, Retention, Start};
+use freshet_core::{Seq, StreamName, Timestamp};
+
+use crate::plan::Plan;
+use crate::world::{Machine, dice, executor};
+
+pub struct Stream {
+    pub name: StreamName,
+    pub(super) habit: Habit,
+    /// The earlier stream that this one is nearly always created as a fork of.
+    pub source: Option<usize>,
+    /// Every stream of this name has the same, and a fork has one if its source does.
+    pub retention: Option<Retention>,
+    /// The last tail that anybody saw, as a guess at where to read and trim.
+    tail: AtomicU64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Habit {
+    /// Is never asked to drop a record, so that without a retention all are read back at the end.
+    Kept,
+    Trimmed,
+    /// Is closed, deleted and created again.
+    Churned,
+    Idle {
+        seconds: u64,
+    },
+    Dated,
+}
+
+impl Stream {
+    pub fn draw_all(plan: &Plan) -> Vec<Self> {
+        let mut streams = Vec::new();
+        for _ in 0..plan.streams {
+            streams.push(Self::draw(plan, &streams));
+        }
+        streams
+    }
+
+    fn draw(plan: &Plan, earlier: &[Self]) -> Self {
+        let number = earlier.len();
+        let idle = Habit::Idle { seconds: dice::within(1..5) };
+        let habits = [Habit::Kept, Habit::Kept, Habit::Trimmed, Habit::Churned, Habit::Churned];
+        let habit =
+            if dice::percent(15) { dice::pick(&[idle, Habit::Dated]) } else { dice::pick(&habits) };
+        let name = StreamName::new(&format!("s{number}")).expect("a valid name");
+        let is_fork = number > 0 && dice::percent(plan.forks_percent);
+        // Either a hot stream, or the next link of a chain.
+        let source = is_fork.then(|| dice::pick(&[dice::below(number.min(3)), number - 1]));
+        let ages = source.is_some_and(|source| earlier[source].retention.is_some())
+            || dice::percent(plan.retention_percent);
+        let retention = ages.then(|| Retention::from_secs(dice::scale(1..20)).expect("not zero"));
+        Self { name, habit, source, retention, tail: AtomicU64::new(0) }
+    }
+
+    pub fn expiry(&self) -> Expiry {
+        match self.habit {
+            Habit::Idle { seconds } => Expiry::Idle { seconds },
+            Habit::Dated => Expiry::At(Machine::ORIGIN + executor::now() + dice::millis(50..8000)),
+            Habit::Kept | Habit::Trimmed | Habit::Churned => Expiry::Never,
+        }
+    }
+
+    pub(super) fn note_tail(&self, tail: Seq) {
+        self.tail.store(tail.0, Relaxed);
+    }
+
+    /// No read that began at `asked`, by the owner's clock, may give what was due by then.
+    pub(super) fn check_ages(&self, chunk: &Chunk, asked: Timestamp) {
+        // What a fork inherits counts as no older than the fork, whatever its timestamps.
+        let retention = chunk.info.settings.retention.filter(|_| self.source.is_none());
+        let (Some(retention), Some(oldest)) = (retention, chunk.spans.first()) else { return };
+        let due = oldest.timestamp + Duration::from_secs(retention.as_secs()) * 17 / 16;
+        assert!(asked < due, "record {} of {} outlasted its retention", oldest.first, self.name);
+    }
+
+    pub(super) fn somewhere(&self) -> Seq {
+        let tail = self.tail.load(Relaxed);
+        Seq(if dice::percent(40) { tail } else { dice::within(0..tail + 2) })
+    }
+
+    pub(super) fn start(&self) -> Start {
+        match dice::below(8) {
+            0 | 1 => Start::Oldest,
+            2 => Start::Last(dice::within(0..10)),
+            3 => Start::Time(Machine::ORIGIN + executor::now() / 8 * dice::below(9) as u32),
+            _ => Start::At(self.somewhere()),
+        }
+    }
+}
