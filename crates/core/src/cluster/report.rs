@@ -14,6 +14,8 @@ pub struct Report {
     pub settled: bool,
     /// Peers that have not answered for a while.
     pub unreachable: Vec<NodeEpoch>,
+    /// Those that are well on their way to that.
+    pub doubted: Vec<NodeEpoch>,
     /// For how long the node has wanted something of the store and not got it.
     pub stalled: Duration,
     /// Its durable prefix, which tells a sealer about where the log ends.
@@ -22,7 +24,7 @@ pub struct Report {
 }
 
 impl Versioned for Report {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{ClusterMap, Survey};
+use super::{ClusterMap, Report, Survey};
 use crate::NodeEpoch;
 
 /// A node is stalled once the store has given it nothing for this long.
@@ -53,7 +53,7 @@ pub enum Cause {
 
 pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(NodeEpoch, Cause)> {
     let beat = beat_interval(map);
-    let isolated = most_isolated(map, survey, beat);
+    let isolated = most_isolated(map, survey);
     // When many are stalled, the store is likely short. Recovering them would add to its load, and
     // their heirs would stall too.
     let is_stalled = |node| survey.get(&node).is_some_and(|h| h.report.stalled > STALL / 3);
@@ -87,7 +87,7 @@ pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(
 pub fn fit_nodes(map: &ClusterMap, survey: &Survey) -> BTreeSet<NodeEpoch> {
     let beat = beat_interval(map);
     // Of a broken pair, the one that is worse off is unfit. The other may be all that is left.
-    let blames = blames(&broken_pairs(map, survey, beat));
+    let blames = blames(map, survey);
     let fit = |node: &NodeEpoch| {
         survey.get(node).is_some_and(|heartbeat| {
             let report = &heartbeat.report;
@@ -101,34 +101,41 @@ pub fn fit_nodes(map: &ClusterMap, survey: &Survey) -> BTreeSet<NodeEpoch> {
 }
 
 /// The owner of shards that is to blame for the most broken pairs.
-fn most_isolated(map: &ClusterMap, survey: &Survey, beat: Duration) -> Option<NodeEpoch> {
-    let mut blames = blames(&broken_pairs(map, survey, beat));
+fn most_isolated(map: &ClusterMap, survey: &Survey) -> Option<NodeEpoch> {
+    let mut blames = blames(map, survey);
     blames.retain(|&node, _| map.shards_of(node).next().is_some());
     blames.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
 }
 
 type Pair = (NodeEpoch, NodeEpoch);
 
-/// Pairs of beating nodes of which one cannot reach the other.
-fn broken_pairs(map: &ClusterMap, survey: &Survey, beat: Duration) -> BTreeSet<Pair> {
+/// Pairs of beating nodes of which one has a complaint about the other.
+fn pairs(
+    map: &ClusterMap,
+    survey: &Survey,
+    complaints: fn(&Report) -> &[NodeEpoch],
+) -> BTreeSet<Pair> {
     // A beat shows that a node is alive only if it is later than its peers' loss of it. Otherwise
     // whoever has lost several neighbours at once would be the one to blame.
-    let recent = (beat * 3 / 2).max(Duration::from_millis(500));
+    let recent = (beat_interval(map) * 3 / 2).max(Duration::from_millis(500));
     let beats = |node| map.is_live(node) && survey.get(&node).is_some_and(|h| h.age < recent);
-    let complaints = survey.iter().flat_map(|(&node, heartbeat)| {
-        heartbeat.report.unreachable.iter().map(move |&peer| (node.min(peer), node.max(peer)))
+    let pairs = survey.iter().flat_map(|(&node, heartbeat)| {
+        complaints(&heartbeat.report).iter().map(move |&peer| (node.min(peer), node.max(peer)))
     });
-    complaints.filter(|&(older, younger)| beats(older) && beats(younger)).collect()
+    pairs.filter(|&(older, younger)| beats(older) && beats(younger)).collect()
 }
 
-/// For how many of the pairs each node is to blame.
+/// For how many broken pairs each node is to blame.
 ///
-/// It is the one in more broken pairs, or else the younger: a node that is sealed comes back as the
-/// youngest, and so cannot go on to bring the others down.
-fn blames(broken: &BTreeSet<Pair>) -> BTreeMap<NodeEpoch, usize> {
-    let pairs = tally(broken.iter().flat_map(|&(older, younger)| [older, younger]));
+/// It is the one in more pairs, or else the younger: a node that is sealed comes back as the
+/// youngest, and so cannot go on to bring the others down. Pairs that are only in doubt count too,
+/// since those of one cut are reported one by one, and each would be blamed on the wrong node.
+fn blames(map: &ClusterMap, survey: &Survey) -> BTreeMap<NodeEpoch, usize> {
+    let broken = pairs(map, survey, |report| &report.unreachable);
+    let doubted = pairs(map, survey, |report| &report.doubted);
+    let counts = tally(broken.union(&doubted).flat_map(|&(older, younger)| [older, younger]));
     let blame = |&(older, younger): &Pair| {
-        if pairs[&older] > pairs[&younger] { older } else { younger }
+        if counts[&older] > counts[&younger] { older } else { younger }
     };
     tally(broken.iter().map(blame))
 }

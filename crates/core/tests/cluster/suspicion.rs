@@ -185,3 +185,12 @@ fn a_node_is_not_blamed_for_neighbours_that_died_between_the_rare_beats_of_a_lar
     }
     assert_eq!(scene.suspects(), []);
 }
+
+#[test]
+fn the_first_peer_to_report_an_older_node_that_is_cut_off_is_not_blamed_for_it() {
+    let mut scene = Scene::of(&[1; 4]);
+    (2..=4).for_each(|node| scene.node(node).report.doubted.push(NodeEpoch(1)));
+    assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![]));
+    scene.cannot_reach(4, 1);
+    assert_eq!((scene.suspects(), scene.unfit()), (vec![(1, Cause::Isolated)], vec![1]));
+}

@@ -93,6 +93,18 @@ impl Links {
         silent.map(|(&node, _)| node).collect()
     }
 
+    /// When one peer is first unreachable, all that fell silent with it have been here for a beat.
+    pub fn doubted(&self) -> Vec<NodeEpoch> {
+        let is_doubted =
+            |peer: &Peer| !peer.refused && peer.silent.load(Relaxed) >= UNREACHABLE / 2;
+        self.peers
+            .read()
+            .iter()
+            .filter(|(_, peer)| is_doubted(peer))
+            .map(|(&node, _)| node)
+            .collect()
+    }
+
     /// Whether every neighbour has either answered or been reported.
     pub fn has_tried_neighbours(&self, map: &ClusterMap) -> bool {
         let peers = self.peers.read();

@@ -27,6 +27,7 @@ impl Watch {
             let report = Report {
                 settled,
                 unreachable: links.unreachable(&map),
+                doubted: links.doubted(),
                 stalled: self.owner.stalled().max(base.bucket.stalled()),
                 durable: self.owner.durable(),
                 loads: self.owner.loads(),
