@@ -26,6 +26,19 @@ checkpointed before the shards close, and shards from several owners are adopted
 batches that are not durable into a checkpoint. A silent node still gets 1.8 s, because one lost
 heartbeat takes a second to time out. Every adoption still lists all marks.
 
+## One cut that sealed every node
+
+`chaos partition` gave 4.7 to 5.0 s in about one run of three, always when a node could hear its peers but
+not be heard. We first took that for the 2 s below. The logs showed all four nodes sealed within 300 ms.
+Links are pinged out of step, so the first complaint about the victim came alone. One broken pair is blamed
+on its younger node, which was sealed; that took the pair away, and the next complaint was alone again.
+
+Waiting a tick longer to judge would have cost every such cut 300 ms. Instead a heartbeat also lists the
+peers that have been silent for half as long, and those pairs count in deciding who is to blame. With
+five simulated nodes and nothing but such cuts, a healthy node was sealed in 32 seeds of 200, and now
+in none (`a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it`). The simulation had never
+objected, since even that cascade is over within the promised 10 s.
+
 ## Two figures that were not about the cluster
 
 **The 2 s.** A kill was reported as 2.06 s in a run whose slowest request took 1.19. A plain append in
@@ -36,7 +49,8 @@ Beside it the report now has the same *while somebody was asking*: the outages o
 append each 100 ms, one for each shard, and the longest wait of any one request to another stream.
 That alone overlooked a stream that is refused promptly, again and again, while its shard serves
 appends: a cold one, or any read. So requests that follow within 200 ms now count as one wait. It is
-still a lower bound, and the targets and the 10 s are held against the first figure.
+still a lower bound, and the targets and the 10 s are held against the first figure. What closed the gap
+was a change to the server: [such appends no longer fail](sending-again.md#appends-without-a-producer).
 
 **Untouched streams.** With no fault, the worst second's p99 is 1.02 to 1.08 times the quiet one, so
 sampling does not explain 1.25. Three other things were found.

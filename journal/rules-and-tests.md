@@ -151,7 +151,10 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | No change is repeated across a deletion | `core/stream/rules.rs` | `decide` ignores `first_sent` | `a_change_sent_again_never_reaches_a_later_stream_even_if_the_tombstone_is_gone` | old |
 | Even once the tombstone is gone | `storage/merge/mod.rs` | `forgotten` is not raised | `an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone` | new |
 | A create knows its own work | `core/stream/rules.rs` | Without the arm for `context.call` | `a_create_that_is_sent_again_knows_its_own_stream` | new |
-| A plain append is never repeated | `node/relay/calls.rs` | `review` ignores `unrepeatable` | `an_append_without_a_producer_is_never_sent_again` | new |
+| A plain append is never stored twice | `node/relay/held.rs` | `take_back` takes every call for repeatable | `appends_in_flight_at_a_crash_succeed_once_and_in_order` | new |
+| Not if its owner's log is collected | `node/relay/fates.rs` | Absent, however little was read | `a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_it` | new |
+| Nor if its owner lives on | `node/relay/held.rs` | Absent, in place of unknown | `an_append_is_not_sent_again_to_an_owner_that_lives_on` | new |
+| Nor is it sent again out of order | `node/relay/fates.rs` | `overtaken` is false | `an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_change` | new |
 | An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |
 | Changes queue by name | `node/relay/calls.rs` | `submit` and `attend_to` send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
 | A new link ends the old | `node/peer/listen.rs` | Without `earlier.outbox.close()` | `a_first_sending_cannot_arrive_after_the_second` | new |

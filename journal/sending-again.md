@@ -35,8 +35,33 @@ carries the moment of its first sending, and is answered "unknown" if a deletion
 The relay also chooses the ID of any stream that a call creates. A create that finds that ID knows
 its own work, and answers as it would have the first time.
 
-An append without a producer is never sent again. The relay holds calls back from an owner that has
-missed three pings, so that fewer of them end up unknown.
+## Appends without a producer
+
+No head remembers these, so at first they were never sent again: each one in flight at a crash got
+`unknown`. That is the default way to append, and its sender can only lose the record or risk a double.
+It also set the figure for a failover, since a stream counts as away from a failure to its next success:
+up to 2.02 s after a kill and 4.02 s after a pause, where no request had waited over 0.81 and 2.64.
+
+| | |
+|---|---|
+| The relay acts as a producer | It needs a counter for each stream, and every head would remember every relay for ever. |
+| The last checkpoint keeps receipts in its heads | A merge drops them, so manifests would have to say how far the receipts reach. |
+| The sealer puts receipts into `Finish` | Some 150,000 for a busy node, read from the database by every node. |
+| **The relay reads the dead node's log** | Chosen. The others were not built. |
+
+Each write in the log names its call, and `Finish` says where the log ends. A relay with such appends
+reads the batches from the durable prefix that it had heard of when it sent them. That is one round trip,
+beside the one in which the heirs save their marks. Then:
+
+- **It is there.** The answer is made from the entry.
+- **It is not, and no batch is missing.** It never took effect and never can, so it is sent as new.
+- **It is not, but a later write of this relay to that stream is.** It was refused, and would now be out of
+  order, so it is refused again.
+- **A batch is missing,** because it was collected: `unknown`. This is why the end has to come from
+  `Finish`. A collected log looks like a short one.
+
+If the link breaks and the owner lives on, the answer is still `unknown`. The relay holds calls back from
+an owner that has missed three pings, so that there are few of those.
 
 ## Order
 

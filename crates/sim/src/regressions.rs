@@ -3,13 +3,20 @@
 
 use std::time::Duration;
 
+use freshet_host::Event;
+
 use crate::Fault::*;
 use crate::plan::{Plan, Plot};
-use crate::run_plan;
 use crate::world::Mishaps;
+use crate::{Tally, run_plan};
 
 /// Runs a brief storm with no fault but those that `focus` adds.
 fn holds(seeds: u64, focus: fn(&mut Plan)) {
+    holds_with(seeds, focus, |_| Ok(()));
+}
+
+/// The same, with a demand on what was counted in each seed.
+fn holds_with(seeds: u64, focus: fn(&mut Plan), demand: fn(Tally) -> Result<(), String>) {
     let plan = move || {
         let mut plan = Plan::draw();
         (plan.plot, plan.storm, plan.machines) = (Plot::Storm, Duration::from_secs(8), 3);
@@ -21,7 +28,8 @@ fn holds(seeds: u64, focus: fn(&mut Plan)) {
         focus(&mut plan);
         plan
     };
-    let failure = |seed| Some(format!("seed {seed}: {}", run_plan(seed, plan).err()?));
+    let failure =
+        |seed| Some(format!("seed {seed}: {}", run_plan(seed, plan).and_then(demand).err()?));
     let failures: Vec<_> = (0..seeds).filter_map(failure).collect();
     assert!(failures.is_empty(), "{} seeds failed, first {}", failures.len(), failures[0]);
 }
@@ -119,5 +127,17 @@ fn nobody_waits_for_a_command_that_a_restore_has_undone() {
     holds(300, |plan| {
         (plan.plot, plan.storm) = (Plot::RestoreWhileUp, Duration::from_millis(500));
         (plan.database.slow, plan.database.fails_before, plan.machines) = (300, 200, 1);
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it() {
+    let one_cut = |plan: &mut Plan| {
+        (plan.plot, plan.blows, plan.machines) = (Plot::Handoffs, vec![CutFromPeers], 5);
+        (plan.storm, plan.tailers, plan.streams) = (Duration::from_secs(3), 4, 20);
+    };
+    holds_with(200, one_cut, |Tally { faults, events, .. }| {
+        let (cuts, seals) = (faults.get(&CutFromPeers), events.get(&Event::SealedIsolated));
+        if seals <= cuts { Ok(()) } else { Err(format!("{seals:?} seals for {cuts:?} cuts")) }
     });
 }
