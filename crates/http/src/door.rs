@@ -32,13 +32,13 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let Port { listener, tls, gate, origins } = port;
-    let door = Door { node, wicket: Wicket::new(gate), origins };
+    let door = Door { node, wicket: Wicket::new(gate), origins, is_encrypted: tls.is_some() };
     transport::serve(listener, tls, door, Budgets::with_seats(body_bytes, seats), closing).await;
 }
 
 /// Serves one connection that has been made in some other way, until it ends.
 pub async fn serve_one(connection: impl Duplex + 'static, node: Node, body_bytes: usize) {
-    let door = Door { node, wicket: Wicket::new(None), origins: Origins::Any };
+    let door = Door { node, wicket: Wicket::new(None), origins: Origins::Any, is_encrypted: false };
     transport::serve_one(connection, door, Budgets::new(body_bytes)).await;
 }
 
@@ -47,6 +47,7 @@ struct Door {
     node: Node,
     wicket: Wicket,
     origins: Origins,
+    is_encrypted: bool,
 }
 
 /// What a request asks for, as far as its head tells.
@@ -74,14 +75,14 @@ impl Door {
             return Ok((Route::OpenApi, Access::EVERYTHING));
         }
         let access = self.wicket.admit(head)?;
-        Ok((route(head, &access)?, access))
+        Ok((route(head, &access, self.is_encrypted)?, access))
     }
 }
 
-fn route(head: &Parts, access: &Access) -> Result<Route, Problem> {
+fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Route, Problem> {
     match head.uri.path() {
         path if let Some(name) = path.strip_prefix("/v1/stream/") => {
-            streams::Ask::parse(name, head, access).map(Route::Stream)
+            streams::Ask::parse(name, head, access, is_encrypted).map(Route::Stream)
         }
         "/v1/streams" if head.method == Method::GET => {
             listing::Ask::parse(head, access).map(Route::List)

@@ -6,17 +6,12 @@ export async function follow(stream, chooseNode, onEvent) {
     const node = await chooseNode().catch(() => null);
     if (!node) continue;
     const source = new EventSource(`${node}/v1/stream/${stream}?offset=${offset}&live=sse`);
-
-    // Records count only together with the offset that follows them, or a cut between the two
-    // would show them twice.
-    let records = [];
-    source.addEventListener("data", ({ data }) => (records = records.concat(JSON.parse(data))));
-    source.addEventListener("control", ({ data }) => {
-      offset = JSON.parse(data).streamNextOffset;
-      records.splice(0).forEach(onEvent);
+    source.addEventListener("data", ({ data, lastEventId }) => {
+      [offset] = lastEventId.split(":");
+      JSON.parse(data).forEach((event) => onEvent(event));
     });
 
-    // Left to itself, EventSource would go back to the same node and the old offset.
+    // Left to itself, EventSource would resume only at the same node, and not after a refusal.
     await new Promise((resolve) => source.addEventListener("error", resolve));
     source.close();
   }

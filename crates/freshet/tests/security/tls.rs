@@ -22,6 +22,14 @@ async fn a_client_chooses_its_http_in_the_handshake_and_cannot_do_without_one() 
 }
 
 #[tokio::test]
+async fn a_new_streams_location_does_not_lead_out_of_tls() {
+    let node = Node::start(TLS).await;
+    let (url, old) = (node.url(CLIENTS, "/v1/stream/s"), node.new_client().http1_only());
+    let created = old.build().unwrap().put(&url).expect(201).await;
+    assert_eq!(created.headers()["location"], url);
+}
+
+#[tokio::test]
 async fn a_handshake_that_stalls_is_dropped_and_holds_up_nobody() {
     let node = Node::start(TLS).await;
     let stalled = join_all([CLIENTS, ADMIN, PEERS].map(async |port| {

@@ -67,3 +67,25 @@ async fn trimmed_records_are_gone_and_the_others_keep_their_numbers() {
     assert_eq!(stream.read("?offset=-1").await, json!([2, 3]));
     assert_eq!(stream.read("?last=99").await, json!([2, 3]));
 }
+
+#[tokio::test]
+async fn an_events_id_resumes_its_own_stream_and_no_later_one_of_that_name() {
+    let node = Solo::start().await;
+    let stream = node.stream("s", Version::Http1);
+    let tail = || stream.get("?offset=-1&live=sse");
+    stream.put("[0, 1]").expect(201).await;
+    let first = tail().expect(200).await.chunk().await.unwrap().unwrap();
+    let id = str::from_utf8(&first).unwrap().lines().next().unwrap().strip_prefix("id:").unwrap();
+    assert_eq!(id.split(':').next(), Some(&*offset(2)));
+
+    stream.post("2").header("stream-closed", "true").expect(204).await;
+    for id in [id, &offset(2)] {
+        let rest = tail().header("last-event-id", id).expect(200).await.text().await.unwrap();
+        assert!(rest.contains("data:[2]\n"), "{rest}");
+    }
+    tail().header("last-event-id", "2").expect(400).await;
+
+    stream.request(Method::DELETE, "").expect(204).await;
+    stream.put("[0, 1, 2]").expect(201).await;
+    tail().header("last-event-id", id).expect(404).await;
+}

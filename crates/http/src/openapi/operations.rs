@@ -76,7 +76,8 @@ fn append() -> Operation {
 fn read(schemas: &mut Schemas) -> Operation {
     let numbered = schemas.response::<Vec<Record>>();
     let either = json!({"anyOf": [numbered["schema"], {"type": "array"}]});
-    let parameters = "offset last since live cursor format If-None-Match Accept-Encoding";
+    let parameters = "offset last since live cursor format If-None-Match Last-Event-ID \
+        Accept-Encoding";
     let meaning = "Records: as a JSON array, end to end, numbered, or in server-sent events.";
     Operation::new("read", "Read records, or wait for them", &[parameters])
         .answers(200, meaning, &[PLACE, RECORDS, "ETag Stream-SSE-Data-Encoding"])

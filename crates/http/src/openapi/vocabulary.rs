@@ -46,6 +46,7 @@ const REQUEST_HEADERS: &[Word] = &[
     ("Freshet-If-Next", Offset, "Append only if the stream ends here."),
     ("Freshet-Retention", Number, "A stream that this creates trims records at this many seconds."),
     ("If-None-Match", Text, "The ETag of an earlier response."),
+    ("Last-Event-ID", Text, "With `live=sse`: go on after the event with this `id`."),
     ("Accept-Encoding", Text, "With `zstd` or `gzip`, a large response may be compressed."),
 ];
 

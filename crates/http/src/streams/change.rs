@@ -25,7 +25,7 @@ pub struct Creation {
 }
 
 impl Creation {
-    pub fn parse(head: &Parts, access: &Access) -> Result<Self, Problem> {
+    pub fn parse(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Self, Problem> {
         let fields = Fields::of(&head.headers)?;
         let content_type = fields.content_type().transpose()?.unwrap_or_default();
         let settings =
@@ -33,7 +33,7 @@ impl Creation {
         Ok(Self {
             settings,
             closed: fields.closes(),
-            location: location(head),
+            location: location(head, is_encrypted),
             fork: fork::parse(&fields, access)?,
         })
     }
@@ -74,13 +74,15 @@ impl Creation {
 }
 
 /// The URL as the client wrote it, which behind a load balancer is not this node's own.
-fn location(head: &Parts) -> Vec<u8> {
+fn location(head: &Parts, is_encrypted: bool) -> Vec<u8> {
     let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
     let path = head.uri.path().as_bytes();
     let authority = head.uri.authority().map(|authority| authority.as_str().as_bytes());
     let Some(host) = authority.or_else(|| header(HOST.as_str())) else { return path.to_vec() };
-    let secure =
-        head.uri.scheme_str() == Some("https") || header("x-forwarded-proto") == Some(b"https");
+    // Only HTTP/2 has a scheme in its requests.
+    let secure = is_encrypted
+        || head.uri.scheme_str() == Some("https")
+        || header("x-forwarded-proto") == Some(b"https");
     [if secure { b"https://" } else { &b"http://"[..] }, host, path].concat()
 }
 

@@ -1,5 +1,6 @@
 //! The Durable Streams protocol. A request becomes an [`Ask`] of validated parts, or a problem.
 
+mod bookmark;
 mod change;
 mod cursor;
 mod fields;
@@ -44,13 +45,18 @@ enum Verb {
 
 impl Ask {
     /// `name` is as it stands in the path.
-    pub fn parse(name: &str, head: &Parts, access: &Access) -> Result<Self, Problem> {
+    pub fn parse(
+        name: &str,
+        head: &Parts,
+        access: &Access,
+        is_encrypted: bool,
+    ) -> Result<Self, Problem> {
         let name = StreamName::new(&notation::unescape(name)?).map_err(Problem::bad)?;
         access.may(if head.method.is_safe() { Right::Read } else { Right::Write }, &name)?;
         let verb = match head.method {
             Method::POST => Verb::Append(change::Addition::parse(&Fields::of(&head.headers)?)?),
             Method::GET => Verb::Read(read::Reading::parse(head)?),
-            Method::PUT => Verb::Create(change::Creation::parse(head, access)?),
+            Method::PUT => Verb::Create(change::Creation::parse(head, access, is_encrypted)?),
             Method::HEAD => Verb::Inspect,
             Method::DELETE => match head.uri.query() {
                 Some(query) => Verb::Trim { before: query::trim_point(query)? },

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::StreamName;
-use freshet_core::stream::{Answer, Chunk, Op, Refusal};
+use freshet_core::stream::{Answer, Chunk, Op, Refusal, Start};
+use freshet_core::{StreamId, StreamName};
 use freshet_host::Host;
 use freshet_node::{Node, Tail};
 use http::StatusCode;
@@ -12,6 +12,7 @@ use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
 use http::request::Parts;
 use tokio::time::{Instant, sleep_until};
 
+use super::bookmark::Bookmark;
 use super::query::{Live, NOW, Query};
 use super::{cursor, mismatch, sse};
 use crate::auth::Access;
@@ -31,13 +32,21 @@ pub struct Reading {
     /// The entity tags of what the client has already.
     cached: Option<Box<[u8]>>,
     coding: Coding,
+    /// The stream that an `EventSource` was reading before it reconnected.
+    resumes: Option<StreamId>,
 }
 
 impl Reading {
     pub fn parse(head: &Parts) -> Result<Self, Problem> {
-        let query = Query::parse(head.uri.query().unwrap_or_default())?;
+        let mut query = Query::parse(head.uri.query().unwrap_or_default())?;
+        let mut resumes = None;
+        if query.live == Some(Live::Sse)
+            && let Some(Bookmark { next, stream }) = Bookmark::of(&head.headers)?
+        {
+            (query.from, resumes) = (Start::At(next), stream);
+        }
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
-        Ok(Self { query, cached, coding: Coding::accepted(&head.headers) })
+        Ok(Self { query, cached, coding: Coding::accepted(&head.headers), resumes })
     }
 
     pub async fn answer(
@@ -68,7 +77,8 @@ impl Reading {
                 Ok(reply.number(STREAM_CURSOR, cursor::after(cursor, node.host())))
             }
             Some(Live::Sse) => {
-                sse::answer(node.tail(name, from), format, cursor, node.host(), line).await
+                sse::answer(node.tail(name, from), self.resumes, format, cursor, node.host(), line)
+                    .await
             }
         }
     }

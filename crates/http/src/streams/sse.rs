@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use freshet_core::stream::{Chunk, ContentType};
+use freshet_core::StreamId;
+use freshet_core::stream::{Chunk, ContentType, Refusal};
 use freshet_host::Host;
 use freshet_node::Tail;
 use futures::{StreamExt, future, stream};
@@ -13,6 +14,7 @@ use http::StatusCode;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use tokio::time::Instant;
 
+use super::bookmark::Bookmark;
 use super::format::Format;
 use super::read::patience;
 use super::{Offset, cursor};
@@ -24,17 +26,21 @@ use crate::transport::{Content, Line};
 /// A response lasts this long and up to `SPREAD_MS` more, so readers that came together part.
 const SHORTEST: Duration = Duration::from_secs(50);
 const SPREAD_MS: u64 = 20_000;
-/// Enough for a control event, and for the framing of a data event of one line.
-const FRAMING_BYTES: usize = 160;
+/// Enough for an id, a control event, and the framing of a data event of one line.
+const FRAMING_BYTES: usize = 208;
 
 pub async fn answer(
     mut tail: Tail,
+    resumes: Option<StreamId>,
     format: Format,
     echoed_cursor: Option<u64>,
     host: &Host,
     line: &Arc<Line>,
 ) -> Result<Reply, Problem> {
     let mut first = tail.next().await?;
+    if resumes.is_some_and(|stream| stream != first.info.id) {
+        return Err(Refusal::NotFound.into());
+    }
     let ended = format.shorten(&mut first) || first.is_final();
     line.room_for(format.size(&first))?;
     let mut reply = Reply::new(StatusCode::OK)
@@ -81,8 +87,14 @@ fn is_textual(content_type: &ContentType) -> bool {
 }
 
 /// A chunk's data and control events together, so that no orderly end can come between them.
+///
+/// The id belongs to the first of them. A browser takes it at the moment that it hands over the
+/// records, so a cut at any byte leaves the two in step.
 fn events(chunk: &Chunk, format: Format, cursor: u64) -> Bytes {
     let mut out = Vec::with_capacity(format.size(chunk) / 3 * 4 + FRAMING_BYTES);
+    out.extend_from_slice(b"id:");
+    Bookmark::write(chunk, &mut out);
+    out.push(b'\n');
     if !chunk.spans.is_empty() {
         let payload = format.body(chunk);
         out.extend_from_slice(b"event: data\n");
