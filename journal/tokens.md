@@ -41,3 +41,16 @@ an invalid one.
 A bound on connections alone would have bounded nothing, since one HTTP/2 connection may open 32,768
 requests. Hence seats, which both draw on. They do not come out of the node's share of `--memory`, so a
 node with full caches and every seat taken can still go over it.
+
+**Records that were read, and that nobody took, were in no budget.** A stalled batch tail is not polled,
+so its 64 reads ended unseen, and a batch's reads lay behind any item that waited. Both are now charged
+when they end, and let go if there is no room. From `cargo test -p freshet --test security hoarders --
+--nocapture`, in a dev build:
+
+| Attack | Before | Now |
+|---|---|---|
+| 40 stalled tails of 64 lagging streams | 246 MiB | 52 to 56 MiB |
+| 400 batches of 8 reads behind an append that waits 2 s | 204 to 227 MiB | 98 to 115 MiB |
+
+A node-wide count of reads, taken beforehand, would waste none. But a read's size is known only
+afterwards, and two stalled clients could then keep every other batch tail from opening.

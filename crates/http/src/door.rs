@@ -22,8 +22,9 @@ use crate::{Origins, Port, batch, listing, openapi, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 ///
-/// Request bodies on their way in may take `body_bytes` of memory, and responses as much again.
-/// There are `seats` for connections, of which one with many open requests takes several.
+/// Request bodies on their way in may take `body_bytes` of memory. So may responses, and so may
+/// what is read ahead for batch calls. There are `seats` for connections, of which one with
+/// many open requests takes several.
 pub async fn serve(
     port: Port,
     node: Node,

@@ -15,13 +15,13 @@ const MEMORY_MIB: usize = 160;
 const SEATS: usize = MEMORY_MIB * 4;
 const TAIL: &str = "/v1/stream/s?offset=now&live=sse";
 
-async fn small_node() -> Node {
+pub async fn small_node() -> Node {
     let node = Node::start(&format!("--memory {MEMORY_MIB}MiB")).await;
     node.ask("PUT /v1/stream/s 1").expect(201).await;
     node
 }
 
-async fn assert_unharmed(node: &Node) {
+pub async fn assert_unharmed(node: &Node) {
     let client = node.new_client().build().unwrap();
     let read = async || client.get(node.url(CLIENTS, "/v1/stream/s")).send().await?.text().await;
     eventually(async || read().await.is_ok_and(|records| records == "[1]")).await;
@@ -43,7 +43,7 @@ async fn cuts_off(node: &Node, port: u16, start: &str, piece: &str) -> bool {
     timeout(PATIENCE, sending).await.unwrap().is_err()
 }
 
-async fn http2(node: &Node, stream_window: u32) -> SendRequest<Bytes> {
+pub async fn http2(node: &Node, stream_window: u32) -> SendRequest<Bytes> {
     let socket = TcpStream::connect(node.address(CLIENTS)).await.unwrap();
     let mut client = h2::client::Builder::new();
     // Or else the client itself hangs up, over so many small frames that nobody reads.
@@ -53,7 +53,7 @@ async fn http2(node: &Node, stream_window: u32) -> SendRequest<Bytes> {
     sender
 }
 
-fn get(path: &str) -> http::Request<()> {
+pub fn get(path: &str) -> http::Request<()> {
     http::Request::get(format!("http://node{path}")).body(()).unwrap()
 }
 

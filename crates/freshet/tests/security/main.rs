@@ -3,6 +3,7 @@
 mod browsers;
 mod cluster;
 mod commands;
+mod hoarders;
 mod hostile;
 mod node;
 mod routes;

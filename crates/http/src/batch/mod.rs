@@ -1,13 +1,16 @@
 //! The batch calls: many streams in one request, in JSON or in the Rust client's binary encoding.
 
+mod follower;
 pub mod json;
 mod tail;
 
 use std::sync::Arc;
 
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item, Routes};
-use freshet_core::stream::{Answer, Outcome};
+use freshet_core::stream::{Answer, Op, Outcome, Refusal};
 use freshet_node::Node;
+use futures::FutureExt;
+use futures::future::join_all;
 use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -18,7 +21,7 @@ use crate::compression::Coding;
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::streams::records;
-use crate::transport::{Content, Line, Upload};
+use crate::transport::{Content, Line, ReadAhead, Upload};
 
 /// So many items are submitted before other requests get the thread.
 const ITEMS_PER_TURN: usize = 256;
@@ -91,24 +94,47 @@ impl Ask {
 
 /// The node takes each call as it is made, so one stream's changes are done in order.
 async fn perform(items: Vec<Item>, node: &Node, line: &Line) -> Vec<Outcome> {
-    let mut calls = Vec::with_capacity(items.len());
+    let (mut calls, mut reads) = (Vec::with_capacity(items.len()), Vec::new());
     for Item { name, op } in items {
-        calls.push(node.call(name, op));
+        let is_read = matches!(op, Op::Read(_));
+        let call = node.call(name, op);
+        if is_read {
+            reads.push(call.map(|outcome| with_room(outcome, line)));
+            calls.push(None);
+        } else {
+            calls.push(Some(call));
+        }
         if calls.len() % ITEMS_PER_TURN == 0 {
             tokio::task::yield_now().await;
         }
     }
-    let mut outcomes = Vec::with_capacity(calls.len());
+    // Each as it ends, and not in its turn, or chunks would pile up unseen behind an item that waits.
+    let (reads, _room): (Vec<_>, Vec<_>) = join_all(reads).await.into_iter().unzip();
+    let (mut reads, mut outcomes) = (reads.into_iter(), Vec::with_capacity(calls.len()));
     for call in calls {
-        outcomes.push(call.await.and_then(|answer| {
-            // Only a read can still be turned away: a change has happened by now.
-            if let Answer::Read(chunk) = &answer {
-                line.room_for(records::size(chunk))?;
-            }
-            Ok(answer)
-        }));
+        outcomes.extend(match call {
+            Some(call) => Some(call.await),
+            None => reads.next(),
+        });
+    }
+    // Only a read can still be turned away: a change has happened by now.
+    for outcome in &mut outcomes {
+        if let Err(refusal) = line.room_for(size(outcome)) {
+            *outcome = Err(refusal);
+        }
     }
     outcomes
+}
+
+fn with_room(read: Outcome, line: &Line) -> (Outcome, Option<ReadAhead>) {
+    match line.read_ahead(size(&read)) {
+        None => (Err(Refusal::Overloaded), None),
+        room => (read, room),
+    }
+}
+
+fn size(outcome: &Outcome) -> usize {
+    if let Ok(Answer::Read(chunk)) = outcome { records::size(chunk) } else { 0 }
 }
 
 #[derive(Clone, Copy)]

@@ -8,7 +8,7 @@ use super::turnstile::Turnstile;
 
 /// Small bodies are let through even when a budget is spent. They weigh little more than their
 /// requests, and clients that hoard large ones must not be able to stop everybody's appends.
-const SMALL_BYTES: usize = 4 << 10;
+pub const SMALL_BYTES: usize = 4 << 10;
 
 #[derive(Debug)]
 pub struct Budgets {
@@ -16,6 +16,8 @@ pub struct Budgets {
     pub(super) inbound: Budget,
     /// Response bodies that clients have not taken yet.
     pub(super) outbound: Budget,
+    /// Records that have been read for batch calls, and are in no response body yet.
+    pub(super) read_ahead: Budget,
     pub(super) hall: Hall,
     pub(super) turnstile: Turnstile,
 }
@@ -30,6 +32,7 @@ impl Budgets {
         Arc::new(Self {
             inbound: budget(),
             outbound: budget(),
+            read_ahead: budget(),
             hall: Hall::new(seats),
             turnstile: Turnstile::new(),
         })

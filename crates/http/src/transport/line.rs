@@ -48,6 +48,14 @@ impl Line {
         self.budgets.outbound.admits(bytes).then_some(()).ok_or(Refusal::Overloaded)
     }
 
+    /// Room to keep records until the client is ready for them.
+    pub fn read_ahead(&self, bytes: usize) -> Option<ReadAhead> {
+        self.budgets.read_ahead.admits(bytes).then(|| {
+            self.budgets.read_ahead.take(bytes);
+            ReadAhead { budgets: self.budgets.clone(), bytes }
+        })
+    }
+
     /// Whether the requests that are being read have waited too long for that.
     pub fn is_swamped(&self) -> bool {
         self.swamped.load(Relaxed)
@@ -87,6 +95,17 @@ impl Line {
 impl Drop for Line {
     fn drop(&mut self) {
         self.row.leave(&self.budgets.hall);
+    }
+}
+
+pub struct ReadAhead {
+    budgets: Arc<Budgets>,
+    bytes: usize,
+}
+
+impl Drop for ReadAhead {
+    fn drop(&mut self) {
+        self.budgets.read_ahead.give_back(self.bytes);
     }
 }
 

@@ -11,10 +11,10 @@ mod turns;
 mod turnstile;
 mod upload;
 
-pub use budget::Budgets;
+pub use budget::{Budgets, SMALL_BYTES};
 pub use connection::{Handler, Link};
 pub use content::Content;
-pub use line::Line;
+pub use line::{Line, ReadAhead};
 pub use listener::{serve, serve_one};
 pub use seats::Ticket;
 pub use turns::Turns;

@@ -42,20 +42,37 @@ impl Tail {
     /// closing, and outlast any handoff. Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<Chunk, Refusal> {
         loop {
-            let chunk = if self.live {
-                let letters = poll_fn(|context| self.inbox.poll(context)).await;
-                self.continue_with(letters)
-            } else {
-                self.read().await?
-            };
-            let Some(chunk) = chunk else { continue };
-            let is_news = self.reached.is_none() || !chunk.spans.is_empty() || chunk.is_final();
-            self.reached = Some((chunk.info.clone(), chunk.end()));
-            self.live &= !chunk.is_final();
-            if is_news {
+            if let Some(chunk) = self.next_pushed().await {
+                return Ok(chunk);
+            }
+            if let Some(chunk) = self.read().await?.and_then(|chunk| self.advance(chunk)) {
                 return Ok(chunk);
             }
         }
+    }
+
+    /// The same, for as long as that takes no read.
+    pub async fn next_pushed(&mut self) -> Option<Chunk> {
+        while self.live {
+            let letters = poll_fn(|context| self.inbox.poll(context)).await;
+            if let Some(chunk) = self.continue_with(letters).and_then(|chunk| self.advance(chunk)) {
+                return Some(chunk);
+            }
+        }
+        None
+    }
+
+    /// Undoes the `next` that gave this chunk, whose records will be read again.
+    pub fn take_back(&mut self, chunk: Chunk) {
+        (self.reached, self.live) = (Some((chunk.info, chunk.start)), false);
+    }
+
+    /// Moves past the chunk, and returns it if it is news.
+    fn advance(&mut self, chunk: Chunk) -> Option<Chunk> {
+        let is_news = self.reached.is_none() || !chunk.spans.is_empty() || chunk.is_final();
+        self.reached = Some((chunk.info.clone(), chunk.end()));
+        self.live &= !chunk.is_final();
+        is_news.then_some(chunk)
     }
 
     async fn read(&mut self) -> Result<Option<Chunk>, Refusal> {

@@ -1,0 +1,96 @@
+//! Clients that ask for many records and take none. The node stays within `--memory`.
+
+use std::iter::once;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use h2::client::{ResponseFuture, SendRequest};
+use serde_json::{Value, json};
+
+use crate::hostile::{assert_unharmed, get, http2, small_node};
+use crate::node::{Expect, Node, eventually};
+
+const RECORDS: u64 = 20_000;
+
+/// Its stream `long` is larger than its caches.
+async fn stocked_node() -> Node {
+    let node = small_node().await;
+    let records = Value::from_iter(vec!["x".repeat(1000); 500]);
+    let append = format!("POST /v1/stream/long {records}");
+    node.ask("PUT /v1/stream/long []").expect(201).await;
+    for _ in 0..RECORDS / 500 {
+        eventually(async || node.ask(&append).status().await == 204).await;
+    }
+    node
+}
+
+fn readings() -> impl Iterator<Item = Value> {
+    (0..64).map(|part| json!({ "stream": "long", "from": part * 300 }))
+}
+
+/// Lets earlier reads be done, so that the next ones are not just turned away.
+async fn pace(node: &Node) {
+    node.ask("GET /v1/stream/long").status().await;
+}
+
+async fn post(sender: &SendRequest<Bytes>, path: &str, json: Value) -> ResponseFuture {
+    let request = http::Request::post(format!("http://node{path}"));
+    let request = request.header("content-type", "application/json").body(()).unwrap();
+    let mut sender = sender.clone().ready().await.unwrap();
+    let (response, mut body) = sender.send_request(request, false).unwrap();
+    body.send_data(json.to_string().into(), true).unwrap();
+    response
+}
+
+#[tokio::test]
+async fn reads_do_not_pile_up() {
+    let node = stocked_node().await;
+    let (sender, mut responses) = (http2(&node, 0).await, Vec::new());
+    for part in 0..1000 {
+        let live = ["", "&live=long-poll", "&live=sse"][part % 3];
+        let request = get(&format!("/v1/stream/long?last={}{live}", 1000 + part * 19));
+        let sent = sender.clone().ready().await.unwrap().send_request(request, true);
+        responses.push(sent.unwrap().0.await.unwrap());
+    }
+    drop((responses, sender));
+    assert_unharmed(&node).await;
+}
+
+#[tokio::test]
+async fn the_reads_of_batches_do_not_pile_up_behind_an_item_that_waits() {
+    let node = stocked_node().await;
+    let (sender, mut responses) = (http2(&node, 0).await, Vec::new());
+    // The owner holds this back, in case its predecessor should come.
+    let producer = json!({ "id": "p", "epoch": 0, "seq": 1 });
+    let early = json!({ "append": { "stream": "s", "records": [2], "producer": producer } });
+    for call in 0..400 {
+        let reads = readings().skip(call % 8 * 8).take(8).map(|reading| json!({ "read": reading }));
+        responses
+            .push(post(&sender, "/v1/batch", once(early.clone()).chain(reads).collect()).await);
+        pace(&node).await;
+    }
+    drop((try_join_all(responses).await.unwrap(), sender));
+    assert_unharmed(&node).await;
+}
+
+#[tokio::test]
+async fn the_reads_of_batch_tails_do_not_pile_up_and_one_that_had_to_wait_misses_nothing() {
+    let node = stocked_node().await;
+    let (sender, mut tails) = (http2(&node, 0).await, Vec::new());
+    for _ in 0..40 {
+        tails.push(post(&sender, "/v1/tail", readings().collect()).await.await.unwrap());
+        pace(&node).await;
+    }
+    let patient = node.ask(r#"POST /v1/tail [{"stream":"long"}]"#).expect(200).await;
+    node.ask("POST /v1/stream/long").header("stream-closed", "true").expect(204).await;
+    drop((tails, sender));
+
+    let mut next = 0;
+    for line in patient.text().await.unwrap().lines().filter(|line| !line.is_empty()) {
+        let read = &serde_json::from_str::<Value>(line).unwrap()["read"];
+        assert_eq!(read["first"], next);
+        next = read["next"].as_u64().unwrap();
+    }
+    assert_eq!(next, RECORDS);
+    assert_unharmed(&node).await;
+}

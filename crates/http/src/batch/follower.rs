@@ -1,0 +1,103 @@
+//! One of the streams of a batch tail.
+//!
+//! A response whose client has stalled is not polled, and would never see the reads that it had
+//! begun. So each read has a task of its own, which finds room for its chunk or lets it go.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::batch::Follow;
+use freshet_core::stream::{Chunk, Refusal};
+use freshet_host::Lane;
+use freshet_node::{Node, Tail};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::streams::records;
+use crate::transport::{Line, ReadAhead, SMALL_BYTES};
+
+/// A stream that is catching up takes at least one, until its chunk is in a frame. So one response
+/// has only so many reads, and only a small part of the node's room for their chunks.
+const TURNS: usize = 64;
+const BYTES_PER_TURN: usize = 128 << 10;
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
+
+/// A follower, back with its stream's next chunk.
+pub type Report = (Follower, Result<Chunk, Refusal>);
+
+/// What the followers of one response share.
+pub struct Party {
+    pub node: Node,
+    pub line: Arc<Line>,
+    turns: Arc<Semaphore>,
+}
+
+impl Party {
+    pub fn new(node: Node, line: Arc<Line>) -> Arc<Self> {
+        Arc::new(Self { node, line, turns: Semaphore::new(TURNS).into() })
+    }
+}
+
+pub struct Follower {
+    pub index: usize,
+    pub follow: Follow,
+    /// Opened in its first turn.
+    tail: Option<Tail>,
+    /// How many its next read waits for. None if it was up to date, as after a handoff.
+    turns: usize,
+    /// For the chunk that it reports with.
+    room: Option<Box<(OwnedSemaphorePermit, ReadAhead)>>,
+    party: Arc<Party>,
+}
+
+impl Follower {
+    pub fn new(index: usize, follow: Follow, party: Arc<Party>) -> Self {
+        Self { index, follow, tail: None, turns: 1, room: None, party }
+    }
+
+    pub async fn next(mut self) -> Report {
+        self.room = None;
+        if let Some(tail) = &mut self.tail
+            && let Some(chunk) = tail.next_pushed().await
+        {
+            return (self, Ok(chunk));
+        }
+        let reading = self.party.node.host().clone().spawn(Lane::Live, self.read());
+        reading.await
+    }
+
+    /// It waits out an overload. Giving up would bring the client back with all of its streams.
+    async fn read(mut self) -> Report {
+        let Party { node, line, turns } = &*self.party;
+        let pause = || node.host().sleep_about(OVERLOAD_PAUSE);
+        loop {
+            let mut taken =
+                turns.clone().acquire_many_owned(self.turns as u32).await.expect("never closed");
+            let open = || node.tail(self.follow.name.clone(), self.follow.from);
+            let tail = self.tail.get_or_insert_with(open);
+            let chunk = match tail.next().await {
+                Ok(chunk) => chunk,
+                Err(Refusal::Overloaded) => {
+                    pause().await;
+                    continue;
+                }
+                Err(refusal) => return (self, Err(refusal)),
+            };
+            let bytes = records::size(&chunk);
+            let needed = bytes.saturating_sub(SMALL_BYTES).div_ceil(BYTES_PER_TURN).min(TURNS);
+            let lacking = needed.saturating_sub(self.turns);
+            self.turns += lacking;
+            if let Ok(more) = turns.clone().try_acquire_many_owned(lacking as u32)
+                && let Some(room) = line.read_ahead(bytes)
+            {
+                taken.merge(more);
+                self.room = Some(Box::new((taken, room)));
+                self.turns = if chunk.is_up_to_date() { 0 } else { self.turns.max(1) };
+                return (self, Ok(chunk));
+            }
+            tail.take_back(chunk);
+            while line.read_ahead(bytes).is_none() {
+                pause().await;
+            }
+        }
+    }
+}
