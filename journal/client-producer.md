@@ -11,12 +11,12 @@ them. The server, in turn, remembers each producer ID for as long as the stream 
 | Evict counters, and ask the server on return | a bounded table, and a round trip before the append | one ID |
 | **A new epoch on each return** | **only what is unacknowledged** | **one ID** |
 
-**Decision.** A stream's unacknowledged records form a *lane*, which ends when it is empty. Each lane
+**Decision.** A stream's unacknowledged records form an *outbox*, which ends when it is empty. Each outbox
 takes the producer's next epoch and counts from 0. That epoch is above any that the stream has seen
-from this producer, so the stream accepts it, and refuses a stray retry from an earlier lane. The same
+from this producer, so the stream accepts it, and refuses a stray retry from an earlier outbox. The same
 rule recovers from a refused append, whose counter would otherwise leave a gap for good.
 
-A lane has at most 32 appends in flight, counted from its oldest, because a stream remembers the
+An outbox has at most 32 appends in flight, counted from its oldest, because a stream remembers the
 numbers of that many. So a retry always learns its records' numbers.
 
 **Cost.** `freshet-lab bench cpu`, at 40,000 records/s over 10,000 streams with each record an append

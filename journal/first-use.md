@@ -8,7 +8,8 @@ way was mostly words.
 
 | What got in the way | What was done |
 |---|---|
-| **A plain `EventSource` showed every record again** after it reconnected, as it must about once a minute. Only a comment in the chat said so. | [The protocol](../docs/protocol.md#with-eventsource) says so, with a reader that we ran in Chromium through a `kill -9` and a close. |
+| **A plain `EventSource` showed every record again** after it reconnected, as it must about once a minute. Only a comment in the chat said so. | Events have an `id`, with which it [resumes by itself](event-ids.md). |
+| A numbered record was `seq`, `timestamp_ms` and `json` over HTTP, but `number`, `time` and `value` on the command line. | Both use the first. |
 | No page showed how to create, close or delete with curl, or that a read may come in parts. | The protocol's page begins with that. |
 | The certificate that `openssl req -x509` makes by default is refused as `CaUsedAsEndEntity`, though curl takes it. | [Security](../docs/security.md#tls) has a command that works. |
 | On a node with TLS, the default `http://` gave "http2 error; start one with `freshet serve`". | It says to give an `https://` URL. |
@@ -26,10 +27,6 @@ way was mostly words.
 
 ## Left as it is
 
-- SSE has no `id:`, with which `EventSource` would resume by itself. The protocol does not have it, and
-  it would add 38 bytes to every delivery. It deserves a measurement.
-- A numbered record is `seq`, `timestamp_ms` and `json` over HTTP, but `number`, `time` and `value` from
-  `freshet read --json`.
 - `freshet info` does not say that a stream is a fork, so nothing shows which fork keeps a deleted
   source's name.
 - One node that is restarted is node 1, 3, 11, 17, ... [The command line's page](../docs/cli.md) now says

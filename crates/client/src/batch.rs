@@ -48,26 +48,26 @@ impl Client {
     }
 
     async fn persist(&self, items: &[Item]) -> impl Iterator<Item = Result<Answer, Error>> {
-        let mut slots = Vec::from_iter(items.iter().map(Slot::new));
+        let mut jobs = Vec::from_iter(items.iter().map(Job::new));
         let (mut backoff, mut failed) = (self.backoff(), None);
         loop {
-            let open = Vec::from_iter(slots.iter().filter(|slot| slot.open).map(|slot| slot.item));
+            let open = Vec::from_iter(jobs.iter().filter(|job| job.open).map(|job| job.item));
             let link = self.router.view().pick(&open[0].name, failed.as_ref());
             let answers = exchange(&link, &open).await;
-            let sent = slots.iter_mut().filter(|slot| slot.open);
+            let sent = jobs.iter_mut().filter(|job| job.open);
             match answers {
-                Ok(outcomes) => sent.zip(outcomes).for_each(|(slot, outcome)| slot.answer(outcome)),
-                Err(failure) => sent.for_each(|slot| slot.fail(&failure)),
+                Ok(outcomes) => sent.zip(outcomes).for_each(|(job, outcome)| job.answer(outcome)),
+                Err(failure) => sent.for_each(|job| job.fail(&failure)),
             }
-            keep_order(&mut slots);
-            let Some(first) = slots.iter().find(|slot| slot.open) else { break };
+            keep_order(&mut jobs);
+            let Some(first) = jobs.iter().find(|job| job.open) else { break };
             // Any other node would only relay to the one that is overloaded.
             failed = (first.result != Err(Refusal::Overloaded.into())).then_some(link);
             if !backoff.pause().await {
                 break;
             }
         }
-        slots.into_iter().map(Slot::finish)
+        jobs.into_iter().map(Job::finish)
     }
 }
 
@@ -95,7 +95,7 @@ async fn exchange(link: &Link, items: &[&Item]) -> Result<Vec<Outcome>, Failure>
 }
 
 /// An item, and how it has fared so far.
-struct Slot<'a> {
+struct Job<'a> {
     item: &'a Item,
     result: Result<Answer, Error>,
     /// Some attempt may have changed the stream.
@@ -104,7 +104,7 @@ struct Slot<'a> {
     open: bool,
 }
 
-impl<'a> Slot<'a> {
+impl<'a> Job<'a> {
     fn new(item: &'a Item) -> Self {
         Self { item, result: Err(Refusal::Unavailable.into()), in_doubt: false, open: true }
     }
@@ -137,21 +137,21 @@ impl<'a> Slot<'a> {
 
 /// Gives up on the items that a retry could put after a later item of their stream. One producer's
 /// appends cannot pass each other, as their counters hold them in order.
-fn keep_order(slots: &mut [Slot]) {
-    if !slots.iter().any(|slot| slot.open) {
+fn keep_order(jobs: &mut [Job]) {
+    if !jobs.iter().any(|job| job.open) {
         return;
     }
     // The streams with later items that may have been done, and the producer of all of those.
     let mut later = HashMap::new();
-    for slot in slots.iter_mut().rev() {
-        let Item { name, op } = slot.item;
+    for job in jobs.iter_mut().rev() {
+        let Item { name, op } = job.item;
         let producer = match op {
             Op::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
             _ => None,
         };
         let in_order = later.get(name).is_none_or(|&sole| producer.is_some() && sole == producer);
-        slot.open &= in_order;
-        if slot.in_doubt || slot.result.is_ok() {
+        job.open &= in_order;
+        if job.in_doubt || job.result.is_ok() {
             later.insert(name, producer.filter(|_| in_order));
         }
     }
@@ -172,13 +172,13 @@ mod tests {
     }
 
     fn retried<const N: usize>(attempt: [(Item, Outcome); N]) -> [bool; N] {
-        let mut slots = attempt.each_ref().map(|(item, outcome)| {
-            let mut slot = Slot::new(item);
-            slot.answer(outcome.clone());
-            slot
+        let mut jobs = attempt.each_ref().map(|(item, outcome)| {
+            let mut job = Job::new(item);
+            job.answer(outcome.clone());
+            job
         });
-        keep_order(&mut slots);
-        slots.map(|slot| slot.open)
+        keep_order(&mut jobs);
+        jobs.map(|job| job.open)
     }
 
     #[test]
@@ -199,9 +199,9 @@ mod tests {
     #[test]
     fn a_refused_retry_does_not_end_a_doubt() {
         let item = append("a", Some(0));
-        let mut slot = Slot::new(&item);
-        slot.answer(Err(Refusal::Unknown));
-        slot.answer(Err(Refusal::Unavailable));
-        assert_eq!(slot.finish(), Err(Error::UNKNOWN));
+        let mut job = Job::new(&item);
+        job.answer(Err(Refusal::Unknown));
+        job.answer(Err(Refusal::Unavailable));
+        assert_eq!(job.finish(), Err(Error::UNKNOWN));
     }
 }

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use crate::Error;
+use crate::{Error, explain_tls};
 
 /// A bearer token, which is never printed. Clones are the same token, and are renewed together.
 #[derive(Clone)]
@@ -77,7 +77,8 @@ impl Trust {
             settings(roots)
         });
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(io::Error::other)?;
-        TlsConnector::from(settings.clone()).connect(name.to_owned(), socket).await
+        let connected = TlsConnector::from(settings.clone()).connect(name.to_owned(), socket).await;
+        connected.map_err(|error| explain_tls(&error).map_or(error, io::Error::other))
     }
 }
 

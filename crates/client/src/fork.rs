@@ -31,6 +31,10 @@ impl Stream {
             in_doubt |= failure.in_doubt;
             match failure.error {
                 Error::Rejected { status: 404, .. } => return Err(Refusal::NotFound.into()),
+                // Only the stream's own answer can end a doubt, and a token is checked before that.
+                Error::Rejected { status: 401 | 403, .. } if in_doubt => {
+                    return Err(Error::UNKNOWN);
+                }
                 error if !error.is_transient() => return Err(error),
                 _ if backoff.pause().await => failed = Some(link),
                 error => return Err(if in_doubt { Error::UNKNOWN } else { error }),

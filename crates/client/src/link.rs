@@ -74,7 +74,7 @@ impl Link {
         self.send(method, path, &[(CONTENT_TYPE.as_str(), MEDIA_TYPE)], body).await
     }
 
-    /// The same for any request. The path and the headers must be valid as they are.
+    /// The same for any request.
     pub async fn send(
         &self,
         method: Method,
@@ -87,7 +87,10 @@ impl Link {
             .method(method)
             .uri(format!("{}://{}{path}", self.scheme, self.address))
             .body(Full::new(body))
-            .expect("the path and the headers are valid");
+            .map_err(|error| Failure {
+                error: Error::Rejected { status: 400, message: error.to_string() },
+                in_doubt: false,
+            })?;
         if let Some(token) = &self.token {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }

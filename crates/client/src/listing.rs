@@ -21,6 +21,7 @@ impl Client {
     ) -> Result<Page, Error> {
         let after = after.as_ref().map_or("", StreamName::as_str);
         let [prefix, after] = [prefix, after].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
+        let limit = limit.min(MAX_LIMIT);
         let path = format!("/v1/streams?prefix={prefix}&after={after}&limit={limit}");
         let mut backoff = self.backoff();
         loop {

@@ -73,7 +73,7 @@ pub struct Serve {
     /// Threads that serve requests [default: the available cores]
     #[arg(long, env = "FRESHET_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Memory for the whole process [default: half of the machine's or the container's]
+    /// The process's memory, unless it is crowded with connections [default: half of the machine's or the container's]
     #[arg(long, env = "FRESHET_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// This node's share of the load, against the others'. With 0 it only relays

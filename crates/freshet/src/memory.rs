@@ -1,6 +1,7 @@
 //! `--memory` is for the whole process, so what the node does not count comes off the top.
 
-/// Request bodies on their way in may take this fraction of the memory, and so may responses.
+/// Request bodies on their way in may take this fraction of the memory. So may responses, and so
+/// may the records that are read for batch calls.
 const BODIES_SHARE: usize = 16;
 /// Room for the largest append, however little memory there is.
 const LEAST_BODY_BYTES: usize = 32 << 20;

@@ -59,6 +59,9 @@ pub struct Token {
     /// May use the admin port
     #[arg(long, group = "grant")]
     admin: bool,
+    /// May fetch /metrics from the admin port, as Prometheus does
+    #[arg(long, group = "grant")]
+    metrics: bool,
     /// How long the token lasts
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
     expires_in: Duration,
@@ -94,13 +97,13 @@ impl Key {
 
 impl Token {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { read, write, admin, expires_in, signing } = self;
+        let Self { read, write, admin, metrics, expires_in, signing } = self;
         let key = signing.read()?;
         let kid = public_half(&key)?.common.key_id;
         let claims = Claims {
             expires_unix_s: jsonwebtoken::get_current_timestamp()
                 .saturating_add(expires_in.as_secs()),
-            grant: Grant { read, write, admin },
+            grant: Grant { read, write, admin, metrics },
         };
         let header = Header { kid, ..Header::new(Algorithm::EdDSA) };
         println!("{}", jsonwebtoken::encode(&header, &claims, &key)?);

@@ -1,6 +1,8 @@
 //! The paths through a node that are rare, or worth counting. Operators watch them, and the
 //! simulation fails if it never reaches one.
 
+use heck::ToSnakeCase;
+
 macro_rules! events {
     ($($(#[$doc:meta])* $event:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,6 +14,13 @@ macro_rules! events {
             pub const ALL: &[Self] = &[$(Self::$event,)*];
         }
     };
+}
+
+impl Event {
+    /// As operators see it.
+    pub fn name(self) -> String {
+        format!("{self:?}").to_snake_case()
+    }
 }
 
 events! {

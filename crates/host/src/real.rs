@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::{Instant, Lane, Machine};
 
 thread_local! {
- static IS_VITAL: Cell<bool> = const { Cell::new(false) };
+    static IS_VITAL: Cell<bool> = const { Cell::new(false) };
 }
 
 pub struct RealMachine {

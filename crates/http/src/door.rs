@@ -8,7 +8,7 @@ use freshet_metrics::{Call, Stopwatch};
 use freshet_node::Node;
 use futures::FutureExt;
 use http::request::Parts;
-use http::{Method, Request, StatusCode};
+use http::{Method, Request};
 use hyper::body::Incoming;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,7 +17,7 @@ use crate::auth::{Access, Wicket};
 use crate::origins::preflight;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::{self, Budgets, Content, Handler, Line, Link, Upload};
+use crate::transport::{self, Budgets, Content, Handler, Line, Session, Upload};
 use crate::{Origins, Port, batch, listing, openapi, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
@@ -88,14 +88,13 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Route, Pro
         "/v1/streams" if head.method == Method::GET => {
             listing::Ask::parse(head, access).map(Route::List)
         }
-        "/v1/streams" => Ok(Route::Batch(batch::Ask::OtherMethod { allowed: "GET" })),
+        "/v1/streams" => Err(Problem::OtherMethod { allowed: "GET" }),
         _ if let Some(ask) = batch::Ask::parse(head) => ask.map(Route::Batch),
-        "/" | "/health" | "/ready" | "/metrics" => Err(Problem::new(
-            StatusCode::NOT_FOUND,
+        "/" | "/health" | "/ready" | "/metrics" => Err(Problem::not_found(
             "streams are at /v1/stream/{name}; the console, health checks and metrics are on the \
              admin port, which is 4438 by default",
         )),
-        _ => Err(Problem::new(StatusCode::NOT_FOUND, "streams are at /v1/stream/{name}")),
+        _ => Err(Problem::not_found("streams are at /v1/stream/{name}")),
     }
 }
 
@@ -117,26 +116,26 @@ fn call(head: &Parts) -> Call {
 impl Handler for Door {
     /// The head is parsed and dropped before the future is made, so a reader waits without it.
     fn handle(
-        link: Arc<Link<Self>>,
+        session: Arc<Session<Self>>,
         request: Request<Incoming>,
     ) -> impl Future<Output = http::Response<Content>> + Send + 'static {
         let (head, body) = request.into_parts();
         let stopwatch = Stopwatch::start(call(&head));
-        let (route, access) = match link.handler().admit(&head, link.line()) {
+        let (route, access) = match session.handler().admit(&head, session.line()) {
             Ok((route, access)) => (Ok(route), access),
             Err(problem) => (Err(problem), Access::EVERYTHING),
         };
         let upload = Upload::new(&head, body);
-        let audience = link.handler().origins.audience(&head);
+        let audience = session.handler().origins.audience(&head);
         let (is_read, is_head) = (head.method.is_safe(), head.method == Method::HEAD);
         async move {
-            let node = &link.handler().node;
+            let node = &session.handler().node;
             let reply = match route {
-                Ok(Route::Stream(ask)) => ask.answer(upload, &access, node, link.line()).await,
+                Ok(Route::Stream(ask)) => ask.answer(upload, &access, node, session.line()).await,
                 Ok(Route::Batch(ask)) => {
-                    answer_apart(ask, upload, access.clone(), link.clone()).await
+                    answer_apart(ask, upload, access.clone(), session.clone()).await
                 }
-                Ok(Route::List(ask)) => Box::pin(ask.answer(node, link.line())).await,
+                Ok(Route::List(ask)) => Box::pin(ask.answer(node, session.line())).await,
                 Ok(Route::OpenApi) => Ok(openapi::answer()),
                 Ok(Route::Preflight) => Ok(preflight()),
                 Err(problem) => Err(upload.refuse(problem).await),
@@ -157,10 +156,10 @@ fn answer_apart(
     ask: batch::Ask,
     upload: Upload,
     access: Access,
-    link: Arc<Link<Door>>,
+    session: Arc<Session<Door>>,
 ) -> impl Future<Output = Result<Reply, Problem>> {
     let answer =
-        async move { ask.answer(upload, &access, &link.handler().node, link.line()).await };
+        async move { ask.answer(upload, &access, &session.handler().node, session.line()).await };
     AbortOnDropHandle::new(tokio::spawn(answer))
         .map(|answered| answered.unwrap_or(Err(Refusal::Unknown.into())))
 }

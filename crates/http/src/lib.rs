@@ -2,20 +2,21 @@
 //!
 //! `transport` moves bytes within bounds and knows nothing of streams, `door` routes by path, and
 //! `streams` turns Durable Streams requests into calls on the node, as `batch` does batch calls.
+//! `admin` is the other port, and `auth` says who gets in at either.
 
 mod admin;
 mod auth;
 mod batch;
 mod compression;
-mod console;
 mod door;
-mod guard;
 mod header;
 mod listing;
+mod notation;
 mod openapi;
 mod origins;
 mod port;
 mod problem;
+mod records;
 mod reply;
 mod streams;
 mod transport;

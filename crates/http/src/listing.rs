@@ -9,9 +9,9 @@ use http::request::Parts;
 
 use crate::auth::Access;
 use crate::compression::Coding;
+use crate::notation;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::streams::notation;
 use crate::transport::Line;
 
 pub struct Ask {

@@ -8,12 +8,14 @@ use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTI
 
 use crate::header::*;
 use crate::reply::Reply;
-use crate::streams;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Problem {
     /// The request did not get as far as the node. The message says what to change.
     Request(StatusCode, String),
+    OtherMethod {
+        allowed: &'static str,
+    },
     Refused(Refusal),
 }
 
@@ -30,6 +32,14 @@ impl Problem {
         Self::new(StatusCode::UNAUTHORIZED, message)
     }
 
+    pub fn not_found(message: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, message)
+    }
+
+    pub fn conflict(message: impl Display) -> Self {
+        Self::new(StatusCode::CONFLICT, message)
+    }
+
     pub fn too_large(message: impl Display) -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, message)
     }
@@ -44,8 +54,9 @@ impl From<Refusal> for Problem {
 impl From<Problem> for Reply {
     fn from(problem: Problem) -> Self {
         let (reply, message) = match problem {
-            Problem::Request(status @ StatusCode::METHOD_NOT_ALLOWED, message) => {
-                (Reply::new(status).fixed(ALLOW, streams::METHODS), message)
+            Problem::OtherMethod { allowed } => {
+                let reply = Reply::new(StatusCode::METHOD_NOT_ALLOWED).fixed(ALLOW, allowed);
+                (reply, format!("use a method that this path takes: {allowed}"))
             }
             Problem::Request(status @ StatusCode::UNAUTHORIZED, message) => {
                 (Reply::new(status).fixed(WWW_AUTHENTICATE, "Bearer"), message)

@@ -6,7 +6,7 @@ use freshet_core::stream::ContentType;
 use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
-use crate::streams::Offset;
+use crate::notation::Offset;
 use crate::transport::Content;
 
 /// Enough for any acknowledgement, so that the map of an append's headers is allocated once.

@@ -3,7 +3,6 @@
 use freshet_core::cluster::{ClusterMap, Tenure};
 use freshet_host::{Event, Host};
 use freshet_node::{Gauges, Node};
-use heck::ToSnakeCase;
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry};
 
 use crate::SOUND;
@@ -75,8 +74,7 @@ impl Page {
         let options = Opts::new("events_total", "Handoffs, seals, merges and other rare paths.");
         let events = IntCounterVec::new(options, &["event"]).expect(SOUND);
         for &event in Event::ALL {
-            let name = format!("{event:?}").to_snake_case();
-            events.with_label_values(&[name]).inc_by(host.count(event));
+            events.with_label_values(&[event.name()]).inc_by(host.count(event));
         }
         self.0.register(Box::new(events)).expect(SOUND);
     }

@@ -1,6 +1,6 @@
 //! A producer: takes records for any number of streams, and stores each once and in order.
 
-mod lane;
+mod outbox;
 mod pump;
 
 use std::pin::Pin;

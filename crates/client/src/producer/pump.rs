@@ -1,4 +1,4 @@
-//! The task behind a producer: sorts records into lanes, and turns lanes into requests.
+//! The task behind a producer: sorts records into outboxes, and turns outboxes into requests.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -11,7 +11,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::lane::Lane;
+use super::outbox::Outbox;
 use super::{ProducerConfig, Record};
 use crate::{Client, Error};
 
@@ -26,8 +26,8 @@ pub struct Pump {
     config: ProducerConfig,
     id: ProducerId,
     next_epoch: u64,
-    lanes: HashMap<StreamName, Lane>,
-    /// Every lane that has something to send is among these.
+    outboxes: HashMap<StreamName, Outbox>,
+    /// Every outbox that has something to send is among these.
     due: Vec<StreamName>,
     flights: JoinSet<Flight>,
 }
@@ -36,8 +36,8 @@ impl Pump {
     pub fn new(client: Client, config: ProducerConfig) -> Self {
         let id = format!("{:020x}", rand::random::<u128>() >> 48);
         let id = ProducerId::new(&id).expect("20 bytes fit");
-        let (lanes, due, flights) = Default::default();
-        Self { client, config, id, next_epoch: 0, lanes, due, flights }
+        let (outboxes, due, flights) = Default::default();
+        Self { client, config, id, next_epoch: 0, outboxes, due, flights }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, Record)>) {
@@ -70,13 +70,13 @@ impl Pump {
         {
             return record.waiter.settle(Err(error));
         }
-        let lane = self.lanes.entry(name.clone()).or_insert_with(|| {
+        let outbox = self.outboxes.entry(name.clone()).or_insert_with(|| {
             self.next_epoch += 1;
-            Lane::new(self.next_epoch)
+            Outbox::new(self.next_epoch)
         });
-        let was_due = lane.has_something_to_send();
-        lane.push(record);
-        if !was_due && lane.has_something_to_send() {
+        let was_due = outbox.has_something_to_send();
+        outbox.push(record);
+        if !was_due && outbox.has_something_to_send() {
             self.due.push(name);
         }
     }
@@ -84,9 +84,9 @@ impl Pump {
     fn dispatch(&mut self) {
         let mut items = Vec::with_capacity(self.due.len());
         for name in self.due.drain(..) {
-            let Some(lane) = self.lanes.get_mut(&name) else { continue };
-            let epoch = lane.epoch;
-            lane.drain(|counter, bodies| {
+            let Some(outbox) = self.outboxes.get_mut(&name) else { continue };
+            let epoch = outbox.epoch;
+            outbox.drain(|counter, bodies| {
                 let append = Append {
                     content_type: self.config.content_type.clone(),
                     bodies,
@@ -122,16 +122,16 @@ impl Pump {
 
     fn land(&mut self, (items, results): Flight) {
         for (Item { name, op }, result) in items.into_iter().zip(results) {
-            // The lane that sent the append may have failed since.
+            // The outbox that sent the append may have failed since.
             if let Op::Append(Append { stamp: Some(stamp), .. }) = op
-                && let Entry::Occupied(mut lane) = self.lanes.entry(name)
-                && lane.get().epoch == stamp.epoch
+                && let Entry::Occupied(mut outbox) = self.outboxes.entry(name)
+                && outbox.get().epoch == stamp.epoch
             {
-                lane.get_mut().answer(stamp.counter, result);
-                if lane.get().is_empty() {
-                    lane.remove();
-                } else if lane.get().has_something_to_send() {
-                    self.due.push(lane.key().clone());
+                outbox.get_mut().answer(stamp.counter, result);
+                if outbox.get().is_empty() {
+                    outbox.remove();
+                } else if outbox.get().has_something_to_send() {
+                    self.due.push(outbox.key().clone());
                 }
             }
         }

@@ -8,10 +8,11 @@ use crate::stream::{Append, BadProducerId, ContentType, Create, Expiry, Op, Prod
 use crate::{Bodies, RecordTooLarge};
 
 /// The protocol's numbers must be exact in JavaScript.
-const MAX_NUMBER: u64 = (1 << 53) - 1;
+pub const MAX_NUMBER: u64 = (1 << 53) - 1;
 /// The end of the year 9999, the last time that a header can state.
 const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
-const MAX_WRITER_SEQ_BYTES: usize = 256;
+/// A stream keeps its latest for good.
+pub const MAX_WRITER_SEQ_BYTES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {

@@ -10,7 +10,7 @@ use std::marker::PhantomData;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-pub use self::check::{Invalid, check, check_op, check_record};
+pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
 pub use self::routes::{Route, Routes};
 use crate::StreamName;
 use crate::codec::{self, DecodeError};

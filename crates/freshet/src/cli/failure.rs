@@ -33,16 +33,17 @@ impl Code {
 }
 
 impl Failure {
-    pub fn untrusted(why: &str) -> Self {
-        Code::Other
-            .because(format!("{why}; check the URL's host, and name its authority with --ca"))
-    }
-
     /// A port that speaks TLS, called without it, fails in several ways that are like any other's.
     pub fn unanswered(why: &str, flag: &str) -> Self {
+        if why.contains("certificate") {
+            let advice = "check the URL's host, and name its authority with --ca";
+            return Code::Other.because(format!("{why}; {advice}"));
+        }
         let advice = match why.contains("Connection refused") {
             true => format!("start one with `freshet serve`, or name one with {flag}"),
-            false => format!("check {flag}, which needs https:// if the node speaks TLS"),
+            false => {
+                format!("check {flag}, which needs https:// if the node speaks TLS, and only then")
+            }
         };
         Code::Unavailable.because(format!("no node answered ({why}); {advice}"))
     }
@@ -67,7 +68,6 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         match error {
             Error::Refused(refusal) => refusal.into(),
-            Error::Unreachable(why) if why.contains("certificate") => Self::untrusted(&why),
             Error::Unreachable(why) => Self::unanswered(&why, "--server"),
             Error::Rejected { status: 404, .. } => Code::Other
                 .because("that is not a port for streams; --server wants a node's --listen port"),

@@ -8,8 +8,6 @@ use super::connection::Connection;
 use super::failure::Failure;
 use super::output::Format;
 
-const PAGE: usize = 1000;
-
 #[derive(Args)]
 pub struct List {
     /// Only the names that begin with this, such as chats/
@@ -35,7 +33,7 @@ pub async fn list(flags: List) -> anyhow::Result<()> {
     let (mut after, mut wanted) = (flags.after, flags.limit.unwrap_or(usize::MAX));
     let mut found_any = false;
     while wanted > 0 {
-        let page = client.list(&flags.prefix, after, wanted.min(PAGE)).await;
+        let page = client.list(&flags.prefix, after, wanted).await;
         let page = page.map_err(Failure::from)?;
         found_any |= !page.streams.is_empty();
         wanted = wanted.saturating_sub(page.streams.len());

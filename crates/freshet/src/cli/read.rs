@@ -13,7 +13,7 @@ use rustix::fs::{FileType, fstat};
 use serde_json::Value;
 
 use super::failure::About;
-use super::output::{abandoned, progress, time};
+use super::output::{abandoned, progress};
 use super::streams::{One, instant};
 
 #[derive(Args)]
@@ -122,10 +122,11 @@ impl Record<'_> {
         lines.map(<[u8]>::trim_ascii).try_for_each(|line| out.write_all(line))
     }
 
+    /// With the names that a read with `format=records` uses.
     fn write_described(&self, out: &mut impl Write, json: bool) -> io::Result<()> {
-        write!(out, r#"{{"number":{},"time":"{}","#, self.number, time(self.timestamp))?;
+        write!(out, r#"{{"seq":{},"timestamp_ms":{},"#, self.number, self.timestamp.0)?;
         match str::from_utf8(self.body) {
-            _ if json => write!(out, r#""value":"#).and_then(|()| self.write_value(out))?,
+            _ if json => write!(out, r#""json":"#).and_then(|()| self.write_value(out))?,
             Ok(text) => write!(out, r#""text":{}"#, Value::from(text))?,
             Err(_) => write!(out, r#""base64":"{}""#, BASE64_STANDARD.encode(self.body))?,
         }

@@ -5,8 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{bail, ensure};
 use async_trait::async_trait;
+use freshet_client::explain_tls;
 use freshet_host::{Connection, Network, Tcp};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
@@ -63,9 +64,11 @@ impl Tls {
             quiet_until: Instant::now().into(),
         };
         let (chain, name) = (certificate.chain(), tls.name_at(advertised)?);
-        verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now()).context(
-            "other nodes would refuse --tls-cert; see --peer-ca, --peer-name and --tls-ports",
-        )?;
+        let now = UnixTime::now();
+        if let Err(error) = verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now) {
+            let (why, advice) = (words(&error), "see --peer-ca, --peer-name and --tls-ports");
+            bail!("other nodes would refuse this one, since {why}; {advice}");
+        }
         Ok(tls)
     }
 
@@ -78,7 +81,7 @@ impl Tls {
         let (mut quiet_until, now) = (self.quiet_until.lock(), Instant::now());
         if error.kind() == io::ErrorKind::InvalidData && now >= *quiet_until {
             *quiet_until = now + COMPLAIN_EVERY;
-            tracing::warn!(%address, %error, "TLS with a peer fails");
+            tracing::warn!(%address, error = %words(error), "TLS with a peer fails");
         }
     }
 }
@@ -107,6 +110,10 @@ impl Network for Tls {
             }
         }
     }
+}
+
+fn words(error: &(dyn std::error::Error + 'static)) -> String {
+    explain_tls(error).map_or_else(|| error.to_string(), Into::into)
 }
 
 pub fn server_name(host: &str) -> io::Result<ServerName<'static>> {

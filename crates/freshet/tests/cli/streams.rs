@@ -23,7 +23,7 @@ async fn a_stream_goes_from_its_creation_to_its_deletion() {
     assert_eq!(shell.text("read chats/1 --since 1h --limit 1").await, "{\"a\": \" b\"}\n");
     assert_eq!(shell.text("read chats/1 --since 2999-01-01T00:00:00Z").await, "");
     let second = shell.json("tail chats/1 --from 1 --limit 1").await;
-    assert_eq!((&second["number"], &second["value"]), (&json!(1), &json!([1, 2])));
+    assert_eq!((&second["seq"], &second["json"]), (&json!(1), &json!([1, 2])));
 
     assert_eq!(shell.text("trim chats/1 --keep 2").await, "chats/1 holds 2 records (2 to 3)\n");
     assert_eq!(shell.json("trim chats/1 --before 3").await["first"], 3);

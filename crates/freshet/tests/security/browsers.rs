@@ -1,6 +1,7 @@
 //! What a web page from elsewhere can make a browser do.
 
-use crate::node::{ADMIN, CLIENTS, Expect, Node, header};
+use crate::expect::{Expect, header};
+use crate::node::{ADMIN, CLIENTS, Node};
 
 const ALLOWED: &str = "access-control-allow-origin";
 const APP: &str = "https://app.example";

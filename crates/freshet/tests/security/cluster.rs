@@ -6,7 +6,8 @@ use futures::TryStreamExt;
 use serde_json::Value;
 use tokio::time::timeout;
 
-use crate::node::{Expect, PATIENCE, eventually};
+use crate::expect::Expect;
+use crate::node::{PATIENCE, eventually};
 use crate::vault::{ALL_RIGHTS, Vault};
 
 #[tokio::test(flavor = "multi_thread")]

@@ -48,7 +48,10 @@ async fn the_commands_bring_their_token_and_authority_to_both_ports_or_say_which
         assert!(code == 6 && said.contains("https://"), "{code}: {said}");
         vault.write("other.pem", &Vault::new().read("ca.pem"));
         let (code, said) = run(&format!("{line} --ca other.pem"), right).await;
-        assert!(code == 1 && said.contains("--ca"), "{code}: {said}");
+        assert!(
+            code == 1 && said.contains("not from a trusted authority") && said.contains("--ca"),
+            "{code}: {said}"
+        );
         assert_eq!(run(&format!("{line} --help"), right).await.0, 0);
     }
 }

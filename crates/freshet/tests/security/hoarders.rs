@@ -7,8 +7,9 @@ use futures::future::try_join_all;
 use h2::client::{ResponseFuture, SendRequest};
 use serde_json::{Value, json};
 
+use crate::expect::Expect;
 use crate::hostile::{assert_unharmed, get, http2, small_node};
-use crate::node::{Expect, Node, eventually};
+use crate::node::{Node, eventually, status_of};
 
 const RECORDS: u64 = 20_000;
 
@@ -19,7 +20,7 @@ async fn stocked_node() -> Node {
     let append = format!("POST /v1/stream/long {records}");
     node.ask("PUT /v1/stream/long []").expect(201).await;
     for _ in 0..RECORDS / 500 {
-        eventually(async || node.ask(&append).status().await == 204).await;
+        eventually(async || status_of(node.ask(&append)).await == 204).await;
     }
     node
 }
@@ -30,7 +31,7 @@ fn readings() -> impl Iterator<Item = Value> {
 
 /// Lets earlier reads be done, so that the next ones are not just turned away.
 async fn pace(node: &Node) {
-    node.ask("GET /v1/stream/long").status().await;
+    status_of(node.ask("GET /v1/stream/long")).await;
 }
 
 async fn post(sender: &SendRequest<Bytes>, path: &str, json: Value) -> ResponseFuture {

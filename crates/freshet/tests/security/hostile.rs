@@ -8,7 +8,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::node::{ADMIN, AUTH, CLIENTS, Expect, Node, PATIENCE, eventually};
+use crate::expect::Expect;
+use crate::node::{ADMIN, AUTH, CLIENTS, Node, PATIENCE, eventually};
 
 const MEMORY_MIB: usize = 160;
 /// What that memory allows.

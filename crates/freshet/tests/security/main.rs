@@ -3,6 +3,8 @@
 mod browsers;
 mod cluster;
 mod commands;
+#[path = "../expect/mod.rs"]
+mod expect;
 mod hoarders;
 mod hostile;
 mod node;

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use reqwest::{Client, ClientBuilder, RequestBuilder, Response};
+use reqwest::{Client, ClientBuilder, RequestBuilder};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -113,26 +113,6 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     timeout(PATIENCE, waiting).await.expect("it never came about");
 }
 
-pub trait Expect {
-    async fn status(self) -> u16;
-    async fn expect(self, status: u16) -> Response;
-}
-
-impl Expect for RequestBuilder {
-    async fn status(self) -> u16 {
-        self.send().await.unwrap().status().as_u16()
-    }
-
-    async fn expect(self, status: u16) -> Response {
-        let response = self.send().await.unwrap();
-        if response.status() != status {
-            let (got, url) = (response.status(), response.url().clone());
-            panic!("{url} gave {got}, not {status}: {:?}", response.text().await);
-        }
-        response
-    }
-}
-
-pub fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
-    response.headers().get(name).map(|value| value.to_str().unwrap())
+pub async fn status_of(request: RequestBuilder) -> u16 {
+    request.send().await.unwrap().status().as_u16()
 }

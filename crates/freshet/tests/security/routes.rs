@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use regex::Regex;
 
-use crate::node::{ADMIN, AUTH, CLIENTS, Expect, Node, header};
+use crate::expect::{Expect, header};
+use crate::node::{ADMIN, AUTH, CLIENTS, Node};
 use crate::vault::{ALL_RIGHTS, Vault};
 
 /// The least that a route needs, and the status that it then answers with. They run in this order.
@@ -39,6 +40,7 @@ const CLIENT_ROUTES: &[Route] = &[
 const ADMIN_ROUTES: &[Route] = &[
     ("GET /cluster", "--admin", 200),
     ("GET /metrics", "--admin", 200),
+    ("GET /metrics", "--metrics", 200),
     ("GET /console/overview", "--admin", 200),
     ("GET /console/streams?prefix=a/", ADMIN_AND_READ, 200),
     ("GET /console/records?name=a/s", ADMIN_AND_READ, 404),
@@ -51,13 +53,14 @@ const ADMIN_ROUTES: &[Route] = &[
     ("GET /a/route/of/the/future", "--admin", 404),
 ];
 
-/// As much as a token can have without having `needed`.
-fn all_but(needed: &str) -> &'static str {
+/// As much as a token can have without having what `line` needs.
+fn all_but(needed: &str, line: &str) -> &'static str {
     match needed {
         READ | ADMIN_AND_READ => "--write * --admin --read b/ --read a/s/ --read a/t/",
         WRITE => "--read * --admin --write b/ --write a/s/ --write a/t/",
         "--read *" => "--read a/ --write a/",
-        _ => "--read * --write *",
+        _ if line == "GET /metrics" => "--read * --write *",
+        _ => "--read * --write * --metrics",
     }
 }
 
@@ -78,7 +81,7 @@ async fn every_route_needs_a_live_token_with_its_scope() {
             for bad in [&expired, &strangers, &altered, "nonsense"] {
                 ask().bearer_auth(bad).expect(401).await;
             }
-            ask().bearer_auth(node.vault.token(all_but(needed))).expect(403).await;
+            ask().bearer_auth(node.vault.token(all_but(needed, line))).expect(403).await;
 
             let answer = ask().bearer_auth(node.vault.token(needed)).expect(status).await;
             if line.starts_with("GET") || line.starts_with("HEAD") {

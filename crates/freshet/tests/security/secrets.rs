@@ -1,6 +1,7 @@
 //! No secret reaches a log, an error or the help, however much is logged.
 
-use crate::node::{AUTH, Expect, Node, TLS, eventually};
+use crate::expect::Expect;
+use crate::node::{AUTH, Node, TLS, eventually};
 use crate::vault::{ALL_RIGHTS, Vault};
 
 const PASSWORD: &str = "hunter2hunter2";

@@ -6,7 +6,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::node::{ADMIN, AUTH, CLIENTS, Expect, Node, PATIENCE, PEERS, TLS, eventually};
+use crate::expect::Expect;
+use crate::node::{ADMIN, AUTH, CLIENTS, Node, PATIENCE, PEERS, TLS, eventually};
 use crate::vault::ALL_RIGHTS;
 
 #[tokio::test]
@@ -56,7 +57,21 @@ async fn a_new_certificate_is_shown_without_a_restart() {
 async fn a_node_whose_peers_would_refuse_its_certificate_does_not_join() {
     let mut node = Node::spawn(&TLS.replace("localhost", "elsewhere"), "info");
     assert_eq!(node.exit().await.code(), Some(1));
-    assert!(node.vault.read("log").contains("other nodes would refuse"));
+    assert!(
+        node.vault.read("log").contains(
+            "other nodes would refuse this one, since its certificate is for another name"
+        )
+    );
+}
+
+#[tokio::test]
+async fn the_command_line_says_when_a_port_does_not_speak_tls() {
+    let node = Node::start("").await;
+    for (line, port) in [("ls --server", CLIENTS), ("cluster status --admin", ADMIN)] {
+        let line = format!("{line} https://{} --ca ca.pem", node.address(port));
+        let said = String::from_utf8(node.vault.command(&line).output().unwrap().stderr).unwrap();
+        assert!(said.contains("it does not speak TLS"), "{said}");
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,8 @@ use futures::future::join_all;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde_json::{Value, json};
 
-use crate::node::{AUTH, CLIENTS, Expect, Node, eventually};
+use crate::expect::Expect;
+use crate::node::{AUTH, CLIENTS, Node, eventually, status_of};
 use crate::vault::ALL_RIGHTS;
 
 async fn node_with_a_stream() -> Node {
@@ -70,7 +71,8 @@ async fn the_rust_clients_tail_outlives_its_token_only_if_that_is_renewed() {
 #[tokio::test]
 async fn keys_rotate_without_a_restart_and_a_retired_key_ends_its_tails() {
     let node = node_with_a_stream().await;
-    let status = async |token: &str| node.ask("GET /v1/stream/s").bearer_auth(token).status().await;
+    let status =
+        async |token: &str| status_of(node.ask("GET /v1/stream/s").bearer_auth(token)).await;
     let old = node.vault.token("--read s");
     let tail = node.ask("GET /v1/stream/s?offset=now&live=sse").bearer_auth(&old).expect(200).await;
 
@@ -100,7 +102,7 @@ async fn any_library_can_mint_a_token_but_only_with_the_private_key_and_the_righ
     let status = async |algorithm, key: &EncodingKey, claims: &Value| {
         let header = Header { kid: Some(node.vault.key_id.clone()), ..Header::new(algorithm) };
         let token = jsonwebtoken::encode(&header, claims, key).unwrap();
-        node.ask("GET /v1/stream/s").bearer_auth(token).status().await
+        status_of(node.ask("GET /v1/stream/s").bearer_auth(token)).await
     };
     let private = pem::parse(node.vault.read("signing-key.pem")).unwrap();
     let private = EncodingKey::from_ed_der(private.contents());

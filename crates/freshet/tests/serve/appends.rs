@@ -4,8 +4,9 @@ use futures::future::join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use crate::expect::{Expect, header};
 use crate::solo::Solo;
-use crate::stream::{Expect, VERSIONS, Version, header, numbers, offset};
+use crate::stream::{VERSIONS, Version, numbers, offset};
 
 #[tokio::test]
 async fn an_acknowledgement_states_its_numbers_and_the_stream_epoch() {

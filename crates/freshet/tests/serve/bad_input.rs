@@ -7,8 +7,9 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::expect::{Expect, header};
 use crate::solo::Solo;
-use crate::stream::{Expect, VERSIONS, Version, header, offset};
+use crate::stream::{VERSIONS, Version, offset};
 
 const MIB: usize = 1 << 20;
 

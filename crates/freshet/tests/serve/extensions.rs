@@ -6,8 +6,9 @@ use jiff::Timestamp;
 use reqwest::Method;
 use serde_json::json;
 
+use crate::expect::{Expect, header};
 use crate::solo::Solo;
-use crate::stream::{Expect, Version, header, numbers, offset};
+use crate::stream::{Version, numbers, offset};
 
 #[tokio::test]
 async fn an_append_creates_its_stream_only_when_asked_to() {

@@ -2,6 +2,8 @@
 
 mod appends;
 mod bad_input;
+#[path = "../expect/mod.rs"]
+mod expect;
 mod extensions;
 mod observation;
 mod process;

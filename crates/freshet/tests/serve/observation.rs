@@ -8,8 +8,9 @@ use futures::future::join_all;
 use regex::Regex;
 use serde_json::Value;
 
+use crate::expect::Expect;
 use crate::solo::Solo;
-use crate::stream::{Expect, Stream, Version};
+use crate::stream::{Stream, Version};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 

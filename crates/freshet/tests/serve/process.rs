@@ -6,8 +6,9 @@ use freshet_lab::cluster::{Cluster, ClusterOptions};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
+use crate::expect::{Expect, header};
 use crate::solo::Solo;
-use crate::stream::{Expect, Stream, VERSIONS, Version, header, numbers, offset};
+use crate::stream::{Stream, VERSIONS, Version, numbers, offset};
 
 #[tokio::test]
 async fn a_node_with_no_set_up_keeps_records_and_producers_through_kill_9() {

@@ -3,6 +3,8 @@
 use reqwest::{Client, Method, RequestBuilder, Response};
 use serde_json::Value;
 
+use crate::expect::{Expect, header};
+
 #[derive(Clone, Copy, Debug)]
 pub enum Version {
     Http1,
@@ -58,25 +60,6 @@ impl Stream {
     fn with_json(&self, method: Method, json: &str) -> RequestBuilder {
         self.request(method, "").header("content-type", "application/json").body(json.to_owned())
     }
-}
-
-pub trait Expect {
-    async fn expect(self, status: u16) -> Response;
-}
-
-impl Expect for RequestBuilder {
-    async fn expect(self, status: u16) -> Response {
-        let response = self.send().await.unwrap();
-        if response.status() != status {
-            let (got, url) = (response.status(), response.url().clone());
-            panic!("{url} gave {got}, not {status}: {:?}", response.text().await);
-        }
-        response
-    }
-}
-
-pub fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
-    response.headers().get(name).map(|value| value.to_str().unwrap())
 }
 
 /// The first sequence number and the count that a response states, if it states any.

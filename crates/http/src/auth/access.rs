@@ -80,6 +80,10 @@ impl Access {
         self.require(|grant| grant.admin, format_args!("use the admin port"))
     }
 
+    pub fn may_scrape(&self) -> Result<(), Problem> {
+        self.require(|grant| grant.metrics || grant.admin, format_args!("see the metrics"))
+    }
+
     /// The map has the hash seed, with which a tenant could crowd its names into one shard.
     pub fn may_see_map(&self) -> Result<(), Problem> {
         let is_no_tenant =

@@ -1,4 +1,4 @@
-//! What a token allows: reading and writing under prefixes of names, and the admin port.
+//! What a token allows: reading and writing under prefixes of names, the admin port, and metrics.
 
 use std::fmt;
 use std::str::FromStr;
@@ -6,7 +6,7 @@ use std::str::FromStr;
 use freshet_core::StreamName;
 use serde::{Deserialize, Serialize};
 
-/// None of the three implies another.
+/// None implies another, except that an admin may see the metrics.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Grant {
@@ -16,6 +16,8 @@ pub struct Grant {
     pub write: Vec<Scope>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub admin: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub metrics: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use freshet_host::Lane;
 use freshet_node::{Node, Tail};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::streams::records;
+use crate::records;
 use crate::transport::{Line, ReadAhead, SMALL_BYTES};
 
 /// A stream that is catching up takes at least one, until its chunk is in a frame. So one response

@@ -11,7 +11,7 @@ use freshet_core::stream::{Answer, Op, Outcome, Refusal};
 use freshet_node::Node;
 use futures::FutureExt;
 use futures::future::join_all;
-use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE};
+use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Method, StatusCode};
 use serde::Deserialize;
@@ -19,8 +19,8 @@ use serde::Deserialize;
 use crate::auth::{Access, Right};
 use crate::compression::Coding;
 use crate::problem::Problem;
+use crate::records;
 use crate::reply::Reply;
-use crate::streams::records;
 use crate::transport::{Content, Line, ReadAhead, Upload};
 
 /// So many items are submitted before other requests get the thread.
@@ -30,7 +30,6 @@ pub enum Ask {
     Batch(Encoding, Coding),
     Tail(Encoding),
     Map,
-    OtherMethod { allowed: &'static str },
 }
 
 impl Ask {
@@ -41,8 +40,8 @@ impl Ask {
                 .map(|encoding| Self::Batch(encoding, Coding::accepted(&head.headers))),
             ("/v1/tail", &Method::POST) => Encoding::of(head).map(Self::Tail),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
-            ("/v1/batch" | "/v1/tail", _) => Ok(Self::OtherMethod { allowed: "POST" }),
-            ("/v1/map", _) => Ok(Self::OtherMethod { allowed: "GET" }),
+            ("/v1/batch" | "/v1/tail", _) => Err(Problem::OtherMethod { allowed: "POST" }),
+            ("/v1/map", _) => Err(Problem::OtherMethod { allowed: "GET" }),
             _ => return None,
         })
     }
@@ -82,11 +81,6 @@ impl Ask {
                 access.may_see_map()?;
                 let routes = serde_json::to_vec(&Routes::new(&node.map(), node.seed()));
                 reply(json::MEDIA_TYPE).body(routes.expect("routes are plain data"))
-            }
-            Self::OtherMethod { allowed } => {
-                let status = StatusCode::METHOD_NOT_ALLOWED;
-                Reply::from(Problem::new(status, format_args!("use {allowed}")))
-                    .fixed(ALLOW, allowed)
             }
         })
     }
@@ -221,7 +215,7 @@ fn at_item(index: usize, problem: Problem) -> Problem {
         Problem::Request(status, advice) => {
             Problem::new(status, format_args!("item {index}: {advice}"))
         }
-        refused => refused,
+        other => other,
     }
 }
 

@@ -7,7 +7,7 @@ use freshet_core::stream::Chunk;
 use freshet_core::{Seq, StreamId};
 use http::HeaderMap;
 
-use super::Offset;
+use crate::notation::Offset;
 use crate::problem::Problem;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

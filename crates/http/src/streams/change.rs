@@ -9,12 +9,13 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 
 use super::fields::Fields;
-use super::{fork, mismatch, notation, records};
+use super::{fork, mismatch};
 use crate::auth::Access;
 use crate::header::*;
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::transport::{Line, Upload};
+use crate::{notation, records};
 
 /// A PUT, but for its body.
 pub struct Creation {
@@ -67,7 +68,7 @@ impl Creation {
                 .number(FRESHET_RECORD_COUNT, info.next.0)),
             Ok(Answer::Found(info)) => Ok(describe(StatusCode::OK, &info)),
             Ok(_) => Err(mismatch()),
-            Err(gone @ Refusal::Gone) => Err(Problem::new(StatusCode::CONFLICT, gone)),
+            Err(gone @ Refusal::Gone) => Err(Problem::conflict(gone)),
             Err(refusal) => Err(refusal.into()),
         }
     }

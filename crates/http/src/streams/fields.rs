@@ -2,14 +2,12 @@
 
 use bytes::Bytes;
 use freshet_core::Seq;
+use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
 use http::HeaderMap;
 
-use super::notation;
+use crate::notation;
 use crate::problem::Problem;
-
-/// A stream keeps its latest `Stream-Seq` for good.
-const MAX_WRITER_SEQ_BYTES: usize = 256;
 
 #[derive(Default)]
 pub struct Fields<'a> {

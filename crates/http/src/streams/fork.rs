@@ -6,10 +6,11 @@ use freshet_core::stream::{Answer, ContentType, Expiry, Op, Outcome, Refusal};
 use freshet_node::Node;
 
 use super::fields::Fields;
-use super::{mismatch, notation, records};
+use super::mismatch;
 use crate::auth::{Access, Right};
 use crate::problem::Problem;
 use crate::transport::{Line, Upload};
+use crate::{notation, records};
 
 /// The fork that the headers ask for, if any, as yet without records.
 pub fn parse(fields: &Fields, access: &Access) -> Result<Option<Box<Fork>>, Problem> {

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::records;
+use crate::records;
 
 /// About what a number and a time add to a record.
 const LABEL_BYTES: usize = 64;

@@ -6,10 +6,8 @@ mod cursor;
 mod fields;
 mod fork;
 pub mod format;
-pub mod notation;
 mod query;
 mod read;
-pub mod records;
 mod sse;
 
 use std::sync::Arc;
@@ -21,8 +19,8 @@ use http::request::Parts;
 use http::{Method, StatusCode};
 
 use self::fields::Fields;
-pub use self::notation::Offset;
 use crate::auth::{Access, Right};
+use crate::notation;
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::transport::{Line, Upload};
@@ -62,10 +60,7 @@ impl Ask {
                 Some(query) => Verb::Trim { before: query::trim_point(query)? },
                 None => Verb::Delete,
             },
-            _ => {
-                let advice = format_args!("use one of {METHODS}");
-                return Err(Problem::new(StatusCode::METHOD_NOT_ALLOWED, advice));
-            }
+            _ => return Err(Problem::OtherMethod { allowed: METHODS }),
         };
         Ok(Self { name, verb })
     }

@@ -4,7 +4,7 @@ use freshet_core::Seq;
 use freshet_core::stream::Start;
 
 use super::format::Format;
-use super::notation;
+use crate::notation;
 use crate::problem::Problem;
 
 /// `offset=now`.

@@ -15,10 +15,11 @@ use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use tokio::time::Instant;
 
 use super::bookmark::Bookmark;
+use super::cursor;
 use super::format::Format;
 use super::read::patience;
-use super::{Offset, cursor};
 use crate::header::STREAM_SSE_DATA_ENCODING;
+use crate::notation::Offset;
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::transport::{Content, Line};

@@ -29,19 +29,19 @@ const LAST_CALL: Duration = Duration::from_secs(1);
 
 pub trait Handler: Clone + Send + Sync + 'static {
     fn handle(
-        link: Arc<Link<Self>>,
+        session: Arc<Session<Self>>,
         request: Request<Incoming>,
     ) -> impl Future<Output = Response<Content>> + Send + 'static;
 }
 
 /// A connection's own copy of the handler, so that its requests count references among themselves
 /// and not with every other core.
-pub struct Link<H> {
+pub struct Session<H> {
     handler: H,
     line: Arc<Line>,
 }
 
-impl<H> Link<H> {
+impl<H> Session<H> {
     pub fn handler(&self) -> &H {
         &self.handler
     }
@@ -84,7 +84,7 @@ async fn converse<H: Handler>(
     line: Arc<Line>,
     turns: Turns,
 ) {
-    let link = Arc::new(Link { handler, line: line.clone() });
+    let session = Arc::new(Session { handler, line: line.clone() });
     let is_http2 = AtomicBool::new(false);
     let service = service_fn(|request: Request<Incoming>| {
         let http2 = request.version() == Version::HTTP_2;
@@ -94,7 +94,7 @@ async fn converse<H: Handler>(
             // Only HTTP/2 can ask for more than the first seat, and this resets the one stream.
             return future::err(h2::Error::from(h2::Reason::REFUSED_STREAM)).left_future();
         };
-        let answer = H::handle(link.clone(), request).map(move |mut response| {
+        let answer = H::handle(session.clone(), request).map(move |mut response| {
             if !http2 && ticket.line.is_closing() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

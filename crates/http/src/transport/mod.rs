@@ -12,7 +12,7 @@ mod turnstile;
 mod upload;
 
 pub use budget::{Budgets, SMALL_BYTES};
-pub use connection::{Handler, Link};
+pub use connection::{Handler, Session};
 pub use content::Content;
 pub use line::{Line, ReadAhead};
 pub use listener::{serve, serve_one};

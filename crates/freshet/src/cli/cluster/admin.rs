@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use freshet_client::explain_tls;
 use reqwest::header::AUTHORIZATION;
 use reqwest::{Certificate, Method, StatusCode, Url};
 use serde::Deserialize;
@@ -98,10 +99,10 @@ impl Admin {
                     return Err(Code::Other.because(WRONG_PORT).into());
                 }
                 Ok((status, why)) => return Err(Failure::rejected(status.as_u16(), &why).into()),
-                Err(error) if error.root_cause().to_string().contains("certificate") => {
-                    return Err(Failure::untrusted(&error.root_cause().to_string()).into());
-                }
-                Err(error) => troubles.push(format!("{base}: {}", error.root_cause())),
+                Err(error) => troubles.push(match explain_tls(error.as_ref()) {
+                    Some(why) => format!("{base}: {why}"),
+                    None => format!("{base}: {}", error.root_cause()),
+                }),
             }
         }
         Err(Failure::unanswered(&troubles.join("; "), "--admin").into())

@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 
 use crate::batch::at_item;
 use crate::problem::Problem;
-use crate::streams::{notation, records};
+use crate::{notation, records};
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use crate::streams::notation;
+use crate::notation;
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]

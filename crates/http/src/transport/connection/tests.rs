@@ -20,10 +20,10 @@ const EVENTUALLY: Duration = Duration::from_secs(600);
 struct Bulky;
 
 impl Handler for Bulky {
-    async fn handle(link: Arc<Link<Self>>, request: Request<Incoming>) -> Response<Content> {
+    async fn handle(session: Arc<Session<Self>>, request: Request<Incoming>) -> Response<Content> {
         let (head, body) = request.into_parts();
         let reply_bytes = if head.method == "GET" { 10 * BUDGET_BYTES } else { 0 };
-        match Upload::new(&head, body).read(1 << 20, link.line()).await {
+        match Upload::new(&head, body).read(1 << 20, session.line()).await {
             Ok(_) => Reply::new(StatusCode::OK).body(vec![0; reply_bytes]).into(),
             Err(problem) => Reply::from(problem).into(),
         }

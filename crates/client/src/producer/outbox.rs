@@ -1,6 +1,6 @@
 //! One stream's unsettled records: what may be sent next, and what each answer means.
 //!
-//! A lane lasts only while it has records, and each has a producer epoch above all before it. So
+//! An outbox lasts only while it has records, and each has a producer epoch above all before it. So
 //! counters can start at 0 every time, and a producer keeps nothing about a stream that is idle.
 
 use std::collections::VecDeque;
@@ -16,7 +16,7 @@ const WINDOW: usize = 32;
 /// An append takes no more records once it has this much.
 const APPEND_BYTES: usize = 256 << 10;
 
-pub struct Lane {
+pub struct Outbox {
     pub epoch: u64,
     /// Not yet part of an append.
     records: Vec<Record>,
@@ -44,7 +44,7 @@ enum State {
     Failed(Error),
 }
 
-impl Lane {
+impl Outbox {
     pub fn new(epoch: u64) -> Self {
         Self {
             epoch,
@@ -103,7 +103,7 @@ impl Lane {
         }
     }
 
-    /// Takes the result of the append with this counter. After a failure the lane is empty.
+    /// Takes the result of the append with this counter. After a failure the outbox is empty.
     pub fn answer(&mut self, counter: u64, result: Result<Answer, Error>) {
         let append = &mut self.appends[(counter - self.front) as usize];
         append.state = match result {
@@ -148,29 +148,29 @@ mod tests {
     use super::*;
     use crate::producer::{Buffer, Receipt, Room};
 
-    fn push(lane: &mut Lane) -> Receipt {
+    fn push(outbox: &mut Outbox) -> Receipt {
         let buffer = Buffer { bytes: 1, room: Semaphore::new(0), first_error: None.into() };
         let (reply, receipt) = oneshot::channel();
         let waiter = Waiter { reply, room: Room { buffer: Arc::new(buffer), bytes: 1 } };
-        lane.push(Record { body: "x".into(), waiter });
+        outbox.push(Record { body: "x".into(), waiter });
         Receipt(receipt)
     }
 
-    fn sent(lane: &mut Lane) -> Vec<u64> {
+    fn sent(outbox: &mut Outbox) -> Vec<u64> {
         let mut counters = Vec::new();
-        lane.drain(|counter, _| counters.push(counter));
+        outbox.drain(|counter, _| counters.push(counter));
         counters
     }
 
-    /// A lane with `N` appends of one record in flight.
-    fn flying<const N: usize>() -> (Lane, [Receipt; N]) {
-        let mut lane = Lane::new(0);
+    /// An outbox with `N` appends of one record in flight.
+    fn flying<const N: usize>() -> (Outbox, [Receipt; N]) {
+        let mut outbox = Outbox::new(0);
         let receipts = std::array::from_fn(|counter| {
-            let receipt = push(&mut lane);
-            assert_eq!(sent(&mut lane), [counter as u64]);
+            let receipt = push(&mut outbox);
+            assert_eq!(sent(&mut outbox), [counter as u64]);
             receipt
         });
-        (lane, receipts)
+        (outbox, receipts)
     }
 
     fn stored(at: u64) -> Result<Answer, Error> {
@@ -185,43 +185,43 @@ mod tests {
 
     #[test]
     fn the_window_moves_only_with_its_oldest_append() {
-        let (mut lane, _) = flying::<WINDOW>();
-        push(&mut lane);
-        lane.answer(1, stored(1));
-        assert!(sent(&mut lane).is_empty());
-        lane.answer(0, stored(0));
-        assert_eq!(sent(&mut lane), [WINDOW as u64]);
+        let (mut outbox, _) = flying::<WINDOW>();
+        push(&mut outbox);
+        outbox.answer(1, stored(1));
+        assert!(sent(&mut outbox).is_empty());
+        outbox.answer(0, stored(0));
+        assert_eq!(sent(&mut outbox), [WINDOW as u64]);
     }
 
     #[test]
     fn appends_that_overtook_go_again_after_their_predecessor_and_before_new_ones() {
-        let (mut lane, _) = flying::<3>();
-        lane.answer(2, gap());
-        lane.answer(1, gap());
-        push(&mut lane);
-        assert!(sent(&mut lane).is_empty());
-        lane.answer(0, stored(0));
-        assert_eq!(sent(&mut lane), [1, 2, 3]);
+        let (mut outbox, _) = flying::<3>();
+        outbox.answer(2, gap());
+        outbox.answer(1, gap());
+        push(&mut outbox);
+        assert!(sent(&mut outbox).is_empty());
+        outbox.answer(0, stored(0));
+        assert_eq!(sent(&mut outbox), [1, 2, 3]);
     }
 
     #[test]
     fn a_failure_takes_the_later_records_with_it_and_spares_the_earlier() {
-        let (mut lane, receipts) = flying::<3>();
+        let (mut outbox, receipts) = flying::<3>();
         let closed = Error::from(Refusal::Closed { next: Seq(8) });
-        lane.answer(1, Err(closed.clone()));
-        lane.answer(0, stored(7));
+        outbox.answer(1, Err(closed.clone()));
+        outbox.answer(0, stored(7));
         let results = receipts.map(|receipt| receipt.now_or_never().unwrap());
         assert_eq!(results, [Ok(Seq(7)), Err(closed.clone()), Err(closed)]);
-        assert!(lane.is_empty());
+        assert!(outbox.is_empty());
     }
 
     #[test]
     fn a_stream_that_was_replaced_is_not_retried_for_ever() {
-        let (mut lane, [_, second]) = flying::<2>();
-        lane.answer(0, stored(0));
-        lane.answer(1, gap());
-        assert_eq!(sent(&mut lane), [1]);
-        lane.answer(1, gap());
+        let (mut outbox, [_, second]) = flying::<2>();
+        outbox.answer(0, stored(0));
+        outbox.answer(1, gap());
+        assert_eq!(sent(&mut outbox), [1]);
+        outbox.answer(1, gap());
         assert_eq!(second.now_or_never(), Some(Err(Refusal::NotFound.into())));
     }
 }

@@ -8,12 +8,13 @@ use axum::extract::State;
 use freshet_core::cluster::Tenure;
 use serde_json::{Value, json};
 
-use crate::admin::{Admin, Answer};
+use crate::admin::Admin;
+use crate::problem::Problem;
 
 /// Under load some batch is always on its way, but not for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 
-pub async fn overview(State(admin): State<Admin>) -> Answer<Json<Value>> {
+pub async fn overview(State(admin): State<Admin>) -> Result<Json<Value>, Problem> {
     let node = admin.node()?;
     let (map, survey) = (node.map(), node.survey());
     let nodes = map.members.iter().map(|(epoch, member)| {

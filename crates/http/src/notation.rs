@@ -2,14 +2,13 @@
 
 use std::borrow::Cow;
 
+use freshet_core::batch::MAX_NUMBER;
 use freshet_core::{Seq, Timestamp};
 
 use crate::problem::Problem;
 
 const PREFIX: &[u8] = b"0000000000000000_";
 const DIGITS: usize = 16;
-/// The largest integer that JavaScript holds exactly.
-const MAX_NUMBER: u64 = (1 << 53) - 1;
 
 /// A sequence number as the protocol's sortable token.
 pub struct Offset([u8; PREFIX.len() + DIGITS]);

@@ -9,12 +9,11 @@ use axum::{Extension, Json};
 use freshet_core::listing::{Listed, Page};
 use freshet_core::stream::{Chunk, Refusal, Start};
 use freshet_core::{Seq, Span, StreamName};
-use http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::admin::{Admin, Answer, unavailable};
+use crate::admin::{Admin, unavailable};
 use crate::auth::{Access, Right};
 use crate::problem::Problem;
 
@@ -34,9 +33,9 @@ pub async fn streams(
     State(admin): State<Admin>,
     Extension(access): Extension<Access>,
     Query(ask): Query<Listing>,
-) -> Answer<Json<Page>> {
-    access.may_list(&ask.prefix).map_err(denied)?;
-    let after = ask.after.as_deref().map(name).transpose()?;
+) -> Result<Json<Page>, Problem> {
+    access.may_list(&ask.prefix)?;
+    let after = ask.after.as_deref().map(StreamName::new).transpose().map_err(Problem::bad)?;
     admin.node()?.list(&ask.prefix, after, PAGE_NAMES).await.map(Json).map_err(refused)
 }
 
@@ -52,14 +51,14 @@ pub async fn records(
     State(admin): State<Admin>,
     Extension(access): Extension<Access>,
     Query(ask): Query<Tailing>,
-) -> Answer<Json<Value>> {
-    let name = name(&ask.name)?;
-    access.may(Right::Read, &name).map_err(denied)?;
+) -> Result<Json<Value>, Problem> {
+    let name = StreamName::new(&ask.name).map_err(Problem::bad)?;
+    access.may(Right::Read, &name)?;
     let mut tail =
         admin.node()?.tail(name.clone(), ask.from.map_or(Start::Last(NEWEST_RECORDS), Start::At));
     let mut chunk = tail.next().await.map_err(refused)?;
     if ask.stream.is_some_and(|stream| stream != chunk.info.id.to_string()) {
-        return Err((StatusCode::NOT_FOUND, "the stream has been made anew\n".into()));
+        return Err(Problem::not_found("the stream has been made anew"));
     }
     if ask.from.is_some()
         && chunk.spans.is_empty()
@@ -80,7 +79,7 @@ fn describe(name: StreamName, chunk: &Chunk) -> Value {
             let (preview, shown) = preview(body);
             json!({
                 "seq": seq,
-                "timestamp": span.timestamp,
+                "timestamp_ms": span.timestamp,
                 "preview": preview,
                 "omitted_bytes": body.len() - shown,
             })
@@ -106,20 +105,10 @@ fn preview(body: &[u8]) -> (String, usize) {
     (shown.iter().map(|byte| format!("{byte:02x} ")).collect(), shown.len())
 }
 
-fn name(text: &str) -> Answer<StreamName> {
-    StreamName::new(text).map_err(|bad| (StatusCode::BAD_REQUEST, format!("{bad}\n")))
-}
-
-fn denied(problem: Problem) -> (StatusCode, String) {
-    match problem {
-        Problem::Request(status, advice) => (status, advice + "\n"),
-        Problem::Refused(refusal) => refused(refusal),
-    }
-}
-
-fn refused(refusal: Refusal) -> (StatusCode, String) {
+/// The page starts afresh after a 404, whichever way it has lost its place.
+fn refused(refusal: Refusal) -> Problem {
     match refusal {
         Refusal::Overloaded | Refusal::Unavailable | Refusal::Damaged(_) => unavailable(refusal),
-        _ => (StatusCode::NOT_FOUND, format!("{refusal}\n")),
+        _ => Problem::not_found(refusal),
     }
 }

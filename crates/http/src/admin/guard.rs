@@ -4,8 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
-use futures::{StreamExt, future};
+use axum::body::{Body, to_bytes};
 use http::header::ORIGIN;
 use http::request::Parts;
 use http::{Request, Response, StatusCode};
@@ -13,12 +12,13 @@ use hyper::body::Incoming;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
+use super::console;
 use crate::auth::{Access, Wicket};
 use crate::origins::{own_page, unwelcome};
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::{self, Budgets, Content, Handler, Line, Link, Upload};
-use crate::{Origins, Port, console};
+use crate::transport::{self, Budgets, Content, Handler, Line, Session, Upload};
+use crate::{Origins, Port};
 
 /// Probes cannot carry a token.
 const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
@@ -43,10 +43,10 @@ struct Guard {
 }
 
 impl Handler for Guard {
-    async fn handle(link: Arc<Link<Self>>, request: Request<Incoming>) -> Response<Content> {
+    async fn handle(session: Arc<Session<Self>>, request: Request<Incoming>) -> Response<Content> {
         let (head, body) = request.into_parts();
         let upload = Upload::new(&head, body);
-        let answer = link.handler().answer(head, upload, link.line()).await;
+        let answer = session.handler().answer(head, upload, session.line()).await;
         answer.unwrap_or_else(|problem| Reply::from(problem).into())
     }
 }
@@ -73,7 +73,9 @@ impl Guard {
             response = answering => response,
         };
         let (head, body) = response.into_parts();
-        Ok(access.confine(Response::from_parts(head, content(body).await?), is_read))
+        let body = to_bytes(body, usize::MAX).await;
+        let body = body.map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+        Ok(access.confine(Response::from_parts(head, Content::Whole(body)), is_read))
     }
 
     fn admit(&self, head: &Parts) -> Result<Access, Problem> {
@@ -85,7 +87,7 @@ impl Guard {
             return Err(unwelcome());
         }
         let access = self.wicket.admit(head)?;
-        access.may_administer()?;
+        if path == "/metrics" { access.may_scrape() } else { access.may_administer() }?;
         Ok(access)
     }
 
@@ -99,15 +101,4 @@ impl Guard {
             .is_some_and(|page| self.wicket.has_gate() || page.host().is_some_and(is_nobodys));
         head.headers.contains_key(ORIGIN) && !is_own && self.origins.listed(head).is_none()
     }
-}
-
-async fn content(body: Body) -> Result<Content, Problem> {
-    if body.size_hint().exact().is_none() {
-        let frames = body.into_data_stream().scan((), |(), frame| future::ready(frame.ok()));
-        return Ok(Content::Live(frames.boxed()));
-    }
-    let whole = axum::body::to_bytes(body, usize::MAX).await;
-    whole
-        .map(Content::Whole)
-        .map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))
 }

@@ -75,11 +75,11 @@ async function tail(name, signal) {
 function showRecords(records) {
   const [pane, rows] = [byId("tail"), byId("records")];
   const follows = pane.scrollTop + pane.clientHeight >= pane.scrollHeight - 8;
-  for (const { seq, timestamp, preview, omitted_bytes } of records) {
+  for (const { seq, timestamp_ms, preview, omitted_bytes } of records) {
     const rest = omitted_bytes ? html("small", {}, ` and ${size(omitted_bytes)} more`) : "";
     const cells = [
       html("td", { class: "number plain" }, `${seq}`),
-      html("td", {}, clock(timestamp)),
+      html("td", {}, clock(timestamp_ms)),
       html("td", { class: "body" }, preview, rest),
     ];
     rows.append(html("tr", {}, ...cells));

@@ -1,0 +1,36 @@
+//! Why a TLS handshake failed, in an operator's words.
+
+use std::error::Error;
+use std::io;
+use std::iter::successors;
+
+use rustls::CertificateError::{self, *};
+use rustls::InvalidMessage::InvalidContentType;
+
+/// None unless `error` comes from TLS, and there is something plainer to say than rustls does.
+pub fn explain_tls(error: &(dyn Error + 'static)) -> Option<&'static str> {
+    // An I/O error gives the source of what it wraps, and so would skip that.
+    let mut causes = successors(Some(error), |&error| match error.downcast_ref::<io::Error>() {
+        Some(wrapper) => Some(wrapper.get_ref()?),
+        None => error.source(),
+    });
+    match causes.find_map(<dyn Error>::downcast_ref)? {
+        rustls::Error::InvalidCertificate(fault) => explain(fault),
+        rustls::Error::InvalidMessage(InvalidContentType) => Some("it does not speak TLS"),
+        _ => None,
+    }
+}
+
+fn explain(fault: &CertificateError) -> Option<&'static str> {
+    Some(match fault {
+        UnknownIssuer | BadSignature => "its certificate is not from a trusted authority",
+        NotValidForName | NotValidForNameContext { .. } => "its certificate is for another name",
+        Expired | ExpiredContext { .. } => "its certificate has expired",
+        NotValidYet | NotValidYetContext { .. } => "its certificate is not valid yet",
+        // rustls has no variant for what `openssl req -x509` makes by default.
+        Other(other) if other.to_string().contains("CaUsedAsEndEntity") => {
+            "its certificate is an authority's, and must be made with basicConstraints=CA:FALSE"
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,85 @@
+//! What the admin port tells: the cluster map, and this node's counters.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::response::IntoResponse;
+use freshet_core::StreamName;
+use freshet_core::cluster::{Shard, Tenure};
+use freshet_host::Event;
+use http::header::CONTENT_TYPE;
+use serde_json::{Map, Value, json};
+
+use super::{Admin, unavailable};
+use crate::problem::Problem;
+
+pub async fn owner(
+    State(admin): State<Admin>,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, Problem> {
+    let name = StreamName::new(&name).map_err(Problem::bad)?;
+    let node = admin.node()?;
+    let map = node.map();
+    let hash = node.seed().hash(&name);
+    let shard = map.shard_of(hash);
+    let member = shard.owner().and_then(|owner| map.members.get(&owner));
+    Ok(Json(json!({
+        "hash": hash.to_string(),
+        "shard": shard.id().to_string(),
+        "stream_epoch": shard.epoch,
+        "node_epoch": shard.owner(),
+        "url": member.map(|member| &member.url),
+    })))
+}
+
+pub async fn cluster(State(admin): State<Admin>) -> Result<Json<Value>, Problem> {
+    let node = admin.node()?;
+    let map = node.map();
+    let mut shares = BTreeMap::<_, usize>::new();
+    map.shards().iter().for_each(|shard| *shares.entry(shard.owner()).or_default() += 1);
+    let nodes = map.members.iter().map(|(&epoch, member)| {
+        json!({
+            "epoch": epoch,
+            "url": member.url,
+            "peer_address": member.peer_address,
+            "weight": member.weight,
+            "sealed": member.sealed,
+            "shards": shares.get(&Some(epoch)).unwrap_or(&0),
+        })
+    });
+    Ok(Json(json!({
+        "position": map.position,
+        "node_epoch": node.epoch(),
+        "balanced": node.is_balanced(),
+        "nodes": Value::from_iter(nodes),
+        "shards": Value::from_iter(map.shards().iter().map(describe)),
+    })))
+}
+
+fn describe(shard: &Shard) -> Value {
+    let mut described = json!({
+        "start": shard.id().to_string(),
+        "stream_epoch": shard.epoch,
+        "owner": shard.owner(),
+        "pin": shard.pin,
+    });
+    if let Tenure::Stopped { node, reason } = &shard.tenure {
+        described["stopped"] = json!({ "node_epoch": node, "reason": reason });
+    }
+    described
+}
+
+pub async fn stats(State(admin): State<Admin>) -> Result<Json<Value>, Problem> {
+    let node = admin.node()?;
+    let count = |&event: &Event| (event.name(), node.host().count(event).into());
+    let mut stats = json!(node.gauges());
+    stats["events"] = Event::ALL.iter().map(count).collect::<Map<_, _>>().into();
+    Ok(Json(stats))
+}
+
+pub async fn metrics(State(admin): State<Admin>) -> Result<impl IntoResponse, Problem> {
+    // Counting the open files of a busy node takes milliseconds.
+    let scrape = tokio::task::spawn_blocking(move || freshet_metrics::scrape(admin.node.get()));
+    Ok(([(CONTENT_TYPE, freshet_metrics::MEDIA_TYPE)], scrape.await.map_err(unavailable)?))
+}

@@ -1,0 +1,67 @@
+//! An operator's orders. Each is checked against the map, and becomes a command in the log.
+
+use axum::extract::{Path, State};
+use freshet_core::cluster::Command;
+use freshet_core::{NameHash, NodeEpoch};
+use http::StatusCode;
+
+use super::{Admin, unavailable};
+use crate::problem::Problem;
+
+pub async fn resume(
+    State(admin): State<Admin>,
+    Path(epoch): Path<u64>,
+) -> Result<StatusCode, Problem> {
+    let (node, epoch) = (admin.node()?, NodeEpoch(epoch));
+    if !node.map().has_stopped(epoch) {
+        let advice = format!("node epoch {epoch} has no stopped shards; /cluster lists those");
+        return Err(Problem::not_found(advice));
+    }
+    node.propose(Command::Resume(epoch)).await.map_err(unavailable)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn weigh(
+    State(admin): State<Admin>,
+    Path((epoch, weight)): Path<(NodeEpoch, u16)>,
+) -> Result<StatusCode, Problem> {
+    let node = admin.node()?;
+    let map = node.map();
+    if !map.is_live(epoch) {
+        return Err(Problem::not_found(format!("no live node has the epoch {epoch}")));
+    }
+    if weight == 0 && !map.live().any(|(other, member)| other != epoch && member.weight > 0) {
+        let advice = "no other node could take its shards; start one, or give one a weight";
+        return Err(Problem::conflict(advice));
+    }
+    node.propose(Command::Reweigh { node: epoch, weight }).await.map_err(unavailable)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn pin(
+    State(admin): State<Admin>,
+    Path((shard, epoch)): Path<(String, NodeEpoch)>,
+) -> Result<StatusCode, Problem> {
+    let (node, shard) = (admin.node()?, shard_at(&shard)?);
+    if !node.map().takes_shards(epoch) {
+        let advice = format!("node {epoch} takes no shards; choose a live node that has a weight");
+        return Err(Problem::conflict(advice));
+    }
+    node.propose(Command::Pin { shard, node: Some(epoch) }).await.map_err(unavailable)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn unpin(
+    State(admin): State<Admin>,
+    Path(shard): Path<String>,
+) -> Result<StatusCode, Problem> {
+    let command = Command::Pin { shard: shard_at(&shard)?, node: None };
+    admin.node()?.propose(command).await.map_err(unavailable)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn shard_at(text: &str) -> Result<NameHash, Problem> {
+    let hash = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+    let advice = "name a shard by the 16 hexadecimal digits of its start";
+    hash.map(NameHash).ok_or_else(|| Problem::bad(advice))
+}
