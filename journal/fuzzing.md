@@ -56,5 +56,13 @@ a varint of ten bytes.
   fuzzed.
 - `peer` and `http` keep one node for 500 inputs, since starting one takes longer than an input. A failure
   there may depend on the inputs before it.
-- When a format changes, the kept inputs silently reach less. The test notices only a target that refuses
-  them all, which `cluster`, `stream`, `peer` and `http` never do; run the script again.
+- When a format changes, the kept inputs silently reach less. The test notices only when none is left that
+  reaches the far end of its target, such as an answer from the node; run the script again.
+
+## Two faults of the harness
+
+Minimising was blamed for dropping the sound inputs of `log`. It keeps every edge: the script had unpacked
+all kept inputs under one name, so that a fresh checkout began with only the last.
+
+`cluster`, `stream`, `peer` and `http` used to pass with any corpus at all, and two had gone stale unnoticed.
+`scripts/fuzz 90 cluster peer` took them from 1,363 edges to 2,977, and from 9,259 to 13,540.

@@ -32,7 +32,7 @@ pub fn run(input: &[u8]) -> Option<()> {
         }
     }
     use_map(&map);
-    Some(())
+    map.shards().iter().find_map(|shard| shard.owner()).map(drop)
 }
 
 fn plan(map: &mut ClusterMap, survey: &Survey) {

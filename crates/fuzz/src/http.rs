@@ -6,15 +6,14 @@ const LENGTH: &[u8] = b"content-length: ";
 
 pub fn run(input: &[u8]) -> Option<()> {
     let bytes = with_lengths(input);
-    Solo::withstands(async |solo| {
+    let reply = Solo::withstands(async |solo| {
         let (client, server) = connection();
-        tokio::select! {
-            biased;
-            () = freshet_http::serve_one(server, solo.node.clone(), 1 << 20) => {}
-            () = send(client, &bytes) => {}
-        }
+        let serving = tokio::spawn(freshet_http::serve_one(server, solo.node.clone(), 1 << 20));
+        let reply = send(client, &bytes).await;
+        serving.abort();
+        reply
     });
-    Some(())
+    reply.starts_with(b"HTTP/1.1 2").then_some(())
 }
 
 /// A fuzzer seldom changes a body and its length together. So `0xfe` in an input ends a request's

@@ -22,7 +22,8 @@ use freshet_core::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Returns `None` if it got no further than refusing the input.
+/// Returns `Some` only if the input was sound enough to reach the far end of the target, so that a
+/// corpus which a change of format has left behind is noticed.
 pub type Target = fn(&[u8]) -> Option<()>;
 
 pub const TARGETS: [(&str, Target); 9] = [

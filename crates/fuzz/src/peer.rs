@@ -14,19 +14,35 @@ use crate::cluster::use_map;
 use crate::solo::{Solo, connection, send};
 use crate::{assert_travels, sequence};
 
+/// How a packet begins that brings no slice of a bulky message.
+const NO_SLICE: &[u8] = &[0, 0];
+
 pub fn run(input: &[u8]) -> Option<()> {
-    let mut packet = Vec::new();
-    match input.split_first()? {
+    let reply = match input.split_first()? {
         (0, bytes) => call(false, bytes),
         (1, packets) => call(true, packets),
         (2, requests) => {
-            let no_slice = [0, 0].iter();
-            frame::write(&mut packet, |payload| payload.extend(no_slice.chain(requests)));
-            call(true, &packet);
+            let mut packet = Vec::new();
+            frame::write(&mut packet, |payload| payload.extend([NO_SLICE, requests].concat()));
+            call(true, &packet)
         }
-        (_, responses) => sequence(responses).for_each(use_response),
+        (_, responses) => {
+            sequence(responses).for_each(use_response);
+            return None;
+        }
+    };
+    find_answer(reply.into())
+}
+
+fn find_answer(mut packets: Bytes) -> Option<()> {
+    loop {
+        let packet = frame::read(&packets)?;
+        let mut responses = sequence(packet.strip_prefix(NO_SLICE)?);
+        if responses.any(|response| matches!(response, Response::Answer(..))) {
+            return Some(());
+        }
+        packets = packets.slice(frame::HEADER_BYTES + packet.len()..);
     }
-    Some(())
 }
 
 fn use_response(response: Response) {
@@ -41,15 +57,15 @@ fn use_response(response: Response) {
     }
 }
 
-fn call(as_a_peer: bool, bytes: &[u8]) {
+fn call(as_a_peer: bool, bytes: &[u8]) -> Vec<u8> {
     Solo::withstands(async |solo| {
         let (mut near, far) = connection();
         solo.peers.send(Box::new(far)).await.unwrap();
         if as_a_peer {
             greet(solo, &mut near).await;
         }
-        send(near, bytes).await;
-    });
+        send(near, bytes).await
+    })
 }
 
 async fn greet(solo: &Solo, connection: &mut DuplexStream) {

@@ -11,7 +11,7 @@ use freshet_host::{Connection, Host, Network, RealMachine};
 use freshet_meta::Memory;
 use freshet_node::{Config, Node, World};
 use freshet_storage::Cloud;
-use tokio::io::{AsyncWriteExt, DuplexStream, copy, duplex, sink, split};
+use tokio::io::{AsyncWriteExt, DuplexStream, copy, duplex, split};
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, mpsc};
 
@@ -60,7 +60,7 @@ impl Solo {
     }
 
     /// Whatever `abuse` does, the node must still serve afterwards.
-    pub fn withstands(abuse: impl AsyncFnOnce(&Self)) {
+    pub fn withstands<T>(abuse: impl AsyncFnOnce(&Self) -> T) -> T {
         static CURRENT: parking_lot::Mutex<Option<(Solo, Runtime, usize)>> =
             parking_lot::Mutex::new(None);
         let mut current = CURRENT.lock();
@@ -71,9 +71,10 @@ impl Solo {
         });
         *inputs += 1;
         runtime.block_on(async {
-            abuse(solo).await;
+            let outcome = abuse(solo).await;
             solo.assert_serves().await;
-        });
+            outcome
+        })
     }
 }
 
@@ -81,9 +82,10 @@ pub fn connection() -> (DuplexStream, DuplexStream) {
     duplex(1 << 16)
 }
 
-/// Sends `bytes`, takes whatever comes back for a while, and hangs up.
-pub async fn send(connection: DuplexStream, bytes: &[u8]) {
-    let ((mut from, mut to), mut nowhere) = (split(connection), sink());
-    let both = async { tokio::join!(to.write_all(bytes), copy(&mut from, &mut nowhere)) };
+/// Sends `bytes`, and hangs up after a while. Returns what came back.
+pub async fn send(connection: DuplexStream, bytes: &[u8]) -> Vec<u8> {
+    let ((mut from, mut to), mut reply) = (split(connection), Vec::new());
+    let both = async { tokio::join!(to.write_all(bytes), copy(&mut from, &mut reply)) };
     let _ = tokio::time::timeout(PATIENCE, both).await;
+    reply
 }

@@ -17,6 +17,7 @@ pub enum Step {
 
 pub fn run(input: &[u8]) -> Option<()> {
     let (name, mut head) = (StreamName::new("s").ok()?, Head::default());
+    let mut logged = None;
     for step in sequence(input) {
         match step {
             Step::Head(newer) => head.absorb(newer),
@@ -42,10 +43,11 @@ pub fn run(input: &[u8]) -> Option<()> {
                     let entry = Entry { name: name.clone(), stream, change };
                     assert_travels(&entry);
                     head.apply(&entry);
+                    logged = Some(());
                 }
             }
         }
     }
     assert_travels(&head);
-    Some(())
+    logged
 }

@@ -38,7 +38,8 @@ fn no_kept_input_breaks_a_decoder_or_what_lies_behind_it() {
                 usize::from(panic::catch_unwind(|| run(&input)).is_ok_and(|ran| ran.is_some()));
             broken.extend(PANICKED.swap(false, Relaxed).then_some(name));
         }
-        assert!(taken > 0, "{target} refuses its whole corpus; has a format changed?");
+        println!("{target}: {taken} inputs reach the end");
+        assert!(taken > 0, "no kept input reaches the end of {target}; has a format changed?");
     }
     assert_eq!(broken, [""; 0]);
 }
