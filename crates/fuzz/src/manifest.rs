@@ -6,7 +6,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::{HashRange, StreamName, Timestamp};
 use freshet_storage::keys::{self, Log};
 use freshet_storage::mark::{Manifests, Mark};
-use freshet_storage::merge::Tiers;
+use freshet_storage::merge::{Due, Tiers};
 use freshet_storage::run::{Manifest, Table};
 
 use crate::sequence;
@@ -24,8 +24,8 @@ pub fn run(input: &[u8]) -> Option<()> {
 
     let tiers = Tiers { fan_in: 2, lowest_bytes: 64, reclaim_within: Duration::from_secs(3) };
     for first_idle in 0..=manifest.runs.len() {
-        if let Some(due) = tiers.due(&manifest, first_idle, Timestamp(1050)) {
-            assert!(due.start >= first_idle && !manifest.runs[due].is_empty());
+        for Due { runs, .. } in tiers.due(&manifest, first_idle, Timestamp(1050)) {
+            assert!(runs.start >= first_idle && !manifest.runs[runs].is_empty());
         }
     }
     runtime().block_on(async {

@@ -11,7 +11,7 @@ use freshet_core::{HashRange, Moment, StreamName};
 use freshet_host::{Event, Instant, Lane};
 use freshet_meta::Commit;
 use freshet_storage::ReadError;
-use freshet_storage::merge::{Merge, Merged};
+use freshet_storage::merge::{Due, Merge, Merged};
 use freshet_storage::run::{Run, Table};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -30,16 +30,15 @@ struct Claim {
     range: HashRange,
     through: Moment,
     large: bool,
-    from_oldest: bool,
 }
 
 impl Claim {
-    /// Shards that were last rewritten together fall due together, but can as well go in turn.
-    fn fits_beside(&self, running: &[Self]) -> bool {
-        let mut large = running.iter().filter(|other| self.large && other.large);
-        running.len() < PARALLEL_MERGES
-            && large.clone().count() < PARALLEL_LARGE_MERGES
-            && !large.any(|other| self.from_oldest && other.from_oldest)
+    /// Shards that were last rewritten together fall due together. While there is time they go one
+    /// by one, which keeps the node's memory level.
+    fn fits_beside(&self, running: &[Self], can_wait: bool) -> bool {
+        let large = running.iter().filter(|other| other.large).count();
+        let most_large = if can_wait { 1 } else { PARALLEL_LARGE_MERGES };
+        running.len() < PARALLEL_MERGES && (!self.large || large < most_large)
     }
 }
 
@@ -63,14 +62,17 @@ impl Owner {
                 tiers.due(&holding.manifest, first_idle, host.wall())
             };
             let open = holdings.shards.iter().filter(|holding| holding.open);
-            let mut due: Vec<_> =
-                open.filter_map(|holding| Some((holding, due(holding)?))).collect();
+            let mut due: Vec<_> = open.map(|holding| (holding, due(holding))).collect();
+            due.retain(|(_, choices)| !choices.is_empty());
             self.merges_due.store(due.len() + claims.len(), Relaxed);
 
             due.sort_by_key(|(holding, _)| std::cmp::Reverse(holding.manifest.runs.len()));
-            for (holding, runs) in due {
-                let claim = self.claim(holding, runs.clone());
-                if claim.fits_beside(&claims) {
+            for (holding, choices) in due {
+                let chosen = choices.into_iter().find_map(|Due { runs, can_wait }| {
+                    let claim = self.claim(holding, runs.clone());
+                    claim.fits_beside(&claims, can_wait).then_some((claim, runs))
+                });
+                if let Some((claim, runs)) = chosen {
                     claims.push(claim);
                     let merge = self.merge(holding.clone(), runs);
                     running.push(async move { (claim, merge.await) });
@@ -92,16 +94,11 @@ impl Owner {
     }
 
     fn claim(&self, holding: &Holding, runs: Range<usize>) -> Claim {
-        let (from_oldest, inputs) = (runs.start == 0, &holding.manifest.runs[runs]);
+        let inputs = &holding.manifest.runs[runs];
         let merged = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
         let bytes: u64 = merged.map(Table::bytes).sum();
         let large = bytes > self.base.config.sizes().object_bytes as u64 / 8;
-        Claim {
-            range: holding.range(),
-            through: inputs[inputs.len() - 1].rank(),
-            large,
-            from_oldest,
-        }
+        Claim { range: holding.range(), through: inputs[inputs.len() - 1].rank(), large }
     }
 
     /// Fails only on damage.

@@ -10,7 +10,7 @@ use freshet_core::stream::fork::Review;
 use freshet_core::{HashRange, HashSeed, StreamName};
 
 use self::output::Output;
-pub use self::tiers::Tiers;
+pub use self::tiers::{Due, Tiers};
 use crate::run::{Archive, Run, Scan, Sizes, Table};
 use crate::{Lease, ReadError};
 

@@ -17,19 +17,28 @@ pub struct Tiers {
     pub reclaim_within: Duration,
 }
 
+/// Some neighbouring runs that should be merged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Due {
+    pub runs: Range<usize>,
+    /// It only gives space back, and there is time for that yet.
+    pub can_wait: bool,
+}
+
 impl Tiers {
-    /// The runs that are due, given that those before `first_idle` are not to be touched.
-    pub fn due(
-        &self,
-        manifest: &Manifest,
-        first_idle: usize,
-        now: Timestamp,
-    ) -> Option<Range<usize>> {
-        let runs = manifest.runs.len();
-        match self.reclaim_from(manifest, now) {
-            Some(start) if start >= first_idle => Some(start..runs),
-            _ => self.crowded_tier(manifest, first_idle),
-        }
+    /// What is due, given that the runs before `first_idle` are not to be touched. Start the first
+    /// that there is room for: a shard that waits to be rewritten must still keep its runs few.
+    ///
+    /// An expired stream takes two merges, one to find it and one to drop it, so each is due after
+    /// a third of the time and a third is left for the work.
+    pub fn due(&self, manifest: &Manifest, first_idle: usize, now: Timestamp) -> Vec<Due> {
+        let start = reclaim_from(manifest, self.reclaim_within / 3, now);
+        let reclaim = start.filter(|&start| start >= first_idle).map(|start| Due {
+            runs: start..manifest.runs.len(),
+            can_wait: reclaim_from(manifest, self.reclaim_within * 5 / 12, now).is_none(),
+        });
+        let tier = self.crowded_tier(manifest, first_idle);
+        reclaim.into_iter().chain(tier.map(|runs| Due { runs, can_wait: false })).collect()
     }
 
     /// The newest tier that has too many runs. A run counts as no smaller than any newer one, which
@@ -50,22 +59,44 @@ impl Tiers {
         (end - first_idle.min(end) >= self.fan_in)
             .then(|| first_idle..end.min(first_idle + 4 * self.fan_in))
     }
+}
 
-    /// The oldest run that must be rewritten for some data to leave the bucket in time.
-    ///
-    /// An expired stream takes two merges, one to find it and one to drop it, so each step gets a
-    /// third of the time and a third is left for the work.
-    fn reclaim_from(&self, manifest: &Manifest, now: Timestamp) -> Option<usize> {
-        let overdue = |since: Timestamp| since + self.reclaim_within / 3 <= now;
-        let hides_data = manifest.tables().any(|table| {
-            let expired = table.expires.map(|expires| expires.max(table.written));
-            table.obsoletes.is_some_and(overdue) || expired.is_some_and(overdue)
-        });
-        // An object stays while any shard refers to it, with whatever the others have deleted.
-        let pins_others = |run: &Run| {
-            let table = &run.tables()[0];
-            (table.in_checkpoint || table.hashes != manifest.range) && overdue(table.written)
+/// The oldest run that must be rewritten to drop what has been dead for `patience`.
+fn reclaim_from(manifest: &Manifest, patience: Duration, now: Timestamp) -> Option<usize> {
+    let overdue = |since: Timestamp| since + patience <= now;
+    let hides_data = manifest.tables().any(|table| {
+        let expired = table.expires.map(|expires| expires.max(table.written));
+        table.obsoletes.is_some_and(overdue) || expired.is_some_and(overdue)
+    });
+    // An object stays while any shard refers to it, with whatever the others have deleted.
+    let pins_others = |run: &Run| {
+        let table = &run.tables()[0];
+        (table.in_checkpoint || table.hashes != manifest.range) && overdue(table.written)
+    };
+    if hides_data { Some(0) } else { manifest.runs.iter().position(pins_others) }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_core::{HashRange, Moment};
+
+    use super::*;
+    use crate::run::{Sizes, Table, TableWriter};
+
+    #[test]
+    fn a_rewrite_can_wait_only_for_a_while_and_holds_up_no_other_merge() {
+        let (range, start) = (HashRange::ALL, Timestamp(0));
+        let table = TableWriter::new(Sizes::default()).finish(range, Moment::default(), start).1;
+        let run = Run::new(vec![Table { obsoletes: Some(start), ..table }]);
+        let manifest = Manifest { range, runs: vec![run; 3] };
+        let tiers =
+            Tiers { fan_in: 2, lowest_bytes: 1 << 20, reclaim_within: Duration::from_secs(60) };
+        let can_wait_after = |seconds| {
+            let due = tiers.due(&manifest, 0, start + Duration::from_secs(seconds));
+            Vec::from_iter(due.iter().map(|due| due.can_wait))
         };
-        if hides_data { Some(0) } else { manifest.runs.iter().position(pins_others) }
+        assert_eq!(can_wait_after(19), [false]);
+        assert_eq!(can_wait_after(20), [true, false]);
+        assert_eq!(can_wait_after(25), [false, false]);
     }
 }
