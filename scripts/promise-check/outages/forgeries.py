@@ -1,12 +1,8 @@
 """For each check, a way to doctor the real record so that it breaks that promise."""
 
-import safety as s
-import timeliness as t
-
-
-def middle(events, **fields):
-    matching = [e for e in events if all(e.get(name) == value for name, value in fields.items())]
-    return matching[len(matching) // 2]
+from outages import safety as s
+from outages import timeliness as t
+from rig.record import middle
 
 
 def fault(h, name):
@@ -95,7 +91,7 @@ FORGERIES = {
     s.p1_acknowledged_records_keep_their_numbers: lose_a_record,
     s.p2_every_node_replays_the_same: diverge,
     s.p2_streams_hold_only_what_was_sent_to_them: lambda h: h.truth["hot/0/0"]["values"].append("invented"),
-    s.p2_every_reader_sees_that_order: lambda h: middle(h.reads, how="GET")["values"].reverse(),
+    s.p2_every_reader_sees_that_order: lambda h: middle(h.reads, how="GET", stream="hot/0/0")["values"].reverse(),
     s.p2_tails_repeat_and_miss_nothing: lambda h: middle(h.tail).update(asked=-1),
     s.p2_later_appends_get_later_numbers: lambda h: middle(h.stored, stream="hot/0/0", producer=None).update(first=0),
     s.p3_a_read_has_what_was_acknowledged_before_it: stale_read,
@@ -116,6 +112,7 @@ FORGERIES = {
     s.scripted_claims_hold: lambda h: middle(h.claim, says="last counts back").update(got=[200, "[2]"]),
     t.a_dead_or_paused_node_is_replaced_within_seconds: refuse_for(4, "kill"),
     t.producers_and_tails_carry_on_when_another_node_dies_or_pauses: refuse_for(4, "pause"),
+    t.plain_appends_in_flight_succeed_when_their_owner_dies: lambda h: next(t.in_flight_at_a_death(h)).update(result="unknown"),
     t.a_node_cut_from_the_database_goes_on_relaying: refuse_for(13, "cut_database"),
     t.appends_and_reads_go_on_without_the_database: refuse_for(1, "database_down"),
     t.without_the_store_appends_get_503_after_10_s: hang_without_the_store,

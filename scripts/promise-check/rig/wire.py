@@ -2,8 +2,10 @@
 
 import asyncio
 import json
+import os
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from datetime import datetime, timedelta, timezone
 from time import monotonic as now
 
 BROKEN = (OSError, EOFError)  # Timeouts are OSErrors, and a response cut short is an EOFError.
@@ -15,6 +17,7 @@ class Answer:
     status: int = 0  # 0: none came.
     headers: dict = field(default_factory=dict)
     body: bytes = b""
+    sent: bool = True  # False: the connection was refused, so the request cannot have had an effect.
 
     def json(self):
         return json.loads(self.body)
@@ -36,8 +39,33 @@ def path(stream, query=""):
     return f"/v1/stream/{stream}{query and '?'}{query}"
 
 
-def producer_headers(name, epoch, seq):
-    return {"Producer-Id": name, "Producer-Epoch": epoch, "Producer-Seq": seq}
+def producer_headers(id, epoch, seq):
+    return {"Producer-Id": id, "Producer-Epoch": epoch, "Producer-Seq": seq}
+
+
+def bearer(token):
+    return {"Authorization": token and f"Bearer {token}"}
+
+
+def fork_of(source, at=None):
+    return {"Stream-Forked-From": path(source)} | ({} if at is None else {"Stream-Fork-Offset": offset(at)})
+
+
+def in_seconds(seconds):
+    return (datetime.now(timezone.utc) + timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def prepared(body, headers):
+    """Anything but bytes goes as JSON. The token is FRESHET_TOKEN, and a header of None is left out."""
+    usual = {"Content-Type": "application/json", **bearer(os.environ.get("FRESHET_TOKEN"))}
+    headers = {name: value for name, value in (usual | (headers or {})).items() if value is not None}
+    return body if isinstance(body, bytes) else json.dumps(body).encode(), headers
+
+
+def head_of(text):
+    first, *rest = text.decode().strip().split("\r\n")
+    pairs = (line.split(":", 1) for line in rest)
+    return Answer(int(first.split()[1]), {name.lower(): value.strip() for name, value in pairs})
 
 
 async def connect(port):
@@ -50,15 +78,12 @@ async def connect(port):
 
 
 async def exchange(reader, writer, method, target, body, headers):
-    """Sends a request, and reads the answer up to its body. Anything but bytes goes as JSON."""
-    if not isinstance(body, bytes):
-        body = json.dumps(body).encode()
-    headers = {"Host": "freshet", "Content-Type": "application/json", "Content-Length": len(body), **(headers or {})}
+    """Sends a request, and reads the answer up to its body."""
+    body, headers = prepared(body, headers)
+    headers = {"Host": "localhost", "Content-Length": len(body), **headers}
     head = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
     writer.write(f"{method} {target} HTTP/1.1\r\n{head}\r\n".encode() + body)
-    first, *rest = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
-    pairs = (line.split(":", 1) for line in rest)
-    return Answer(int(first.split()[1]), {name.lower(): value.strip() for name, value in pairs})
+    return head_of(await reader.readuntil(b"\r\n\r\n"))
 
 
 async def chunks(reader, answer):
@@ -83,17 +108,28 @@ async def call(port, method, target, body=b"", headers=None, patience=30):
             writer = None
         return answer
     except BROKEN:
-        return Answer()
+        return Answer(sent=writer is not None)
     finally:
         if writer:
             writer.close()
 
 
-async def lines(port, method, target, body=b""):
+async def curl(port, method, target, body=b"", headers=None, flags=("--http2-prior-knowledge", "--compressed")):
+    """As `call`, but over HTTP/2 and with compression, neither of which Python can speak."""
+    body, headers = prepared(body, headers)
+    line = ["-si", "-m30", "--path-as-is", *flags, *(f"-H{name}: {value}" for name, value in headers.items())]
+    line += ["-I"] if method == "HEAD" else [f"-X{method}", *["--data-binary", "@-"] * bool(body)]
+    pipes = dict.fromkeys(("stdin", "stdout"), asyncio.subprocess.PIPE)
+    process = await asyncio.create_subprocess_exec("curl", *line, f"127.0.0.1:{port}{target}", **pipes)
+    head, _, rest = (await process.communicate(body))[0].partition(b"\r\n\r\n")
+    return Answer(sent=process.returncode != 7) if process.returncode else replace(head_of(head), body=rest)
+
+
+async def lines(port, method, target, body=b"", headers=None):
     """The lines of a live response. Raises one of BROKEN unless it is a 200 that ends in good order."""
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     try:
-        answer = await exchange(reader, writer, method, target, body, None)
+        answer = await exchange(reader, writer, method, target, body, headers)
         if answer.status != 200:
             raise ConnectionError(f"status {answer.status}")
         partial = b""
@@ -105,9 +141,9 @@ async def lines(port, method, target, body=b""):
         writer.close()
 
 
-async def server_sent_events(port, target):
+async def server_sent_events(port, target, headers=None):
     kind, data = None, []
-    async for line in lines(port, "GET", target):
+    async for line in lines(port, "GET", target, headers=headers):
         if line.startswith("event:"):
             kind = line[6:].strip()
         elif line.startswith("data:"):

@@ -1,6 +1,7 @@
 """TCP proxies that can be cut, as a process that takes JSON orders on its standard input.
 
 A cut link holds its bytes and delivers them when it is mended, so writes also arrive very late.
+Cutting `store0` holds both directions, `store0>` only what is sent to it, and `store0<` only its answers.
 """
 
 import asyncio
@@ -63,7 +64,8 @@ async def carry(name, port, target, reader, writer):
         return
     if name.startswith("peers"):
         names.add(f"peers{dialler(writer.get_extra_info('peername')[1], port)}")
-    await asyncio.gather(pump(names, reader, far_writer), pump(names, far_reader, writer))
+    there, back = (names | {f"{name}{way}"} for way in "><")
+    await asyncio.gather(pump(there, reader, far_writer), pump(back, far_reader, writer))
 
 
 async def main():
@@ -74,7 +76,7 @@ async def main():
         for name, (port, target) in order.get("open", {}).items():
             if name not in servers:
                 servers[name] = await asyncio.start_server(partial(carry, name, port, target), "127.0.0.1", port)
-        for name in order.get("close", []):
+        for name in servers.keys() & order.get("close", []):
             servers.pop(name).close()
         print(flush=True)
     os._exit(0)

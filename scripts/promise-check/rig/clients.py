@@ -6,7 +6,7 @@ import json
 import os
 from time import monotonic as now
 
-from wire import BROKEN, call, lines, offset, path, position, producer_headers, server_sent_events
+from rig.wire import BROKEN, call, lines, offset, path, position, producer_headers, server_sent_events
 
 BATCH_RESULTS = {"overloaded": "refused", "unavailable": "refused", "unknown": "unknown"}
 HTTP_RESULTS = {0: "unanswered", 200: "stored", 204: "stored", 412: "not_next"}

@@ -5,8 +5,8 @@ import signal
 from collections import Counter
 from time import monotonic as now
 
-from cluster import NODES
-from wire import call, offset, path, until
+from rig.cluster import NODES
+from rig.wire import call, offset, path, until
 
 HOLD = 13  # Longer than P4's 10 s, so that mending a fault cannot be what keeps the promise.
 
@@ -30,6 +30,8 @@ class Faults:
             (self.database_down, everyone, ["a call to the database keeps failing"]),
             (self.store_down, everyone, ["a request to the store keeps failing"]),
             (self.kill_all, everyone, []),
+            (self.drain, 1, []),
+            (self.move, 1, []),
         ):
             await self.inflict(fault, victims, logged)
 
@@ -47,13 +49,15 @@ class Faults:
         mended = now()
         for node in nodes:
             await until(lambda: cluster.ready(node), 30)
-        owned = {stream: epoch for stream, (node, epoch) in owners.items() if node in nodes}
-        self.recorder.note("fault", name=self.name, nodes=nodes, owned=owned, t0=t0, mended=mended)
+        # An order harms no node, so nothing that its clients see is excused.
+        harmed = [] if fault in (self.drain, self.move) else nodes
+        owned = {stream: epoch for stream, (node, epoch) in owners.items() if node in harmed}
+        self.recorder.note("fault", name=self.name, nodes=harmed, owned=owned, t0=t0, mended=mended)
         self.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
         await asyncio.sleep(3)
         for line in logged:
             self.claim(f"the log says `{line}`", line in self.logged())
-        if fault in (self.database_down, self.terminate):
+        if fault in (self.database_down, self.terminate, self.drain, self.move):
             self.claim("nobody is sealed", [line for line in self.logged().splitlines() if "sealed a node" in line], [])
 
     def claim(self, says, *outcome):
@@ -137,3 +141,37 @@ class Faults:
         self.cluster.kill(*nodes)
         for node in nodes:
             self.cluster.start(node)
+
+    async def order(self, *order):
+        ran = await self.cluster.operate(*order)
+        self.claim(f"`cluster {order[0]}` succeeds", ran.code and ran.error, 0)
+
+    async def drain(self, node):
+        url = self.cluster.urls([self.cluster.ports[node]])
+        for _ in ("the order", "its repetition"):
+            await self.order("drain", url)
+            self.claim("it has no shards once the command returns", await self.cluster.shards_of(node, asking=0), 0)
+        await asyncio.sleep(3)
+        self.claim("it takes none meanwhile", await self.cluster.shards_of(node, asking=node), 0)
+        await self.order("weigh", url, 1)
+
+    async def move(self, node):
+        """Crowds the busy streams on one node, which the cluster would never do by itself."""
+        async def places():
+            return {place for place, _ in (await self.cluster.owners(crowd)).values()}
+
+        async def pins():
+            return sum(bool(shard["pin"]) for shard in (await self.cluster.admin(0, "/cluster")).json()["shards"])
+
+        crowd, url = self.streams[:16], self.cluster.urls([self.cluster.ports[node]])
+        await asyncio.gather(*(self.order("move", stream, "--to", url) for stream in crowd))
+        self.claim("the streams are there once the commands return", sorted(await places()), [node])
+        await asyncio.sleep(6)
+        self.claim("they stay whatever the load", sorted(await places()), [node])
+        await self.order("drain", url)
+        self.claim("a drain ends the pins", await pins(), 0)
+        await self.order("weigh", url, 1)
+        await self.order("move", crowd[0], "--to", url)
+        before = await pins()
+        await self.order("unpin", "--all")
+        self.claim("and so does unpin", [before > 0, await pins()], [True, 0])

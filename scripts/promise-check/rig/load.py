@@ -8,17 +8,32 @@ import asyncio
 import itertools
 import os
 import random
+import subprocess
 import sys
+from pathlib import Path
 from time import monotonic as now
 
-from clients import Client
-from record import Recorder
-
-WORKERS = range(3)
+from rig import record
+from rig.clients import Client
+from rig.wire import call, path
 
 
 def hot_streams(worker):
     return [f"hot/{worker}/{n}" for n in range(8)]
+
+
+async def start(out, worker, ports):
+    streams = [*hot_streams(worker), f"race/{worker}", f"still/{worker}"]
+    await asyncio.gather(*(call(ports[0], "PUT", path(stream)) for stream in streams))
+    return subprocess.Popen([sys.executable, "-Bm", "rig.load", out, *map(str, [worker, *ports])], stdin=subprocess.PIPE)
+
+
+async def read_back(out, ports, recorder):
+    """Replays every stream that a client tried to write, from every node."""
+    client, nodes = Client(ports, recorder), range(len(ports))
+    streams = sorted({append["stream"] for append in record.load(out)["append"]})
+    for start in range(0, len(streams), 32):
+        await asyncio.gather(*(client.replay(node, s) for s in streams[start : start + 32] for node in nodes))
 
 
 class Load:
@@ -76,7 +91,7 @@ class Load:
 
 
 async def main(out, worker, *ports):
-    client = Client([int(port) for port in ports], Recorder(f"{out}/load{worker}.jsonl"))
+    client = Client([int(port) for port in ports], record.Recorder(Path(out) / f"load{worker}.jsonl"))
     hot, nodes = hot_streams(worker), range(len(ports))
     cold, still = [f"cold/{worker}/{n}" for n in range(150)], f"still/{worker}"
     async with asyncio.TaskGroup() as tails:

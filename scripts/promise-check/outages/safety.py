@@ -1,22 +1,13 @@
-"""The promises that hold whatever fails. A check yields None for each case that holds, or else the evidence."""
+"""The promises that hold whatever fails."""
 
 from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import Counter
 from itertools import accumulate, pairwise
+
+from rig.record import grouped, unless
 
 ACKNOWLEDGED = ("stored", "duplicate")
 NO_EFFECT = ("refused", "not_next", "producer_gap")
-
-
-def unless(holds, *evidence):
-    return None if holds else evidence
-
-
-def grouped(events, *fields):
-    groups = defaultdict(list)
-    for event in events:
-        groups[tuple(event[field] for field in fields)].append(event)
-    return groups.values()
 
 
 class History:

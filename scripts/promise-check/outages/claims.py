@@ -1,46 +1,15 @@
-"""Scripted exchanges for the sentences of docs/protocol.md and docs/batch.md. Each goes to the next node."""
+"""Scripted exchanges for the sentences of docs/protocol.md and docs/batch.md."""
 
 import asyncio
-import itertools
-from contextlib import suppress
-from datetime import datetime, timedelta, timezone
 from time import monotonic as now
 
-from wire import BROKEN, call, offset, path, producer_headers, server_sent_events
+from rig.script import BYTES, CREATE, NUMBERS, TEXT, Script
+from rig.wire import call, fork_of, in_seconds, offset, path, producer_headers
 
 TTL, KEPT_ALIVE = 45, [f"alive/{n}" for n in range(32)]
-CREATE = {"Freshet-Create": "true"}
-NUMBERS = ("freshet-first-seq", "freshet-record-count", "stream-next-offset")
-TEXT, BYTES = {"Content-Type": "text/plain"}, {"Content-Type": "application/octet-stream"}
 
 
-def in_seconds(seconds):
-    return (datetime.now(timezone.utc) + timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-
-
-def fork_of(source, at=None):
-    return {"Stream-Forked-From": path(source)} | ({} if at is None else {"Stream-Fork-Offset": offset(at)})
-
-
-class Claims:
-    def __init__(self, ports, recorder):
-        self.ports, self.claim, self.note = itertools.cycle(ports), recorder.claim, recorder.note
-
-    async def send(self, method, stream, body=b"", headers=None, query=""):
-        return await call(next(self.ports), method, path(stream, query), body, headers)
-
-    async def expect(self, says, expected, *request, show=(), **options):
-        """`expected` is the status, and then each header in `show`, or the body."""
-        answer = await self.send(*request, **options)
-        shown = [answer.body.decode() if name == "body" else answer.number(name) for name in show]
-        self.claim(says, [answer.status, *shown], expected)
-
-    async def batch(self, *items):
-        answer = await call(next(self.ports), "POST", "/v1/batch", items)
-        if answer.status != 200:
-            return answer.status
-        return [got["error"]["code"] if "error" in got else next(iter(got)) for got in answer.json()]
-
+class Claims(Script):
     async def in_calm(self):
         scripts = (self.records, self.producers, self.limits, self.batches, self.expiry, self.live, self.long_poll)
         await asyncio.gather(*(script() for script in scripts), self.forks(), self.lay_down())
@@ -158,16 +127,6 @@ class Claims:
         await self.expect("a stream with a live reader does not expire", [200], "HEAD", "ttl/tailed")
         await self.expect("an existing stream keeps its own expiry", [404], "HEAD", "ttl/fixed")
         tail.cancel()
-
-    async def data_events(self, stream, seconds):
-        """What SSE delivers, and then "ended" if it does so in good order and in time."""
-        got = []
-        with suppress(*BROKEN):
-            async with asyncio.timeout(seconds):
-                async for kind, data in server_sent_events(next(self.ports), path(stream, "offset=-1&live=sse")):
-                    got += [data] * (kind == "data")
-                got.append("ended")
-        return got
 
     async def live(self):
         closed = {"Stream-Closed": "true"}

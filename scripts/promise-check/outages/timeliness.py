@@ -1,10 +1,13 @@
 """The promises about time, and what docs/promises.md says that clients see in each failure."""
 
 from bisect import bisect_right
+from collections import Counter
+from itertools import product
 from math import inf
 
-from claims import TTL
-from safety import ACKNOWLEDGED, grouped, unless
+from outages.claims import TTL
+from outages.safety import ACKNOWLEDGED
+from rig.record import grouped, unless
 
 # "A second or two", and "about two seconds more", each with one second's grace.
 TAKEOVER = {"kill": 3, "kill_steward": 3, "pause": 5}
@@ -85,6 +88,18 @@ def producers_and_tails_carry_on_when_another_node_dies_or_pauses(h):
                 yield unless(end["why"] == "ended" and end["how"] == "sse" and end["t1"] - end["t0"] >= 50, end)
 
 
+def in_flight_at_a_death(h):
+    deaths = [f for f in h.fault if f["name"] in ("kill", "kill_steward")]
+    plain = [a for a in h.append if not a["producer"] and a["if_next"] is None]
+    for f, a in product(deaths, plain):
+        if a["stream"] in f["owned"] and a["node"] not in f["nodes"] and a["t0"] < f["t0"] + 0.1 and f["t0"] < a["t1"]:
+            yield a
+
+
+def plain_appends_in_flight_succeed_when_their_owner_dies(h):
+    return (unless(a["result"] == "stored", a) for a in in_flight_at_a_death(h))
+
+
 def a_node_cut_from_the_database_goes_on_relaying(h):
     for f, e in during(h, "cut_database", h.append + h.read):
         if e["node"] in f["nodes"] and f["t0"] + 8 < e["t0"] < f["mended"] - 2 and "behind" not in e:
@@ -132,3 +147,17 @@ def sse_ends_in_good_order_when_its_node_shuts_down(h):
         for end in h.tail_end:
             if end["how"] == "sse" and end["node"] in f["nodes"] and end["t0"] < f["t0"] < end["t1"]:
                 yield unless(end["why"] == "ended", end)
+
+
+def describe(h):
+    for kind in ("append", "read"):
+        print(f"{kind}s: {dict(Counter(event['result'] for event in getattr(h, kind)))}")
+    print(f"{len(h.number)} records in {len(h.truth)} streams; {len(h.tail)} deliveries to tails\n")
+    waits, delays = list(append_waits(h)), list(tail_delays(h))
+    print("fault            nodes           from  longest wait  slowest tail  load average  client lag")
+    for f, until in zip(h.fault, [f["t0"] for f in h.fault[1:]] + [h.machine[-1]["t1"]]):
+        span = f | {"t1": until}
+        wait = max((w for w, a in waits if overlaps(span, a["t0"] + w, a["t0"] + w)), default=0)
+        delay = max((d for d, a, _ in delays if overlaps(span, a["t1"], a["t1"])), default=0)
+        load, lag = (max(m[key] for m in h.machine if overlaps(span, m["t1"], m["t1"])) for key in ("load", "lag"))
+        print(f"{f['name']:16} {f['nodes']!s:12} {f['t0']:7.1f} {wait:11.2f} s {delay:11.2f} s {load:13.0f} {lag:9.2f} s")

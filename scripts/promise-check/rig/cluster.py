@@ -10,7 +10,8 @@ import sys
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from wire import call, until
+from rig.command import BINARIES, freshet
+from rig.wire import call, until
 
 NODES = range(4)
 HERE = Path(__file__).parent
@@ -18,24 +19,24 @@ HERE = Path(__file__).parent
 FLAGS = "--threads 2 --memory 1GiB --idle-after 5s --stream-object-size 32KiB".split()
 
 
-def free_ports():
+def free_ports(lowest):
     """Ports below the ephemeral range, so that no connection takes one while its node is down."""
-    for port in random.sample(range(10_000, 30_000), 1000):
+    for port in random.sample(range(lowest, lowest + 5000), 1000):
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", port)):
                 yield port
 
 
 class Cluster:
-    def __init__(self, binaries, out):
-        self.binaries, self.out = binaries, out
+    def __init__(self, out, lowest_port, flags=()):
+        self.out, self.flags = out, [*FLAGS, *flags]
         self.nodes, self.services = {}, []
-        self.free = free_ports()
+        self.free = free_ports(lowest_port)
         self.ports, self.admins, self.peers = ([next(self.free) for _ in NODES] for _ in range(3))
 
-    async def up(self):
+    async def up(self, nodes=NODES):
         state = self.out / "lab.json"
-        lab = [self.binaries / "freshet-lab", "up", "--nodes", "0", "--state", state, "--logs", self.out / "lab"]
+        lab = [BINARIES / "freshet-lab", "up", "--nodes", "0", "--state", state, "--logs", self.out / "lab"]
         self.services.append(subprocess.Popen(lab, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
         assert await until(lambda: asyncio.to_thread(state.exists), 60), "freshet-lab did not start"
         self.lab = json.loads(state.read_text())
@@ -50,7 +51,7 @@ class Cluster:
         )
         self.services.append(self.links)
         self.order(open=self.routes)
-        for node in NODES:
+        for node in nodes:
             self.start(node)
         assert await until(self.whole, 60), "the nodes did not form a cluster"
 
@@ -76,7 +77,7 @@ class Cluster:
             "AWS_ACCESS_KEY_ID": "any",
             "AWS_SECRET_ACCESS_KEY": "any",
         }
-        line = [self.binaries / "freshet", command, "--sql", sql, "--store", "s3://freshet", *flags]
+        line = [BINARIES / "freshet", command, "--sql", sql, "--store", "s3://freshet", *flags]
         return subprocess.Popen(line, env=environment, stderr=subprocess.STDOUT, **options)
 
     def start(self, node, database="postgres"):
@@ -89,7 +90,7 @@ class Cluster:
         }
         flags = [f"--{flag}=127.0.0.1:{port}" for flag, port in addresses.items()]
         with open(self.out / f"node{node}.log", "a") as log:
-            self.nodes[node] = self.freshet("serve", node, *FLAGS, *flags, database=database, stdout=log)
+            self.nodes[node] = self.freshet("serve", node, *self.flags, *flags, database=database, stdout=log)
         self.order(open=route, pids=[process.pid for process in self.nodes.values()])
 
     def kill(self, *nodes):
@@ -106,6 +107,16 @@ class Cluster:
     async def admin(self, node, target):
         return await call(self.admins[node], "GET", target, patience=2)
 
+    def urls(self, ports):
+        return ",".join(f"http://127.0.0.1:{port}" for port in ports)
+
+    async def operate(self, *order):
+        return await freshet("cluster", *order, "--admin", self.urls(self.admins))
+
+    async def verify(self):
+        with open(self.out / "verify.log", "w") as log:
+            return await asyncio.to_thread(self.freshet("verify", 0, stdout=log).wait)
+
     async def ready(self, node):
         return (await self.admin(node, "/ready")).status == 200
 
@@ -119,7 +130,7 @@ class Cluster:
         return self.ports.index(urlsplit(oldest["url"]).port)
 
     async def whole(self):
-        return all([await self.ready(node) and await self.shards_of(node, node) for node in NODES])
+        return all([await self.ready(node) and await self.shards_of(node, node) for node in self.nodes])
 
     async def owners(self, streams):
         """Each stream's node and stream epoch."""

@@ -1,0 +1,82 @@
+"""Looks for one order of a family's operations that respects real time and in which the model gives every answer."""
+
+from math import inf
+
+from churn.model import outcomes
+
+CHANGES = ("create", "fork", "append", "trim", "delete")
+BUDGET = 300_000  # States to try. A search that runs out has not passed.
+
+
+def changed(step):
+    return step["op"]["do"] == "trim" or step["got"]["result"] in ("created", "deleted", "appended")
+
+
+def prepare(steps):
+    """A refused change must have no effect. An unknown one may have it at any later time, or never."""
+    for step in sorted(steps, key=lambda step: step["t0"]):
+        result, do = step["got"]["result"], step["op"]["do"]
+        if result == "refused" or result == "unknown" and do not in CHANGES:
+            continue
+        step = step | {"t1": inf} if result == "unknown" else step
+        if result == "found" and do in ("create", "trim"):  # Its answer may describe a later moment.
+            yield {"t0": step["t0"], "t1": step["t1"], "op": step["op"] | {"do": "inspect"}, "got": step["got"]}
+            step = step | {"got": {"result": result}}
+        yield step
+        if do == "fork" and result in ("created", "unknown"):
+            yield step | {"op": step["op"] | {"do": "bear"}}
+
+
+def successors(step, family):
+    got = step["got"]
+    for said, after in outcomes(step["op"], family):
+        if after != family if got["result"] == "unknown" else all(got.get(k, v) == v for k, v in said.items()):
+            yield after
+
+
+def precedes(a, b):
+    """A batch's changes to one stream are done in order."""
+    return "item" in a and "item" in b and a["t0"] == b["t0"] and a["item"] < b["item"]
+
+
+def moves(steps, left, family):
+    """The steps that can go next. A look that fits now is taken at once, since it can spoil nothing."""
+    horizon, found = inf, []
+    for index in left:
+        step = steps[index]
+        if step["t0"] > horizon:
+            break
+        horizon = min(horizon, step["t1"])
+        ahead = [steps[other] for other in left if precedes(steps[other], step)] if "item" in step else []
+        if any(other["t1"] < inf for other in ahead):
+            continue
+        for after in successors(step, family):
+            if after == family and not changed(step) and not ahead:
+                return [(index, after)]
+            found.append((index, after))
+    return sorted(found, key=lambda move: -steps[move[0]]["t1"])
+
+
+def objection(steps):
+    """None if there is such an order. Otherwise the step that no order gets past, and the family just before it."""
+    steps = list(prepare(steps))
+    stack, seen, furthest = [(tuple(range(len(steps))), {})], set(), ({"t1": -inf}, None)
+    while stack and len(seen) < BUDGET:
+        left, family = stack.pop()
+        due = min((steps[index] for index in left), key=lambda step: step["t1"], default={"t1": inf})
+        if due["t1"] == inf:
+            return None
+        if due["t1"] > furthest[0]["t1"]:
+            furthest = due, family
+        for index, after in moves(steps, left, family):
+            rest = tuple(other for other in left if other != index and not precedes(steps[other], steps[index]))
+            if (key := (rest, frozenset(after.items()))) not in seen:
+                seen.add(key)
+                stack.append((rest, after))
+    return ("undecided" if stack else "impossible", *furthest)
+
+
+def story(steps):
+    """A short history, as evidence."""
+    told = [(s["op"]["do"], s["got"]["result"], *(s["got"][k] for k in ("first", "next") if k in s["got"])) for s in steps]
+    return steps[0]["stream"], steps[0]["t0"], [" ".join(map(str, words)) for words in told]
