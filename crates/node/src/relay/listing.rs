@@ -121,7 +121,7 @@ impl Relay {
         }
         match self.submit(listed.name.clone(), Errand::Do(Op::Inspect)).await {
             Ok(Answer::Found(info)) => Ok(Some(Listed::new(listed.name, info))),
-            Ok(_) | Err(Refusal::NotFound) => Ok(None),
+            Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),
             Err(refusal) => Err(refusal),
         }
     }

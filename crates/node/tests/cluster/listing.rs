@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_core::cluster::Plan;
+use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_node::Node;
@@ -113,6 +114,17 @@ async fn an_expired_stream_is_not_listed_unless_a_tail_keeps_it_alive() {
     let mut tail = node.tail(name(1), Start::Oldest);
     tail.next().await.unwrap();
     assert!(tail.next().now_or_never().is_none());
+    rig.host.sleep(Duration::from_secs(5)).await;
+    assert_eq!(list(node, "", 10).await.0, [name(1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_has_expired_unseen_is_left_out_and_its_fork_is_not() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let settings = Settings { expiry: Expiry::Idle { seconds: 1 }, ..Settings::default() };
+    node.call(name(0), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    node.fork(name(1), Fork { expiry: Some(Expiry::Never), ..Fork::of(name(0)) }).await.unwrap();
     rig.host.sleep(Duration::from_secs(5)).await;
     assert_eq!(list(node, "", 10).await.0, [name(1)]);
 }
