@@ -63,3 +63,19 @@ Those features were also timed by themselves: two nodes on four cores, 40,000 ap
 tailers, without link-time optimisation, five alternating runs. `5434fcc` used 1.57, 1.49, 1.56, 1.55 and
 1.41 cores, and `09b2efd` 1.61, 1.56, 1.59, 1.54 and 1.50: **about 3% more**. Delivery p99 was 148 to 157 ms
 before and 152 to 158 after.
+
+## The nearest peers
+
+For PicoMQ and s2-lite there are figures, on one node of four cores, with 100-byte records and a store of
+30 to 150 ms that failed 0.5% of PUTs. **Theirs are single runs that were not made with this project's
+tools**, on another machine and at PUT rates that we do not know, so no command here repeats them. Take
+them as a hint, and not as a race.
+
+| | Acknowledgement at 1,000 appends/s, p50 / p99 | Most appends a second |
+|---|---|---|
+| PicoMQ | 121 / 278 ms | 34,000; 15,600 with producer IDs |
+| s2-lite | 150 / 277 ms | 41,000 |
+| Freshet, at 50 log PUTs a second | 88 / 152, 91 / 149, 90 / 147 ms | 120,000 with producer IDs, none taking over 268 ms |
+
+Freshet's are from `freshet-lab bench steady --nodes 1 --tailers 0 --rate 1000 --put-failure-rate 0.005
+--duration 20s -- --threads 4`, three runs, and from [runs at `--rate 120000`](../docs/benchmarks.md#from-append-to-delivery).

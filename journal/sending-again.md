@@ -73,5 +73,9 @@ Two more things could reorder a stream's changes in a handoff, which the batch c
 - A relay that sent a new change to the heir while an older one was on its way back from the old
   owner. So calls queue by name, and a change waits until those before it are out on the same link.
 
+One is left, and documented. A create, or a producer's append, that was refused unheard is sent again, and
+can then come in behind a later change by somebody else's stamp or none. Looking in the log for these too
+would make every pipelining producer wait for it in each failover.
+
 A new link from a process makes the owner stop reading the old one before it answers the first ping.
 Otherwise a first sending could arrive after the second.

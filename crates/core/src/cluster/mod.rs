@@ -5,6 +5,7 @@ mod fingerprint;
 mod map;
 pub mod placement;
 mod report;
+mod scales;
 pub mod suspicion;
 
 pub use command::{Command, Heir, Order, Verdict};

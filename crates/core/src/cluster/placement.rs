@@ -4,12 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{ClusterMap, Heir, Order, Plan, Shard, ShardLoad, Survey};
-use crate::{NameHash, NodeEpoch};
+use super::scales::{Pan, Scales};
+use super::{ClusterMap, Heir, Order, Plan, Shard, Survey};
+use crate::NodeEpoch;
 
-/// What a fair share of the hashes weighs even when nobody writes. Traffic far below this moves
-/// no shard, since a move makes its streams wait and no node is busy enough for that to pay.
-const RESTING_OPS_PER_S: f64 = 10_000.0;
 /// A shard is split when it is more than this part of a node's fair load: 9 to 18 to a node.
 const LARGEST_SHARD: f64 = 1.0 / 9.0;
 /// Splitting cannot divide one hot stream, so it stops at this part of a node's fair range.
@@ -19,110 +17,6 @@ const LARGEST_RUN_BYTES: u64 = 8 << 30;
 const TOLERANCE: f64 = 0.2;
 /// Heirs are chosen among this many nodes, or among two for each shard if that is more.
 const CANDIDATES: usize = 32;
-
-/// The load of every shard, and of every node that can take more.
-struct Scales<'a> {
-    map: &'a ClusterMap,
-    reported: BTreeMap<NameHash, ShardLoad>,
-    nodes: BTreeMap<NodeEpoch, Pan>,
-    /// The nodes of each weight, by load. Only the first of each can be the lightest.
-    ranks: BTreeMap<u16, BTreeSet<(i64, NodeEpoch)>>,
-}
-
-#[derive(Clone, Copy)]
-struct Pan {
-    weight: u16,
-    load: i64,
-}
-
-impl Pan {
-    fn level(self) -> f64 {
-        self.load as f64 / f64::from(self.weight)
-    }
-}
-
-impl<'a> Scales<'a> {
-    fn new(map: &'a ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> Self {
-        let reported = survey.values().flat_map(|heartbeat| &heartbeat.report.loads);
-        let nodes = map.live().filter(|(node, member)| member.weight > 0 && fit.contains(node));
-        let mut scales = Self {
-            map,
-            reported: reported.map(|load| (load.shard, *load)).collect(),
-            nodes: nodes.map(|(node, m)| (node, Pan { weight: m.weight, load: 0 })).collect(),
-            ranks: BTreeMap::new(),
-        };
-        for shard in map.shards() {
-            let load = scales.load_of(shard);
-            if let Some(pan) = destination(shard).and_then(|node| scales.nodes.get_mut(&node)) {
-                pan.load += load;
-            }
-        }
-        for (&node, pan) in &scales.nodes {
-            scales.ranks.entry(pan.weight).or_default().insert((pan.load, node));
-        }
-        scales
-    }
-
-    /// Keeps only `count` nodes in the running, drawn by `occasion`.
-    fn shortlist(&mut self, count: usize, occasion: u64) {
-        let mut lots: Vec<_> = self.nodes.keys().map(|&node| lot(node, occasion)).collect();
-        if count < lots.len() {
-            let (_, &mut first_out, _) = lots.select_nth_unstable(count);
-            for rank in self.ranks.values_mut() {
-                rank.retain(|&(_, node)| lot(node, occasion) < first_out);
-            }
-        }
-    }
-
-    fn reported(&self, shard: &Shard) -> ShardLoad {
-        self.reported.get(&shard.id()).copied().unwrap_or_default()
-    }
-
-    /// A shard's range, as a part of one node's fair range.
-    fn width_of(&self, shard: &Shard) -> f64 {
-        shard.range.share() * self.nodes.len() as f64
-    }
-
-    fn load_of(&self, shard: &Shard) -> i64 {
-        let resting = (self.width_of(shard) * RESTING_OPS_PER_S).ceil() as i64;
-        resting + i64::from(self.reported(shard).ops_per_s)
-    }
-
-    fn total(&self) -> f64 {
-        self.map.shards().iter().map(|shard| self.load_of(shard)).sum::<i64>() as f64
-    }
-
-    /// The node that would be least loaded with `extra` on it, and how loaded that is.
-    fn lightest(&self, extra: i64) -> Option<(NodeEpoch, f64)> {
-        let levels = self.ranks.iter().filter_map(|(&weight, rank)| {
-            let &(load, node) = rank.first()?;
-            Some((node, Pan { weight, load: load + extra }.level()))
-        });
-        levels.min_by(|a, b| a.1.total_cmp(&b.1))
-    }
-
-    fn add(&mut self, node: NodeEpoch, load: i64) {
-        let Some(pan) = self.nodes.get_mut(&node) else { return };
-        let rank = self.ranks.entry(pan.weight).or_default();
-        rank.remove(&(pan.load, node));
-        pan.load += load;
-        rank.insert((pan.load, node));
-    }
-
-    fn place(&mut self, shard: &Shard) -> Option<NodeEpoch> {
-        let load = self.load_of(shard);
-        let (node, _) = self.lightest(load)?;
-        self.add(node, load);
-        Some(node)
-    }
-}
-
-fn destination(shard: &Shard) -> Option<NodeEpoch> {
-    match shard.plan {
-        Some(Plan::Move(to)) => Some(to),
-        _ => shard.owner(),
-    }
-}
 
 /// Puts the nodes in an order that all agree on, and that is different for each occasion.
 pub fn lot(node: NodeEpoch, occasion: u64) -> u64 {

@@ -2,10 +2,10 @@
 
 use freshet_core::stream::{Answer, Append, Create, Op, Outcome, Refusal};
 use freshet_core::{Bodies, Seq};
-use freshet_host::Network;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::io::AsyncWriteExt;
 
 use crate::rig::{Rig, create, name, name_at, read_all};
+use crate::wiretap::Wiretap;
 
 fn plain(body: &str) -> Op {
     Op::Append(Append { bodies: Bodies::one(body.as_bytes()).unwrap(), ..Append::default() })
@@ -79,34 +79,14 @@ async fn a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_i
 #[tokio::test(start_paused = true)]
 async fn an_append_is_not_sent_again_to_an_owner_that_lives_on() {
     let mut rig = Rig::new();
-    let owner = &rig.start(1).await[0];
-    let middle = rig.intercept(owner, "owner");
-    let link = async || (middle.accept().await.unwrap(), middle.connect("owner").await.unwrap());
-    rig.config.weight = 0;
-    let relay = rig.try_start().await.unwrap();
-
-    let (mut near, mut far) = link().await;
-    tokio::select! {
-        biased;
-        () = async { create(&relay, &name(0)).await } => {}
-        _ = copy_bidirectional(&mut near, &mut far) => panic!("the first link broke"),
-    }
-    let (call, mut sent) = (relay.call(name(0), plain("once")), Vec::with_capacity(4096));
-    while !String::from_utf8_lossy(&sent).contains("once") {
-        near.read_buf(&mut sent).await.unwrap();
-    }
-    far.write_all(&sent).await.unwrap();
-    rig.until("the append", async || read_all(owner, &name(0)).await.unwrap() == ["once"]).await;
-    drop(near);
-
-    let (mut near, mut far) = link().await;
-    let checks = async {
-        assert_eq!(call.await, Err(Refusal::Unknown));
-        assert_eq!(read_all(&relay, &name(0)).await.unwrap(), ["once"]);
-    };
-    tokio::select! {
-        biased;
-        () = checks => {}
-        _ = copy_bidirectional(&mut near, &mut far) => panic!("the second link broke"),
-    }
+    let tap = Wiretap::new(&mut rig).await;
+    let mut stray = tap.catch(plain("once")).await;
+    stray.to_owner.write_all(&stray.bytes).await.unwrap();
+    let records = async |node| read_all(node, &name(0)).await.unwrap();
+    rig.until("the append", async || records(&tap.owner).await == ["once"]).await;
+    tap.reconnect(async {
+        assert_eq!(stray.outcome.await, Err(Refusal::Unknown));
+        assert_eq!(records(&tap.relay).await, ["once"]);
+    })
+    .await;
 }

@@ -15,6 +15,7 @@ mod repeats;
 mod retention;
 mod rig;
 mod stress;
+mod wiretap;
 
 use std::time::Duration;
 

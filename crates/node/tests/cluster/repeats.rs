@@ -5,13 +5,13 @@ use std::time::Duration;
 use freshet_core::Moment;
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Create, Op, Refusal};
-use freshet_host::Network;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::run::Table;
 use futures::FutureExt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::io::AsyncWriteExt;
 
 use crate::rig::{Rig, create, name, name_at, read_all, stamped};
+use crate::wiretap::Wiretap;
 
 #[tokio::test(start_paused = true)]
 async fn a_create_that_is_sent_again_knows_its_own_stream() {
@@ -59,39 +59,14 @@ async fn an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_th
 
 #[tokio::test(start_paused = true)]
 async fn a_first_sending_cannot_arrive_after_the_second() {
-    let mut rig = Rig::new();
-    let owner = &rig.start(1).await[0];
-    let middle = rig.intercept(owner, "owner");
-    let link = async || (middle.accept().await.unwrap(), middle.connect("owner").await.unwrap());
-    rig.config.weight = 0;
-    let relay = rig.try_start().await.unwrap();
-
-    let (mut near, mut far) = link().await;
-    tokio::select! {
-        biased;
-        () = async { create(&relay, &name(0)).await } => {}
-        _ = copy_bidirectional(&mut near, &mut far) => panic!("the first link broke"),
-    }
-    let (deletion, mut stray) = (relay.call(name(0), Op::Delete), Vec::with_capacity(4096));
-    while !String::from_utf8_lossy(&stray).contains(name(0).as_str()) {
-        near.read_buf(&mut stray).await.unwrap();
-    }
-    drop(near);
-
-    let second_link = async {
-        let (mut near, mut far) = link().await;
-        copy_bidirectional(&mut near, &mut far).await
-    };
-    let checks = async {
-        assert_eq!(deletion.await, Ok(Answer::Deleted));
-        create(&relay, &name(0)).await;
+    let tap = Wiretap::new(&mut Rig::new()).await;
+    let mut stray = tap.catch(Op::Delete).await;
+    tap.reconnect(async {
+        assert_eq!(stray.outcome.await, Ok(Answer::Deleted));
+        create(&tap.relay, &name(0)).await;
         // The owner may well have hung up.
-        let _ = far.write_all(&stray).await;
-        assert_eq!(read_all(&relay, &name(0)).await, Ok(Vec::new()));
-    };
-    tokio::select! {
-        biased;
-        () = checks => {}
-        _ = second_link => panic!("the second link broke"),
-    }
+        let _ = stray.to_owner.write_all(&stray.bytes).await;
+        assert_eq!(read_all(&tap.relay, &name(0)).await, Ok(Vec::new()));
+    })
+    .await;
 }
