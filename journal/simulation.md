@@ -54,6 +54,9 @@ Each rule was taken out in turn, and the first 1,000 seeds were run.
 | refusing a change that is sent again across a deletion | 5 |
 | never sending a plain append again | 120 |
 | checking marks | 41 |
+| opening a new cohort for a record that the latest would not keep long enough | 201 |
+| trimming within a sixteenth of the retention, and not two | 39 |
+| adding up the cohorts of two heads | 191 |
 
 ## What it does not demand
 
@@ -114,3 +117,15 @@ give them out after half a second. Each fix has a test in `crates/node` that fai
 The next 100,000 had one failure, 13960. A log object was damaged at rest before its writer had heard that
 it landed, and the writer read it back for ever. It now gives the slot up after four wrong reads, as it
 does a torn one, and that seed ends with a clear error. After that, none of 100,000 failed.
+
+## Retention and pins
+
+Half of the seeds give some streams a retention of 1 to 19 s, and in about half an operator pins shards.
+The checker lets age explain a trim only of records that were sent at least that long before, and no read
+may get a record that is a sixteenth older. Seeds 0 to 19,999 at `3a795f0` had no failure.
+
+The check first counted a record's age from the last answer that lacked it, and 3 of 1,000 seeds failed. The
+server counts from the timestamp, which it gives before the record is durable. So a store that stalls uses
+up some of the retention, and could use all. Timestamps are part of the logged bytes and cannot wait for the
+upload, so the check now counts from the sending, and [the protocol page](../docs/protocol.md#retention)
+says what "stored" had left open. Nothing checks that a pinned shard stays put: `crates/core` tests that.
