@@ -23,7 +23,6 @@ pub struct Verification {
     pub streams: u64,
     pub records: u64,
     pub live_bytes: u64,
-    pub stored_bytes: u64,
     pub problems: Vec<serde_json::Value>,
     pub unreferenced: Vec<serde_json::Value>,
 }
