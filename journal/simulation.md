@@ -18,7 +18,8 @@ was deleted before anybody read it is checked only against its neighbours in tim
 ## Bugs
 
 Any change to the node sends a seed another way, so `regressions.rs` keeps each bug as the
-conditions that bring it out. The last column is how many of those seeds fail without the fix.
+conditions that bring it out. The last column is how many of those seeds fail without the fix. It
+drifts: one that failed 4 of 100 later failed none, so it and the next thinnest now have 400 seeds.
 
 | What broke | Seen as | Fix | |
 |---|---|---|---|
@@ -33,8 +34,8 @@ conditions that bring it out. The last column is how many of those seeds fail wi
 | Quick failures bought a query of the command log 8 s, and the steward then lost it. Free shards waited. | a tail waited 2.5 s, 1 of 20,000 | Only timeouts buy a call to the database more time. | a test in `crates/node` |
 | After two failures a GET and its hedge had 3 s each, and both were lost. | a tail waited 2.1 s, 1 of 20,000 | Another is sent each second. | a test in `crates/storage` |
 | Room that came free went to whoever asked next, so a node of 256 KiB could refuse one stream for 10 s while it served the rest. | no service in 10 s, 2 of 100,000 | A reserve, of which a stream may use more the longer it has been turned away. With the same reserve open to all, 3 of 100 still fail. | 26 of 100 |
-| A tail that had fallen behind was refused like any other reader. | hidden by a waiver | It counts as having waited 8 s already. | 4 of 100 |
-| A link had one queue, and a tail's update sat behind read answers of 110 and 183 KB. | a tail waited 2.4 s, 1 of 100,000 | Large answers go in slices of 16 KiB, and all else passes between. Slices alone made it worse, since a tail's own read then came last: that goes first, cut to what the link carries in 100 ms. No regression fails without that cut. | 5 of 100 |
+| A tail that had fallen behind was refused like any other reader. | hidden by a waiver | It counts as having waited 8 s already. | 5 of 400 |
+| A link had one queue, and a tail's update sat behind read answers of 110 and 183 KB. | a tail waited 2.4 s, 1 of 100,000 | Large answers go in slices of 16 KiB, and all else passes between. Slices alone made it worse, since a tail's own read then came last: that goes first, cut to what the link carries in 100 ms. No regression fails without that cut. | 9 of 400 |
 | A restore undid a command that the steward was waiting to read. It waited for ever, and no shard was placed. | no service and no error, 2 of 8,000 restores | A log that is shorter than a node has heard it to be stops the node. | 24 of 300 |
 | A node that ran on through a restore saved a snapshot in which a sealed node was live. Nobody could seal that node, or would recover it. | the same, 1 confirmed and 1 likely of 8,000 restores | The map's live nodes are checked against the ledger. | a test in `crates/node` |
 

@@ -105,7 +105,7 @@ fn an_overloaded_node_shuts_no_stream_out() {
 
 #[test]
 fn a_tail_does_not_wait_for_the_large_reads_on_its_link() {
-    holds(100, |plan| {
+    holds(400, |plan| {
         (plan.socket_bytes, plan.network_ms, plan.record_words) = (512, 20, 256);
         (plan.config.memory_bytes, plan.config.tuning.chunk_bytes) = (1 << 30, 4 << 20);
         (plan.machines, plan.streams, plan.dabblers, plan.tailers) = (2, 2, 4, 4);
@@ -115,7 +115,7 @@ fn a_tail_does_not_wait_for_the_large_reads_on_its_link() {
 
 #[test]
 fn a_tail_that_is_behind_goes_first_on_an_overloaded_node() {
-    holds(100, |plan| {
+    holds(400, |plan| {
         (plan.config.memory_bytes, plan.store_ms, plan.record_words) = (256 << 10, 75, 256);
         (plan.machines, plan.storm, plan.streams) = (1, Duration::from_secs(4), 20);
         (plan.dabblers, plan.producers, plan.tailers, plan.rest_ms) = (6, 3, 4, 100);
