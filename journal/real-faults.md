@@ -64,6 +64,15 @@ The watcher could still reach the node that was cut from its peers, and that nod
 streams until it was sealed. So the watcher took the *other* nodes for the hurt ones, and timed
 nothing. Safety was checked all the same, and `chaos partition` times this cut.
 
+The same faults again at `5cff0a8`, with the watcher on the far side of that cut: 1,279,128 operations, no breach.
+
+| kill -9 | The pause | Cut from its peers | Two cut from everything | The store's answers lost | A machine destroyed |
+|---|---|---|---|---|---|
+| 0.74 s | 2.41 s | 1.81 s | 2.60 s | 2.00 s | 1.97 s |
+
+No outage of the whole run was longer than 2.60 s. When the killed node came back, untouched streams had one
+second at 2.14 times their quiet p99, which was not looked into.
+
 ## Thirty minutes of `random`
 
 At `c484d2d`, each on a quiet machine of 8 cores: seeds 1 and 2 passed, with 7.7 and 7.6 million
