@@ -56,7 +56,8 @@ beside the one in which the heirs save their marks. Then:
 - **It is there.** The answer is made from the entry.
 - **It is not, and no batch is missing.** It never took effect and never can, so it is sent as new.
 - **It is not, but a later write of this relay to that stream is.** It was refused, and would now be out of
-  order, so it is refused again.
+  order, so it is refused again. The same goes if the stream was deleted since, for a deletion does not say
+  whose it is; and for a relay that has joined again, if any node that joined in between has written.
 - **A batch is missing,** because it was collected: `unknown`. This is why the end has to come from
   `Finish`. A collected log looks like a short one.
 
@@ -73,7 +74,7 @@ Two more things could reorder a stream's changes in a handoff, which the batch c
 - A relay that sent a new change to the heir while an older one was on its way back from the old
   owner. So calls queue by name, and a change waits until those before it are out on the same link.
 
-One is left, and documented. A create, or a producer's append, that was refused unheard is sent again, and
+One is left, and documented. Any other change that was refused unheard is simply sent again, and
 can then come in behind a later change by somebody else's stamp or none. Looking in the log for these too
 would make every pipelining producer wait for it in each failover.
 

@@ -23,8 +23,8 @@ const MOST_BATCHES: u64 = 256;
 
 pub(super) enum Fate {
     Stored(Ack),
-    /// It had no effect, and can have none. If a later write to its stream did, it was refused, and
-    /// would now be out of order.
+    /// It had no effect, and can have none. If a later change to its stream may have, it would now
+    /// be out of order.
     Absent {
         overtaken: bool,
     },
@@ -44,12 +44,14 @@ struct Reading {
     _task: Task<()>,
 }
 
-/// The writes in a log's last batches.
+/// The writes and deletions in a log's last batches.
 struct Evidence {
     /// None is missing from this batch on.
     from: BatchNo,
     /// By name and call, which is the order in which each relay submitted them.
     writes: BTreeMap<(StreamName, StreamId), Written>,
+    /// The batch of each name's latest. A deletion does not name its call, so it may be anybody's.
+    deletions: BTreeMap<StreamName, BatchNo>,
 }
 
 struct Written {
@@ -58,12 +60,14 @@ struct Written {
 }
 
 impl Fates {
-    /// The fate of a call that was `sent` to `owner`, unless it is too early to tell.
+    /// The fate of a call that was `sent` to `owner`, unless it is too early to tell. The relay's
+    /// `own` epoch is later than the call's if it has joined again since.
     pub fn of(
         &mut self,
         call: &Call,
         owner: NodeEpoch,
         sent: Moment,
+        own: NodeEpoch,
         map: &ClusterMap,
     ) -> Option<Fate> {
         let Some(log) = map.finished_log(owner) else {
@@ -71,7 +75,7 @@ impl Fates {
         };
         let (_, from) = self.wanted.entry(owner).or_insert((log, log.end));
         *from = sent.batch.min(*from);
-        Some(self.readings.get(&owner)?.evidence.get()?.fate_of(call, sent))
+        Some(self.readings.get(&owner)?.evidence.get()?.fate_of(call, sent, own))
     }
 
     /// Ends a pass: begins to read the logs that were asked about, and forgets the others.
@@ -103,19 +107,30 @@ impl Reading {
 impl Evidence {
     fn new(last_batches: Vec<Vec<Entry>>, end: BatchNo) -> Self {
         let from = BatchNo(end.0 - last_batches.len() as u64);
-        let mut writes = BTreeMap::new();
-        for Entry { name, change, .. } in last_batches.into_iter().flatten() {
-            let Change::Write(write) = change else { continue };
-            let written =
-                Written { records: write.span.first..write.span.end(), closed: write.close };
-            writes.insert((name, write.call), written);
+        let (mut writes, mut deletions) = (BTreeMap::new(), BTreeMap::new());
+        for (batch, entries) in (from.0..).map(BatchNo).zip(last_batches.into_iter().rev()) {
+            for Entry { name, change, .. } in entries {
+                match change {
+                    Change::Write(write) => {
+                        let records = write.span.first..write.span.end();
+                        writes.insert((name, write.call), Written { records, closed: write.close });
+                    }
+                    Change::Delete { .. } | Change::Retire { .. } => {
+                        deletions.insert(name, batch);
+                    }
+                    _ => {}
+                }
+            }
         }
-        Self { from, writes }
+        Self { from, writes, deletions }
     }
 
-    fn fate_of(&self, call: &Call, sent: Moment) -> Fate {
-        let key = |serial| (call.name.clone(), StreamId { serial, ..call.id });
-        match self.writes.range(key(call.id.serial)..=key(u64::MAX)).next() {
+    fn fate_of(&self, call: &Call, sent: Moment, own: NodeEpoch) -> Fate {
+        // This may take in other relays' calls too, which only costs a refusal.
+        let last_call = StreamId { node: own.max(call.id.node), serial: u64::MAX };
+        let key = |id| (call.name.clone(), id);
+        let is_deleted = self.deletions.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
+        match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), Written { records, closed })) if *id == call.id => Fate::Stored(Ack {
                 records: Some(records.clone()),
                 duplicate: false,
@@ -123,8 +138,8 @@ impl Evidence {
                 closed_at: closed.then_some(records.end),
                 epoch: sent.epoch,
             }),
-            later if self.from <= sent.batch => Fate::Absent { overtaken: later.is_some() },
-            _ => Fate::Unknown,
+            _ if self.from > sent.batch => Fate::Unknown,
+            later => Fate::Absent { overtaken: later.is_some() || is_deleted },
         }
     }
 }

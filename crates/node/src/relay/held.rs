@@ -108,7 +108,7 @@ impl Relay {
         let has_way = matches!(route, Route::Open(link, _) if !link.is_closed());
         let fate = self.base.follower.peek(|map| match map.is_live(owner) && has_way {
             true => Some(Fate::Unknown),
-            false => fates.of(call, owner, sent, map),
+            false => fates.of(call, owner, sent, self.links.own_epoch(), map),
         });
         match fate? {
             Fate::Stored(ack) => {

@@ -1,6 +1,6 @@
 //! Appends without a producer whose answer a relay never got. None is ever stored twice.
 
-use freshet_core::stream::{Answer, Append, Create, Op, Outcome, Refusal};
+use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal};
 use freshet_core::{Bodies, Seq};
 use tokio::io::AsyncWriteExt;
 
@@ -53,6 +53,48 @@ async fn an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_chan
     assert_eq!(too_soon.await, Err(Refusal::Unavailable));
     assert!(matches!(created.await, Ok(Answer::Created(_))));
     assert_eq!(read_all(&relay, &name).await, Ok(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_was_refused_unheard_does_not_undo_a_later_deletion() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    let closed = Op::Create(Create { closed: true, ..Create::default() });
+    relay.call(name.clone(), closed).await.unwrap();
+
+    let _unconfirmed = faults.hold("sql catch up");
+    let Op::Append(append) = plain("too late") else { unreachable!() };
+    let creating = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
+    let too_late = relay.call(name.clone(), creating);
+    assert_eq!(relay.call(name.clone(), Op::Delete).await, Ok(Answer::Deleted));
+    drop(owner);
+
+    assert_eq!(too_late.await, Err(Refusal::Unavailable));
+    assert_eq!(read_all(&relay, &name).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_has_joined_again_still_knows_its_later_changes() {
+    let mut rig = Rig::new();
+    let (heir, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    rig.config.weight = 0;
+    let relay = rig.try_start().await.unwrap();
+    let (name, first_epoch) = (name_at(&owner), relay.epoch());
+    assert_eq!(read_all(&relay, &name).await, Err(Refusal::NotFound));
+
+    let (_unconfirmed, _unheard) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
+    let too_soon = relay.call(name.clone(), plain("too soon"));
+    rig.seal(first_epoch.unwrap()).await;
+    rig.until("a new epoch", async || relay.epoch() > first_epoch).await;
+    let stored = faults.hold_answers("put log/");
+    let created = relay.call(name.clone(), Op::Create(Create::default()));
+    stored.caught(2).await;
+    drop(owner);
+
+    assert_eq!(too_soon.await, Err(Refusal::Unavailable));
+    assert!(matches!(created.await, Ok(Answer::Created(_))));
+    assert_eq!(read_all(&heir, &name).await, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
