@@ -74,7 +74,7 @@ fn bucket(quirk: impl Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static
 
 #[tokio::test(start_paused = true)]
 async fn a_mark_is_saved_although_its_first_write_meets_a_conflict() {
-    let bucket = bucket_with_a_conflict();
+    let bucket = bucket_with_conflicts(1);
     MARK.save(&bucket, &Manifests::default()).await;
     assert_eq!(Mark::list(&bucket).await, [MARK]);
 }
@@ -94,15 +94,15 @@ async fn an_object_that_has_lost_its_end_reads_short_and_not_as_an_outage() {
     assert_eq!(store.get("runs/1.1", Some(5..9)).await, Ok(Bytes::new()));
 }
 
-/// A bucket whose first write is told "already exists", although nothing does.
-fn bucket_with_a_conflict() -> Bucket {
-    let conflict = Mutex::new(Some(StoreError::Exists));
-    bucket(move |mode| conflict.lock().take().map_or(Ok(mode), Err))
+/// A bucket whose first writes are told "already exists", although nothing does.
+fn bucket_with_conflicts(count: usize) -> Bucket {
+    let conflicts = Mutex::new(vec![StoreError::Exists; count]);
+    bucket(move |mode| conflicts.lock().pop().map_or(Ok(mode), Err))
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_conflict_that_leaves_a_slot_free_is_no_landing() {
-    let bucket = bucket_with_a_conflict();
+    let bucket = bucket_with_conflicts(1);
     let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
     assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Landed);
     assert_eq!(Inquest::open(&bucket, LOG, BatchNo(0)).await.end(), BatchNo(1));
@@ -110,7 +110,8 @@ async fn a_conflict_that_leaves_a_slot_free_is_no_landing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_conflict_that_leaves_a_slot_free_is_no_fence() {
-    let bucket = bucket_with_a_conflict();
+    // Each fence is sent twice at once, and one that got through would hide a mistake in the other.
+    let bucket = bucket_with_conflicts(2 * usize::from(LOG.window));
     Inquest::open(&bucket, LOG, BatchNo(0)).await.fence(&bucket).await;
     let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
     assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Fenced);
