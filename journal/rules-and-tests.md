@@ -3,16 +3,19 @@
 **Problem.** A test that passes says nothing about a rule unless it fails once the rule is gone.
 
 **Method.** Each rule of the design was split into its clauses, and each clause was taken out of the
-code by a small mutation. All 100 were run, and in each the test named below failed. It passes
+code by a small mutation. All were run, and in each the test named below failed. It passes
 without the mutation, and runs in `scripts/test`. To need only one build, nearly all were compiled
 in together, each behind a test of an environment variable. None is in the repository: to repeat one,
 make the change by hand and run `cargo test --workspace` with the test's name.
 
 **Why not just the simulation?** It notices many of these (see `simulation.md`), but some in only 5
-seeds of 1,000, and any change to the node sends a seed another way. So 44 tests were written, marked
-*new*. Most run whole nodes on a paused clock and hold up one call to the store or the database at the
+seeds of 1,000, and any change to the node sends a seed another way. So tests were written for the purpose,
+marked *new*. Most run whole nodes on a paused clock and hold up one call to the store or the database at the
 dangerous moment (`crates/node/tests/cluster/faults.rs`). *New* does not mean that no older test would
 have noticed: the simulation and the real faults were not run against every mutation.
+
+**A test can stop biting.** Once each fence was sent twice, the second copy hid the mutation of `take`
+for `None`. That came to light when 61 rows whose code had changed were run again. The others held.
 
 No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `crates/node/src/a.rs`.
 
@@ -83,7 +86,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Damage is not the end: a lost object | `storage/wal/seal.rs` | `end` ignores the stated `durable` | `a_lost_batch_that_a_later_object_calls_durable_is_damage` | old |
 | Nor a bad one | `storage/wal/seal.rs` | `end` passes over `Unreadable` | `no_flipped_bit_in_the_last_object_passes_for_the_end_of_the_log` | old |
 | A batch is read from any carrier | `storage/wal/seal.rs` | `batches` takes only each object's last | `a_lost_object_is_read_from_one_that_carries_its_batch` | old |
-| Damage stops the shards | `node/watch/recovery.rs` | `Finish` with `damage: None` | `a_damaged_log_stops_its_shards_with_a_clear_error` | new |
+| Damage stops the shards | `node/watch/recovery.rs` | `write` gives `Verdict::Ends` whatever the damage | `a_damaged_log_stops_its_shards_with_a_clear_error` | new |
 | A torn upload counts as a fence | `storage/wal/object.rs` | `parse_whole` gives `None` for a short object | `a_writer_tells_its_own_earlier_attempt_from_a_torn_one` | old |
 
 ## Reads
@@ -102,7 +105,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Each creation has a new ID | `node/owner/accept.rs` | `call` is the default | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
 | It is in objects' keys | `storage/keys.rs` | `stream_object` writes the default ID | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
 | And in ETags | `http/streams/read.rs` | `entity_tag` writes the default ID | `a_stream_that_is_created_again_shares_no_entity_tag_with_the_last` | new |
-| Only a merge from the oldest run drops a tombstone | `storage/merge/mod.rs` | `add` ignores `from_oldest` | `a_tombstone_outlives_a_merge_that_leaves_out_an_older_run` | new |
+| Only a merge from the oldest run drops a tombstone | `storage/merge/output.rs` | `add` ignores `from_oldest` | `a_tombstone_outlives_a_merge_that_leaves_out_an_older_run` | new |
 | What is referred to stays | `storage/collect.rs` | `orphans` ignores `referred` | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
 | Also if only another node's shard refers to it | `node/owner/litter.rs` | `tidy` ignores the ledger's tables | `a_checkpoint_stays_while_a_shard_of_another_node_refers_to_it` | new |
 | What a future commit may refer to stays | `storage/collect.rs` | `orphans` ignores the floor | `a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it` | new |
@@ -132,15 +135,16 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | A mark before a shard is served | `node/owner/adoption.rs` | `adopt` without `save_mark` | `a_database_that_has_forgotten_a_handoff_is_refused` | new |
 | And a check | `node/owner/adoption.rs` | `adopt` without `check_marks` | `no_shard_is_adopted_from_a_database_that_is_behind` | new |
 | Marks for other nodes' commits | `node/marks.rs` | `vouch` returns at once | `a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused` | new |
-| Marks know a log that grew back | `storage/mark.rs` | `check_fingerprint` always passes | `a_restored_command_log_that_grows_back_is_still_refused` (5 of 900 seeds, first 120) | old |
+| Marks know a log that grew back | `storage/mark.rs` | `check_fingerprint` always passes | `a_restored_command_log_that_grows_back_is_still_refused` (6 of 900 seeds, first 90) | old |
 | Two windows are kept | `storage/collect.rs` | `kept` is one window | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
 | They are emptied | `storage/collect.rs` | Nothing is added to `empty` | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
 | Tables in checkpoints are rewritten in time | `storage/merge/tiers.rs` | `pins_others` is false | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
-| Only the log expires a stream | `storage/merge/mod.rs` | `add` returns early if `expired` | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
+| Only the log expires a stream | `storage/merge/output.rs` | `add` returns early for a stream that has lapsed | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
 | An answer waits for the open batch | `node/owner/accept.rs` | `answer` waits only until `stream.changed` is durable | `a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard_to_land` | new |
 | Duplicates come before closing | `core/stream/rules.rs` | `append` refuses any stamp first if closed | `a_refused_append_uses_up_no_counter_and_a_stored_one_is_never_refused` | old |
 | Peers probe for a stalled node | `node/watch/mod.rs` | `well` is false | `an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer` | new |
 | Of a broken pair, the younger goes | `core/cluster/suspicion.rs` | `>=` in `blame` | `of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other` | old |
+| Doubts count in the blame | `core/cluster/suspicion.rs` | `doubted` is empty | `a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it` (34 of 200 seeds) | new |
 | Probation | `node/life.rs` | `probation` is zero | `a_node_that_was_sealed_gets_no_shards_during_its_probation` | new |
 | Peers are asked for the map | `node/relay/mod.rs` | Never `ask_for_map` | `a_node_that_cannot_hear_the_database_relays_by_the_map_of_its_peers` | new |
 
@@ -149,14 +153,16 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Rule | File | Mutation | Test that fails | |
 |---|---|---|---|---|
 | No change is repeated across a deletion | `core/stream/rules.rs` | `decide` ignores `first_sent` | `a_change_sent_again_never_reaches_a_later_stream_even_if_the_tombstone_is_gone` | old |
-| Even once the tombstone is gone | `storage/merge/mod.rs` | `forgotten` is not raised | `an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone` | new |
+| Even once the tombstone is gone | `storage/merge/output.rs` | `forgotten` is not raised | `an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone` | new |
 | A create knows its own work | `core/stream/rules.rs` | Without the arm for `context.call` | `a_create_that_is_sent_again_knows_its_own_stream` | new |
 | A plain append is never stored twice | `node/relay/held.rs` | `take_back` takes every call for repeatable | `appends_in_flight_at_a_crash_succeed_once_and_in_order` | new |
 | Not if its owner's log is collected | `node/relay/fates.rs` | Absent, however little was read | `a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_it` | new |
 | Nor if its owner lives on | `node/relay/held.rs` | Absent, in place of unknown | `an_append_is_not_sent_again_to_an_owner_that_lives_on` | new |
 | Nor is it sent again out of order | `node/relay/fates.rs` | `overtaken` is false | `an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_change` | new |
+| Nor behind a deletion | `node/relay/fates.rs` | `is_deleted` is false | `an_append_that_was_refused_unheard_does_not_undo_a_later_deletion` | new |
+| Nor by a relay that has joined again | `node/relay/fates.rs` | `last_call` ignores `own` | `a_relay_that_has_joined_again_still_knows_its_later_changes` | new |
 | An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |
-| Changes queue by name | `node/relay/calls.rs` | `submit` and `attend_to` send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
+| Changes queue by name | `node/relay/calls.rs` | `submit`, and `attend_to` in `held.rs`, send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
 | A new link ends the old | `node/peer/listen.rs` | Without `earlier.outbox.close()` | `a_first_sending_cannot_arrive_after_the_second` | new |
 
 ## Not mutated
