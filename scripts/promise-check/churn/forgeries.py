@@ -1,7 +1,7 @@
 """For each check of this stage, a way to doctor the real record so that it breaks that promise."""
 
+from churn import browsers, hindsight, phoenix, sequences
 from churn import catalogue as c
-from churn import hindsight, phoenix, sequences
 from churn import intruders as i
 from churn import kinship as k
 from churn import lapses as la
@@ -71,6 +71,7 @@ FORGERIES = {check: forge for check, forge in forgeries.FORGERIES.items() if che
     k.nothing_is_ever_damaged_or_answered_strangely: lambda h: middle(h.step)["got"].update(result="status 500"),
     sequences.a_batch_does_each_streams_changes_in_order_and_once: reverse_the_batches,
     phoenix.one_request_never_changes_two_streams_of_a_name: lambda h: in_every_read(h.phoenix, result="not_found"),
+    browsers.an_event_source_repeats_and_misses_nothing: lambda h: middle(h.browser)["values"].append("again"),
     hindsight.reads_of_the_past_begin_where_asked_and_are_right: lambda h: middle(h.hindsight, start=None).update(since=0),
     li.retention_keeps_a_record_for_its_time: lambda h: in_every_read(h.life, first=99, next=99),
     li.no_read_or_fork_gets_a_record_a_sixteenth_after_its_retention: lambda h: in_every_read(h.life, first=0),

@@ -16,7 +16,8 @@ from rig.wire import bearer, call, curl, fork_of, offset, path
 TARGETS = ["t/1", "t/1/a", "t/12", "t/12/a", "t/2/a", "T/1/a", "t/1%2Fa", "t/1%252Fa", "t/1/%2E%2E/2/a"]
 PREFIXES = ["", "t", "t/", "t/1", "t/1/", "t/1/a", "t/1/a/", "t/12/", "t/2/"]
 SCOPES = [None, "t/1", "t/1/", "t/1/a", "t/2/", "*"]
-ADMIN = ["/cluster", "/stats", "/metrics", "/owner/t/1", "/console/overview"]
+ADMIN_RIGHTS = ("admin", "metrics")
+ADMIN = ["/cluster", "/stats", "/owner/t/1", "/console/overview"]
 ORDERS = ["/weigh/999999/0", "/pin/0000000000000000/999999", "/unpin/0000000000000000", "/resume/999999"]
 
 
@@ -28,7 +29,7 @@ def allows(rights, right, name):
     """Asking for `name + "?"` asks for every name that begins so."""
     if right == "map":
         return rights["admin"] or "*" in (rights["read"], rights["write"])
-    return rights["admin"] if right == "admin" else covers(rights[right], name)
+    return rights["admin"] or rights[right] if right in ADMIN_RIGHTS else covers(rights[right], name)
 
 
 def attempts(value):
@@ -60,6 +61,7 @@ def attempts(value):
         ([("write", other), write], True, *batch(first, random.choice((("close", name, {}), ("delete", name, {}))))),
         ([write], True, *batch(("trim", name, {"before": 1}))),
         ([("map", "")], False, "GET", "/v1/map"),
+        ([("metrics", "")], False, "GET", "/metrics"),
         ([("admin", "")], False, "GET", random.choice(ADMIN)),
         ([("admin", "")], True, "POST", random.choice(ORDERS)),
     ]
@@ -70,12 +72,13 @@ class Intruders(Workload):
         stranger = await Key(key.file.with_name("stranger.pem"), key.file.with_name("stranger.json")).make()
         self.invalid = [(why, None, token) for why, token in (await key.invalid_tokens(stranger)).items()]
         self.valid = []
-        for read, write, admin in itertools.product(SCOPES, SCOPES, (False, True)):
-            rights = {"read": read, "write": write, "admin": admin}
-            if admin and not read or not admin and (read or write):
-                claims = {"read": [read] * bool(read), "write": [write] * bool(write), "admin": admin}
+        for read, write, more in itertools.product(SCOPES, SCOPES, (None, *ADMIN_RIGHTS)):
+            rights = {"read": read, "write": write, "admin": more == "admin", "metrics": more == "metrics"}
+            if not read if more else read or write:
                 self.valid.append(("freshet token", rights, await key.token(**rights)))
-                self.valid.append(("OpenSSL", rights, await key.sign(claims, aud=["other", "freshet"])))
+                if more != "metrics":
+                    claims = {"read": [read] * bool(read), "write": [write] * bool(write), "admin": rights["admin"]}
+                    self.valid.append(("OpenSSL", rights, await key.sign(claims, aud=["other", "freshet"])))
         for target in TARGETS:
             await call(self.cluster.ports[0], "PUT", path(target), ["secret"])
 
@@ -89,14 +92,14 @@ class Intruders(Workload):
         expected = 401 if not rights else "allowed" if all(allows(rights, *need) for need in needs) else 403
         if any(".." in name for _, name in needs):
             expected = "malformed"
-        elif needs[0][0] != "admin" and token and random.random() < 0.1:
+        elif needs[0][0] not in ADMIN_RIGHTS and token and random.random() < 0.1:
             target, token = f"{target}{'&' if '?' in target else '?'}access_token={token}", None
-            only_reads = rights and rights["read"] and not rights["write"] and not rights["admin"]
+            only_reads = rights and [right for right in rights if rights[right]] == ["read"]
             expected = expected if method == "GET" and only_reads else "refused"
         if harmful and expected == "allowed":
             return
         node, t0, send = random.randrange(len(self.cluster.ports)), now(), curl if random.random() < 0.03 else call
-        port = (self.cluster.admins if needs[0][0] == "admin" else self.cluster.ports)[node]
+        port = (self.cluster.admins if needs[0][0] in ADMIN_RIGHTS else self.cluster.ports)[node]
         answer = await send(port, method, target, body, headers | bearer(token))
         told = [name for name in answer.headers if name.startswith(("stream-", "freshet-", "etag"))]
         page = answer.json() if answer.status == 200 and target.startswith("/v1/streams") else {"streams": []}

@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections import Counter
 
+from churn.browsers import Browsers
 from churn.catalogue import Catalogue
 from churn.families import Families
 from churn.forgeries import FORGERIES
@@ -24,7 +25,7 @@ from rig.wire import until
 
 __all__ = ["observe", "History", "FORGERIES", "describe"]
 SECONDS = 240
-WORKLOADS = (Families, Sequences, Phoenix, Hindsight, Lifetimes, Catalogue, Intruders, Lapses, Pipes)
+WORKLOADS = (Families, Sequences, Phoenix, Hindsight, Browsers, Lifetimes, Catalogue, Intruders, Lapses, Pipes)
 # Merges, deletions and sweeps come often, so that they meet the faults.
 FLAGS = "--checkpoint-every 2s --reclaim-within 15s --sweep-every 10s".split()
 
@@ -34,7 +35,7 @@ async def observe(out):
     os.environ["FRESHET_TOKEN"] = await key.token(read="*", write="*", admin=True)
     cluster, recorder, steady = Cluster(out, 15_000, [*FLAGS, "--auth-keys", key.key_set]), Recorder(out / "run.jsonl"), None
     try:
-        await cluster.up(nodes=[0])
+        await cluster.up("--pgbouncer", nodes=[0])
         upheaval = Upheaval(cluster, recorder)
         async with asyncio.TaskGroup() as tasks:
             workloads = [kind(cluster, recorder, tasks) for kind in WORKLOADS]

@@ -22,7 +22,7 @@ async def the_readmes_five_minutes_work(node):
     await asyncio.sleep(20)
     await node.start()
     await says("append chats/42", "", b'{"say": "back"}')
-    await says("read chats/42 --last 2 --json", '{"number":2,"time":"')
+    await says("read chats/42 --last 2 --json", '{"seq":2,"timestamp_ms":')
     await says("create chats/43 --fork-of chats/42", "")
     await says("ls --long chats/", "chats/43")
     await says("close chats/42", "")

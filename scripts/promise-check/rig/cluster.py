@@ -34,10 +34,10 @@ class Cluster:
         self.free = free_ports(lowest_port)
         self.ports, self.admins, self.peers = ([next(self.free) for _ in NODES] for _ in range(3))
 
-    async def up(self, nodes=NODES):
+    async def up(self, *lab_flags, nodes=NODES):
         state = self.out / "lab.json"
         lab = [BINARIES / "freshet-lab", "up", "--nodes", "0", "--state", state, "--logs", self.out / "lab"]
-        self.services.append(subprocess.Popen(lab, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+        self.services.append(subprocess.Popen([*lab, *lab_flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
         assert await until(lambda: asyncio.to_thread(state.exists), 60), "freshet-lab did not start"
         self.lab = json.loads(state.read_text())
         sql, store = (urlsplit(self.lab[url]).port for url in ("sql_url", "store_url"))

@@ -24,10 +24,11 @@ class Key:
     async def retire(self):
         assert (await freshet("key", "retire", "--auth-keys", self.key_set, "--", self.id)).code == 0
 
-    async def token(self, read=None, write=None, admin=False):
+    async def token(self, read=None, write=None, admin=False, metrics=False):
         """From `freshet token`."""
         rights = [f"--{right}={scope}" for right, scope in (("read", read), ("write", write)) if scope]
-        return (await freshet("token", "--signing-key", self.file, *rights, *["--admin"] * admin)).text
+        rights += ["--admin"] * admin + ["--metrics"] * metrics
+        return (await freshet("token", "--signing-key", self.file, *rights)).text
 
     async def sign(self, rights, kid=None, **claims):
         """With OpenSSL. A claim of None is left out."""
