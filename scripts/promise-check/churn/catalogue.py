@@ -8,6 +8,7 @@ from time import monotonic as now
 from churn.operations import listing
 from churn.workload import Workload
 from rig.record import unless
+from rig.wire import call
 
 
 class Catalogue(Workload):
@@ -15,6 +16,7 @@ class Catalogue(Workload):
         self.numbers, self.made = itertools.count(), []
         self.spawn(self.every(0.1, self.add))
         self.spawn(self.every(0.25, self.remove))
+        self.spawn(self.every(0.5, self.glance))
         await self.every(1, self.conclude)
 
     async def add(self):
@@ -26,6 +28,12 @@ class Catalogue(Workload):
         if self.made:
             await self.do("shelving", {"do": "delete", "stream": self.made.pop(random.randrange(len(self.made)))})
 
+    async def glance(self):
+        """At streams that are being forked and deleted, or are expiring."""
+        target = f"/v1/streams?prefix={random.choice(('life', 'family'))}/{random.randrange(1, 10)}"
+        answer = await call(self.any_port(), "GET", target)
+        self.note("page", target=target, status=answer.status)
+
     async def conclude(self):
         t0, streams = now(), await listing(self.any_port, "shelf/", random.choice((100, 300, 1000)))
         if streams is not None:
@@ -34,6 +42,10 @@ class Catalogue(Workload):
 
 def shelvings(h, do):
     return {e["op"]["stream"]: e for e in h.shelving if e["op"]["do"] == do and e["got"]["result"] != "refused"}
+
+
+def no_stream_makes_a_page_fail(h):
+    return (unless(e["status"] in (200, 429, 503), e) for e in h.page if e["status"])
 
 
 def a_listing_is_in_order_and_names_nothing_twice(h):

@@ -5,11 +5,17 @@ from math import inf
 from churn.model import outcomes
 
 CHANGES = ("create", "fork", "append", "trim", "delete")
+DONE = ("created", "found", "appended", "deleted")
 BUDGET = 300_000  # States to try. A search that runs out has not passed.
 
 
 def changed(step):
     return step["op"]["do"] == "trim" or step["got"]["result"] in ("created", "deleted", "appended")
+
+
+def may_be_late(step):
+    """The exception in docs/batch.md: an item that its owner refused may be tried again, after later ones."""
+    return "item" in step and (step["op"]["do"] != "append" or "producer" in step["op"])
 
 
 def prepare(steps):
@@ -23,6 +29,8 @@ def prepare(steps):
             yield {"t0": step["t0"], "t1": step["t1"], "op": step["op"] | {"do": "inspect"}, "got": step["got"]}
             step = step | {"got": {"result": result}}
         yield step
+        if may_be_late(step):  # Its second try, which has no turn, and waits until the first is refused.
+            yield {field: value for field, value in step.items() if field != "item"} | {"late": True}
         if do == "fork" and result in ("created", "unknown"):
             yield step | {"op": step["op"] | {"do": "bear"}}
 
@@ -40,27 +48,31 @@ def precedes(a, b):
 
 
 def moves(steps, left, family):
-    """The steps that can go next. A look that fits now is taken at once, since it can spoil nothing."""
+    """Each step that can go next, with the family and the steps after it. A look that fits now spoils nothing."""
     horizon, found = inf, []
     for index in left:
         step = steps[index]
         if step["t0"] > horizon:
             break
         horizon = min(horizon, step["t1"])
-        ahead = [steps[other] for other in left if precedes(steps[other], step)] if "item" in step else []
-        if any(other["t1"] < inf for other in ahead):
+        ahead = [other for other in left if precedes(steps[other], step)] if "item" in step else []
+        if any(steps[other]["t1"] < inf for other in ahead):
             continue
+        rest = [other for other in left if other != index and other not in ahead]
         for after in successors(step, family):
             if after == family and not changed(step) and not ahead:
-                return [(index, after)]
-            found.append((index, after))
-    return sorted(found, key=lambda move: -steps[move[0]]["t1"])
+                return [(step, after, rest)]
+            found.append((step, after, rest))
+        if may_be_late(step) and any(said["result"] not in DONE for said, _ in outcomes(step["op"], family)):
+            found.append((step, family, sorted([*rest, index + 1])))
+    return sorted(found, key=lambda move: -move[0]["t1"])
 
 
 def objection(steps):
     """None if there is such an order. Otherwise the step that no order gets past, and the family just before it."""
     steps = list(prepare(steps))
-    stack, seen, furthest = [(tuple(range(len(steps))), {})], set(), ({"t1": -inf}, None)
+    stack = [([index for index, step in enumerate(steps) if "late" not in step], {})]
+    seen, furthest = set(), ({"t1": -inf}, None)
     while stack and len(seen) < BUDGET:
         left, family = stack.pop()
         due = min((steps[index] for index in left), key=lambda step: step["t1"], default={"t1": inf})
@@ -68,9 +80,8 @@ def objection(steps):
             return None
         if due["t1"] > furthest[0]["t1"]:
             furthest = due, family
-        for index, after in moves(steps, left, family):
-            rest = tuple(other for other in left if other != index and not precedes(steps[other], steps[index]))
-            if (key := (rest, frozenset(after.items()))) not in seen:
+        for _, after, rest in moves(steps, left, family):
+            if (key := (tuple(rest), frozenset(after.items()))) not in seen:
                 seen.add(key)
                 stack.append((rest, after))
     return ("undecided" if stack else "impossible", *furthest)

@@ -7,7 +7,7 @@ from time import monotonic as now
 from churn.linearize import objection, story
 from churn.operations import in_a_batch
 from churn.workload import Workload, fresh
-from rig.record import grouped
+from rig.record import grouped, unless
 
 
 def changes(stream):
@@ -42,3 +42,13 @@ def a_batch_does_each_streams_changes_in_order_and_once(h):
     for steps in grouped(h.sequence, "stream"):
         if any("item" in step and step["got"]["result"] != "refused" for step in steps):
             yield objection(steps) and story(steps)
+
+
+def p1_no_item_destroys_what_a_later_one_has_stored(h):
+    """Without a fault these records would be there, so no exception to the order excuses their loss."""
+    for steps in grouped(h.sequence, "stream"):
+        *items, read = steps
+        for index, item in enumerate(items):
+            stored = item["got"]["result"] in ("created", "appended") and read["got"]["result"] in ("read", "not_found")
+            if stored and not any(later["op"]["do"] in ("delete", "trim") for later in items[index:]):
+                yield unless(set(item["op"]["records"]) <= set(read["got"].get("records", [])), *story(steps))

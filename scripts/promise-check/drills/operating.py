@@ -21,8 +21,8 @@ async def logs_metrics_and_the_bill_are_as_described(node):
         return (await call(node.admin, "GET", "/metrics")).body.decode()
 
     async def log_puts():
-        counts = re.findall(r'^freshet_store_requests_total{method="put",folder="log".*} (\d+)', await metrics(), re.M | re.I)
-        return sum(map(int, counts))
+        series = re.findall(r"^freshet_store_requests_total{(.*)} (\d+)", (await metrics()).lower(), re.M)
+        return sum(int(count) for labels, count in series if 'folder="log"' in labels and 'method="put' in labels)
 
     async def write(until):
         while now() < until:
