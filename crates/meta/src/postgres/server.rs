@@ -1,7 +1,8 @@
 //! Where the server is and how far it is trusted, from a URL in libpq's form.
 //!
 //! As in libpq, `sslmode=prefer` (the default) and `require` encrypt without asking who answers,
-//! unless there is an `sslrootcert`. `verify-ca` is as strict as `verify-full`.
+//! unless there is an `sslrootcert`. `verify-ca` is as strict as `verify-full`, and naming roots
+//! rules out a connection in the clear.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio_postgres::Config;
+use tokio_postgres::config::SslMode;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::OpenError;
@@ -38,6 +40,9 @@ impl Server {
         }
         if config.get_connect_timeout().is_none() {
             config.connect_timeout(CONNECT_TIMEOUT);
+        }
+        if roots.is_some() && config.get_ssl_mode() == SslMode::Prefer {
+            config.ssl_mode(SslMode::Require);
         }
         Ok(Self { config, tls: MakeRustlsConnect::new(tls(roots.as_deref())?) })
     }
@@ -126,5 +131,17 @@ impl ServerCertVerifier for Anyone {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.0.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whoever_names_roots_does_not_fall_back_to_the_clear() {
+        let mode = |url| Server::parse(url).unwrap().config.get_ssl_mode();
+        assert_eq!(mode("postgres://db/freshet?sslrootcert=system"), SslMode::Require);
+        assert_eq!(mode("postgres://db/freshet"), SslMode::Prefer);
     }
 }
