@@ -120,7 +120,7 @@ impl<'a> Job<'a> {
 
     fn note(&mut self, result: Result<Answer, Error>, in_doubt: bool) {
         self.in_doubt |= in_doubt && self.item.op.is_change();
-        let harmless = !self.in_doubt || self.item.op.is_repeatable();
+        let harmless = !self.in_doubt || can_go_again(&self.item.op);
         self.open = harmless && result.as_ref().is_err_and(Error::is_transient);
         self.result = result;
     }
@@ -132,6 +132,16 @@ impl<'a> Job<'a> {
             _ if self.in_doubt => Error::UNKNOWN,
             _ => error,
         })
+    }
+}
+
+/// For an op that may have been done. By now its name may belong to a later stream, which a second
+/// closing, trim or deletion would harm for good.
+fn can_go_again(op: &Op) -> bool {
+    match op {
+        Op::Create(_) | Op::Read(_) | Op::Inspect => true,
+        Op::Append(append) => append.stamp.is_some(),
+        Op::Trim { .. } | Op::Delete => false,
     }
 }
 
@@ -160,7 +170,7 @@ fn keep_order(jobs: &mut [Job]) {
 #[cfg(test)]
 mod tests {
     use freshet_core::stream::{Append, ProducerId, Stamp};
-    use freshet_core::{Bodies, StreamName};
+    use freshet_core::{Bodies, Seq, StreamName};
 
     use super::*;
 
@@ -186,6 +196,16 @@ mod tests {
         let doubted = |name, counter| (append(name, counter), Err(Refusal::Unknown));
         let attempt = [doubted("a", None), doubted("b", Some(0)), doubted("b", Some(1))];
         assert_eq!(retried(attempt), [false, true, true]);
+    }
+
+    #[test]
+    fn an_ending_in_doubt_is_not_retried_on_what_may_be_a_later_stream() {
+        let close = Op::Append(Append { close: true, ..Append::default() });
+        for op in [Op::Delete, Op::Trim { before: Seq(1) }, close] {
+            let item = Item { op, ..append("a", None) };
+            assert_eq!(retried([(item.clone(), Err(Refusal::Unknown))]), [false]);
+            assert_eq!(retried([(item, Err(Refusal::Unavailable))]), [true]);
+        }
     }
 
     #[test]

@@ -60,19 +60,28 @@ impl Stream {
 
     /// Ends the stream for good, and returns the number that follows its last record.
     pub async fn close(&self) -> Result<Seq, Error> {
-        let ack = self.append_with(Append { close: true, ..Append::default() }).await?;
-        ack.closed_at.ok_or(Error::UNKNOWN)
+        match self.append_with(Append { close: true, ..Append::default() }).await {
+            Err(Error::UNKNOWN) => Ok(self.look_for(|info| info.closed).await?.next),
+            closed => closed?.closed_at.ok_or(Error::UNKNOWN),
+        }
     }
 
     /// Drops the records numbered below `before`.
     pub async fn trim(&self, before: Seq) -> Result<Info, Error> {
-        self.describe(Op::Trim { before }).await
+        match self.describe(Op::Trim { before }).await {
+            Err(Error::UNKNOWN) => self.look_for(|info| info.first >= before).await,
+            trimmed => trimmed,
+        }
     }
 
-    /// Deletes the stream. It is no error if there is none, as after an attempt that got through.
+    /// Deletes the stream. It is no error if there is none.
     pub async fn delete(&self) -> Result<(), Error> {
         match self.call(Op::Delete).await {
             Ok(_) | Err(Error::Refused(Refusal::NotFound)) => Ok(()),
+            Err(Error::UNKNOWN) => match self.info().await {
+                Err(Error::Refused(Refusal::NotFound | Refusal::Gone)) => Ok(()),
+                _ => Err(Error::UNKNOWN),
+            },
             Err(error) => Err(error),
         }
     }
@@ -100,6 +109,11 @@ impl Stream {
     /// Reads from `from` on and waits for more, until the stream is closed or an error ends it.
     pub fn tail(&self, from: Start) -> BoxStream<'static, Result<Chunk, Error>> {
         self.client.tail([(self.name.clone(), from)]).map(|(_, chunk)| chunk).boxed()
+    }
+
+    /// Ends the doubt about a change that cannot be sent again, if its effect shows.
+    async fn look_for(&self, effect: impl FnOnce(&Info) -> bool) -> Result<Info, Error> {
+        self.info().await.ok().filter(effect).ok_or(Error::UNKNOWN)
     }
 
     async fn describe(&self, op: Op) -> Result<Info, Error> {

@@ -211,7 +211,6 @@ pub async fn remove(Remove { names, force, format, connection }: Remove) -> anyh
     let ask = async |names: &[StreamName], op: Op| -> Vec<Result<Answer, Error>> {
         client.batch(names.iter().map(|name| Item { name: name.clone(), op: op.clone() })).await
     };
-    // A delete cannot tell a wrong name from its own first attempt, whose answer was lost.
     if !force {
         for (name, found) in names.iter().zip(ask(&names, Op::Inspect).await) {
             found.about(name)?;
