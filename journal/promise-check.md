@@ -1,18 +1,30 @@
 # Holding the server to its documents
 
 The other checks were written with the server in view. `scripts/promise-check/run` was written from the
-README, `docs/` and the protocol alone, in Python's standard library. It takes about four and a half
-minutes, and exits with 1 if anything is broken, as it did in five of the runs below.
+README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
+OpenSSL for signatures. It takes five and a half minutes after the build, and exits with 1 if anything is
+broken, **as it does now: findings 5 to 9 are open**. `--only` picks a stage, and `--judge` judges a saved record again.
 
-Four nodes, each behind proxies of its own, take about 450 appends and 200 reads a second, with 108
-tails (SSE, long-poll, `/v1/tail`). The store takes 30-150 ms and fails 1% of PUTs. The node with the most
-busy streams is killed, paused, cut from the database, the store and its peers, terminated, and woken with
-only the store in reach. Then one is killed and another paused, the steward is killed, the database and
-the store are cut from all, and all are killed. A fault is held for 13 s, so that mending it cannot be
-what keeps P4. A cut holds its bytes, and delivers them late.
+Three stages run at once. In both clusters each of four nodes is behind proxies of its own, and the store
+takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
 
-Each of the 31 checks runs twice: on the record, and on a copy doctored to break it (`forgeries.py`).
-One with no cases, or that misses its forgery, fails. In run 3 all 31 forgeries were caught.
+- **Outages.** About 450 appends and 200 reads a second, and 108 tails (SSE, long-poll, `/v1/tail`). The node with
+  the most busy streams is killed, paused, cut from the database, the store and its peers, terminated, and woken
+  with only the store in reach. Then one is killed and another paused, the steward is killed, the database and
+  the store are cut from all, all are killed, one is drained, and streams are pinned to one. A fault is held for
+  13 s, so that mending it cannot be what keeps P4. This is the stage that is held to the promised times.
+- **Churn.** A cluster with tokens, behind PgBouncer, that grows from one node and splits its shards. In four
+  minutes it meets about 55 short faults, among them one-way cuts and kills in the middle of a drain, a recovery or
+  an answer, while shards are pinned at random: over 2,000 changes of owner. Clients use every feature meanwhile.
+  In 360 *families* of three names they race to create, fork, append, close, trim, delete, read and list, and
+  each family's history must have one order in which a model of the documents gives every answer.
+- **Drills.** Single nodes on SQLite and a directory, for what needs a special set-up or would ruin a cluster.
+
+Each of the 106 checks says how many cases it judged, and runs twice: on the record, and on a copy doctored to
+break it (`forgeries.py`). One with no cases, or that misses its forgery, fails. A drill compares answers with
+those written beside them, so its forgery shows little; where it could pass for the wrong reason it has a control.
+When one acknowledged change in a real family was relabelled as refused, the model noticed 100 of 100 deletes, 96
+of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted before anyone looks leaves no trace.
 
 ## Runs
 
@@ -25,16 +37,29 @@ One with no cases, or that misses its forgery, fails. In run 3 all 31 forgeries 
 | 5 | `ce410e1` | 13-24 | **Nothing** |
 | 6 | `5fcf550` | 2-4 | 3 of 97 scripted claims, by the check's own mistake |
 | 7 | `410b359`, built just before it was committed | 6-10 | **Nothing**, with 120 scripted claims |
+| 8 | `7027d35` | | **Nothing** |
+| 9 | `612ddbf`, each stage alone, and a minute of churn | 17-38 | Findings 7 and 8 |
+| 10 | `5e771e3` | 54-67 | Findings 7 and 8, and batches out of order in 2 families |
+| 11 | `4cff1a4`, without the outages | | Findings 5 to 8 |
+| 12 | `fed3dab` | 38-52 | Findings 5, 7, 8 and 9 |
+| 13 | `2143679` | 19-28 | Findings 5 to 9 |
+| 14 | `bd18d8e` | 17-26 | Findings 5 to 9 |
+| 15 | `e71b30e` | 21-25 | Findings 5 to 9 |
 
-Run 2 added the reads of still streams, and run 3 the steward's death. No
-bound was changed. Runs 1 and 2 also reported a mistake of the check's own: it created its TTL streams
-just as the first node was killed, so some never existed. Run 2 recorded that; for run 1's single 404 it
-is inferred. An earlier start formed no cluster, and the proxies' way of telling nodes apart was replaced.
+Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
+the orders. No bound or workload of that stage was ever loosened.
 
-In run 6 the check still expected a 501 for a fork, and got the 201 that is now documented. That fork
-kept its deleted source's name, as the protocol requires, so two claims that reuse the name got 410. For
-run 7 the claim was replaced by 24 about forks, on streams of their own; no other claim changed. All 31
-checks held and caught their forgeries, and appends waited at most 2.89 s.
+**The check's own mistakes.** In runs 1 and 2 it created its TTL streams just as the first node was killed, so
+some never existed. Run 2 recorded that; for run 1's single 404 it is inferred. An earlier start formed no cluster,
+and the proxies' way of telling nodes apart was replaced. In run 6 it still expected a 501 for a fork, and that fork
+kept a name that two other claims reused; for run 7 the claim was replaced by 24 about forks. In runs 9 to 14 it
+sent a malformed `after`, left out a flag, flipped a bit in a table that a merge had replaced, took a long-poll's
+204 at a SIGTERM for an error, forged a read by reversing one record, and misread a metric's labels.
+
+**Where the model was widened**, in runs 9 to 14. The documents are silent on the first three, which harm nothing. A
+producer's first try may be answered as a duplicate. The answer to a trim, or to a create that finds its stream,
+may describe a later moment within the request. The "12% of `--memory`" after which appends get 429 is taken as an
+upper bound: it was 6.0% of 128 MiB and 10.9% of 1 GiB. The fourth is the exception that `docs/batch.md` gained.
 
 ## Findings
 
@@ -57,38 +82,105 @@ the hang against the others. Finding 3 was fixed for HEAD in `ce410e1`. Finding 
 and 5, though nothing was changed for it, and the documents now promise only reads that need nothing
 from the store. The check itself was unchanged from run 3 to run 6.
 
+These are open:
+
+5. **An item of a batch can destroy what a later item has stored, and been acknowledged for.** A `delete` of an
+   absent stream and then an `append` with `create` were answered `deleted` and `appended`, and the next read found no
+   stream. A `trim` does the same to the records of a later `create`. The owner had refused the first item and
+   stored the second, its answers were lost, and the first was sent again. `docs/batch.md` has since allowed a
+   refused item to be done late. But "delete if it is there, then write anew" is an ordinary batch, and without the
+   fault its records would be there, so the check holds this against P1: 8 of 5,905 stored items in run 15.
+6. **Items are answered out of order beyond that exception**: 3 of 6,100 streams and one family in run 15. A `create` that had
+   found its stream is sent again, and gets `exists` because a later item has closed it. An append without a producer
+   gets `not_found` because of a later `delete`.
+7. **A node on SQLite that is killed, and starts again with its clock set back, serves nothing.** With the clock a
+   day behind, the dead epoch is not sealed, and every request gets 503 after 10 s. Nodes may "have any clock". After a
+   SIGTERM the same start works. A PostgreSQL whose clock goes back was not tried.
+8. **Slow headers are dropped after 180 s**, not "within 135 s", if they begin a connection. The same goes for the
+   admin port, and for half an HTTP/2 preface. After a first request it is 135 s.
+9. **`a request to the store keeps failing` is no longer logged** since run 12. The lines
+   now begin `a write to` and `a read from`.
+
 ## Each promise
 
-The counts are run 3's, and what holds there held wherever it was checked in runs 1 and 2, unless said.
+The counts are the cases of run 15, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
+
+### [The promises](../docs/promises.md), and the README
 
 | Promise | How it is checked | Found |
 |---|---|---|
-| P1 | Each acknowledgement against a replay after all nodes were killed | Holds, 94,053 |
-| P2 | Each read and delivery against that replay, which all nodes give alike; nothing invented; no gap or repeat in a tail; a later append has a later number | Holds, 289,092 |
-| P3, reads | Each GET and HEAD reaches all that was acknowledged before it was sent, also on a node that wakes | Holds, 37,842 |
-| P3, tails | From each acknowledgement to each tail, unless the tail's node or the owner that acknowledged is failing | Finding 2; else at most 0.84 s |
-| P4, one owner | No number is given twice; stream epochs never fall along a stream; of four rivals with one `Freshet-If-Next`, at most one wins | Holds, 80,536 and 9,663 |
-| P4, 10 s | From each append to the next success on that stream and healthy node, which always answers | Holds, at most 3.15 s |
-| P5 | Pipelined, doubled and repeated appends are stored once and in order; no read falls short of an earlier one | Holds, 13,037 duplicates |
-| Duplicates' numbers | The original's for the latest 32, and none beyond, also after the faults | Holds, 6,743 |
-| `Freshet-Outcome` | Each 503 has it and `Retry-After`; what was only refused is never stored; no other status appears | Holds, 5,240 with the 409s and 412s |
-| Batches | One stream's items keep their order under faults; an append is whole; each item fails alone; a malformed one stops all | Holds, 13,227 |
-| Timestamps | Never go back, and are the same for every reader | Holds |
-| Expiry | Reads and tails renew a TTL, also across failovers; HEAD does not; an expired stream stays so | Holds, 5,495 renewals |
-| Trim, delete, close, `Stream-Seq`, producer epochs | Set before the faults, and asked after | Holds |
-| `last`, `since`, `Freshet-Create`, caching, SSE's encodings, the 15 s long-poll, limits of names, records and numbers | A scripted exchange each, without faults | Holds |
-| Forks | They inherit and diverge, and outlive a trim and deletion of their source, which answers 410; asked again after the faults | Holds in run 7 |
-| A node dies or pauses | Waits within 3 s or 5 s; producers and tails carry on; the log lines | Holds, 1.38 s and 2.72 s |
-| A node is cut off | Its shards move, and it rejoins; the `cause`; without the database it relays and `/ready` fails | Holds |
-| SIGTERM | `/ready` turns 503; nobody is sealed; SSE and long-polls end without an error | Holds |
-| The database is down | Appends and reads go on; nobody is sealed | Finding 1; they do go on |
-| The store is down | Appends get 503 within 11 s; reads go on | Findings 3 and 4; appends hold |
-| The database is empty | A node refuses to start, and `freshet verify` passes afterwards | Holds |
+| P1 | O, C: each acknowledgement against a replay after all nodes were killed | Holds, 143,579; but see finding 5 |
+| P2 | O, C: each read and delivery against that replay, which all nodes give alike; nothing invented; no gap or repeat in a tail; a later append has a later number | Holds, 448,043 |
+| P2, the past | C: reads from any offset or time, while merges move the records | Holds, 1,652 |
+| P3, reads | O, C: each GET and HEAD reaches all that was acknowledged before it was sent, also on a node that wakes | Holds, 57,300 |
+| P3, tails | O: from each acknowledgement to each tail, unless the tail's node or the owner is failing | Finding 2; now holds, 432,272, at most 0.59 s |
+| P4, one owner | O, C: no number is given twice; stream epochs never fall along a stream; of four rivals with one `Freshet-If-Next`, at most one wins | Holds, 123,164 and 15,154 |
+| P4, 10 s | O: from each append to the next success on that stream and healthy node, which always answers | Holds, 31,893, at most 2.89 s |
+| P5 | O, C: pipelined, doubled and repeated appends are stored once and in order; no read falls short of an earlier one | Holds, 33,238 and 57,296 |
+| Records stay until deleted, trimmed or expired | C: the families; and a name is deleted and made again while a change to it is unanswered | Holds in 360 families with 57,503 operations, but for finding 6 in one; and for 617 names |
+| `refused` has no effect; a 503 or 429 says which it is | O, C, D: what was only refused is never seen; no other status appears | Holds, 6,673, and in the families |
+| Timestamps never go back | O, C: and are the same for every reader. D: with the clock a day behind | Holds, 196,364 |
+| Any clock | D: what has expired or been trimmed stays so; a dead node is replaced | The first holds; **finding 7** |
+| A node dies or pauses | O: waits within 3 s or 5 s; producers and tails carry on; plain appends in flight succeed; the log lines | Holds, 5,826, 5,112 and 14 |
+| A node is cut off | O: its shards move, and it rejoins; the `cause`; without the database it relays and `/ready` fails | Holds, 585 |
+| The database is down | O: appends and reads go on; nobody is sealed. D: 429 by 12% of `--memory` | Finding 1; now holds, 7,303 and 229 |
+| The store is down | O: appends get 503 within 11 s; reads from memory go on; the log line | Findings 3 and 4; now holds, 582, but for **finding 9** |
+| The database is empty or old | O, D: a node refuses to start; nothing is deleted; the latest state works | Holds, 6 |
+| PgBouncer | C runs behind it | Holds |
+| A store that overwrites is refused | D: a proxy hides `If-None-Match` | Holds |
+| A log has lost a batch | D: lost, damaged or cut short; 500, `verify`, `resume`, and the reuse of numbers | Holds, 21 |
+| Changed bytes are never served | D: twelve harms to runs and stream objects; each stream is whole or a 500 names the object; so does `verify`; restoring it mends all | Holds, 311 |
+| Overload | D: 400 large appends at once; 429 with `Retry-After`; none of those is stored; no seal | Holds, 794 |
+| Deleted data leaves within `--reclaim-within` | D: random records are sought in the bucket after a delete, trim, expiry, retention or last fork, and a kill | Holds, 21 |
+| `freshet verify` | O, C: it passes after the faults | Holds |
+| The README's five minutes | D: with a `kill -9` under the tail | Holds, 13 |
 
-**Not checked:** tokens; listing; retention; forks made during a fault, their sub-offsets and expiry, and
-a source's name coming free; 429 and the limits of memory, headers and time; old backups; lost or damaged objects and
-`/resume`; a store that overwrites; reclaiming space; wrong clocks; one-way cuts; PgBouncer; HTTP/2; CORS;
-`/v1/map`; the counts in `/stats`; the Rust client and stock clients; trims and deletes during a fault.
-The forgeries show that the checks can fail, not that this load would provoke every bug.
+### [The protocol](../docs/protocol.md) and [batch calls](../docs/batch.md)
 
-The check was run once more at `7027d35`, after the last fix to the server: all 31 checks hold.
+| Promise | How it is checked | Found |
+|---|---|---|
+| Duplicates' numbers | O, C: the original's for the latest 32, and none beyond | Holds, 10,427 |
+| Close, trim, delete, `Stream-Seq`, producer epochs, `Freshet-Create`, and their statuses | C: the families, over HTTP/1.1, HTTP/2 and batches. O: set before the faults, and asked after | Holds |
+| A fork has what its source had, and keeps it; a deleted source answers 410 | C: the families; a record has one number, time and predecessor in every fork and tail; forks outlive their sources' expiry and retention | Holds, 26,729 and 3,027 |
+| A source's name comes free in "moments" | C: taken as 10 s, in calm | Holds, 360 |
+| Sub-offsets, inherited settings, 64 ancestors, 10,000 forks | D | Holds, 82 and 4 |
+| Retention | C: no read misses a record early; none gets it, nor does a fork, a sixteenth late | Holds, 2,568 and 5,918 |
+| Expiry | O: reads and tails renew a TTL across failovers, and HEAD does not. C: never early, and for good | Holds, 6,065, 8,574 and 3,072 |
+| Listing | C: each page from another node; in order, once each, all that exists throughout, nothing deleted or not durable; no page fails. D: bytes, `+`, `limit` | Holds, 220 listings and 455 pages |
+| `EventSource` resumes | C: responses are cut off at any event, and asked again of any node; a new stream refuses an old ID | Holds, 249 |
+| Numbered records; compression, `Vary` and weak tags | C: in the reads. D | Holds, 18 and 40 |
+| `last`, `since`, caching, SSE's encodings and ends, the 15 s long-poll, a batch tail's lines | Scripts in O, and D | Holds |
+| Limits of names, records, numbers, bodies, headers, batches, seats and time; 415 | Scripts in O, and D | Holds, but for **finding 8** |
+| A batch's appends keep their order, and each is whole; an item fails alone; a malformed one stops all | O, C | Holds, 20,307 |
+| A batch's other changes keep their order | C: four changes to a new stream, against the model | **Findings 5 and 6** |
+| SIGTERM | O: `/ready` turns 503; nobody is sealed; SSE and long-polls end without an error | Holds |
+
+### [Security](../docs/security.md), [the command line](../docs/cli.md) and [operating](../docs/operating.md)
+
+| Promise | How it is checked | Found |
+|---|---|---|
+| 401 without a valid token | C: 14 kinds of bad token, on 20 kinds of request to both ports; nothing is told | Holds, 3,980 |
+| 403 beyond its scope, and service within it | C: six scopes for each right, from `freshet token` and from OpenSSL, against the table; forks' sources; each item of a batch; listings; `/v1/map` | Holds, 5,979 and 1,298 |
+| What is forbidden has no effect | C: the streams are whole and open afterwards, and have none of its records | Holds, 7,360 |
+| Path tricks; `access_token` only reads; `private` | C, D | Holds, 2,633 and 315 |
+| A tail ends with its token | C: no record that was sent later arrives; it ends within 1 s. D: also for a reader that lags | Holds, 187 and 283 |
+| A retired key | C: 401 within 2 s, and no record after 6 s, unless the node is paused | Holds, 178 |
+| Loopback only; a broken file of keys; secrets; origins; TLS and its renewal | D; and no token is in C's logs | Holds, 39, 9 and 7 |
+| `append` and `tail` through failures, and so the Rust client's producer and tail | C: 2,000 lines, once each and in order; a writer that fails says how many are stored | Holds, 175 pipes, of which 101 failed, most of them by design |
+| Records, flags and exit codes | D | Holds, 33 |
+| `drain`, `weigh`, `move`, `unpin` | O: done on return; pins last, and end with a drain; P3 and P4 with no excuse. C: at random | Holds |
+| Metrics' names, JSON logs, the cap on PUTs, none when idle | D | Holds, 29 |
+
+### Not checked
+
+- **They need what the check does not have:** real S3 and its policies, a standby database, Docker and Kubernetes, a
+  browser for the console and the chat, XXH3 for `/v1/map`'s hashes, raw HTTP/2 for its limits and reset floods, and
+  the peer protocol for a peer without the secret.
+- **They have checks of their own, which are not independent:** stock clients (`scripts/conformance`), the Rust
+  client's calls that the command line does not make, the stored formats, and all figures.
+- **They were left out:** the bounds on memory and on responses that are not taken; turns under overload; `--weight 0`;
+  `--tls-ports` and TLS between two nodes; the sweep of a crashed merge's copy; the counts in `/stats`; OpenAPI's
+  contents; clocks that differ within a cluster; damage and overload in a cluster; times under churn.
+
+The forgeries show that the checks can fail, not that this load would provoke every bug. `d7a51e1` fixed a listing that
+failed on a source that had just expired, which runs 9 to 13 had missed because they listed no such stream.
