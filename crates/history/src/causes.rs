@@ -28,12 +28,12 @@ pub fn check_trims(
     appends: &Appends,
 ) -> Result<(), Breach> {
     let asked = Trims::new(operations);
-    let retention = operations.iter().filter_map(|op| op.retention()).min();
+    let ageing: Vec<_> = operations.iter().copied().filter(|op| op.retention().is_some()).collect();
     for life in lives {
         let mut unasked = life.sightings.iter().filter_map(|&Sighting { op, view, .. }| {
             Some((view.first.filter(|&first| first > 0 && !asked.explain(first, op.end))?, op))
         });
-        match retention {
+        match shortest_retention(life, &ageing) {
             Some(retention) => check_ages(unasked, retention, &sendings(life, appends)?)?,
             None if let Some((first, op)) = unasked.next() => {
                 return Err(Promise::P1.broken(format!("nothing trimmed up to {first}"), &[op]));
@@ -42,6 +42,15 @@ pub fn check_trims(
         }
     }
     Ok(())
+}
+
+/// That of its creation, or else the shortest among the requests that may have been its creation.
+fn shortest_retention(life: &Life, ageing: &[&Operation]) -> Option<Retention> {
+    if let Some(made) = life.creation() {
+        return made.retention();
+    }
+    let in_time = ageing.iter().filter(|op| op.start <= life.extent.born_by());
+    in_time.filter_map(|op| op.retention()).min()
 }
 
 /// A record ages from when its owner takes it in. That may be long before it is durable and can be
@@ -66,6 +75,10 @@ fn check_ages<'a>(
 fn sendings<'a>(life: &Life<'a>, appends: &Appends<'a>) -> Result<Later<&'a Operation>, Breach> {
     let mut sendings = Vec::new();
     for seen in &life.sightings {
+        if seen.op.created().is_some() {
+            // What a fork inherits is as old as the fork.
+            sendings.extend(seen.view.first.map(|first| (seen.op.start, first, seen.op)));
+        }
         for Claim { append, at, .. } in appends.claims(seen.op)? {
             let sent = appends.sent[append].op;
             sendings.extend(at.map(|at| (sent.start, at, sent)));

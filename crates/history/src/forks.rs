@@ -124,8 +124,7 @@ impl<'a> Vacancies<'a> {
 
     /// For as long as a fork lives, its source keeps its name.
     pub fn check(&self, life: &Life) -> Result<(), Breach> {
-        let mut operations = life.sightings.iter().map(|seen| seen.op);
-        let Some(made) = operations.find(|op| op.created().is_some()) else { return Ok(()) };
+        let Some(made) = life.creation() else { return Ok(()) };
         let vacancy = made.source().and_then(|source| self.0.get(source)?.lowest(made.end));
         match vacancy.filter(|&(by, _)| by < life.extent.alive_at()) {
             Some((_, vacancy)) => Err(Promise::P1

@@ -17,6 +17,13 @@ pub struct Life<'a> {
     pub extent: Extent<'a>,
 }
 
+impl<'a> Life<'a> {
+    /// The request that was told it had created the stream.
+    pub fn creation(&self) -> Option<&'a Operation> {
+        self.sightings.iter().map(|seen| seen.op).find(|op| op.created().is_some())
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Extent<'a> {
     /// The stream's ID, and who showed it. Lives without one may be the same as any other.

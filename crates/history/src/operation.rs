@@ -41,6 +41,7 @@ pub enum Request {
         marks: Vec<Mark>,
         closed: bool,
         expiry: Expiry,
+        /// Even if it has that from its source.
         retention: Option<Retention>,
     },
     /// What a fork has shown of this stream. The checker writes these, and no client does.

@@ -1,7 +1,7 @@
 //! A fork holds what its source held, up to the fork point, and keeps that source in place.
 
 use freshet_history::Promise::*;
-use freshet_history::{Expiry, Mark, Reply, Request, View};
+use freshet_history::{Expiry, Mark, Reply, Request, Retention, View};
 
 use crate::script::*;
 
@@ -43,6 +43,26 @@ fn a_fork_is_made_where_it_was_asked_for_or_at_the_tail() {
     source().on("f", fork("s", None), born(5, 3)).passes();
     source().on("f", fork("s", None), born(5, 2)).breaks(P3, "acknowledged record was missing");
     source().on("f", fork("s", Some(1)), born(5, 2)).breaks(P2, "another point");
+}
+
+#[test]
+fn a_fork_keeps_what_it_inherits_for_the_whole_of_its_retention() {
+    let trimmed_by = |retention| {
+        let (marks, expiry, retention) = (Vec::new(), Expiry::Never, Some(Retention(retention)));
+        let ageing = Request::Fork {
+            source: "s".into(),
+            point: None,
+            marks,
+            closed: false,
+            expiry,
+            retention,
+        };
+        let begins_at = |first| View { id: Some(5), first: Some(first), ..tail(3) };
+        let script = source().on("f", ageing, Reply::Created(begins_at(0)));
+        script.on("f", Request::Inspect, Reply::Found(begins_at(3)))
+    };
+    trimmed_by(1).passes();
+    trimmed_by(40).breaks(P1, "record 0 was trimmed before its time");
 }
 
 #[test]

@@ -139,6 +139,23 @@ fn a_record_is_kept_for_its_retention() {
 }
 
 #[test]
+fn a_retention_excuses_nothing_in_another_stream_of_its_name() {
+    let (expiry, retention) = (Expiry::Never, Some(Retention(1)));
+    let brief = Request::Create { marks: Vec::new(), closed: false, expiry, retention };
+    let born = |id| Reply::Created(View { id: Some(id), ..tail(0) });
+    let trimmed = |id| Reply::Found(View { id: Some(id), first: Some(1), ..tail(1) });
+    let script = Script::default().then(brief.clone(), born(1)).then(append(&[7]), ack(0..1));
+    let script = script.then(Inspect, trimmed(1)).then(Delete, Reply::Deleted);
+    script.clone().passes();
+    let script = script.then(create(expiry), born(2)).then(append(&[8]), ack(0..1));
+    script.then(Inspect, trimmed(2)).breaks(P1, "nothing trimmed");
+
+    let unanswered = Script::default().then(create(expiry), Reply::Unknown);
+    let script = unanswered.then(append(&[7]), ack(0..1)).then(Inspect, trimmed(1));
+    script.then(brief, Reply::Unknown).breaks(P1, "nothing trimmed");
+}
+
+#[test]
 fn a_stream_expires_no_sooner_than_it_was_told() {
     let used = |expiry| {
         let script = Script::default().then(create(expiry), Reply::Created(tail(0)));

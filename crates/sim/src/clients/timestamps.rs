@@ -2,8 +2,9 @@
 //! begins that did not ask for a number.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use freshet_core::stream::{Chunk, Start};
+use freshet_core::stream::{Chunk, Info, Start};
 use freshet_core::{Seq, StreamId, Timestamp};
 
 /// Of the first record of each span that any client has read.
@@ -24,10 +25,19 @@ impl Timestamps {
         assert!(is_right, "a read of {} from {from:?} began at {start}", info.id);
     }
 
-    pub fn check_spans(&mut self, chunk: &Chunk) {
+    /// The last record that the stream has lost, if its retention was not over by `latest`.
+    pub fn trimmed_young(&self, info: &Info, latest: Timestamp) -> Option<Seq> {
+        let kept = Duration::from_secs(info.settings.retention?.as_secs());
+        let mut trimmed = self.0.range((info.id, Seq(0))..(info.id, info.first));
+        trimmed.next_back().filter(|&(_, &at)| latest < at + kept).map(|(&(_, seq), _)| seq)
+    }
+
+    /// No node's clock has passed `latest`.
+    pub fn check_spans(&mut self, chunk: &Chunk, latest: Timestamp) {
         let (id, mut reached) = (chunk.info.id, chunk.start);
         for span in &chunk.spans {
             assert_eq!(span.first, reached, "a chunk of stream {id} has a gap");
+            assert!(span.timestamp <= latest, "record {} of {id} is from the future", span.first);
             reached = span.end();
             let key = (id, span.first);
             let neighbour = |(&(of, _), &at): (&(StreamId, Seq), &_)| (of == id).then_some(at);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, Expiry, Info, Op, Outcome, Refusal, Retention, Start};
-use freshet_core::{Seq, StreamName};
+use freshet_core::stream::{Answer, Chunk, Expiry, Info, Op, Outcome, Refusal, Retention, Start};
+use freshet_core::{Seq, StreamName, Timestamp};
 use freshet_history::{self as history, Micros, Operation, Reply, Request, View};
 
 use super::records::{mark_of, marks_of};
@@ -46,6 +46,9 @@ impl Transcript {
 
     /// Gives a noted operation its outcome, which has arrived just now.
     pub fn settle(&mut self, place: usize, outcome: &Outcome) {
+        if let Ok(Answer::Found(info) | Answer::Read(Chunk { info, .. })) = outcome {
+            self.check_retention(&self.operations[place].stream, info);
+        }
         let reply = self.reply(outcome);
         let operation = &mut self.operations[place];
         let is_about_a_source = matches!(operation.request, Request::Fork { .. })
@@ -54,6 +57,18 @@ impl Transcript {
         let reply = if is_about_a_source { Reply::Rejected } else { reply };
         (operation.end, operation.reply) = (micros(executor::now()), reply);
         tracing::debug!(target: "client", "{operation:?}");
+    }
+
+    /// A history can count a record's age only from its sending. Its timestamp may be seconds later.
+    fn check_retention(&self, name: &str, info: &Info) {
+        let Some(young) = self.timestamps.trimmed_young(info, self.fastest_clock()) else { return };
+        let trim = Request::Trim { before: info.first.0 };
+        let is_asked = self.operations.iter().any(|op| op.request == trim && *op.stream == *name);
+        assert!(is_asked, "record {young} of {name} was trimmed too soon after its timestamp");
+    }
+
+    fn fastest_clock(&self) -> Timestamp {
+        Machine::ORIGIN + self.skew + executor::now()
     }
 
     /// Takes back the answers since `since` that wrote nothing to the log, and so rested on the
@@ -156,7 +171,7 @@ impl Transcript {
                 }
             }
             Ok(Answer::Read(chunk)) => {
-                self.timestamps.check_spans(chunk);
+                self.timestamps.check_spans(chunk, self.fastest_clock());
                 let marks = chunk.bodies().map(mark_of).collect();
                 Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
             }
