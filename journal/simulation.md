@@ -18,8 +18,9 @@ was deleted before anybody read it is checked only against its neighbours in tim
 ## Bugs
 
 Any change to the node sends a seed another way, so `regressions.rs` keeps each bug as the
-conditions that bring it out. The last column is how many of those seeds fail without the fix. It
-drifts: one that failed 4 of 100 later failed none, so it and the next thinnest now have 400 seeds.
+conditions that bring it out. The last column is how many of those seeds failed without the fix. It
+drifts: one that failed 4 of 100 later failed none, so it and the next thinnest now have 400 seeds,
+and the others were [counted again](#counted-again).
 
 | What broke | Seen as | Fix | |
 |---|---|---|---|
@@ -38,6 +39,26 @@ drifts: one that failed 4 of 100 later failed none, so it and the next thinnest 
 | A link had one queue, and a tail's update sat behind read answers of 110 and 183 KB. | a tail waited 2.4 s, 1 of 100,000 | Large answers go in slices of 16 KiB, and all else passes between. Slices alone made it worse, since a tail's own read then came last: that goes first, cut to what the link carries in 100 ms. No regression fails without that cut. | 9 of 400 |
 | A restore undid a command that the steward was waiting to read. It waited for ever, and no shard was placed. | no service and no error, 2 of 8,000 restores | A log that is shorter than a node has heard it to be stops the node. | 24 of 300 |
 | A node that ran on through a restore saved a snapshot in which a sealed node was live. Nobody could seal that node, or would recover it. | the same, 1 confirmed and 1 likely of 8,000 restores | The map's live nodes are checked against the ledger. | a test in `crates/node` |
+
+### Counted again
+
+After `2616401`, each fix was taken out in turn, and its regression run in a dev build on one core.
+
+| Regression | Taken out | Seeds that fail | Time |
+|---|---|---|---|
+| sealed while it joins | asking whether the epoch is unfinished | 7 of 200 | 13 s |
+| cannot hear the database | the silence after a failed beat | 15 of 100 | 11 s |
+| runs that are swept | waiting for the commit in flight | 28 of 100 | 14 s |
+| readers that fill the budget | giving the share back | 61 of 100 | 17 s |
+| a lost listing | the second line of attempts | 81 of 100 | 1 s |
+| a log that grows back | the marks' fingerprints, and the check at adoption | 5 of 900 | 50 s |
+| a forgotten join | the look at the map's member | 7 of 100 | 4 s |
+| an overloaded node | the reserve | 44 of 100 | 17 s |
+| a command that a restore has undone | stopping at a log shorter than was heard | 23 of 300 | 4 s |
+
+The log that grows back is the thinnest, so each half of its fix has a test in
+`crates/node/tests/cluster/marks.rs` that fails without it. With the reserve open to all, only 1 of the
+overloaded node's 100 seeds fails, but so do 4 of the 400 for a tail that is behind.
 
 ## It bites
 
@@ -87,13 +108,18 @@ Each was checked by someone who had not written it, against the five promises.
 | `003667b`: each phase is measured within its own bounds | Right. It moves reported figures only; breaches are still found over the whole run. |
 | `1af0bd1`: the last read-back avoids silent nodes | Right. It still reads every stream, and a node that exits still fails the run. |
 | `262d214`: the bucket is verified after each run | Only stricter. |
+| `0afed41`: a record ages from its sending, not from the last answer that lacked it | The first check asked more than was promised, but the second asked less. [It now uses the timestamp too](#retention-and-pins). |
 
 ## Open
 
-These need conditions far harsher than a seed usually draws. None gave a wrong answer.
+These need conditions far harsher than a seed usually draws. None was seen to give a wrong answer.
 
 - **Turns go to streams, not to clients.** On a lone node of 256 KiB with about 90 clients, one
   client of a busy stream was refused for 10 s while others of that stream were served (2 of 1,000).
+- **More load than a node of 256 KiB can carry.** The regression for an overloaded node has 8 clients
+  and 40 streams. With 12 clients, 3 of 100 seeds fail, and with 16 and a storm of 3 s, 43 do; with 8
+  clients and 80 streams, 28. The first failure of each is a stream that was not served, or not read
+  back, in time. The cause has not been traced.
 - **Reads that ask more than a link carries.** With six clients in place of four in the regression
   for large reads, on a link of about 50 KB/s, the read-back takes over 10 s in 2 of 100 seeds.
   Smaller chunks did not help. Most likely the queue of large answers, which is bounded in bytes and
@@ -130,3 +156,25 @@ server counts from the timestamp, which it gives before the record is durable. S
 up some of the retention, and could use all. Timestamps are part of the logged bytes and cannot wait for the
 upload, so the check now counts from the sending, and [the protocol page](../docs/protocol.md#retention)
 says what "stored" had left open. Nothing checks that a pinned shard stays put: `crates/core` tests that.
+
+**A second look.** The first check was wrong. Before the change the page already said "stored" of a record's
+timestamp, under `?since=`, and P1 is about faults, not about a trim that the stream's creator asked for. But
+what it saw is real. Written anew, it fails seed 585 of the first 1,000: an append to a stream with a retention
+of 17 s was sent at 15.9 s, acknowledged at 24.5 s and gone by 35.6 s. **A retention must be longer than the
+outages of the store that its records are to outlast.**
+
+The second check was too lenient in three ways, which are now closed:
+
+- The promise counts from the timestamp, which may be seconds after the sending. The simulation now holds
+  each record that a client has read to its timestamp, and no timestamp may be ahead of every clock.
+- A fork could drop what it had inherited at any time. That is now as old as the request that made the fork.
+- One stream's retention excused trims in every stream of its name. Now its creation decides, if that is known.
+
+| A server that | Seeds of 1,000 that failed | And now |
+|---|---|---|
+| trims 5 ms early | 0 | 1 |
+| trims 50 ms early | 43 | 48 |
+| keeps a fork's first cohort for 1 s | 50 | 64 |
+
+The real one passes seeds 0 to 9,999. The checks of closings and of asked trims, which moved to `causes.rs`,
+mean what they did at `612ddbf`. Nothing here checks that a fork's records go in time.

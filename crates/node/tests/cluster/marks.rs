@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use freshet_core::cluster::Plan;
+use freshet_core::LogPosition;
+use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
@@ -36,6 +37,23 @@ async fn a_database_that_has_forgotten_a_join_is_refused() {
     rig.config.weight = 0;
     drop((rig.try_start().await.unwrap(), first));
     assert!(is_refused(&rig, backup).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_has_forgotten_a_join_is_refused_though_its_log_has_grown_back() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await;
+    let backup = rig.database.backup();
+    rig.config.weight = 0;
+    drop((rig.try_start().await.unwrap(), first));
+    let end = async || rig.database.ledger(&Wanted::Epochs).await.unwrap().end;
+    let lost = end().await;
+
+    rig.database.restore(backup);
+    while end().await < lost {
+        rig.database.propose(LogPosition(0), Command::Order(Vec::new()).to_bytes()).await.unwrap();
+    }
+    assert!(rig.try_start().await.err().is_some_and(is_behind));
 }
 
 #[tokio::test(start_paused = true)]
