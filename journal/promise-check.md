@@ -45,6 +45,8 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 13 | `2143679` | 19-28 | Findings 5 to 9 |
 | 14 | `bd18d8e` | 17-26 | Findings 5 to 9 |
 | 15 | `e71b30e` | 21-25 | Findings 5 to 9 |
+| 16 | `e19f069`, without the outages, whose port was taken | | Findings 5 to 8 |
+| 17 | `e19f069` | 10-15 | Findings 5 to 9; the other 101 checks hold |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.

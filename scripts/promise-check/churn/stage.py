@@ -33,7 +33,7 @@ FLAGS = "--checkpoint-every 2s --reclaim-within 15s --sweep-every 10s".split()
 async def observe(out):
     key = await Key(out / "key.pem", out / "keys.json").make()
     os.environ["FRESHET_TOKEN"] = await key.token(read="*", write="*", admin=True)
-    cluster, recorder, steady = Cluster(out, 15_000, [*FLAGS, "--auth-keys", key.key_set]), Recorder(out / "run.jsonl"), None
+    cluster, recorder, steady = Cluster(out, 7000, [*FLAGS, "--auth-keys", key.key_set]), Recorder(out / "run.jsonl"), None
     try:
         await cluster.up("--pgbouncer", nodes=[0])
         upheaval = Upheaval(cluster, recorder)

@@ -10,7 +10,7 @@ from rig.command import BINARIES, freshet
 from rig.script import BYTES, CREATE, Script
 from rig.wire import call, offset, until
 
-ports = free_ports(20_000)
+ports = free_ports(8000)
 started = []
 
 

@@ -30,7 +30,7 @@ async def refuse_empty_database(cluster, recorder):
 
 
 async def observe(out):
-    cluster, recorder, loads = Cluster(out, lowest_port=10_000), Recorder(out / "run.jsonl"), []
+    cluster, recorder, loads = Cluster(out, lowest_port=6000), Recorder(out / "run.jsonl"), []
     try:
         await cluster.up()
         for worker in WORKERS:

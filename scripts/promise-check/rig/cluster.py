@@ -20,8 +20,8 @@ FLAGS = "--threads 2 --memory 1GiB --idle-after 5s --stream-object-size 32KiB".s
 
 
 def free_ports(lowest):
-    """Ports below the ephemeral range, so that no connection takes one while its node is down."""
-    for port in random.sample(range(lowest, lowest + 5000), 1000):
+    """Ports below the ephemeral range and below `freshet-lab`'s, so that nothing takes one while its node is down."""
+    for port in random.sample(range(lowest, lowest + 1000), 1000):
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", port)):
                 yield port
