@@ -163,7 +163,8 @@ pub struct EpochRow {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Beat {
     pub node: NodeEpoch,
-    /// By the database's clock, and zero if that has gone back.
+    /// By the database's clock. If that has gone back, a beat from the future counts as that old, or
+    /// a node that died before would pass for alive until the clock had caught up.
     pub age: Duration,
     pub report: Bytes,
 }

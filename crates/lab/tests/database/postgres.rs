@@ -189,3 +189,12 @@ async fn no_error_repeats_the_password() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_node_that_died_before_the_clock_went_back_does_not_pass_for_alive() -> Result<()> {
+    let (server, db, _logs) = start().await?;
+    join(&*db, 1).await?;
+    server.query("update freshet.heartbeats set at = at + interval '1 day'").await?;
+    assert!(db.survey().await?[0].age > Duration::from_secs(3600));
+    Ok(())
+}

@@ -44,6 +44,6 @@ create function freshet.survey() returns table (_node bigint, _age_us bigint, _r
 stable language plpgsql as $$
 begin
     return query
-        select node, greatest(0, extract(epoch from clock_timestamp() - at) * 1e6)::bigint, report
+        select node, abs(extract(epoch from clock_timestamp() - at) * 1e6)::bigint, report
         from freshet.heartbeats order by node;
 end $$;

@@ -193,7 +193,7 @@ impl Database for Sqlite {
     }
 
     async fn survey(&self) -> Answered<Vec<Beat>> {
-        let query = "select node, max(0, ? - beat_at_us), report from epochs order by node";
+        let query = "select node, abs(? - beat_at_us), report from epochs order by node";
         let beat = |row: &rusqlite::Row| {
             Ok(Beat {
                 node: NodeEpoch(row.get(0).map(i64::cast_unsigned)?),
