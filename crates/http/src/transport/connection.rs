@@ -116,18 +116,17 @@ async fn converse<H: Handler>(
         // An error here is the client's, and it has been told if it could be.
         _ = &mut connection => return,
         () = shutdown => {}
-        round = watch(&line) => if round == Round::Stalled { return },
+        round = watch(&line, 0) => if round == Round::Stalled { return },
     }
     connection.as_mut().graceful_shutdown();
     tokio::select! {
         _ = connection => {}
-        _ = watch(&line) => {}
+        _ = watch(&line, IDLE_ROUNDS - 1) => {}
     }
 }
 
-/// Resolves when the client stalls, or has been quiet for too long.
-async fn watch(line: &Line) -> Round {
-    let mut quiet = 0;
+/// Resolves when the client stalls, or has been quiet for too long, given `quiet` rounds so far.
+async fn watch(line: &Line, mut quiet: u32) -> Round {
     while quiet < IDLE_ROUNDS {
         sleep(ROUND).await;
         match line.end_round() {

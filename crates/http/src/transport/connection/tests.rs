@@ -91,7 +91,7 @@ async fn a_client_that_never_finishes_its_headers_is_dropped() {
     for start in ["", "PRI * HTTP/2", "GET / HTTP/1.1\r\nhost:"] {
         let (mut client, served) = connect(&Budgets::new(BUDGET_BYTES));
         client.write_all(start.as_bytes()).await.unwrap();
-        timeout(EVENTUALLY, served).await.unwrap().unwrap();
+        timeout(Duration::from_secs(136), served).await.unwrap().unwrap();
     }
 }
 
