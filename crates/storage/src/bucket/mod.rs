@@ -102,10 +102,9 @@ impl Bucket {
     /// Repeats `attempt`, which is told how many have failed, until one succeeds.
     async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(
         &self,
-        what: &'static str,
         attempt: impl Fn(u32) -> F,
     ) -> T {
-        let mut backoff = Backoff::new(&self.host, what);
+        let mut backoff = Backoff::new(&self.host, "a request to the store");
         loop {
             let pause = match attempt(backoff.failures()).await {
                 Ok(answer) => return answer,

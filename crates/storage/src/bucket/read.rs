@@ -48,7 +48,7 @@ impl Bucket {
                 answer => answer.map(Some),
             }
         };
-        self.insist("a read from the store", attempt).await
+        self.insist(attempt).await
     }
 
     /// A part of an object, as `check` decodes it. It returns `None` for bytes that are wrong.
@@ -116,7 +116,7 @@ impl Bucket {
         let request = || self.store.list(folder, keys.clone());
         // A listing may have any number of pages, so its time goes on doubling.
         let attempt = |failures: u32| self.attempt(LISTING_BYTES << failures.min(14), 0, request());
-        self.in_case_of_loss(self.insist("a listing", attempt), 2 * LISTING_BYTES, request).await
+        self.in_case_of_loss(self.insist(attempt), 2 * LISTING_BYTES, request).await
     }
 
     pub(crate) async fn list_all(&self, folder: &str) -> Vec<Listed> {

@@ -24,7 +24,7 @@ impl Bucket {
                 Err(StoreError::Failed(error)) => Err(error),
             }
         };
-        self.insist("a write to the store", attempt).await
+        self.insist(attempt).await
     }
 
     /// Stores `body` as a new object. Every attempt has an ID of its own, so one that was given up
@@ -43,7 +43,7 @@ impl Bucket {
                 stored.map(|()| object).inspect_err(|_| self.discard(key))
             }
         };
-        self.insist("an upload", attempt).await
+        self.insist(attempt).await
     }
 
     /// After slow uploads the next gets longer, since giving up wastes the bandwidth that is short.
@@ -84,7 +84,7 @@ impl Bucket {
                     _ => Ok(()),
                 }
             };
-            self.insist("a deletion from the store", attempt).await;
+            self.insist(attempt).await;
         }
     }
 
