@@ -161,6 +161,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Nor is it sent again out of order | `node/relay/fates.rs` | `overtaken` is false | `an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_change` | new |
 | Nor behind a deletion | `node/relay/fates.rs` | `is_deleted` is false | `an_append_that_was_refused_unheard_does_not_undo_a_later_deletion` | new |
 | Nor by a relay that has joined again | `node/relay/fates.rs` | `last_call` ignores `own` | `a_relay_that_has_joined_again_still_knows_its_later_changes` | new |
+| A change is not sent again behind its series | `node/relay/series.rs` | `follow` marks nothing | `a_change_that_found_no_stream_spares_the_one_that_its_series_went_on_to_create` | new |
 | An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |
 | Changes queue by name | `node/relay/calls.rs` | `submit`, and `attend_to` in `held.rs`, send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
 | A new link ends the old | `node/peer/listen.rs` | Without `earlier.outbox.close()` | `a_first_sending_cannot_arrive_after_the_second` | new |

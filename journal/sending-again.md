@@ -55,9 +55,7 @@ beside the one in which the heirs save their marks. Then:
 
 - **It is there.** The answer is made from the entry.
 - **It is not, and no batch is missing.** It never took effect and never can, so it is sent as new.
-- **It is not, but a later write of this relay to that stream is.** It was refused, and would now be out of
-  order, so it is refused again. The same goes if the stream was deleted since, for a deletion does not say
-  whose it is; and for a relay that has joined again, if any node that joined in between has written.
+- **It is not, but [a later change](#order) may be.** It would now be out of order, so it is refused.
 - **A batch is missing,** because it was collected: `unknown`. This is why the end has to come from
   `Finish`. A collected log looks like a short one.
 
@@ -74,9 +72,20 @@ Two more things could reorder a stream's changes in a handoff, which the batch c
 - A relay that sent a new change to the heir while an older one was on its way back from the old
   owner. So calls queue by name, and a change waits until those before it are out on the same link.
 
-One is left, and documented. Any other change that was refused unheard is simply sent again, and
-can then come in behind a later change by somebody else's stamp or none. Looking in the log for these too
-would make every pipelining producer wait for it in each failover.
+A third we first documented and left: a change that was refused unheard was simply sent again, and could
+come in behind a later one. We thought of an append before its create, which harms nothing. The
+[promise check](promise-check.md) thought of "delete it if it is there, then write it anew", and the second
+sending of the delete destroyed acknowledged records: 8 of 5,905 in one run.
+
+Sending each item only when the last is answered would close that, at a PUT's time for each item. Looking
+in the log for every change would make each pipelining producer wait for it in a failover. But order is
+promised only within a batch, so a batch's calls form a *series*, and a change knows whether later ones of
+its series and stream follow it; its producer's next appends do not count. Only such a change is looked for
+in the log. It goes again if it is there, or if nothing that may be later is: a later write of this relay, or
+any trim or deletion, since those name no call. Otherwise it is refused, or is `unknown` if it may itself be
+that trim or deletion. With the owner still alive it is `unknown`.
+
+The Rust client had the same hole one step out: it retried a deletion, trim or closing that was in doubt.
 
 A new link from a process makes the owner stop reading the old one before it answers the first ping.
 Otherwise a first sending could arrive after the second.

@@ -75,8 +75,8 @@ events! {
     CallSentAgain,
     /// An append that its owner never answered was found in that owner's log.
     AppendFoundInLog,
-    /// Or was found not to be there.
-    AppendAbsentFromLog,
+    /// A change was found not to be there.
+    ChangeAbsentFromLog,
     OutcomeUnknown,
     /// The database was slow, so ownership was confirmed through the write-ahead log.
     ConfirmedByBatch,

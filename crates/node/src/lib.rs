@@ -30,5 +30,5 @@ pub use brake::Fatal;
 pub use config::{Config, Tuning};
 pub use node::{Gauges, Node};
 pub use peer::wire;
-pub use relay::Tail;
+pub use relay::{Series, Tail};
 pub use verify::{Verification, verify};

@@ -17,7 +17,7 @@ use crate::base::{Base, World, until};
 use crate::brake::Fatal;
 use crate::life::Life;
 use crate::peer::wire::Errand;
-use crate::relay::Tail;
+use crate::relay::{Series, Tail};
 
 /// Shards that have not left by then are recovered, as if the node had died.
 const DRAIN_LIMIT: Duration = Duration::from_secs(20);
@@ -61,13 +61,18 @@ impl Node {
     }
 
     /// Takes the op to the stream's owner, holding it through a handoff for up to 10 s. It is on
-    /// its way when this returns, behind any change to the same stream that was submitted before.
+    /// its way when this returns.
     pub fn call(
         &self,
         name: StreamName,
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
         self.life.relay.submit(name, Errand::Do(op))
+    }
+
+    /// For calls that must keep their order, without each waiting for the last.
+    pub fn series(&self) -> Series {
+        Series::new(self.life.relay.clone())
     }
 
     /// Creates `name` as a fork, and answers as a create does.

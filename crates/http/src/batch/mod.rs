@@ -86,12 +86,12 @@ impl Ask {
     }
 }
 
-/// The node takes each call as it is made, so one stream's changes are done in order.
 async fn perform(items: Vec<Item>, node: &Node, line: &Line) -> Vec<Outcome> {
     let (mut calls, mut reads) = (Vec::with_capacity(items.len()), Vec::new());
+    let series = node.series();
     for Item { name, op } in items {
         let is_read = matches!(op, Op::Read(_));
-        let call = node.call(name, op);
+        let call = series.call(name, op);
         if is_read {
             reads.push(call.map(|outcome| with_room(outcome, line)));
             calls.push(None);

@@ -3,7 +3,7 @@
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{Names, Page};
 use freshet_core::stream::fork::Step;
-use freshet_core::stream::{Op, Outcome, Read, Refusal};
+use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, Moment, NameHash, Span, StreamEpoch, StreamId, StreamName,
 };
@@ -92,6 +92,10 @@ impl Errand {
     /// Whether a stream can take it twice with the effect and the answer of once.
     pub fn is_repeatable(&self) -> bool {
         !matches!(self, Self::Do(op) if !op.is_repeatable())
+    }
+
+    pub fn stamp(&self) -> Option<&Stamp> {
+        if let Self::Do(Op::Append(append)) = self { append.stamp.as_ref() } else { None }
     }
 
     /// Roughly the memory that a call takes while it waits, with the request that it came in.

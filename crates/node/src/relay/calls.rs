@@ -1,5 +1,5 @@
-//! Calls on their way to an owner and back. Changes to one stream reach its owner in the order in
-//! which they were submitted. Calls that cannot go just now are [`held`](super::held).
+//! Calls on their way to an owner and back. Changes to one stream are sent in the order in which
+//! they were submitted. Calls that cannot go just now are [`held`](super::held).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use hashbrown::HashTable;
 use tokio::sync::oneshot;
 
 use super::Relay;
+use super::series::{Sequel, SeriesId};
 use crate::admission::Applicant;
 use crate::budget::Share;
 use crate::peer::Link;
@@ -42,6 +43,8 @@ pub(super) struct Pending {
     pub call: Call,
     /// The link that it is out on, and a moment no later than its sending.
     pub sent: Option<(Arc<Link>, Moment)>,
+    pub series: Option<SeriesId>,
+    pub sequel: Sequel,
     /// Since when its stream has been asking in vain.
     since: Instant,
     pub deadline: Instant,
@@ -82,15 +85,16 @@ impl Pending {
 
 impl Relay {
     pub fn submit(self: &Arc<Self>, name: StreamName, errand: Errand) -> Answering {
-        self.submit_since(name, errand, None)
+        self.enqueue(name, errand, None, None)
     }
 
-    /// For a call that another has led to, and that counts as having waited `since` that one has.
-    pub(super) fn submit_since(
+    /// A call that another has led to counts as having waited `since` that one has.
+    pub(super) fn enqueue(
         self: &Arc<Self>,
         name: StreamName,
         errand: Errand,
         since: Option<Instant>,
+        series: Option<SeriesId>,
     ) -> Answering {
         let (done, answer) = oneshot::channel();
         let answer =
@@ -113,7 +117,9 @@ impl Relay {
         let id = self.mint_id();
         let call = Call { id, name, epoch: StreamEpoch(0), first_sent: None, seniority, errand };
         let deadline = now + PATIENCE;
-        let mut pending = Pending { call, sent: None, since, deadline, done, _share: share };
+        let (sent, sequel) = (None, Sequel::None);
+        let mut pending =
+            Pending { call, sent, series, sequel, since, deadline, done, _share: share };
 
         let found =
             queues.by_hash.entry(table_hash(hash), |q| q.hash == hash, |q| table_hash(q.hash));
@@ -133,6 +139,7 @@ impl Relay {
             self.base.host.note(Event::CallHeld);
             self.hold(route.hindrance());
         }
+        pending.follow(&mut queue.calls);
         queue.calls.push_back(pending);
         answer
     }
@@ -197,6 +204,7 @@ impl Relay {
         self.with_call(link, ticket, |calls, at| {
             let mut pending = calls.remove(at).expect("it has just been found");
             pending.sent = None;
+            pending.pass(calls.range_mut(..at));
             let is_read =
                 matches!(pending.call.errand, Errand::Do(Op::Read(_)) | Errand::Follow(_));
             match outcome {

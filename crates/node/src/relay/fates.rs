@@ -1,4 +1,4 @@
-//! What became of the appends that a lost owner never answered.
+//! What became of the changes that a lost owner never answered.
 //!
 //! An append without a producer must not be stored twice, and no head remembers it. But each write
 //! in the log names its call, and once the owner's epoch is finished, its log is all that it ever
@@ -9,14 +9,14 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use freshet_core::cluster::{ClusterMap, FinishedLog};
-use freshet_core::stream::{Ack, Change, Entry};
+use freshet_core::stream::{Ack, Change, Entry, Op};
 use freshet_core::{BatchNo, Moment, NodeEpoch, Seq, StreamId, StreamName};
 use freshet_host::{Lane, Task};
 use freshet_storage::keys::Log;
 use freshet_storage::wal::Inquest;
 
 use super::Relay;
-use crate::peer::wire::Call;
+use crate::peer::wire::{Call, Errand};
 
 /// Bounds what a failover reads. A log has gone further only if its owner lived on unheard.
 const MOST_BATCHES: u64 = 256;
@@ -44,14 +44,14 @@ struct Reading {
     _task: Task<()>,
 }
 
-/// The writes and deletions in a log's last batches.
+/// The changes in a log's last batches.
 struct Evidence {
     /// None is missing from this batch on.
     from: BatchNo,
     /// By name and call, which is the order in which each relay submitted them.
     writes: BTreeMap<(StreamName, StreamId), Written>,
-    /// The batch of each name's latest. A deletion does not name its call, so it may be anybody's.
-    deletions: BTreeMap<StreamName, BatchNo>,
+    /// The batch of each name's latest trim or deletion. Those name no call, and may be anybody's.
+    removals: BTreeMap<StreamName, BatchNo>,
 }
 
 struct Written {
@@ -107,7 +107,7 @@ impl Reading {
 impl Evidence {
     fn new(last_batches: Vec<Vec<Entry>>, end: BatchNo) -> Self {
         let from = BatchNo(end.0 - last_batches.len() as u64);
-        let (mut writes, mut deletions) = (BTreeMap::new(), BTreeMap::new());
+        let (mut writes, mut removals) = (BTreeMap::new(), BTreeMap::new());
         for (batch, entries) in (from.0..).map(BatchNo).zip(last_batches.into_iter().rev()) {
             for Entry { name, change, .. } in entries {
                 match change {
@@ -115,21 +115,22 @@ impl Evidence {
                         let records = write.span.first..write.span.end();
                         writes.insert((name, write.call), Written { records, closed: write.close });
                     }
-                    Change::Delete { .. } | Change::Retire { .. } => {
-                        deletions.insert(name, batch);
+                    Change::Trim { .. } | Change::Delete { .. } | Change::Retire { .. } => {
+                        removals.insert(name, batch);
                     }
                     _ => {}
                 }
             }
         }
-        Self { from, writes, deletions }
+        Self { from, writes, removals }
     }
 
     fn fate_of(&self, call: &Call, sent: Moment, own: NodeEpoch) -> Fate {
         // This may take in other relays' calls too, which only costs a refusal.
         let last_call = StreamId { node: own.max(call.id.node), serial: u64::MAX };
         let key = |id| (call.name.clone(), id);
-        let is_deleted = self.deletions.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
+        let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
+        let removes = matches!(call.errand, Errand::Do(Op::Trim { .. } | Op::Delete));
         match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), Written { records, closed })) if *id == call.id => Fate::Stored(Ack {
                 records: Some(records.clone()),
@@ -138,8 +139,8 @@ impl Evidence {
                 closed_at: closed.then_some(records.end),
                 epoch: sent.epoch,
             }),
-            _ if self.from > sent.batch => Fate::Unknown,
-            later => Fate::Absent { overtaken: later.is_some() || is_deleted },
+            _ if self.from > sent.batch || was_removed && removes => Fate::Unknown,
+            later => Fate::Absent { overtaken: later.is_some() || was_removed },
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Calls that a handoff has stopped. They are held, not failed, and go on in their order.
 //!
-//! A change is sent a second time only if the owner can tell that it is the second time, or the
-//! last owner's log shows that the first time [came to nothing](super::fates).
+//! A change is sent a second time only if the owner can tell that it is the second time and nothing
+//! [follows](super::series) it, or the last owner's log shows [what came of the first](super::fates).
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use freshet_host::{Event, Instant};
 use super::Relay;
 use super::calls::{Pending, Queue, Route};
 use super::fates::{Fate, Fates};
+use super::series::Sequel;
 
 /// Why calls are held.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,32 +96,36 @@ impl Relay {
         fates: &mut Fates,
     ) -> Option<Outcome> {
         let (link, sent) = pending.sent.as_ref().filter(|(link, _)| link.is_closed())?;
-        let (host, call, owner, sent) = (&self.base.host, &mut pending.call, link.peer, *sent);
-        if call.errand.is_repeatable() {
-            if call.errand.is_change() {
-                call.first_sent.get_or_insert(sent);
-                host.note(Event::CallSentAgain);
+        let (host, owner, sent) = (&self.base.host, link.peer, *sent);
+        let is_repeatable = pending.call.errand.is_repeatable();
+        if !is_repeatable || pending.sequel != Sequel::None {
+            // An owner that lives on may yet store it, and nothing else is waiting for its end.
+            let has_way = matches!(route, Route::Open(link, _) if !link.is_closed());
+            let fate = self.base.follower.peek(|map| match map.is_live(owner) && has_way {
+                true => Some(Fate::Unknown),
+                false => fates.of(&pending.call, owner, sent, self.links.own_epoch(), map),
+            });
+            match fate? {
+                Fate::Unknown => return Some(Err(Refusal::Unknown)),
+                Fate::Absent { overtaken } => {
+                    host.note(Event::ChangeAbsentFromLog);
+                    pending.sent = None;
+                    let is_late = overtaken || pending.sequel == Sequel::Answered;
+                    return is_late.then_some(Err(Refusal::Unavailable));
+                }
+                Fate::Stored(ack) if !is_repeatable => {
+                    host.note(Event::AppendFoundInLog);
+                    return Some(Ok(Answer::Appended(ack)));
+                }
+                // The heir will know it, and answer for it.
+                Fate::Stored(_) => {}
             }
-            pending.sent = None;
-            return None;
         }
-        // An owner that lives on may yet store it, and nothing else is waiting for its end.
-        let has_way = matches!(route, Route::Open(link, _) if !link.is_closed());
-        let fate = self.base.follower.peek(|map| match map.is_live(owner) && has_way {
-            true => Some(Fate::Unknown),
-            false => fates.of(call, owner, sent, self.links.own_epoch(), map),
-        });
-        match fate? {
-            Fate::Stored(ack) => {
-                host.note(Event::AppendFoundInLog);
-                Some(Ok(Answer::Appended(ack)))
-            }
-            Fate::Absent { overtaken } => {
-                host.note(Event::AppendAbsentFromLog);
-                pending.sent = None;
-                overtaken.then_some(Err(Refusal::Unavailable))
-            }
-            Fate::Unknown => Some(Err(Refusal::Unknown)),
+        if pending.call.errand.is_change() {
+            pending.call.first_sent.get_or_insert(sent);
+            host.note(Event::CallSentAgain);
         }
+        pending.sent = None;
+        None
     }
 }

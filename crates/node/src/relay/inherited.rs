@@ -34,7 +34,7 @@ impl Relay {
             }
             let end = loan.records.end;
             let lend = Step::Lend(loan.clone()).into();
-            let lent = match self.submit_since(lender.clone(), lend, Some(waiting_since)).await {
+            let lent = match self.enqueue(lender.clone(), lend, Some(waiting_since), None).await {
                 Ok(Answer::Read(chunk)) => chunk.spans,
                 Ok(Answer::Word(word)) => {
                     let Word::Inherited { source, loan: older, .. } = *word else {

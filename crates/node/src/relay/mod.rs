@@ -8,6 +8,7 @@ mod held;
 mod inherited;
 mod listing;
 mod reviews;
+mod series;
 mod tail;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::sync::Notify;
 use self::fates::Fates;
 use self::held::Hindrance;
 pub(crate) use self::reviews::Reviews;
+pub use self::series::Series;
 pub use self::tail::Tail;
 use crate::admission::{Line, Room};
 use crate::base::Base;

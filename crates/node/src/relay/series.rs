@@ -34,13 +34,6 @@ pub(super) enum Sequel {
     Answered,
 }
 
-impl Sequel {
-    /// For a change that had no effect, where the log says whether a later one may have had any.
-    pub fn bars_retry(self, overtaken: bool) -> bool {
-        self == Self::Answered || self == Self::Submitted && overtaken
-    }
-}
-
 impl Series {
     pub(crate) fn new(relay: Arc<Relay>) -> Self {
         Self { id: SeriesId(relay.serial.fetch_add(1, Relaxed)), relay }

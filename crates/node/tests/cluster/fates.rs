@@ -1,10 +1,11 @@
-//! Appends without a producer whose answer a relay never got. None is ever stored twice.
+//! Changes whose answer a relay never got. None is ever stored twice, or out of its series' order.
 
 use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal};
 use freshet_core::{Bodies, Seq};
+use futures::future::join_all;
 use tokio::io::AsyncWriteExt;
 
-use crate::rig::{Rig, create, name, name_at, read_all};
+use crate::rig::{Rig, create, name, name_at, read_all, stamped};
 use crate::wiretap::Wiretap;
 
 fn plain(body: &str) -> Op {
@@ -26,13 +27,14 @@ async fn appends_in_flight_at_a_crash_succeed_once_and_in_order() {
     create(&relay, &name).await;
 
     let unheard = faults.hold_answers("put log/");
-    let stored = relay.call(name.clone(), plain("stored"));
+    let series = relay.series();
+    let stored = series.call(name.clone(), plain("stored"));
     unheard.caught(1).await;
     let unsent = faults.hold("put log/");
-    let lost = relay.call(name.clone(), plain("lost"));
+    let lost = series.call(name.clone(), plain("lost"));
     unsent.caught(1).await;
     drop(owner);
-    let late = relay.call(name.clone(), plain("late"));
+    let late = series.call(name.clone(), plain("late"));
 
     assert_eq!([stored.await, lost.await, late.await].map(number), [0, 1, 2].map(Seq));
     assert_eq!(read_all(&relay, &name).await.unwrap(), ["stored", "lost", "late"]);
@@ -45,8 +47,9 @@ async fn an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_chan
     let name = name_at(&owner);
 
     let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
-    let too_soon = relay.call(name.clone(), plain("too soon"));
-    let created = relay.call(name.clone(), Op::Create(Create::default()));
+    let series = relay.series();
+    let too_soon = series.call(name.clone(), plain("too soon"));
+    let created = series.call(name.clone(), Op::Create(Create::default()));
     stored.caught(1).await;
     drop(owner);
 
@@ -66,8 +69,9 @@ async fn an_append_that_was_refused_unheard_does_not_undo_a_later_deletion() {
     let _unconfirmed = faults.hold("sql catch up");
     let Op::Append(append) = plain("too late") else { unreachable!() };
     let creating = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
-    let too_late = relay.call(name.clone(), creating);
-    assert_eq!(relay.call(name.clone(), Op::Delete).await, Ok(Answer::Deleted));
+    let series = relay.series();
+    let too_late = series.call(name.clone(), creating);
+    assert_eq!(series.call(name.clone(), Op::Delete).await, Ok(Answer::Deleted));
     drop(owner);
 
     assert_eq!(too_late.await, Err(Refusal::Unavailable));
@@ -84,11 +88,12 @@ async fn a_relay_that_has_joined_again_still_knows_its_later_changes() {
     assert_eq!(read_all(&relay, &name).await, Err(Refusal::NotFound));
 
     let (_unconfirmed, _unheard) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
-    let too_soon = relay.call(name.clone(), plain("too soon"));
+    let series = relay.series();
+    let too_soon = series.call(name.clone(), plain("too soon"));
     rig.seal(first_epoch.unwrap()).await;
     rig.until("a new epoch", async || relay.epoch() > first_epoch).await;
     let stored = faults.hold_answers("put log/");
-    let created = relay.call(name.clone(), Op::Create(Create::default()));
+    let created = series.call(name.clone(), Op::Create(Create::default()));
     stored.caught(2).await;
     drop(owner);
 
@@ -131,4 +136,45 @@ async fn an_append_is_not_sent_again_to_an_owner_that_lives_on() {
         assert_eq!(records(&tap.relay).await, ["once"]);
     })
     .await;
+}
+
+/// The outcomes of a series on a new name, whose owner stores what it takes and dies unheard.
+async fn through_a_crash<const N: usize>(ops: [Op; N]) -> (Vec<Outcome>, Vec<String>) {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (name, series) = (name_at(&owner), relay.series());
+    let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
+    let calls = ops.map(|op| series.call(name.clone(), op));
+    stored.caught(1).await;
+    drop(owner);
+    (join_all(calls).await, read_all(&relay, &name).await.unwrap())
+}
+
+fn create_with(body: &str) -> Op {
+    Op::Create(Create { bodies: Bodies::one(body.as_bytes()).unwrap(), ..Create::default() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_that_found_no_stream_spares_the_one_that_its_series_went_on_to_create() {
+    for first in [Op::Delete, Op::Trim { before: Seq(1) }, stamped(0, "too soon")] {
+        let (outcomes, records) = through_a_crash([first, create_with("kept")]).await;
+        assert!(matches!(outcomes[..], [Err(Refusal::Unavailable), Ok(Answer::Created(_))]));
+        assert_eq!(records, ["kept"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_that_was_stored_whole_is_answered_whole() {
+    let ops = [create_with("a"), stamped(0, "b"), stamped(1, "c"), plain("d"), stamped(2, "e")];
+    let (outcomes, records) = through_a_crash(ops).await;
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+    assert_eq!(records, ["a", "b", "c", "d", "e"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trim_that_may_be_in_the_log_is_neither_refused_nor_done_behind_its_series() {
+    let ops = [create_with("a"), Op::Trim { before: Seq(1) }, plain("b")];
+    let (outcomes, records) = through_a_crash(ops).await;
+    assert!(matches!(outcomes[..], [Ok(_), Err(Refusal::Unknown), Ok(_)]), "{outcomes:?}");
+    assert_eq!(records, ["b"]);
 }
