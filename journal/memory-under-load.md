@@ -36,14 +36,8 @@ From jemalloc's heap profile and statistics, after twelve minutes, with 380 to 5
 
 The last costs 4% more CPU (below), and its peaks rose just as fast.
 
-## What is left
-
-Between merges a node is flat, at 126 to 134 MiB from the fifth minute to the last. Its peaks are not:
-171, 205, 205, 215, 212 and 239 MiB. A merge holds the table that it writes, since that
-is one PUT, and tables grow with the shard until they reach 1/256 of the memory. With `--memory 1GiB`,
-and so tables of half the size, the peaks were 178, 199 and 199 MiB in the first three periods. That
-explains the early rise; the rest has not been traced. Smaller tables for everybody would mean more
-rows in SQL. Uploading a table in parts has not been tried.
+The peaks still rose, from 171 to 239 MiB, and on another machine from 209 to 279. That is the
+[second part](#the-rest-of-the-rise) of the story.
 
 Reads lost nothing. `bench replay` gave 263 MB/s before and 274 after. In `bench idle --streams 2000000`,
 side by side, a cold append's p99 was 1.81 and 1.80 times a bare GET's, and a cold history's 1.97 and 1.92.
@@ -66,13 +60,54 @@ visit. It would be some 70 bytes a stream, so a node gives up huge pages after 1
 a core, and takes them again when it is busy. Starting without them, and taking them only after a busy
 second, saved 6%, 3% and nothing in three pairs, so a node starts with them.
 
-## Freed pages, and a second soak
+## Freed pages
 
 With the changes above, `chaos overload` failed: readers that never read took a node of 256 MiB to 295,
 and to 269 in a second run. Giving pages back after 1 s made that 213, so it was freed buffers, and
 undoing the shared arena (283) did not help. A node now gives them back at once whenever it is over three
 quarters of its limit: 216 and 210 MiB.
 
-A second `bench soak`, on a machine of eight cores, had peaks of 209, 221, 234, 264, 256 and 279 MiB.
-Sampled each 2 s, its medians were 174, 189, 197, 209, 208 and 214, so there the rise was not only in
-the peaks. It slows, and it has not been traced.
+## The rest of the rise
+
+For this a node logged jemalloc's statistics and `smaps_rollup` four times a second, and dumped its heap
+profile at each new high and low. Up to five soaks shared twelve cores. In MiB, over three nodes, in the
+first five minutes and the last:
+
+| | Before: median | highest | After `242bf34`: median | highest |
+|---|---|---|---|---|
+| Resident | 150, 191 | 189, 247 | 151, 167 | 188, 189 |
+| Allocated | 64, 73 | 98, 125 | 65, 74 | 91, 94 |
+| Freed, and not yet given back | 23, 45 | 72, 110 | 23, 29 | 59, 54 |
+| On huge pages | 10, 18 | 68, 46 | 10, 10 | 76, 24 |
+
+Fragmentation (12 to 14), jemalloc's own tables (9) and the program (17) did not move, so neither they nor
+huge pages were to blame. It was merges of whole shards, which fall due together and ran two at a time:
+at the peaks, their tables and windows took 20 MiB after two minutes and 42 after twelve. Most of what
+showed in the resident size was the freed pages that they left behind.
+
+- **Shards are rewritten one by one while there is time.** A rewrite is due after a third of
+  `--reclaim-within`. After five twelfths it may run beside another, so a backlog clears as fast as before.
+- **A shard that waits for that still merges its new runs.** It used not to, so they could pile up.
+- **No stream waits for another's upload.** Up to 16,384 did, with their blocks, so that rows could be
+  written in order. Now a stream that gets an object takes its row at once, and its extents later.
+- **Extents in stream objects count towards a table's size.** A shard of long streams made one table,
+  however many it had. This was found by reading, and the soak is too short to show it.
+
+| `bench soak` | The largest node's peak in each five minutes, MiB |
+|---|---|
+| Before | 182, 201, 209, 235, 236, 232 |
+| Always one by one (`242bf34`) | 190, 187, 188, 192, 187, 182 |
+| That, and large buffers given back at once (not kept) | 160, 171, 161, 165, 163, 166 |
+| One by one while there is time (`5cff0a8`, kept), two runs | 178, 181, 176, 187, 187, 196; 168, 177, 174, 179, 178, 186 |
+
+Giving large buffers back at once lowers the line and does not tilt it, and would have every chunk of a
+replay fault its pages in. Giving them back after 1 s did not lower the peaks in eighteen minutes.
+
+The last peak is still 1.1 times the first. One merge holds a table, of up to 1/256 of the memory, and three
+windows of each input, and the soak's shards take most of its length to reach that size. That this is
+where it ends follows from those limits; no run has been longer than 30 minutes. Uploading in parts would
+save little, since S3 wants 5 MiB in each and these tables stop at 7.6.
+
+It cost little or nothing. Before and after, `bench steady` as above took 41.9 to 45.6 and 40.7
+to 45.2 CPU-seconds per million appends, in four pairs. `bench replay` gave 250, 252 and 271 MB/s, and 269,
+261 and 297. The soak's requests for 30 TB, without the log, came to $357, and to $369 and $352.

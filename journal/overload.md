@@ -91,6 +91,9 @@ same thing at eight nodes, and no fixed number suits every cluster and store.
 The three were not measured apart. With them, reading the same streams back on the same machines,
 after 70 s of load in place of 120, sealed nobody.
 
+Fences, marks, checkpoints and a recovery's reads have a second throttle to themselves. They ease off a
+congested store like the rest, but a failover does not queue behind replays.
+
 A task keeps each place. At first the request's own future did, and a review found merges that left
 reads unpolled while their uploads waited for a place, which at 16 places stopped everything.
 
