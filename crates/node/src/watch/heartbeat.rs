@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::suspicion::beat_interval;
-use freshet_core::cluster::{ClusterMap, Report};
+use freshet_core::cluster::{ClusterMap, Report, Tenure};
 
 use super::Watch;
+
+/// A shard that has been free for this long has found no node that is fit.
+const UNCLAIMED: Duration = Duration::from_millis(400);
 
 /// Beats further apart than this are a break in this node's contact with the database.
 pub(super) fn longest_gap(map: &ClusterMap) -> Duration {
@@ -14,14 +17,18 @@ pub(super) fn longest_gap(map: &ClusterMap) -> Duration {
 }
 
 impl Watch {
-    /// The node asks for no shards during its `probation`.
+    /// The node asks for no shards during its `probation`, unless nobody else will have them.
     pub async fn keep_beating(self: Arc<Self>, probation: Duration) {
         let (base, links) = (&self.base, &self.relay.links);
-        let (begun, mut settled) = (base.host.now(), false);
+        let (begun, mut settled, mut free_since) = (base.host.now(), false, None);
         loop {
             let map = base.map();
             let paced = base.host.sleep(beat_interval(&map));
-            settled |= base.host.now() - begun >= probation
+            let now = base.host.now();
+            let has_free = !settled && map.shards().iter().any(|s| s.tenure == Tenure::Free);
+            free_since = has_free.then(|| free_since.unwrap_or(now));
+            let is_needed = free_since.is_some_and(|since| now - since >= UNCLAIMED);
+            settled |= (is_needed || now - begun >= probation)
                 && links.get(self.owner.epoch).is_some()
                 && links.has_tried_neighbours(&map);
             let report = Report {

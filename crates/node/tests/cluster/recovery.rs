@@ -99,6 +99,20 @@ async fn a_node_that_was_sealed_gets_no_shards_during_its_probation() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn shards_do_not_wait_for_the_end_of_everybodys_probation() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let (first, second) = (nodes[0].epoch(), nodes[1].epoch());
+    rig.seal(first.unwrap()).await;
+    rig.until("its return", async || nodes[0].epoch() > first).await;
+    rig.seal(second.unwrap()).await;
+    let since = rig.host.now();
+    rig.until("its return", async || nodes[1].epoch() > second).await;
+    create(&nodes[0], &name(0)).await;
+    assert!(rig.host.now() - since < Duration::from_secs(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn free_shards_get_an_owner_although_the_steward_is_stuck() {
     let rig = Rig::new();
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
