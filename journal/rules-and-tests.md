@@ -145,6 +145,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Peers probe for a stalled node | `node/watch/mod.rs` | `well` is false | `an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer` | new |
 | Of a broken pair, the younger goes | `core/cluster/suspicion.rs` | `>=` in `blame` | `of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other` | old |
 | Doubts count in the blame | `core/cluster/suspicion.rs` | `doubted` is empty | `a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it` (34 of 200 seeds) | new |
+| An heir checks that its handoff is still in the log | `node/owner/adoption.rs` | Without `check_log` | `an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as_long` | new |
 | Probation | `node/life.rs` | `probation` is zero | `a_node_that_was_sealed_gets_no_shards_during_its_probation` | new |
 | Peers are asked for the map | `node/relay/mod.rs` | Never `ask_for_map` | `a_node_that_cannot_hear_the_database_relays_by_the_map_of_its_peers` | new |
 

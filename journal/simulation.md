@@ -178,3 +178,20 @@ The second check was too lenient in three ways, which are now closed:
 
 The real one passes seeds 0 to 9,999. The checks of closings and of asked trims, which moved to `causes.rs`,
 mean what they did at `612ddbf`. Nothing here checks that a fork's records go in time.
+
+## Two seeds in 100,000, at `4d7f861`
+
+**31641: two records with one number, after a restore under running nodes.** The restore undid a release at
+position 22, and another command took that place. The steward, which had read the release, then saved its
+map as the snapshot at 22. Whoever loaded that gave the shard to its heir, with manifests that lacked the
+last checkpoint. The earlier fix for such snapshots had looked only for ghosts among the nodes. The database
+now keeps a snapshot only if it has the snapshot's last command in that place.
+
+That suggested a twin, which no seed had found and a test then showed: the heir itself has read the lost
+release, and the log is again exactly as long, so there is no news to compare. An adoption now checks the
+log's last commands after it has read the manifests. Both are still comparisons of the last few commands, and
+no proof, so the advice stands: stop every node before a restore.
+
+**21333: a tail waited 2.4 s.** All three nodes had just been sealed, and each sat out its probation of 3 s
+while every shard was free. That was always so; but an append that is answered from a dead owner's log let
+the calm begin before there was an heir. A probation now ends once some shard has been free for 400 ms.

@@ -37,14 +37,9 @@ pub trait Database: Send + Sync + 'static {
     /// The commands after `after`. If some have been dropped, the snapshot and those after that.
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp>;
 
-    /// Keeps `map` as the snapshot, unless there is a later one or the log ends before `at`, and
-    /// then drops the commands up to and including `drop_through`, which is at most `at`.
-    async fn save_snapshot(
-        &self,
-        at: LogPosition,
-        map: Bytes,
-        drop_through: LogPosition,
-    ) -> Answered<()>;
+    /// Keeps it and drops the commands, unless there is a later one, or the log does not have its
+    /// last command in that place.
+    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()>;
 
     /// Appends a command that needs no guard.
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written>;
@@ -158,6 +153,17 @@ pub struct EpochRow {
     /// No future commit of this epoch adds an object with a lower serial, unless it is referred to
     /// already.
     pub floor: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub at: LogPosition,
+    /// The one at that position. A restored log may have got as far by other commands, and must not
+    /// be given a map in which commits that it has lost took place.
+    pub last_command: Bytes,
+    pub map: Bytes,
+    /// The commands up to and including this one can go. It is at most `at`.
+    pub drop_through: LogPosition,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -99,14 +99,13 @@ impl Database for Memory {
         Ok(CatchUp { end: state.end(), snapshot, commands: commands.cloned().collect() })
     }
 
-    async fn save_snapshot(
-        &self,
-        at: LogPosition,
-        map: Bytes,
-        drop_through: LogPosition,
-    ) -> Answered<()> {
+    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+        let Snapshot { at, last_command, map, drop_through } = snapshot;
         let mut state = self.state.lock();
-        if at <= state.end() && state.snapshot.as_ref().is_none_or(|(kept, _)| *kept <= at) {
+        let place = (at - state.dropped).checked_sub(1);
+        let is_of_this_log =
+            place.and_then(|n| state.commands.get(n as usize)) == Some(&last_command);
+        if is_of_this_log && state.snapshot.as_ref().is_none_or(|(kept, _)| *kept <= at) {
             state.snapshot = Some((at, map));
             let count = drop_through.min(at) - state.dropped;
             state.commands.drain(..count as usize);

@@ -8,7 +8,9 @@ use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Member, Report, Surv
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Backoff, Event, Host, Lane};
-use freshet_meta::{Answered, Commit, Database, Ledger, TableRow, Unavailable, Wanted, Written};
+use freshet_meta::{
+    Answered, Commit, Database, Ledger, Snapshot, TableRow, Unavailable, Wanted, Written,
+};
 use tokio::sync::watch;
 
 use crate::brake::{Brake, Fatal};
@@ -141,9 +143,8 @@ impl Catalog {
         Ok(self.settle(written.await?).await.expect("a proposal is never refused"))
     }
 
-    pub async fn save_snapshot(&self, map: &ClusterMap, drop_through: LogPosition) -> Answered<()> {
-        let save = self.database.save_snapshot(map.position, map.to_bytes(), drop_through);
-        attempt(&self.host, 4, save).await
+    pub async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+        attempt(&self.host, 4, self.database.save_snapshot(snapshot)).await
     }
 
     pub async fn beat(&self, node: NodeEpoch, report: &Report) -> Answered<()> {

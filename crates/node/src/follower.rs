@@ -5,11 +5,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_host::{Backoff, Event, Host, Instant};
-use freshet_meta::{Answered, CatchUp, Database};
+use freshet_meta::{Answered, CatchUp, Database, Snapshot};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::base::until;
@@ -30,6 +32,8 @@ pub(crate) struct Follower {
     map: watch::Sender<Arc<ClusterMap>>,
     queries: watch::Sender<Queries>,
     wanted: Notify,
+    /// The latest command that has been read, and its position.
+    last_read: Mutex<Option<(LogPosition, Bytes)>>,
 }
 
 #[derive(Default)]
@@ -44,8 +48,8 @@ struct Queries {
 
 impl Follower {
     pub fn new(host: Host, database: Arc<dyn Database>, brake: Brake) -> Self {
-        let (map, queries, wanted) = Default::default();
-        Self { host, database, brake, map, queries, wanted }
+        let (map, queries, wanted, last_read) = Default::default();
+        Self { host, database, brake, map, queries, wanted, last_read }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -104,6 +108,15 @@ impl Follower {
         })
     }
 
+    /// One that lets go of all but the last `kept` commands. A map from a peer is not fit for one.
+    pub fn snapshot(&self, kept: u64) -> Option<Snapshot> {
+        let map = self.map();
+        let (at, last_command) =
+            self.last_read.lock().clone().filter(|(at, _)| *at == map.position)?;
+        let drop_through = LogPosition(at.0.saturating_sub(kept));
+        Some(Snapshot { at, last_command, map: map.to_bytes(), drop_through })
+    }
+
     /// The time between queries that holds the whole cluster to 10,000 a second.
     pub fn pace(&self) -> Duration {
         let nodes = self.peek(|map| map.members.len()) as u32;
@@ -143,12 +156,30 @@ impl Follower {
         }
     }
 
+    /// Stops the node unless the log still has the commands that this map ends with. A log that is
+    /// just as long as before brings no news, and so is not otherwise looked at.
+    pub async fn check_log(&self) {
+        let mut backoff = Backoff::new(&self.host, "reading the command log");
+        let mut patience = Patience::default();
+        loop {
+            let map = self.map();
+            match patience.attempt(&self.host, self.ask_with_overlap(map.position)).await {
+                Ok(news) => return self.brake.unless(self.apply(&map, map.position, news)).await,
+                Err(error) => backoff.wait(error).await,
+            }
+        }
+    }
+
     /// If there is news, it comes with the last few commands that are known already.
     async fn ask(&self, position: LogPosition) -> Answered<CatchUp> {
         let news = self.database.catch_up(position).await?;
         if news.end <= position || news.snapshot.is_some() {
             return Ok(news);
         }
+        self.ask_with_overlap(position).await
+    }
+
+    async fn ask_with_overlap(&self, position: LogPosition) -> Answered<CatchUp> {
         self.database.catch_up(LogPosition(position.0.saturating_sub(OVERLAP))).await
     }
 
@@ -156,7 +187,7 @@ impl Follower {
         let CatchUp { end, snapshot, commands } = news;
         if end < least {
             return Err(Fatal::behind(format!("its log ends at {end}, not {least}")));
-        } else if end == known.position {
+        } else if snapshot.is_none() && commands.is_empty() {
             return Ok(());
         }
         let mut map = match snapshot {
@@ -175,7 +206,9 @@ impl Follower {
         if !continues || map.has_diverged_from(known.position, known.fingerprint()) {
             return Err(Fatal::behind("its log has other commands than those that this node read"));
         }
-        self.adopt(map);
+        if self.adopt(map) {
+            *self.last_read.lock() = commands.last().map(|command| (end, command.clone()));
+        }
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch};
 use freshet_meta::Written::{Behind, Refused};
-use freshet_meta::{CatchUp, Commit, EpochRow, Ledger, TableRow, Wanted};
+use freshet_meta::{CatchUp, Commit, EpochRow, Ledger, Snapshot, TableRow, Wanted};
 
 use crate::rig::{Rig, START, bytes, done, join, row, step};
 
@@ -22,7 +22,11 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
         commands: (from..=6).map(bytes).collect(),
     };
     let after = |position| db.catch_up(LogPosition(position));
-    let save = |at, map, drop| db.save_snapshot(LogPosition(at), bytes(map), LogPosition(drop));
+    let save_after = |last: u64, at, map, drop| {
+        let (at, drop_through) = (LogPosition(at), LogPosition(drop));
+        db.save_snapshot(Snapshot { at, last_command: bytes(last), map: bytes(map), drop_through })
+    };
+    let save = |at, map, drop| save_after(at, at, map, drop);
     assert_eq!(after(0).await?, news(None, 1));
     for nothing_new in [6, 7, u64::MAX] {
         assert_eq!(after(nothing_new).await?, news(None, 7));
@@ -31,6 +35,7 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
     save(4, "four", 2).await?;
     save(3, "older", 3).await?;
     save(7, "beyond the end", 7).await?;
+    save_after(9, 5, "of another log", 5).await?;
     assert_eq!(after(1).await?, news(Some("four"), 5));
     assert_eq!(after(2).await?, news(None, 3));
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use freshet_core::LogPosition;
-use freshet_meta::{Commit, Wanted, Written};
+use freshet_meta::{Commit, Snapshot, Wanted, Written};
 use futures::future::try_join_all;
 
 use crate::rig::{Rig, START, bytes, done, join, row, step};
@@ -39,9 +39,12 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
             let base = news.end.0 - news.commands.len() as u64;
             assert_eq!(news.snapshot.unwrap_or(bytes(seen)), bytes(base));
             assert!(news.end >= own);
+            let last_command = news.commands.last().cloned().unwrap_or_default();
             witnessed.extend((base + 1..).zip(news.commands));
             seen = news.end;
-            db.save_snapshot(seen, bytes(seen), LogPosition(seen.0.saturating_sub(3))).await?;
+            let drop_through = LogPosition(seen.0.saturating_sub(3));
+            db.save_snapshot(Snapshot { at: seen, last_command, map: bytes(seen), drop_through })
+                .await?;
         }
         Ok(witnessed)
     });

@@ -21,7 +21,7 @@ use crate::columns::count;
 use crate::database::*;
 
 /// Of the tables and of the functions.
-const SCHEMA_VERSION: u32 = 1;
+const SCHEMA_VERSION: u32 = 2;
 
 /// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
 pub struct Postgres {
@@ -89,13 +89,9 @@ impl Database for Postgres {
         })
     }
 
-    async fn save_snapshot(
-        &self,
-        at: LogPosition,
-        map: Bytes,
-        drop_through: LogPosition,
-    ) -> Answered<()> {
-        let sql = call("save_snapshot", &[&at, &map, &drop_through.min(at)]);
+    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+        let Snapshot { at, last_command, map, drop_through } = snapshot;
+        let sql = call("save_snapshot", &[&at, &last_command, &map, &drop_through.min(at)]);
         self.bulk.write(&sql).await.map(drop)
     }
 

@@ -38,12 +38,12 @@ begin
     end loop;
 end $$;
 
-create function freshet.save_snapshot(_at bigint, _map bytea, _drop_through bigint)
+create function freshet.save_snapshot(_at bigint, _last bytea, _map bytea, _drop_through bigint)
 returns void language plpgsql as $$
 begin
     perform freshet.make_durable();
     update freshet.snapshot set at = _at, map = _map, dropped = greatest(dropped, _drop_through)
-    where at <= _at and _at <= freshet.log_end();
+    where at <= _at and exists (select from freshet.commands where position = _at and command = _last);
     if found then
         delete from freshet.commands where position <= _drop_through;
     end if;

@@ -74,16 +74,13 @@ impl Database for Sqlite {
         self.urgent.run(Access::Read, work).await
     }
 
-    async fn save_snapshot(
-        &self,
-        at: LogPosition,
-        map: Bytes,
-        drop_through: LogPosition,
-    ) -> Answered<()> {
+    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+        let Snapshot { at, last_command, map, drop_through } = snapshot;
         let through = count(drop_through.min(at).0);
         let work = move |sql: &_| {
-            let keep = "update snapshot set at = ?1, map = ?2 where at <= ?1";
-            if at <= log_end(sql)? && change(sql, keep, (count(at.0), &map[..]))? {
+            let keep = "update snapshot set at = ?1, map = ?2 where at <= ?1 and exists \
+                        (select 1 from commands where position = ?1 and command = ?3)";
+            if change(sql, keep, (count(at.0), &map[..], &last_command[..]))? {
                 change(sql, "update cluster set dropped = max(dropped, ?)", [through])?;
                 change(sql, "delete from commands where position <= ?", [through])?;
             }

@@ -9,7 +9,7 @@ use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_meta::Wanted;
 use freshet_storage::run::Manifest;
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
@@ -60,10 +60,12 @@ impl Owner {
         let manifests = self.manifests(&shards).await;
         // If the database forgot this handoff, the last owner's heirs would never see what is
         // written here. So the mark comes first, in the time that filters and heads take anyway.
-        // The others' marks show whether it has forgotten an earlier one.
+        // The others' marks show whether it has forgotten an earlier one, and the log whether it had
+        // forgotten this one by the time that the manifests were read.
         let filters = self.warm(&manifests);
         self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
-        join3(self.save_mark(), self.base.check_marks(), filters).await;
+        join4(self.save_mark(), self.base.check_marks(), self.base.follower.check_log(), filters)
+            .await;
 
         let now = self.base.host.now();
         self.change_holdings(|holdings| {

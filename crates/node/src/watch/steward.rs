@@ -66,20 +66,18 @@ impl Watch {
     }
 
     pub(super) async fn keep_order(self: Arc<Self>) {
-        let (base, mut snapshot) = (&self.base, LogPosition(0));
+        let (base, mut saved) = (&self.base, LogPosition(0));
         loop {
             let map = self.become_steward().await;
             let every = base.config.tuning.snapshot_every;
             // Some commands are kept, so that a node that is a moment behind needs no snapshot.
-            if map.position - snapshot >= every
-                && base
-                    .catalog
-                    .save_snapshot(&map, LogPosition(map.position.0 - every / 2))
-                    .await
-                    .is_ok()
+            if map.position - saved >= every
+                && let Some(snapshot) = base.follower.snapshot(every / 2)
+                && let at = snapshot.at
+                && base.catalog.save_snapshot(snapshot).await.is_ok()
             {
                 base.host.note(Event::SnapshotSaved);
-                snapshot = map.position;
+                saved = at;
             }
             if let Step::Take(command) = next_step(&map, &self.survey()) {
                 base.enact(&command).await;

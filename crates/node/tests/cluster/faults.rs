@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, TableRow, Wanted, Written,
+    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, Snapshot, TableRow, Wanted, Written,
 };
 use freshet_storage::{Listed, Put, Store, StoreError};
 use tokio::sync::watch;
@@ -136,8 +136,8 @@ impl Database for Faults {
         self.pass("sql catch up", self.database.catch_up(after)).await
     }
 
-    async fn save_snapshot(&self, at: LogPosition, map: Bytes, drop: LogPosition) -> Answered<()> {
-        self.pass("sql snapshot", self.database.save_snapshot(at, map, drop)).await
+    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+        self.pass("sql snapshot", self.database.save_snapshot(snapshot)).await
     }
 
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {

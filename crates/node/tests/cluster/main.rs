@@ -222,6 +222,9 @@ async fn a_snapshot_in_which_a_sealed_node_is_live_is_refused_and_not_waited_on(
 
     rig.database.seal(lost.position, node, Command::Seal(node).to_bytes()).await.unwrap();
     lost.apply(Command::Reweigh { node, weight: 2 });
-    rig.database.save_snapshot(lost.position, lost.to_bytes(), lost.position).await.unwrap();
+    let (at, last_command) = (lost.position, Command::Seal(node).to_bytes());
+    let snapshot =
+        freshet_meta::Snapshot { at, last_command, map: lost.to_bytes(), drop_through: at };
+    rig.database.save_snapshot(snapshot).await.unwrap();
     assert!(matches!(rig.try_start().await, Err(Fatal::Mismatch(Mismatch::Behind(_)))));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use freshet_core::LogPosition;
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
+use freshet_core::stream::{Op, Refusal};
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
 use freshet_storage::mark::{Manifests, Mismatch};
@@ -144,4 +145,31 @@ async fn a_store_that_ignores_conditions_is_refused() {
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     faults.ignore_conditions();
     assert_eq!(rig.try_start_with(faults.clone(), faults).await.err(), Some(Fatal::Unconditional));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as_long() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (owner, owner_faults) = rig.start_faulty().await;
+    let (heir, faults) = rig.start_faulty().await;
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+
+    let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql ledger"));
+    order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
+    release.caught(1).await;
+    let backup = rig.database.backup();
+    let _unheard = (owner_faults.hold("sql catch up"), owner_faults.hold("sql propose"));
+    drop(release);
+    rig.until("the handoff", async || {
+        heir.map().shard_of(heir.seed().hash(&name)).owner() == heir.epoch()
+    })
+    .await;
+
+    rig.database.restore(backup);
+    rig.database.propose(LogPosition(0), Command::Order(Vec::new()).to_bytes()).await.unwrap();
+    drop(manifests);
+    assert_eq!(heir.call(name, Op::Inspect).await, Err(Refusal::Unavailable));
+    assert!(is_behind(soon(heir.stopped()).await));
 }

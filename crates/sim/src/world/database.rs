@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, TableRow, Unavailable, Wanted,
-    Written,
+    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, Snapshot, TableRow, Unavailable,
+    Wanted, Written,
 };
 use futures::FutureExt;
 
@@ -57,8 +57,8 @@ impl Database for Sql {
         self.call(async move |memory| memory.catch_up(after).await).await
     }
 
-    async fn save_snapshot(&self, at: LogPosition, map: Bytes, drop: LogPosition) -> Answered<()> {
-        self.call(async move |memory| memory.save_snapshot(at, map, drop).await).await
+    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+        self.call(async move |memory| memory.save_snapshot(snapshot).await).await
     }
 
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
