@@ -64,6 +64,16 @@ tailers, without link-time optimisation, five alternating runs. `5434fcc` used 1
 1.41 cores, and `09b2efd` 1.61, 1.56, 1.59, 1.54 and 1.50: **about 3% more**. Delivery p99 was 148 to 157 ms
 before and 152 to 158 after.
 
+## After calls were named in the log
+
+`612ddbf` against `4d7f861`, at ten times the load as above, alternating. Between them, writes came to name
+their calls, batches to form series, and SSE events to have IDs. No cost shows beyond the runs' own spread.
+
+| | `612ddbf` | `4d7f861` |
+|---|---|---|
+| Delivery p99, ms | 155.5, 150.7, 153.3, 152.3 | 153.3, 152.2, 152.4, 153.0 |
+| CPU-seconds per million appends | 58.4, 58.3, 58.3, 60.5 | 60.7, 57.4, 60.3, 59.5 |
+
 ## The nearest peers
 
 For PicoMQ and s2-lite there are figures, on one node of four cores, with 100-byte records and a store of

@@ -49,6 +49,7 @@ those of the four generators, and include the kill. Every record read back right
 | `e074754` | 270 s | 178 to 191 | 1.2 to 1.3 | 4.0 s | 1.5 to 2.4 | $5,417 |
 | `6dd4d64` | 600 s | **257 to 321** | **1.6 to 2.0** | 2.8 s | 1.7 to 2.5 | $5,349 |
 | `09b2efd` | 600 s | 161 to 163 | 1.06 to 1.07 | 2.1 s | 1.2 to 1.7 | $5,478 |
+| `4d7f861` | 600 s | 162 to 163 | 1.07 | 2.0 s | 1.2 to 2.4 | $5,465 |
 
 No live node was sealed. The hosts were far busier in the second run: they withheld 51 to 795 CPU-seconds
 from each node's machine, against 1 to 66 in the first and 1 to 160 in the third. So the third's gain
