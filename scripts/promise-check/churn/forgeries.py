@@ -32,6 +32,11 @@ def reverse_the_batches(h):
             step["item"] *= -1
 
 
+def give_up_in_every_fault(h):
+    for item in sequences.held_up(h):
+        item["got"] = {"result": "unknown", "code": "unknown"}
+
+
 def in_every_read(events, **fields):
     for e in events:
         if e["got"]["result"] in ("read", "not_found"):
@@ -71,6 +76,7 @@ FORGERIES = {check: forge for check, forge in forgeries.FORGERIES.items() if che
     k.nothing_is_ever_damaged_or_answered_strangely: lambda h: middle(h.step)["got"].update(result="status 500"),
     sequences.a_batch_does_each_streams_changes_in_order_and_once: reverse_the_batches,
     sequences.p1_no_item_destroys_what_a_later_one_has_stored: lambda h: in_every_read(h.sequence, records=[]),
+    sequences.the_order_is_not_kept_by_giving_up: give_up_in_every_fault,
     phoenix.one_request_never_changes_two_streams_of_a_name: lambda h: in_every_read(h.phoenix, result="not_found"),
     browsers.an_event_source_repeats_and_misses_nothing: lambda h: middle(h.browser)["values"].append("again"),
     hindsight.reads_of_the_past_begin_where_asked_and_are_right: lambda h: middle(h.hindsight, start=None).update(since=0),

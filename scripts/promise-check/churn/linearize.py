@@ -5,17 +5,11 @@ from math import inf
 from churn.model import outcomes
 
 CHANGES = ("create", "fork", "append", "trim", "delete")
-DONE = ("created", "found", "appended", "deleted")
 BUDGET = 300_000  # States to try. A search that runs out has not passed.
 
 
 def changed(step):
     return step["op"]["do"] == "trim" or step["got"]["result"] in ("created", "deleted", "appended")
-
-
-def may_be_late(step):
-    """The exception in docs/batch.md: an item that its owner refused may be tried again, after later ones."""
-    return "item" in step and (step["op"]["do"] != "append" or "producer" in step["op"])
 
 
 def prepare(steps):
@@ -25,12 +19,11 @@ def prepare(steps):
         if result == "refused" or result == "unknown" and do not in CHANGES:
             continue
         step = step | {"t1": inf} if result == "unknown" else step
-        if result == "found" and do in ("create", "trim"):  # Its answer may describe a later moment.
-            yield {"t0": step["t0"], "t1": step["t1"], "op": step["op"] | {"do": "inspect"}, "got": step["got"]}
-            step = step | {"got": {"result": result}}
-        yield step
-        if may_be_late(step):  # Its second try, which has no turn, and waits until the first is refused.
-            yield {field: value for field, value in step.items() if field != "item"} | {"late": True}
+        if result == "found" and do in ("create", "trim"):  # Its answer may show a later moment, but no earlier one.
+            yield step | {"got": {"result": result}}
+            yield {"t0": step["t0"], "t1": step["t1"], "op": step["op"] | {"do": "inspect"}, "got": step["got"], "sequel": True}
+        else:
+            yield step
         if do == "fork" and result in ("created", "unknown"):
             yield step | {"op": step["op"] | {"do": "bear"}}
 
@@ -56,22 +49,20 @@ def moves(steps, left, family):
             break
         horizon = min(horizon, step["t1"])
         ahead = [other for other in left if precedes(steps[other], step)] if "item" in step else []
-        if any(steps[other]["t1"] < inf for other in ahead):
+        if any(steps[other]["t1"] < inf for other in ahead) or "sequel" in step and index - 1 in left:
             continue
         rest = [other for other in left if other != index and other not in ahead]
         for after in successors(step, family):
             if after == family and not changed(step) and not ahead:
                 return [(step, after, rest)]
             found.append((step, after, rest))
-        if may_be_late(step) and any(said["result"] not in DONE for said, _ in outcomes(step["op"], family)):
-            found.append((step, family, sorted([*rest, index + 1])))
     return sorted(found, key=lambda move: -move[0]["t1"])
 
 
 def objection(steps):
     """None if there is such an order. Otherwise the step that no order gets past, and the family just before it."""
     steps = list(prepare(steps))
-    stack = [([index for index, step in enumerate(steps) if "late" not in step], {})]
+    stack = [(list(range(len(steps))), {})]
     seen, furthest = set(), ({"t1": -inf}, None)
     while stack and len(seen) < BUDGET:
         left, family = stack.pop()

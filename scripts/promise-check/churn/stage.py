@@ -14,7 +14,7 @@ from churn.lapses import Lapses
 from churn.lifetimes import Lifetimes
 from churn.phoenix import Phoenix
 from churn.pipes import Pipes
-from churn.sequences import Sequences
+from churn.sequences import Sequences, held_up
 from churn.upheaval import Upheaval
 from outages.safety import History
 from rig import load
@@ -68,6 +68,7 @@ def describe(h):
     print(f"faults: {dict(Counter(fault['name'] for fault in h.fault))}")
     print(f"{len(h.map[-1]['epochs'])} shards, whose stream epochs add up to {sum(h.map[-1]['epochs'])}")
     print(f"appends of the steady load: {dict(Counter(append['result'] for append in h.append))}")
+    print(f"items of batches that were held up: {dict(Counter(item['got'].get('code', 'done') for item in held_up(h)))}")
     print(f"{len(h.step)} operations in families, by {dict(Counter(step['way'] for step in h.step))}")
     for do in sorted({step["op"]["do"] for step in h.step}):
         print(f"  {do}: {dict(Counter(step['got']['result'] for step in h.step if step['op']['do'] == do))}")

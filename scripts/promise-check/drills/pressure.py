@@ -78,16 +78,18 @@ async def slow_clients_are_dropped(node):
     await node.send("PUT", "s", b"", BYTES)
     head = f"POST {path('s')} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/octet-stream\r\n".encode()
     slow = head + b"Content-Length: %d\r\n\r\n" % MIB + bytes(MIB - 1)
-    stalls = [asyncio.create_task(stall(*each)) for each in ((node.port, slow), (node.port, head), (node.peer, b""))]
+    openings = (node.port, slow), (node.peer, b""), (node.port, head), (node.admin, head), (node.port, b"PRI * HTTP/2.0\r\n")
+    stalls = [asyncio.create_task(stall(*each)) for each in openings]
     await asyncio.sleep(1)
     crowd = asyncio.gather(*(stall(node.port, slow) for _ in range(48)))
     await asyncio.sleep(2)
     node.claim("too many bodies on their way get 429", signal_of(await node.send("POST", "s", bytes(MIB), BYTES))[0] in (0, 429))
     await node.expect("a small body is still taken", [204], "POST", "s", b"x", BYTES)
     node.claim("those get 408 or 429", sorted({status for status, _ in await crowd} - {0}), [408, 429])
-    body, headers, handshake = await asyncio.gather(*stalls)
+    body, handshake, *headers = await asyncio.gather(*stalls)
     node.claim("a slow body gets 408 after 30 s", [body[0], 29 < body[1] < 32 or body[1]], [408, True])
-    node.claim("slow headers are dropped within 135 s", headers[1] < 136 or headers[1])
+    for which, (_, seconds) in zip(("to the main port", "to the admin port", "in an HTTP/2 preface"), headers):
+        node.claim(f"slow headers {which} are dropped within 135 s", seconds < 136 or seconds)
     node.claim("a slow handshake on the peer port is dropped after 2 s", handshake[1] < 3 or handshake[1])
     node.claim("no part of a body is stored", (await node.replay("s"))[0].decode(), "x")
 
