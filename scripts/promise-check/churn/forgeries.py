@@ -27,9 +27,10 @@ def splice_a_tail(h):
 
 
 def reverse_the_batches(h):
-    for step in h.sequence[:200]:
-        if "item" in step:
-            step["item"] *= -1
+    """Only ten batches' worth, but of those that were done: the very first may all go to nodes that have not started."""
+    done = [step for step in h.sequence if "item" in step and step["got"]["result"] not in sequences.GIVEN_UP]
+    for step in done[:160]:
+        step["item"] *= -1
 
 
 def give_up_in_every_fault(h):
