@@ -3,7 +3,8 @@
 The other checks were written with the server in view. `scripts/promise-check/run` was written from the
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
 OpenSSL for signatures. It takes five and a half minutes after the build, and exits with 1 if anything is
-broken, **as it does now: findings 5 to 9 are open**. `--only` picks a stage, and `--judge` judges a saved record again.
+broken. It has found nine faults in the server or its documents. **All are closed, and every check held in the latest run,
+at `722a608`.** `--only` picks a stage, and `--judge` judges a saved record again.
 
 Three stages run at once. In both clusters each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
@@ -20,7 +21,7 @@ takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them l
   each family's history must have one order in which a model of the documents gives every answer.
 - **Drills.** Single nodes on SQLite and a directory, for what needs a special set-up or would ruin a cluster.
 
-Each of the 106 checks says how many cases it judged, and runs twice: on the record, and on a copy doctored to
+Each of the 107 checks says how many cases it judged, and runs twice: on the record, and on a copy doctored to
 break it (`forgeries.py`). One with no cases, or that misses its forgery, fails. A drill compares answers with
 those written beside them, so its forgery shows little; where it could pass for the wrong reason it has a control.
 When one acknowledged change in a real family was relabelled as refused, the model noticed 100 of 100 deletes, 96
@@ -47,9 +48,19 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 15 | `e71b30e` | 21-25 | Findings 5 to 9 |
 | 16 | `e19f069`, without the outages, whose port was taken | | Findings 5 to 8 |
 | 17 | `e19f069` | 10-15 | Findings 5 to 9; the other 101 checks hold |
+| 18 | `4d7f861` | 10-16 | **Nothing**, in 106 checks, with no exception to a batch's order |
+| 19 | `4d7f861`, only the churn | | **Nothing**, in 52 checks |
+| 20 | `4d7f861`, only the churn | | No promise, but **the check itself failed**: it missed a forgery |
+| 21 | `722a608` | 4-14 | **Nothing**, in 107 checks |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
+
+Run 18 took a batch's exception out of the model, read each batch's stream again in calm, and sent slow headers to
+the admin port and in an HTTP/2 preface. On the records of runs 15 and 17, the new rules fail every stream that the
+old ones did, and 20 and 23 more. Two demands were added after run 18: that each tail of a busy stream gets something,
+and that less than a tenth of the items that a fault holds up are given up. No document sets that tenth, and it was
+chosen after 2-3% had been seen.
 
 **The check's own mistakes.** In runs 1 and 2 it created its TTL streams just as the first node was killed, so
 some never existed. Run 2 recorded that; for run 1's single 404 it is inferred. An earlier start formed no cluster,
@@ -58,10 +69,17 @@ kept a name that two other claims reused; for run 7 the claim was replaced by 24
 sent a malformed `after`, left out a flag, flipped a bit in a table that a merge had replaced, took a long-poll's
 204 at a SIGTERM for an error, forged a read by reversing one record, and misread a metric's labels.
 
-**Where the model was widened**, in runs 9 to 14. The documents are silent on the first three, which harm nothing. A
-producer's first try may be answered as a duplicate. The answer to a trim, or to a create that finds its stream,
-may describe a later moment within the request. The "12% of `--memory`" after which appends get 429 is taken as an
-upper bound: it was 6.0% of 128 MiB and 10.9% of 1 GiB. The fourth is the exception that `docs/batch.md` gained.
+Run 20 exited with 1 because a forgery reversed the first ten batches, which had all gone to nodes that had not yet
+started, and so broke nothing. Reversing every batch would have mended that, but a check would then pass by noticing
+one stream in 6,660 rather than one in 40. It now reverses the first 160 items that were done. The run was not
+repeated: its record was judged again, and all 52 checks hold with either forgery.
+
+**Where the model was widened**, in runs 9 to 14. The documents were silent on the first three, which harm nothing;
+[the promises](../docs/promises.md) now state them. A producer's first try may be answered as a duplicate. The answer to
+a trim, or to a create that finds its stream, may describe a later moment within the request.
+The "12% of `--memory`" after which appends get 429 is taken as an
+upper bound: it was 6.0% of 128 MiB and 10.9% of 1 GiB. The fourth was an exception to a batch's order that
+`docs/batch.md` gained. It has since left both the document and the model.
 
 ## Findings
 
@@ -84,7 +102,7 @@ the hang against the others. Finding 3 was fixed for HEAD in `ce410e1`. Finding 
 and 5, though nothing was changed for it, and the documents now promise only reads that need nothing
 from the store. The check itself was unchanged from run 3 to run 6.
 
-These are open:
+These were open until run 17, and are told as they stood then:
 
 5. **An item of a batch can destroy what a later item has stored, and been acknowledged for.** A `delete` of an
    absent stream and then an `append` with `create` were answered `deleted` and `appended`, and the next read found no
@@ -103,36 +121,59 @@ These are open:
 9. **`a request to the store keeps failing` is no longer logged** since run 12. The lines
    now begin `a write to` and `a read from`.
 
+All five were closed by changing the server, and none has shown since run 18.
+
+- **5 and 6** in `4d7f861`. An item is never sent again behind a later one. If that is the only way, it gets
+  `unavailable` or `unknown`.
+- **7** in `d7cdc81`. A heartbeat from the future is taken for an old one.
+- **8** in `82490bf`, for all three openings.
+- **9** in `e0a0194`. The log has the documented words again.
+
+Keeping the order could have cost many more failed items. These are the items of four-change batches that waited over
+0.6 s for an answer, and the harm among all such batches, with every record judged by the present rules:
+
+| Run | Items held up | `unknown` | `unavailable` | Streams out of order | Stored items lost |
+|---|---|---|---|---|---|
+| 15 | 4,928 | 112 | 18 | 23 | 8 |
+| 17 | 4,960 | 95 | 33 | 25 | 10 |
+| 18 | 5,743 | 73 | 46 | 0 | 0 |
+| 19 | 4,576 | 57 | 32 | 0 | 0 |
+| 20 | 4,576 | 96 | 49 | 0 | 0 |
+| 21 | 4,352 | 61 | 47 | 0 | 0 |
+
+So 2.6% were given up before the fix, and 1.9-3.2% after it. The later runs did meet the danger: simulating a late second
+sending of their `unavailable` items puts 20, 11 and 17 streams of runs 18 to 20 out of order, and breaks P1 in 9, 2 and 5 cases.
+
 ## Each promise
 
-The counts are the cases of run 15, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
+The counts are the cases of run 21, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
 
 ### [The promises](../docs/promises.md), and the README
 
 | Promise | How it is checked | Found |
 |---|---|---|
-| P1 | O, C: each acknowledgement against a replay after all nodes were killed | Holds, 143,579; but see finding 5 |
-| P2 | O, C: each read and delivery against that replay, which all nodes give alike; nothing invented; no gap or repeat in a tail; a later append has a later number | Holds, 448,043 |
-| P2, the past | C: reads from any offset or time, while merges move the records | Holds, 1,652 |
-| P3, reads | O, C: each GET and HEAD reaches all that was acknowledged before it was sent, also on a node that wakes | Holds, 57,300 |
-| P3, tails | O: from each acknowledgement to each tail, unless the tail's node or the owner is failing | Finding 2; now holds, 432,272, at most 0.59 s |
-| P4, one owner | O, C: no number is given twice; stream epochs never fall along a stream; of four rivals with one `Freshet-If-Next`, at most one wins | Holds, 123,164 and 15,154 |
-| P4, 10 s | O: from each append to the next success on that stream and healthy node, which always answers | Holds, 31,893, at most 2.89 s |
-| P5 | O, C: pipelined, doubled and repeated appends are stored once and in order; no read falls short of an earlier one | Holds, 33,238 and 57,296 |
-| Records stay until deleted, trimmed or expired | C: the families; and a name is deleted and made again while a change to it is unanswered | Holds in 360 families with 57,503 operations, but for finding 6 in one; and for 617 names |
-| `refused` has no effect; a 503 or 429 says which it is | O, C, D: what was only refused is never seen; no other status appears | Holds, 6,673, and in the families |
-| Timestamps never go back | O, C: and are the same for every reader. D: with the clock a day behind | Holds, 196,364 |
-| Any clock | D: what has expired or been trimmed stays so; a dead node is replaced | The first holds; **finding 7** |
-| A node dies or pauses | O: waits within 3 s or 5 s; producers and tails carry on; plain appends in flight succeed; the log lines | Holds, 5,826, 5,112 and 14 |
-| A node is cut off | O: its shards move, and it rejoins; the `cause`; without the database it relays and `/ready` fails | Holds, 585 |
-| The database is down | O: appends and reads go on; nobody is sealed. D: 429 by 12% of `--memory` | Finding 1; now holds, 7,303 and 229 |
-| The store is down | O: appends get 503 within 11 s; reads from memory go on; the log line | Findings 3 and 4; now holds, 582, but for **finding 9** |
+| P1 | O, C: each acknowledgement against a replay after all nodes were killed | Holds, 142,928; for batches, see finding 5 |
+| P2 | O, C: each read and delivery against that replay, which all nodes give alike; nothing invented; no gap or repeat in a tail; a later append has a later number | Holds, 449,454 |
+| P2, the past | C: reads from any offset or time, while merges move the records | Holds, 1,679 |
+| P3, reads | O, C: each GET and HEAD reaches all that was acknowledged before it was sent, also on a node that wakes | Holds, 56,721 |
+| P3, tails | O: from each acknowledgement to each tail, unless the tail's node or the owner is failing | Finding 2; now holds, 426,568, at most 0.57 s |
+| P4, one owner | O, C: no number is given twice; stream epochs never fall along a stream; of four rivals with one `Freshet-If-Next`, at most one wins | Holds, 122,272 and 15,632 |
+| P4, 10 s | O: from each append to the next success on that stream and healthy node, which always answers | Holds, 31,590, at most 2.95 s |
+| P5 | O, C: pipelined, doubled and repeated appends are stored once and in order; no read falls short of an earlier one | Holds, 33,616 and 56,717 |
+| Records stay until deleted, trimmed or expired | C: the families; and a name is deleted and made again while a change to it is unanswered | Finding 6; now holds in 360 families with 56,403 operations, and for 565 names |
+| `refused` has no effect; a 503 or 429 says which it is | O, C, D: what was only refused is never seen; no other status appears | Holds, 6,907, and in the families |
+| Timestamps never go back | O, C: and are the same for every reader. D: with the clock a day behind | Holds, 197,338 |
+| Any clock | D: what has expired or been trimmed stays so; a dead node is replaced | Finding 7; now holds, 7 and 2 |
+| A node dies or pauses | O: waits within 3 s or 5 s; producers and tails carry on; plain appends in flight succeed; the log lines | Holds, 5,812, 5,107 and 14 |
+| A node is cut off | O: its shards move, and it rejoins; the `cause`; without the database it relays and `/ready` fails | Holds, 575 |
+| The database is down | O: appends and reads go on; nobody is sealed. D: 429 by 12% of `--memory` | Finding 1; now holds, 7,241 and 229 |
+| The store is down | O: appends get 503 within 11 s; reads from memory go on; the log line | Findings 3, 4 and 9; now holds, 602 and 1,951 |
 | The database is empty or old | O, D: a node refuses to start; nothing is deleted; the latest state works | Holds, 6 |
 | PgBouncer | C runs behind it | Holds |
 | A store that overwrites is refused | D: a proxy hides `If-None-Match` | Holds |
 | A log has lost a batch | D: lost, damaged or cut short; 500, `verify`, `resume`, and the reuse of numbers | Holds, 21 |
-| Changed bytes are never served | D: twelve harms to runs and stream objects; each stream is whole or a 500 names the object; so does `verify`; restoring it mends all | Holds, 311 |
-| Overload | D: 400 large appends at once; 429 with `Retry-After`; none of those is stored; no seal | Holds, 794 |
+| Changed bytes are never served | D: twelve harms to runs and stream objects; each stream is whole or a 500 names the object; so does `verify`; restoring it mends all | Holds, 310 |
+| Overload | D: 400 large appends at once; 429 with `Retry-After`; none of those is stored; no seal | Holds, 792 |
 | Deleted data leaves within `--reclaim-within` | D: random records are sought in the bucket after a delete, trim, expiry, retention or last fork, and a kill | Holds, 21 |
 | `freshet verify` | O, C: it passes after the faults | Holds |
 | The README's five minutes | D: with a `kill -9` under the tail | Holds, 13 |
@@ -141,34 +182,34 @@ The counts are the cases of run 15, summed over the stages. *O* is the outages, 
 
 | Promise | How it is checked | Found |
 |---|---|---|
-| Duplicates' numbers | O, C: the original's for the latest 32, and none beyond | Holds, 10,427 |
+| Duplicates' numbers | O, C: the original's for the latest 32, and none beyond | Holds, 10,584 |
 | Close, trim, delete, `Stream-Seq`, producer epochs, `Freshet-Create`, and their statuses | C: the families, over HTTP/1.1, HTTP/2 and batches. O: set before the faults, and asked after | Holds |
-| A fork has what its source had, and keeps it; a deleted source answers 410 | C: the families; a record has one number, time and predecessor in every fork and tail; forks outlive their sources' expiry and retention | Holds, 26,729 and 3,027 |
+| A fork has what its source had, and keeps it; a deleted source answers 410 | C: the families; a record has one number, time and predecessor in every fork and tail; forks outlive their sources' expiry and retention | Holds, 26,132 and 2,971 |
 | A source's name comes free in "moments" | C: taken as 10 s, in calm | Holds, 360 |
 | Sub-offsets, inherited settings, 64 ancestors, 10,000 forks | D | Holds, 82 and 4 |
-| Retention | C: no read misses a record early; none gets it, nor does a fork, a sixteenth late | Holds, 2,568 and 5,918 |
-| Expiry | O: reads and tails renew a TTL across failovers, and HEAD does not. C: never early, and for good | Holds, 6,065, 8,574 and 3,072 |
-| Listing | C: each page from another node; in order, once each, all that exists throughout, nothing deleted or not durable; no page fails. D: bytes, `+`, `limit` | Holds, 220 listings and 455 pages |
-| `EventSource` resumes | C: responses are cut off at any event, and asked again of any node; a new stream refuses an old ID | Holds, 249 |
+| Retention | C: no read misses a record early; none gets it, nor does a fork, a sixteenth late | Holds, 2,637 and 5,799 |
+| Expiry | O: reads and tails renew a TTL across failovers, and HEAD does not. C: never early, and for good | Holds, 6,010, 8,396 and 2,991 |
+| Listing | C: each page from another node; in order, once each, all that exists throughout, nothing deleted or not durable; no page fails. D: bytes, `+`, `limit` | Holds, 214 listings and 443 pages |
+| `EventSource` resumes | C: responses are cut off at any event, and asked again of any node; a new stream refuses an old ID | Holds, 252 |
 | Numbered records; compression, `Vary` and weak tags | C: in the reads. D | Holds, 18 and 40 |
 | `last`, `since`, caching, SSE's encodings and ends, the 15 s long-poll, a batch tail's lines | Scripts in O, and D | Holds |
-| Limits of names, records, numbers, bodies, headers, batches, seats and time; 415 | Scripts in O, and D | Holds, but for **finding 8** |
-| A batch's appends keep their order, and each is whole; an item fails alone; a malformed one stops all | O, C | Holds, 20,307 |
-| A batch's other changes keep their order | C: four changes to a new stream, against the model | **Findings 5 and 6** |
+| Limits of names, records, numbers, bodies, headers, batches, seats and time; 415 | Scripts in O, and D | Finding 8; now holds |
+| A batch's appends keep their order, and each is whole; an item fails alone; a malformed one stops all | O, C | Holds, 19,917 |
+| A batch's other changes keep their order | C: four changes to a new stream, against the model; no item destroys what a later one stored; few are given up | Findings 5 and 6; now holds, 6,648 streams and 6,482 items |
 | SIGTERM | O: `/ready` turns 503; nobody is sealed; SSE and long-polls end without an error | Holds |
 
 ### [Security](../docs/security.md), [the command line](../docs/cli.md) and [operating](../docs/operating.md)
 
 | Promise | How it is checked | Found |
 |---|---|---|
-| 401 without a valid token | C: 14 kinds of bad token, on 20 kinds of request to both ports; nothing is told | Holds, 3,980 |
-| 403 beyond its scope, and service within it | C: six scopes for each right, from `freshet token` and from OpenSSL, against the table; forks' sources; each item of a batch; listings; `/v1/map` | Holds, 5,979 and 1,298 |
-| What is forbidden has no effect | C: the streams are whole and open afterwards, and have none of its records | Holds, 7,360 |
-| Path tricks; `access_token` only reads; `private` | C, D | Holds, 2,633 and 315 |
-| A tail ends with its token | C: no record that was sent later arrives; it ends within 1 s. D: also for a reader that lags | Holds, 187 and 283 |
-| A retired key | C: 401 within 2 s, and no record after 6 s, unless the node is paused | Holds, 178 |
+| 401 without a valid token | C: 14 kinds of bad token, on 20 kinds of request to both ports; nothing is told | Holds, 3,910 |
+| 403 beyond its scope, and service within it | C: six scopes for each right, from `freshet token` and from OpenSSL, against the table; forks' sources; each item of a batch; listings; `/v1/map` | Holds, 5,908 and 1,273 |
+| What is forbidden has no effect | C: the streams are whole and open afterwards, and have none of its records | Holds, 7,274 |
+| Path tricks; `access_token` only reads; `private` | C, D | Holds, 2,518 and 331 |
+| A tail ends with its token | C: no record that was sent later arrives; it ends within 1 s. D: also for a reader that lags | Holds, 195 and 293 |
+| A retired key | C: 401 within 2 s, and no record after 6 s, unless the node is paused | Holds, 187 |
 | Loopback only; a broken file of keys; secrets; origins; TLS and its renewal | D; and no token is in C's logs | Holds, 39, 9 and 7 |
-| `append` and `tail` through failures, and so the Rust client's producer and tail | C: 2,000 lines, once each and in order; a writer that fails says how many are stored | Holds, 175 pipes, of which 101 failed, most of them by design |
+| `append` and `tail` through failures, and so the Rust client's producer and tail | C: 2,000 lines, once each and in order; a writer that fails says how many are stored | Holds, 174 pipes, of which 105 failed, most of them by design |
 | Records, flags and exit codes | D | Holds, 33 |
 | `drain`, `weigh`, `move`, `unpin` | O: done on return; pins last, and end with a drain; P3 and P4 with no excuse. C: at random | Holds |
 | Metrics' names, JSON logs, the cap on PUTs, none when idle | D | Holds, 29 |
