@@ -160,7 +160,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Not if its owner's log is collected | `node/relay/fates.rs` | Absent, however little was read | `a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_it` | new |
 | Nor if its owner lives on | `node/relay/held.rs` | Absent, in place of unknown | `an_append_is_not_sent_again_to_an_owner_that_lives_on` | new |
 | Nor is it sent again out of order | `node/relay/fates.rs` | `overtaken` is false | `an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_change` | new |
-| Nor behind a deletion | `node/relay/fates.rs` | `is_deleted` is false | `an_append_that_was_refused_unheard_does_not_undo_a_later_deletion` | new |
+| Nor behind a deletion | `node/relay/fates.rs` | `overtaken` ignores `was_removed` | `an_append_that_was_refused_unheard_does_not_undo_a_deletion_that_went_unheard_too` | new |
 | Nor by a relay that has joined again | `node/relay/fates.rs` | `last_call` ignores `own` | `a_relay_that_has_joined_again_still_knows_its_later_changes` | new |
 | A change is not sent again behind its series | `node/relay/series.rs` | `follow` marks nothing | `a_change_that_found_no_stream_spares_the_one_that_its_series_went_on_to_create` | new |
 | An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |

@@ -35,7 +35,10 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
     save(4, "four", 2).await?;
     save(3, "older", 3).await?;
     save(7, "beyond the end", 7).await?;
-    save_after(9, 5, "of another log", 5).await?;
+    save_after(6, 7, "beyond the end", 7).await?;
+    for last in [4, 6, 9] {
+        save_after(last, 5, "of another log", 5).await?;
+    }
     assert_eq!(after(1).await?, news(Some("four"), 5));
     assert_eq!(after(2).await?, news(None, 3));
 

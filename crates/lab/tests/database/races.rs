@@ -52,7 +52,10 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
     for (position, command) in witnessed.await?.concat() {
         assert_eq!(*log.entry(position).or_insert(command.clone()), command);
     }
-    assert!(log.into_keys().eq(1..=(NODES * ROUNDS) as u64));
+    let end = (NODES * ROUNDS) as u64;
+    assert!(log.into_keys().eq(1..=end));
+    // A snapshot is refused in silence, and if all were, nothing above would have raced a drop.
+    assert_eq!(nodes[0].catch_up(LogPosition(end - 4)).await?.snapshot, Some(bytes(end)));
     Ok(())
 }
 

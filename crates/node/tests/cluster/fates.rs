@@ -79,6 +79,26 @@ async fn an_append_that_was_refused_unheard_does_not_undo_a_later_deletion() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_append_that_was_refused_unheard_does_not_undo_a_deletion_that_went_unheard_too() {
+    let rig = Rig::new();
+    let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    let closed = Op::Create(Create { closed: true, ..Create::default() });
+    relay.call(name.clone(), closed).await.unwrap();
+
+    let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
+    let Op::Append(append) = plain("too late") else { unreachable!() };
+    let creating = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
+    let series = relay.series();
+    let calls = [creating, Op::Delete].map(|op| series.call(name.clone(), op));
+    stored.caught(1).await;
+    drop(owner);
+
+    assert_eq!(join_all(calls).await[0], Err(Refusal::Unavailable));
+    assert_eq!(read_all(&relay, &name).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_relay_that_has_joined_again_still_knows_its_later_changes() {
     let mut rig = Rig::new();
     let (heir, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
