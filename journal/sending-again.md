@@ -85,6 +85,11 @@ in the log. It goes again if it is there, or if nothing that may be later is: a 
 any trim or deletion, since those name no call. Otherwise it is refused, or is `unknown` if it may itself be
 that trim or deletion. With the owner still alive it is `unknown`.
 
+A review found two things that are left, and documented. An append that waits for its producer's predecessor
+is passed by the rest of its batch, with no fault at all; nothing is lost by that. And a lone plain append
+that is not in the log is refused if anybody trimmed its stream meanwhile, which is truthful but needless.
+Refusing only those that have followers was tried, and seed 1820 then had one relay's appends out of order.
+
 The Rust client had the same hole one step out: it retried a deletion, trim or closing that was in doubt.
 
 A new link from a process makes the owner stop reading the old one before it answers the first ping.

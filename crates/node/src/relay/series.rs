@@ -16,6 +16,7 @@ use super::calls::Pending;
 use crate::peer::wire::Errand;
 
 /// Each stream's changes are done in the order in which they are asked for here, or not at all.
+/// Only an append that waits for its producer's last one can be passed.
 pub struct Series {
     relay: Arc<Relay>,
     id: SeriesId,
