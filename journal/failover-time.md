@@ -67,3 +67,18 @@ sampling does not explain 1.25. Three other things were found.
   clients that were patched not to stop, the same server gave 1.08 in `zombie`, and 1.08 and 1.09 in
   `epoch-burst`. The history is now a linked list, and is gone through outside its lock.
   That was reviewed apart, and is `ab2ce2d`.
+
+## The figures, before and after
+
+The longest that any stream was unavailable, in seconds, on machines of eight cores.
+
+| | `6dd4d64` to `410b359` | `4d7f861`, nine runs (`partition`: three) | `722a608`, as many |
+|---|---|---|---|
+| `kill` | 0.69 to **2.02** | 0.68 to 0.89 | 0.70 to 0.82 |
+| `zombie` | 3.31 to **4.02** | 2.44 to 2.81 | 2.42 to 3.13 |
+| `partition` | 3.26, 3.46, **4.96** | 2.08 to 2.16 | 2.14 to 2.18 |
+| A move | 0.52 to 0.68 | 0.54 to 0.67 | 0.51 to 0.65 |
+| Untouched streams in `zombie`, over their quiet p99 | 1.03 to 1.11, and **1.57** | 1.04 to 1.18 | 1.06 to 1.12, and **1.27** |
+
+Most of the gain in the first two rows is that no append fails any more: the longest that a request waits is
+what it was. The 1.27 was one second of 186 ms as the zombie came back, and has not been traced.

@@ -26,3 +26,12 @@ the bucket. Building it turned up these cases. Those that tests found are in `si
 Two rules were changed rather than kept. Log entries carry no stream epoch and a split includes no
 checkpoint, for the reason in `heads-are-sums.md`. A commit is guarded by the node epoch's counter
 alone: a shard leaves an epoch only through that counter or a seal, so the stream epoch adds nothing.
+
+## Found later
+
+| The design says | What goes wrong | How it is closed |
+|---|---|---|
+| A relay holds requests through a handoff, and sends a change again only if that cannot apply it twice. | An append without a producer can then only fail. And "not twice" is not enough: a change that was refused unheard can be applied once, but behind the rest of its batch. | Writes name their calls, and the relay reads the finished log: see `sending-again.md`. |
+| Of a broken pair, the one in more pairs is blamed. | The pairs of one cut are reported one by one, and each is blamed on the other node. | Doubts count too: see `failover-time.md`. |
+| Marks show that a database is behind. | A release that no mark covers yet can come back in a snapshot, or in its heir's map, without its tables. | A snapshot names its last command, and an adoption checks the log: see `simulation.md`. |
+| Whoever may read a stream may fork it. | Each fork grows the source's head. | At most 10,000 at a time. |

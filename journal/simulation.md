@@ -195,3 +195,5 @@ no proof, so the advice stands: stop every node before a restore.
 **21333: a tail waited 2.4 s.** All three nodes had just been sealed, and each sat out its probation of 3 s
 while every shard was free. That was always so; but an append that is answered from a dead owner's log let
 the calm begin before there was an heir. A probation now ends once some shard has been free for 400 ms.
+
+At `722a608`, none of seeds 0 to 99,999 fails.
