@@ -141,3 +141,12 @@ fn a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it() {
         if seals <= cuts { Ok(()) } else { Err(format!("{seals:?} seals for {cuts:?} cuts")) }
     });
 }
+
+#[test]
+fn a_node_that_is_cut_from_a_flaky_store_is_still_sealed_in_time() {
+    holds(200, |plan| {
+        (plan.plot, plan.blows, plan.machines) = (Plot::Handoffs, vec![CutFromStore], 3);
+        (plan.store.fails_before, plan.store_ms, plan.streams) = (300, 75, 10);
+        (plan.config.tuning.window, plan.config.tuning.carry_bytes) = (32, 2 << 20);
+    });
+}

@@ -88,9 +88,15 @@ impl Bucket {
         }
     }
 
-    /// Whether the store takes a write just now.
+    /// Whether the store takes a write just now. One that fails some requests at random still does.
     pub async fn probe(&self) -> bool {
-        let put = self.store.put(keys::PROBE, Vec::new(), Put::Overwrite);
-        self.unthrottled().attempt(0, 0, put).await.is_ok()
+        const ATTEMPTS: usize = 3;
+        for _ in 0..ATTEMPTS {
+            let put = self.store.put(keys::PROBE, Vec::new(), Put::Overwrite);
+            if self.unthrottled().attempt(0, 0, put).await.is_ok() {
+                return true;
+            }
+        }
+        false
     }
 }
