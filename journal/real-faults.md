@@ -77,3 +77,12 @@ second at 2.14 times their quiet p99, which was not looked into.
 
 At `c484d2d`, each on a quiet machine of 8 cores: seeds 1 and 2 passed, with 7.7 and 7.6 million
 operations checked. No stream was unavailable for more than 5.8 and 6.5 s. `chaos all` passed there too.
+
+At `4d7f861` seeds 4 and 5 passed, and at `722a608` seeds 6 and 7, each with 7.7 million operations. The longest
+outages were 4.7, 4.8, **9.0** and 4.3 s.
+
+The 9 s passed only by luck. One node was paused and another cut from the store, for about that long, while a
+fifth of all PUTs failed. A stalled node is sealed once the store has answered an observer's every probe for
+a while, and a probe was one PUT, so that while seldom came. With three tenths failing, the simulation broke
+P4's 10 s in 19 seeds of 200 (`a_node_that_is_cut_from_a_flaky_store_is_still_sealed_in_time`). A probe now tries
+three times within the same time limit (`27b18e3`), and none of them fails.
