@@ -105,9 +105,23 @@ replay fault its pages in. Giving them back after 1 s did not lower the peaks in
 
 The last peak is still 1.1 times the first. One merge holds a table, of up to 1/256 of the memory, and three
 windows of each input, and the soak's shards take most of its length to reach that size. That this is
-where it ends follows from those limits; no run has been longer than 30 minutes. Uploading in parts would
+where it ends follows from those limits, but see below. Uploading in parts would
 save little, since S3 wants 5 MiB in each and these tables stop at 7.6.
 
 It cost little or nothing. Before and after, `bench steady` as above took 41.9 to 45.6 and 40.7
 to 45.2 CPU-seconds per million appends, in four pairs. `bench replay` gave 250, 252 and 271 MB/s, and 269,
 261 and 297. The soak's requests for 30 TB, without the log, came to $357, and to $369 and $352.
+
+## On eight cores, and for longer
+
+At `4d7f861`, each run alone on a machine of eight cores, the largest node's peak in MiB:
+
+| | |
+|---|---|
+| `bench soak`, periods of 5 minutes | 195, 235, 223, 241, 232, 241; and 201, 214, 230, 230, 238, 244 |
+| With `--duration 48m`, periods of 8 | 213, 227, 239, 245, 250, 249; and 207, 217, 234, 245, 239, 254 |
+
+So here the rise is over a fifth, twice what six shared cores showed, and it was 209 to 279 before. It adds
+only 4 to 9 MiB after the first half hour, which fits a limit but does not show one. Why these machines
+differ has not been traced. More threads mean more arenas, and a faster merge frees more pages within the
+allocator's 10 s; giving large buffers back at once, which was tried only on the six, is the thing to try here.
