@@ -4,7 +4,7 @@ The other checks were written with the server in view. `scripts/promise-check/ru
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
 OpenSSL for signatures. It takes five and a half minutes after the build, and exits with 1 if anything is
 broken. It has found nine faults in the server or its documents. **All are closed, and every check held in the latest run,
-at `722a608`.** `--only` picks a stage, and `--judge` judges a saved record again.
+at `27b18e3`.** `--only` picks a stage, and `--judge` judges a saved record again.
 
 Three stages run at once. In both clusters each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
@@ -52,6 +52,7 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 19 | `4d7f861`, only the churn | | **Nothing**, in 52 checks |
 | 20 | `4d7f861`, only the churn | | No promise, but **the check itself failed**: it missed a forgery |
 | 21 | `722a608` | 4-14 | **Nothing**, in 107 checks |
+| 22 | `27b18e3`, built without LTO, on 16 of the cores | 9-13 | **Nothing**, in 107 checks |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -61,6 +62,10 @@ the admin port and in an HTTP/2 preface. On the records of runs 15 and 17, the n
 old ones did, and 20 and 23 more. Two demands were added after run 18: that each tail of a busy stream gets something,
 and that less than a tenth of the items that a fault holds up are given up. No document sets that tenth, and it was
 chosen after 2-3% had been seen.
+
+Run 22 followed a fix for a fault that the project's own fault tests found: a node that was cut from a store that
+fails a fifth of its PUTs could keep its shards for over 10 s. This check has no such compound fault, so the run does
+not test that fix, only that the rest still holds. The counts in the tables below remain run 21's.
 
 **The check's own mistakes.** In runs 1 and 2 it created its TTL streams just as the first node was killed, so
 some never existed. Run 2 recorded that; for run 1's single 404 it is inferred. An earlier start formed no cluster,
@@ -223,7 +228,8 @@ The counts are the cases of run 21, summed over the stages. *O* is the outages, 
   client's calls that the command line does not make, the stored formats, and all figures.
 - **They were left out:** the bounds on memory and on responses that are not taken; turns under overload; `--weight 0`;
   `--tls-ports` and TLS between two nodes; the sweep of a crashed merge's copy; the counts in `/stats`; OpenAPI's
-  contents; clocks that differ within a cluster; damage and overload in a cluster; times under churn.
+  contents; clocks that differ within a cluster; damage and overload in a cluster; times under churn;
+  a node cut from a store that also fails many of its PUTs (here it fails 1%), the compound fault of `27b18e3`.
 
 The forgeries show that the checks can fail, not that this load would provoke every bug. `d7a51e1` fixed a listing that
 failed on a source that had just expired, which runs 9 to 13 had missed because they listed no such stream.
