@@ -86,3 +86,6 @@ fifth of all PUTs failed. A stalled node is sealed once the store has answered a
 a while, and a probe was one PUT, so that while seldom came. With three tenths failing, the simulation broke
 P4's 10 s in 19 seeds of 200 (`a_node_that_is_cut_from_a_flaky_store_is_still_sealed_in_time`). A probe now tries
 three times within the same time limit (`27b18e3`), and none of them fails.
+
+At `27b18e3` every named scenario passed again, as did ten minutes each of seeds 6, 7 and 8, with no outage over
+4.9 s, and seeds 0 to 99,999 of the simulation. `kill` gave 0.71 to 0.78 s and `zombie` 2.42 to 3.21 s, in three runs.
