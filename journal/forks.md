@@ -74,3 +74,9 @@ them.
 - Reading from the root takes up to two calls for each ancestor, in turn. So chains end at 64.
 - A shard with an anchor that keeps records or a name is merged whole as often as one with deletions.
 - A fork's own trims do not narrow its anchor. Its source keeps the records until the fork is gone.
+
+## A cap on one stream's forks
+
+Whoever may read a stream may fork it, and each fork adds an anchor to its head. A stream now has at most
+10,000 at a time, which is about 2 MB of head with short names. The number is a judgement, and no other was
+tried. A refusal has a sample of the anchors reviewed, or those that crashes leave behind could fill it for good.

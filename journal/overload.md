@@ -116,3 +116,10 @@ The mean failed because only small requests finish, and they are prompt. So the 
 **nodes are still sealed when the store has less bandwidth than the load needs**: their logs really do
 stall for five seconds while an idle node's probes get through. Refusing appends by the log's lag is the
 next thing to try.
+
+## A throttle for what a failover waits for
+
+Fences, marks, checkpoints and a sealer's reads took their places in the one throttle, behind replays and
+merges. Since `e3a9993` they have a second one. With none at all, recoveries would again add to the load of a
+congested store, as above. This was found by reading: no failover was timed under heavy replays, before or after.
+A relay's look into a finished log still waits in the common throttle.
