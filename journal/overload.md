@@ -122,4 +122,4 @@ next thing to try.
 Fences, marks, checkpoints and a sealer's reads took their places in the one throttle, behind replays and
 merges. Since `e3a9993` they have a second one. With none at all, recoveries would again add to the load of a
 congested store, as above. This was found by reading: no failover was timed under heavy replays, before or after.
-A relay's look into a finished log still waits in the common throttle.
+A relay's look into a finished log was overlooked at first, and now uses the second throttle too.

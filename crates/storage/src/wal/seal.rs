@@ -56,7 +56,8 @@ impl Inquest {
     pub async fn recall(bucket: &Bucket, log: Log, from: BatchNo, end: BatchNo) -> Vec<Vec<Entry>> {
         let mut this = Self { log, trim: from, slots: BTreeMap::new() };
         let slots = from.0..end.0 + u64::from(log.window);
-        this.read(bucket, slots.map(|slot| (BatchNo(slot), USUAL_SLOT_BYTES)).collect()).await;
+        let slots = slots.map(|slot| (BatchNo(slot), USUAL_SLOT_BYTES));
+        this.read(&bucket.urgent(), slots.collect()).await;
         let sound = this.sound_batches();
         (from.0..end.0).rev().map_while(|number| decode_batch(sound.get(&number)?).ok()).collect()
     }
