@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch, ObjectId};
 
 /// The call failed. It may have taken effect, or may take effect later.
@@ -37,8 +38,8 @@ pub trait Database: Send + Sync + 'static {
     /// The commands after `after`. If some have been dropped, the snapshot and those after that.
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp>;
 
-    /// Keeps it and drops the commands, unless there is a later one, or the log does not have its
-    /// last command in that place.
+    /// Keeps it and drops the commands, unless there is a later one, or the log had another
+    /// fingerprint at that position.
     async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()>;
 
     /// Appends a command that needs no guard.
@@ -90,6 +91,8 @@ pub enum Written {
 pub struct CatchUp {
     /// The position of the last command in the log.
     pub end: LogPosition,
+    /// Of the log up to `end`.
+    pub fingerprint: Fingerprint,
     pub snapshot: Option<Bytes>,
     /// In order and without gaps, up to `end`.
     pub commands: Vec<Bytes>,
@@ -137,6 +140,8 @@ pub enum Wanted {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
     pub end: LogPosition,
+    /// Of the log up to `end`.
+    pub fingerprint: Fingerprint,
     /// In the order of their epochs.
     pub epochs: Vec<EpochRow>,
     /// In no particular order.
@@ -158,9 +163,9 @@ pub struct EpochRow {
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub at: LogPosition,
-    /// The one at that position. A restored log may have got as far by other commands, and must not
-    /// be given a map in which commits that it has lost took place.
-    pub last_command: Bytes,
+    /// A restored log may have got as far by other commands, and must not be given a map in which
+    /// commits that it has lost took place.
+    pub fingerprint: Fingerprint,
     pub map: Bytes,
     /// The commands up to and including this one can go. It is at most `at`.
     pub drop_through: LogPosition,

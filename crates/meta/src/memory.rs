@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{LogPosition, NodeEpoch};
 use parking_lot::Mutex;
 
@@ -26,7 +27,9 @@ struct State {
     snapshot: Option<(LogPosition, Bytes)>,
     /// `commands` starts just after this.
     dropped: LogPosition,
-    commands: VecDeque<Bytes>,
+    /// Each with the fingerprint of the log that it ends.
+    commands: VecDeque<(Bytes, Fingerprint)>,
+    fingerprint: Fingerprint,
     epochs: BTreeMap<NodeEpoch, Epoch>,
     tables: BTreeMap<TableKey, Bytes>,
 }
@@ -65,7 +68,10 @@ impl State {
     }
 
     fn append(&mut self, command: Option<Bytes>) -> Written {
-        self.commands.extend(command);
+        if let Some(command) = command {
+            self.fingerprint = self.fingerprint.after(&command);
+            self.commands.push_back((command, self.fingerprint));
+        }
         Written::Done(self.end())
     }
 
@@ -96,15 +102,16 @@ impl Database for Memory {
             _ => (after, None),
         };
         let commands = state.commands.iter().skip((after - state.dropped) as usize);
-        Ok(CatchUp { end: state.end(), snapshot, commands: commands.cloned().collect() })
+        let commands = commands.map(|(command, _)| command.clone()).collect();
+        Ok(CatchUp { end: state.end(), fingerprint: state.fingerprint, snapshot, commands })
     }
 
     async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
-        let Snapshot { at, last_command, map, drop_through } = snapshot;
+        let Snapshot { at, fingerprint, map, drop_through } = snapshot;
         let mut state = self.state.lock();
         let place = (at - state.dropped).checked_sub(1);
-        let is_of_this_log =
-            place.and_then(|n| state.commands.get(n as usize)) == Some(&last_command);
+        let command = place.and_then(|n| state.commands.get(n as usize));
+        let is_of_this_log = command.is_some_and(|&(_, own)| own == fingerprint);
         if is_of_this_log && state.snapshot.as_ref().is_none_or(|(kept, _)| *kept <= at) {
             state.snapshot = Some((at, map));
             let count = drop_through.min(at) - state.dropped;
@@ -187,7 +194,7 @@ impl Database for Memory {
             Wanted::Epochs => (all(), Vec::new()),
             Wanted::Everything => (all(), state.tables_where(|_| true)),
         };
-        Ok(Ledger { end: state.end(), epochs, tables })
+        Ok(Ledger { end: state.end(), fingerprint: state.fingerprint, epochs, tables })
     }
 
     async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {

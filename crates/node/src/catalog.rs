@@ -25,12 +25,12 @@ pub(crate) struct Catalog {
 /// Attempts at one call. Each that times out buys the next more time, so that a slow database is
 /// still served. One that fails at once buys none: the last call of an outage may well be lost.
 #[derive(Default)]
-pub(crate) struct Patience {
+struct Patience {
     timeouts: u32,
 }
 
 impl Patience {
-    pub async fn attempt<T>(
+    async fn attempt<T>(
         &mut self,
         host: &Host,
         call: impl Future<Output = Answered<T>>,
@@ -52,6 +52,21 @@ async fn attempt<T>(
     Patience { timeouts }.attempt(host, call).await
 }
 
+/// Makes the call until it is answered.
+pub(crate) async fn insist<T, F: Future<Output = Answered<T>>>(
+    host: &Host,
+    mut call: impl FnMut() -> F,
+) -> T {
+    let mut backoff = Backoff::new(host, "a call to the database");
+    let mut patience = Patience::default();
+    loop {
+        match patience.attempt(host, call()).await {
+            Ok(answer) => return answer,
+            Err(error) => backoff.wait(error).await,
+        }
+    }
+}
+
 impl Catalog {
     pub fn new(
         host: Host,
@@ -66,17 +81,6 @@ impl Catalog {
         self.maps.borrow().position
     }
 
-    async fn insist<T, F: Future<Output = Answered<T>>>(&self, mut call: impl FnMut() -> F) -> T {
-        let mut backoff = Backoff::new(&self.host, "a call to the database");
-        let mut patience = Patience::default();
-        loop {
-            match patience.attempt(&self.host, call()).await {
-                Ok(answer) => return answer,
-                Err(error) => backoff.wait(error).await,
-            }
-        }
-    }
-
     /// The position that a write has reached, or `None` if it was refused.
     async fn settle(&self, written: Written) -> Option<LogPosition> {
         match written {
@@ -89,12 +93,13 @@ impl Catalog {
     }
 
     pub async fn identify(&self, fresh: Bytes) -> Bytes {
-        self.insist(|| self.database.identify(fresh.clone())).await
+        insist(&self.host, || self.database.identify(fresh.clone())).await
     }
 
     pub async fn join(&self, member: Member) -> NodeEpoch {
         let (nonce, command) = (self.host.random(), Command::Join(member).to_bytes());
-        let written = self.insist(|| self.database.join(self.seen(), nonce, command.clone())).await;
+        let written =
+            insist(&self.host, || self.database.join(self.seen(), nonce, command.clone())).await;
         NodeEpoch(self.settle(written).await.expect("a join is never refused").0)
     }
 
@@ -107,7 +112,7 @@ impl Catalog {
             }
             self.database.commit(self.seen(), commit)
         };
-        self.settle(self.insist(send).await).await
+        self.settle(insist(&self.host, send).await).await
     }
 
     pub async fn finish(
@@ -117,12 +122,12 @@ impl Catalog {
         command: &Command,
     ) -> Option<LogPosition> {
         let finish = || self.database.finish(self.seen(), node, tables, command.to_bytes());
-        self.settle(self.insist(finish).await).await
+        self.settle(insist(&self.host, finish).await).await
     }
 
     pub async fn ledger(&self, wanted: &Wanted) -> Ledger {
         let seen = self.seen();
-        let ledger = self.insist(|| self.database.ledger(wanted)).await;
+        let ledger = insist(&self.host, || self.database.ledger(wanted)).await;
         if ledger.end < seen {
             self.settle(Written::Behind).await;
         }
@@ -143,7 +148,9 @@ impl Catalog {
         Ok(self.settle(written.await?).await.expect("a proposal is never refused"))
     }
 
-    pub async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+    pub async fn save_snapshot(&self, map: &ClusterMap, drop_through: LogPosition) -> Answered<()> {
+        let (at, fingerprint) = (map.position, map.fingerprint());
+        let snapshot = Snapshot { at, fingerprint, map: map.to_bytes(), drop_through };
         attempt(&self.host, 4, self.database.save_snapshot(snapshot)).await
     }
 

@@ -5,25 +5,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_core::LogPosition;
-use freshet_core::cluster::{ClusterMap, Command};
+use freshet_core::cluster::{ClusterMap, Command, Fingerprint};
 use freshet_core::codec::Versioned;
-use freshet_host::{Backoff, Event, Host, Instant};
-use freshet_meta::{Answered, CatchUp, Database, Snapshot};
-use parking_lot::Mutex;
+use freshet_host::{Event, Host, Instant};
+use freshet_meta::{CatchUp, Database};
 use tokio::sync::{Notify, watch};
 
 use crate::base::until;
 use crate::brake::{Brake, Fatal};
-use crate::catalog::Patience;
+use crate::catalog::insist;
 
 /// Past this, the write-ahead log is the quicker way to confirm ownership.
 const SLOW: Duration = Duration::from_millis(100);
-
-/// A database that was restored and then written to can be as long as ever. Its news, applied to
-/// this map, would make one that matches the marks but not the manifests.
-const OVERLAP: u64 = 4;
 
 pub(crate) struct Follower {
     host: Host,
@@ -32,8 +26,6 @@ pub(crate) struct Follower {
     map: watch::Sender<Arc<ClusterMap>>,
     queries: watch::Sender<Queries>,
     wanted: Notify,
-    /// The latest command that has been read, and its position.
-    last_read: Mutex<Option<(LogPosition, Bytes)>>,
 }
 
 #[derive(Default)]
@@ -48,8 +40,8 @@ struct Queries {
 
 impl Follower {
     pub fn new(host: Host, database: Arc<dyn Database>, brake: Brake) -> Self {
-        let (map, queries, wanted, last_read) = Default::default();
-        Self { host, database, brake, map, queries, wanted, last_read }
+        let (map, queries, wanted) = Default::default();
+        Self { host, database, brake, map, queries, wanted }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -108,15 +100,6 @@ impl Follower {
         })
     }
 
-    /// One that lets go of all but the last `kept` commands. A map from a peer is not fit for one.
-    pub fn snapshot(&self, kept: u64) -> Option<Snapshot> {
-        let map = self.map();
-        let (at, last_command) =
-            self.last_read.lock().clone().filter(|(at, _)| *at == map.position)?;
-        let drop_through = LogPosition(at.0.saturating_sub(kept));
-        Some(Snapshot { at, last_command, map: map.to_bytes(), drop_through })
-    }
-
     /// The time between queries that holds the whole cluster to 10,000 a second.
     pub fn pace(&self) -> Duration {
         let nodes = self.peek(|map| map.members.len()) as u32;
@@ -133,10 +116,8 @@ impl Follower {
         }
     }
 
-    pub async fn catch_up(&self) {
-        let mut backoff = Backoff::new(&self.host, "reading the command log");
-        let mut patience = Patience::default();
-        loop {
+    async fn catch_up(&self) {
+        let ask = async || {
             let (map, mut number) = (self.map(), 0);
             let least = map.position.max(self.queries.borrow().heard_of);
             self.queries.send_modify(|queries| {
@@ -144,51 +125,22 @@ impl Follower {
                 number = queries.begun;
                 queries.waiting_since.get_or_insert(self.host.now());
             });
-            match patience.attempt(&self.host, self.ask(map.position)).await {
-                Ok(news) => {
-                    self.brake.unless(self.apply(&map, least, news)).await;
-                    return self
-                        .queries
-                        .send_modify(|q| (q.answered, q.waiting_since) = (number, None));
-                }
-                Err(error) => backoff.wait(error).await,
-            }
-        }
+            let news = self.database.catch_up(map.position).await?;
+            Ok((number, self.apply(&map, least, news)))
+        };
+        let (number, applied) = insist(&self.host, ask).await;
+        self.brake.unless(applied).await;
+        self.queries.send_modify(|q| (q.answered, q.waiting_since) = (number, None));
     }
 
-    /// Stops the node unless the log still has the commands that this map ends with. A log that is
-    /// just as long as before brings no news, and so is not otherwise looked at.
-    pub async fn check_log(&self) {
-        let mut backoff = Backoff::new(&self.host, "reading the command log");
-        let mut patience = Patience::default();
-        loop {
-            let map = self.map();
-            match patience.attempt(&self.host, self.ask_with_overlap(map.position)).await {
-                Ok(news) => return self.brake.unless(self.apply(&map, map.position, news)).await,
-                Err(error) => backoff.wait(error).await,
-            }
-        }
-    }
-
-    /// If there is news, it comes with the last few commands that are known already.
-    async fn ask(&self, position: LogPosition) -> Answered<CatchUp> {
-        let news = self.database.catch_up(position).await?;
-        if news.end <= position || news.snapshot.is_some() {
-            return Ok(news);
-        }
-        self.ask_with_overlap(position).await
-    }
-
-    async fn ask_with_overlap(&self, position: LogPosition) -> Answered<CatchUp> {
-        self.database.catch_up(LogPosition(position.0.saturating_sub(OVERLAP))).await
-    }
-
+    /// A database that was restored and then written to can be as long as ever. Its news, applied to
+    /// this map, would make one that matches the marks but not the manifests.
     fn apply(&self, known: &ClusterMap, least: LogPosition, news: CatchUp) -> Result<(), Fatal> {
-        let CatchUp { end, snapshot, commands } = news;
+        let CatchUp { end, fingerprint, snapshot, commands } = news;
         if end < least {
             return Err(Fatal::behind(format!("its log ends at {end}, not {least}")));
-        } else if snapshot.is_none() && commands.is_empty() {
-            return Ok(());
+        } else if end == known.position {
+            return check_history(known, end, fingerprint);
         }
         let mut map = match snapshot {
             Some(snapshot) => {
@@ -197,18 +149,25 @@ impl Follower {
             }
             None => known.clone(),
         };
-        let seen = commands.len().checked_sub((end - map.position) as usize);
-        let (seen, unseen) = commands.split_at(seen.expect("the command log has a gap"));
-        let continues = map.ends_with(seen);
-        for command in unseen {
+        for command in &commands {
             map.apply(Command::from_bytes(command)?);
         }
-        if !continues || map.has_diverged_from(known.position, known.fingerprint()) {
-            return Err(Fatal::behind("its log has other commands than those that this node read"));
-        }
-        if self.adopt(map) {
-            *self.last_read.lock() = commands.last().map(|command| (end, command.clone()));
-        }
+        assert_eq!(map.position, end, "the command log has a gap");
+        check_history(&map, end, fingerprint)?;
+        check_history(&map, known.position, known.fingerprint())?;
+        self.adopt(map);
         Ok(())
     }
+}
+
+/// Fails if the map came through `position` by other commands than those of `fingerprint`.
+pub(crate) fn check_history(
+    map: &ClusterMap,
+    position: LogPosition,
+    fingerprint: Fingerprint,
+) -> Result<(), Fatal> {
+    if map.has_diverged_from(position, fingerprint) {
+        return Err(Fatal::behind("its log has other commands than those that this node read"));
+    }
+    Ok(())
 }

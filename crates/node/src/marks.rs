@@ -1,31 +1,25 @@
 //! Holding the database against the marks in the bucket, so that an old backup destroys nothing.
 
+use freshet_core::LogPosition;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{LogPosition, NodeEpoch};
 use freshet_meta::{Ledger, Wanted};
 use freshet_storage::mark::{Manifests, Mark};
 use futures::future::join_all;
 
 use crate::base::Base;
-use crate::brake::Fatal;
+use crate::follower::check_history;
 
 impl Base {
-    /// Reads the ledger, and stops the node if it falls short of any of `marks`.
+    /// Reads the ledger, and stops the node if it falls short of any of `marks`, or is of another
+    /// log than the map.
     pub async fn checked_ledger(&self, marks: &[Mark], wanted: &Wanted) -> Ledger {
         let ledger = self.catalog.ledger(wanted).await;
         let check = marks.iter().try_for_each(|mark| mark.check(self.identity.cluster, &ledger));
         self.brake.unless(check).await;
-        let furthest = marks.iter().map(|mark| mark.position).max().unwrap_or_default();
-        let map = self.follower.reach(furthest).await;
+        // No mark is further on than the ledger, or that check would have failed.
+        let map = self.follower.reach(ledger.end).await;
+        self.brake.unless(check_history(&map, ledger.end, ledger.fingerprint)).await;
         self.brake.unless(marks.iter().try_for_each(|mark| mark.check_fingerprint(&map))).await;
-        // A node that ran on through a restore can leave a snapshot of the log that was lost. In
-        // it a sealed node may be live, and then nobody would ever recover that node's shards.
-        let is_ghost = |node: NodeEpoch| {
-            node.0 <= ledger.end.0 && ledger.epoch(node).is_none_or(|row| row.sealed)
-        };
-        if map.position >= ledger.end && map.live().any(|(node, _)| is_ghost(node)) {
-            self.brake.pull(Fatal::behind("its snapshot is of another command log")).await
-        }
         ledger
     }
 

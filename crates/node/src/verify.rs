@@ -41,6 +41,8 @@ pub async fn verify(
     progress: impl Fn(f64),
 ) -> Result<Verification, Fatal> {
     let base = Base::open(host, store, database, Config::default()).await?;
+    let followed = base.clone();
+    let _follower = base.host.spawn(Lane::Live, async move { followed.follower.run().await });
     base.brake.guard(verify_all(&base, progress)).await
 }
 
@@ -48,7 +50,6 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
     let listings =
         (Inventory::take(&base.bucket), list_stream_objects(&base.bucket, HashRange::ALL));
     let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
-    base.follower.catch_up().await;
     base.checked_ledger(&inventory.marks, &Wanted::Epochs).await;
     let (map, ledger) = snapshot(base).await;
 
@@ -90,8 +91,8 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
 /// The map and the ledger at one position.
 async fn snapshot(base: &Base) -> (Arc<ClusterMap>, Ledger) {
     loop {
-        base.follower.catch_up().await;
-        let (map, ledger) = (base.map(), base.catalog.ledger(&Wanted::Everything).await);
+        let ledger = base.catalog.ledger(&Wanted::Everything).await;
+        let map = base.follower.reach(ledger.end).await;
         if map.position == ledger.end {
             return (map, ledger);
         }

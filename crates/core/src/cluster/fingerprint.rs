@@ -3,9 +3,8 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use sha2::{Digest, Sha256};
 
 use super::{ClusterMap, Command};
 use crate::LogPosition;
@@ -19,8 +18,11 @@ const REMEMBERED: usize = 1024;
 pub struct Fingerprint(pub u32);
 
 impl Fingerprint {
-    fn after(self, command: &[u8]) -> Self {
-        Self(xxh3_64_with_seed(command, self.0.into()) as u32)
+    /// The database keeps one too, and SHA-256 is a hash that it has.
+    pub fn after(self, command: &[u8]) -> Self {
+        let hash =
+            Sha256::new().chain_update(self.0.to_be_bytes()).chain_update(command).finalize();
+        Self(u32::from_be_bytes([hash[0], hash[1], hash[2], hash[3]]))
     }
 }
 
@@ -43,12 +45,6 @@ impl Fingerprints {
 impl ClusterMap {
     pub fn fingerprint(&self) -> Fingerprint {
         self.fingerprints.latest()
-    }
-
-    /// Whether these are the last few commands that were applied, as the log stores them.
-    pub fn ends_with(&self, commands: &[Bytes]) -> bool {
-        let before = self.fingerprints.0.get(commands.len()).copied().unwrap_or_default();
-        commands.iter().fold(before, |sum, command| sum.after(command)) == self.fingerprint()
     }
 
     /// Whether this map came through `position` by other commands than those of `fingerprint`.

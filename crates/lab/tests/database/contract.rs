@@ -4,11 +4,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch};
 use freshet_meta::Written::{Behind, Refused};
 use freshet_meta::{CatchUp, Commit, EpochRow, Ledger, Snapshot, TableRow, Wanted};
 
 use crate::rig::{Rig, START, bytes, done, join, row, step};
+
+fn fingerprint(log: impl IntoIterator<Item = impl ToString>) -> Fingerprint {
+    log.into_iter().fold(Fingerprint::default(), |sum, command| sum.after(&bytes(command)))
+}
 
 pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig) -> Result<()> {
     let db = rig.node().await?;
@@ -18,15 +23,16 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
     }
     let news = |snapshot: Option<&str>, from: u64| CatchUp {
         end: LogPosition(6),
+        fingerprint: fingerprint(1..=6),
         snapshot: snapshot.map(bytes),
         commands: (from..=6).map(bytes).collect(),
     };
     let after = |position| db.catch_up(LogPosition(position));
-    let save_after = |last: u64, at, map, drop| {
+    let save_of = |fingerprint, at, map, drop| {
         let (at, drop_through) = (LogPosition(at), LogPosition(drop));
-        db.save_snapshot(Snapshot { at, last_command: bytes(last), map: bytes(map), drop_through })
+        db.save_snapshot(Snapshot { at, fingerprint, map: bytes(map), drop_through })
     };
-    let save = |at, map, drop| save_after(at, at, map, drop);
+    let save = |at, map, drop| save_of(fingerprint(1..=at), at, map, drop);
     assert_eq!(after(0).await?, news(None, 1));
     for nothing_new in [6, 7, u64::MAX] {
         assert_eq!(after(nothing_new).await?, news(None, 7));
@@ -35,9 +41,9 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
     save(4, "four", 2).await?;
     save(3, "older", 3).await?;
     save(7, "beyond the end", 7).await?;
-    save_after(6, 7, "beyond the end", 7).await?;
-    for last in [4, 6, 9] {
-        save_after(last, 5, "of another log", 5).await?;
+    save_of(fingerprint(1..=6), 7, "beyond the end", 7).await?;
+    for log in [&[1, 2, 3, 4][..], &[1, 2, 3, 4, 5, 6], &[1, 2, 3, 4, 9], &[9, 2, 3, 4, 5]] {
+        save_of(fingerprint(log), 5, "of another log", 5).await?;
     }
     assert_eq!(after(1).await?, news(Some("four"), 5));
     assert_eq!(after(2).await?, news(None, 3));
@@ -71,7 +77,12 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
         assert_eq!(db.commit(START, &step(node, number)).await?, Refused);
     }
     let epoch = EpochRow { node, sealed: true, commits: 2, trim: BatchNo(20), floor: 200 };
-    let sealed = Ledger { end: LogPosition(3), epochs: vec![epoch], tables: vec![row(1, 2)] };
+    let sealed = Ledger {
+        end: LogPosition(3),
+        fingerprint: fingerprint(["join", "release", "seal"]),
+        epochs: vec![epoch],
+        tables: vec![row(1, 2)],
+    };
     assert_eq!(db.ledger(&Wanted::Everything).await?, sealed);
 
     assert_eq!(db.finish(START, node, &[row(1, 3)], bytes("finish")).await?, done(4));

@@ -39,11 +39,11 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
             let base = news.end.0 - news.commands.len() as u64;
             assert_eq!(news.snapshot.unwrap_or(bytes(seen)), bytes(base));
             assert!(news.end >= own);
-            let last_command = news.commands.last().cloned().unwrap_or_default();
+            let fingerprint = news.fingerprint;
             witnessed.extend((base + 1..).zip(news.commands));
             seen = news.end;
             let drop_through = LogPosition(seen.0.saturating_sub(3));
-            db.save_snapshot(Snapshot { at: seen, last_command, map: bytes(seen), drop_through })
+            db.save_snapshot(Snapshot { at: seen, fingerprint, map: bytes(seen), drop_through })
                 .await?;
         }
         Ok(witnessed)

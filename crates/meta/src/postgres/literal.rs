@@ -1,6 +1,7 @@
 //! Values as SQL text. There are only numbers and hexadecimal digits, so nothing needs escaping.
 
 use bytes::Bytes;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{LogPosition, NodeEpoch};
 
 use crate::columns::count;
@@ -25,6 +26,12 @@ impl Literal for LogPosition {
 impl Literal for NodeEpoch {
     fn sql(&self) -> String {
         count(self.0).sql()
+    }
+}
+
+impl Literal for Fingerprint {
+    fn sql(&self) -> String {
+        i64::from(self.0.cast_signed()).sql()
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{LogPosition, NodeEpoch};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
@@ -21,7 +22,7 @@ use crate::columns::count;
 use crate::database::*;
 
 /// Of the tables and of the functions.
-const SCHEMA_VERSION: u32 = 2;
+const SCHEMA_VERSION: u32 = 3;
 
 /// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
 pub struct Postgres {
@@ -84,14 +85,15 @@ impl Database for Postgres {
         let row = rows.first().ok_or_else(malformed)?;
         Ok(CatchUp {
             end: LogPosition(get::<i64>(row, 0)?.cast_unsigned()),
-            snapshot: get::<Option<Vec<u8>>>(row, 1)?.map(Bytes::from),
-            commands: get::<Vec<Vec<u8>>>(row, 2)?.into_iter().map(Bytes::from).collect(),
+            fingerprint: Fingerprint(get::<i32>(row, 1)?.cast_unsigned()),
+            snapshot: get::<Option<Vec<u8>>>(row, 2)?.map(Bytes::from),
+            commands: get::<Vec<Vec<u8>>>(row, 3)?.into_iter().map(Bytes::from).collect(),
         })
     }
 
     async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
-        let Snapshot { at, last_command, map, drop_through } = snapshot;
-        let sql = call("save_snapshot", &[&at, &last_command, &map, &drop_through.min(at)]);
+        let Snapshot { at, fingerprint, map, drop_through } = snapshot;
+        let sql = call("save_snapshot", &[&at, &fingerprint, &map, &drop_through.min(at)]);
         self.bulk.write(&sql).await.map(drop)
     }
 
@@ -146,7 +148,10 @@ impl Database for Postgres {
         let mut ledger = Ledger::default();
         for row in &self.bulk.read(sql, &arguments).await? {
             match (get(row, 0)?, &get::<Vec<i64>>(row, 1)?[..]) {
-                ("end", &[end]) => ledger.end = LogPosition(end.cast_unsigned()),
+                ("end", &[end, fingerprint]) => {
+                    ledger.end = LogPosition(end.cast_unsigned());
+                    ledger.fingerprint = Fingerprint(fingerprint as u32);
+                }
                 ("epoch", &[node, commits, trim, floor]) => {
                     let numbers = [node, commits, trim, floor];
                     ledger.epochs.push(EpochRow::from_columns(get(row, 2)?, numbers));

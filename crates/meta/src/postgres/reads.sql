@@ -1,10 +1,11 @@
 -- The reads. All statements of a stable function see the snapshot of the query that called it.
 
 create function freshet.catch_up(
-    _after bigint, out _end bigint, out _snapshot bytea, out _commands bytea[]
+    _after bigint,
+    out _end bigint, out _fingerprint integer, out _snapshot bytea, out _commands bytea[]
 ) stable language plpgsql as $$
 begin
-    select last into strict _end from freshet.log;
+    select last, fingerprint into strict _end, _fingerprint from freshet.log;
     _commands := '{}';
     if _end <= _after then return; end if;
 
@@ -23,7 +24,7 @@ create function freshet.ledger(
 ) returns table (kind text, numbers bigint[], is_sealed boolean, bytes bytea)
 stable language plpgsql as $$
 begin
-    return query select 'end', array[last], null::boolean, null::bytea from freshet.log;
+    return query select 'end', array[last, fingerprint], null::boolean, null::bytea from freshet.log;
     return query
         select 'epoch', array[node, commits, trim, floor], sealed, null::bytea
         from freshet.epochs

@@ -12,16 +12,18 @@ create table freshet.cluster (
 -- One row. Whoever appends holds its lock until commit, so positions have no gaps and become
 -- visible in order.
 create table freshet.log (
-    last bigint not null
+    last        bigint  not null,
+    fingerprint integer not null
 ) with (
     vacuum_truncate = false,
     autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500
 );
-insert into freshet.log values (0);
+insert into freshet.log values (0, 0);
 
 create table freshet.commands (
-    position bigint primary key,
-    command  bytea  not null
+    position    bigint  primary key,
+    fingerprint integer not null,
+    command     bytea   not null
 ) with (
     vacuum_truncate = false,
     autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500

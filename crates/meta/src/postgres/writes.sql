@@ -18,14 +18,21 @@ begin
     return (select last from freshet.log);
 end $$;
 
+-- `Fingerprint::after`, in SQL.
+create function freshet.fingerprint(_before integer, _command bytea)
+returns integer immutable language sql as $$
+    select ('x' || left(encode(sha256(int4send(_before) || _command), 'hex'), 8))::bit(32)::integer
+$$;
+
 create function freshet.append(_command bytea) returns bigint language plpgsql as $$
 declare
-    _position bigint;
+    _log freshet.log;
 begin
     perform freshet.make_durable();
-    update freshet.log set last = last + 1 returning last into strict _position;
-    insert into freshet.commands values (_position, _command);
-    return _position;
+    update freshet.log set last = last + 1, fingerprint = freshet.fingerprint(fingerprint, _command)
+    returning * into strict _log;
+    insert into freshet.commands values (_log.last, _log.fingerprint, _command);
+    return _log.last;
 end $$;
 
 create function freshet.add_tables(_rows freshet.tables[]) returns void language plpgsql as $$
@@ -38,12 +45,14 @@ begin
     end loop;
 end $$;
 
-create function freshet.save_snapshot(_at bigint, _last bytea, _map bytea, _drop_through bigint)
-returns void language plpgsql as $$
+create function freshet.save_snapshot(
+    _at bigint, _fingerprint integer, _map bytea, _drop_through bigint
+) returns void language plpgsql as $$
 begin
     perform freshet.make_durable();
     update freshet.snapshot set at = _at, map = _map, dropped = greatest(dropped, _drop_through)
-    where at <= _at and exists (select from freshet.commands where position = _at and command = _last);
+    where at <= _at
+        and _fingerprint = (select fingerprint from freshet.commands where position = _at);
     if found then
         delete from freshet.commands where position <= _drop_through;
     end if;

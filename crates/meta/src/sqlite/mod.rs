@@ -14,7 +14,7 @@ use rusqlite::Connection;
 
 use self::lane::{Access, Lane};
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
-use self::rows::{select, tables};
+use self::rows::{fingerprint, select, tables};
 use crate::OpenError;
 use crate::columns::count;
 use crate::database::*;
@@ -59,8 +59,9 @@ impl Database for Sqlite {
 
     async fn catch_up(&self, mut after: LogPosition) -> Answered<CatchUp> {
         let work = move |sql: &_| {
-            let mut news = CatchUp { end: log_end(sql)?, ..CatchUp::default() };
-            if after < news.end {
+            let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
+            let mut news = CatchUp { end, fingerprint, ..CatchUp::default() };
+            if after < end {
                 let query = "select at, map from snapshot, cluster where ? < dropped";
                 let read = |row: &rusqlite::Row| Ok((position(row)?, bytes(row, 1)?));
                 if let Some((at, map)) = select(sql, query, [count(after.0)], read)?.pop() {
@@ -75,12 +76,12 @@ impl Database for Sqlite {
     }
 
     async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
-        let Snapshot { at, last_command, map, drop_through } = snapshot;
+        let Snapshot { at, fingerprint, map, drop_through } = snapshot;
         let through = count(drop_through.min(at).0);
         let work = move |sql: &_| {
             let keep = "update snapshot set at = ?1, map = ?2 where at <= ?1 and exists \
-                        (select 1 from commands where position = ?1 and command = ?3)";
-            if change(sql, keep, (count(at.0), &map[..], &last_command[..]))? {
+                        (select 1 from commands where position = ?1 and fingerprint = ?3)";
+            if change(sql, keep, (count(at.0), &map[..], fingerprint.0))? {
                 change(sql, "update cluster set dropped = max(dropped, ?)", [through])?;
                 change(sql, "delete from commands where position <= ?", [through])?;
             }
@@ -178,7 +179,8 @@ impl Database for Sqlite {
                 Wanted::Epochs => {}
                 Wanted::Everything => found = tables(sql, "true", [])?,
             }
-            Ok(Ledger { end: log_end(sql)?, epochs: epochs(sql, only)?, tables: found })
+            let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
+            Ok(Ledger { end, fingerprint, epochs: epochs(sql, only)?, tables: found })
         };
         self.bulk.run(Access::Read, work).await
     }

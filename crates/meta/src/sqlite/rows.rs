@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{LogPosition, NodeEpoch};
 use rusqlite::{Connection, Params, Result, Row};
 
@@ -35,9 +36,15 @@ pub fn log_end(sql: &Connection) -> Result<LogPosition> {
     sql.prepare_cached("select last from cluster")?.query_row([], position)
 }
 
+pub fn fingerprint(sql: &Connection) -> Result<Fingerprint> {
+    let mut query = sql.prepare_cached("select fingerprint from cluster")?;
+    query.query_row([], |row| row.get(0).map(Fingerprint))
+}
+
 pub fn append(sql: &Connection, command: &[u8]) -> Result<LogPosition> {
-    change(sql, "update cluster set last = last + 1", [])?;
-    change(sql, "insert into commands select last, ? from cluster", [command])?;
+    let next = fingerprint(sql)?.after(command);
+    change(sql, "update cluster set last = last + 1, fingerprint = ?", [next.0])?;
+    change(sql, "insert into commands select last, fingerprint, ? from cluster", [command])?;
     log_end(sql)
 }
 

@@ -2,11 +2,12 @@
 
 -- One row. The log ends at `last`, and the commands up to and including `dropped` are gone.
 create table cluster (
-    last     integer not null,
-    dropped  integer not null,
-    identity blob
+    last        integer not null,
+    fingerprint integer not null,
+    dropped     integer not null,
+    identity    blob
 ) strict;
-insert into cluster values (0, 0, null);
+insert into cluster values (0, 0, 0, null);
 
 -- One row, apart from the other so that an append does not rewrite the map.
 create table snapshot (
@@ -16,8 +17,9 @@ create table snapshot (
 insert into snapshot values (0, null);
 
 create table commands (
-    position integer primary key,
-    command  blob    not null
+    position    integer primary key,
+    fingerprint integer not null,
+    command     blob    not null
 ) strict;
 
 create table epochs (

@@ -9,7 +9,7 @@ use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_meta::Wanted;
 use freshet_storage::run::Manifest;
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
@@ -64,8 +64,7 @@ impl Owner {
         // forgotten this one by the time that the manifests were read.
         let filters = self.warm(&manifests);
         self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
-        join4(self.save_mark(), self.base.check_marks(), self.base.follower.check_log(), filters)
-            .await;
+        join3(self.save_mark(), self.base.check_marks(), filters).await;
 
         let now = self.base.host.now();
         self.change_holdings(|holdings| {

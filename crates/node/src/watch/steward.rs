@@ -70,14 +70,13 @@ impl Watch {
         loop {
             let map = self.become_steward().await;
             let every = base.config.tuning.snapshot_every;
-            // Some commands are kept, so that a node that is a moment behind needs no snapshot.
-            if map.position - saved >= every
-                && let Some(snapshot) = base.follower.snapshot(every / 2)
-                && let at = snapshot.at
-                && base.catalog.save_snapshot(snapshot).await.is_ok()
-            {
-                base.host.note(Event::SnapshotSaved);
-                saved = at;
+            if map.position - saved >= every {
+                // Some commands are kept, so that a node that is a moment behind needs no snapshot.
+                let drop_through = LogPosition(map.position.0.saturating_sub(every / 2));
+                if base.catalog.save_snapshot(&map, drop_through).await.is_ok() {
+                    base.host.note(Event::SnapshotSaved);
+                    saved = map.position;
+                }
             }
             if let Step::Take(command) = next_step(&map, &self.survey()) {
                 base.enact(&command).await;

@@ -24,7 +24,7 @@ use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_host::Event;
-use freshet_meta::Database;
+use freshet_meta::{CatchUp, Database, Snapshot};
 use freshet_node::Fatal;
 use freshet_storage::mark::Mismatch;
 use futures::future::join_all;
@@ -214,6 +214,28 @@ async fn a_running_node_refuses_a_log_that_went_back_and_has_grown_past_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_running_node_refuses_a_restored_log_however_many_of_its_last_commands_are_the_same() {
+    for news in [0, 1] {
+        let rig = Rig::new();
+        let node = &rig.start(1).await[0];
+        let reweigh = |weight| Command::Reweigh { node: node.epoch().unwrap(), weight }.to_bytes();
+        let (backup, before) = (rig.database.backup(), node.map().position);
+        let write = async |first, more| {
+            for weight in std::iter::once(first).chain(std::iter::repeat_n(1, more)) {
+                rig.database.propose(before, reweigh(weight)).await.unwrap();
+            }
+        };
+        write(2, 20).await;
+        rig.until("the lost commands", async || node.map().position == before + 21).await;
+
+        rig.database.restore(backup);
+        write(3, 20 + news).await;
+        let stopped = rig.host.timeout(Duration::from_secs(10), node.stopped()).await;
+        assert!(matches!(stopped, Some(Fatal::Mismatch(Mismatch::Behind(_)))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_snapshot_in_which_a_sealed_node_is_live_is_refused_and_not_waited_on() {
     let rig = Rig::new();
     let first = rig.start(1).await.remove(0);
@@ -222,9 +244,8 @@ async fn a_snapshot_in_which_a_sealed_node_is_live_is_refused_and_not_waited_on(
 
     rig.database.seal(lost.position, node, Command::Seal(node).to_bytes()).await.unwrap();
     lost.apply(Command::Reweigh { node, weight: 2 });
-    let (at, last_command) = (lost.position, Command::Seal(node).to_bytes());
-    let snapshot =
-        freshet_meta::Snapshot { at, last_command, map: lost.to_bytes(), drop_through: at };
+    let CatchUp { end: at, fingerprint, .. } = rig.database.catch_up(lost.position).await.unwrap();
+    let snapshot = Snapshot { at, fingerprint, map: lost.to_bytes(), drop_through: at };
     rig.database.save_snapshot(snapshot).await.unwrap();
     assert!(matches!(rig.try_start().await, Err(Fatal::Mismatch(Mismatch::Behind(_)))));
 }
