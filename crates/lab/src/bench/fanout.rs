@@ -57,7 +57,7 @@ pub async fn run(
 }
 
 /// What half of the crowd adds to the other half. The first readers also bring each of a node's
-/// threads its first huge pages, which further readers do not cost again.
+/// threads its first pages, which further readers do not cost again.
 async fn bytes_per_reader(
     target: &Target,
     steady: &Plan,
