@@ -71,8 +71,8 @@ run. The other two boxed the handler's future and kept offsets out of HPACK's ta
 
 With mimalloc the owner's ratio was 1.57 to 1.72 in four runs, and 1.72 to 2.22 in three more with four
 clusters on the 12 cores. With that setting, 120,000 appends/s had a p99 of 171 ms in the one run that
-had the cores to itself (7.5 s in one that did not). A busy node now has them by default
-(`memory-under-load.md`).
+had the cores to itself (7.5 s in one that did not). They became the default, and were given up again when
+longer runs showed no gain (`memory-under-load.md`).
 
 ## Readers
 

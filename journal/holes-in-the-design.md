@@ -33,5 +33,5 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 |---|---|---|
 | A relay holds requests through a handoff, and sends a change again only if that cannot apply it twice. | An append without a producer can then only fail. And "not twice" is not enough: a change that was refused unheard can be applied once, but behind the rest of its batch. | Writes name their calls, and the relay reads the finished log: see `sending-again.md`. |
 | Of a broken pair, the one in more pairs is blamed. | The pairs of one cut are reported one by one, and each is blamed on the other node. | Doubts count too: see `failover-time.md`. |
-| Marks show that a database is behind. | A release that no mark covers yet can come back in a snapshot, or in its heir's map, without its tables. | A snapshot names its last command, and an adoption checks the log: see `simulation.md`. |
+| Marks show that a database is behind. | A release that no mark covers yet can come back in a snapshot, or in its heir's map, without its tables. | The database keeps a fingerprint of its log, and states it with every answer: see `restored-logs.md`. |
 | Whoever may read a stream may fork it. | Each fork grows the source's head. | At most 10,000 at a time. |

@@ -21,8 +21,8 @@ The worry was CPU. Eight alternating pairs of runs on four machines (`bench stea
 62500 --tailers 40000 --streams 100000 -- --threads 3`) gave 37 to 50 CPU-seconds per million appends
 with mimalloc, and 35 to 51 with jemalloc, with means of 44.0 and 44.5. The means of their p99s were
 176 and 180 ms. That was too quick a verdict: side by side on the same cores, jemalloc later cost 9%
-more in four runs of four, all of it for want of huge pages (`cost-per-append.md`). A busy node
-now has them (`memory-under-load.md`).
+more in four runs of four, all of it for want of huge pages (`cost-per-append.md`). Those runs were
+short, and in longer ones huge pages saved nothing (`memory-under-load.md`).
 
 **Sixteen bits in the filter, not eight.** Creating a stream asks the filter of each of some 15 runs.
 With 8 bits, one create in 17 would wait for a GET, and its p99 would be twice an append's. With 16 it

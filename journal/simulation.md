@@ -190,7 +190,7 @@ now keeps a snapshot only if it has the snapshot's last command in that place.
 That suggested a twin, which no seed had found and a test then showed: the heir itself has read the lost
 release, and the log is again exactly as long, so there is no news to compare. An adoption now checks the
 log's last commands after it has read the manifests. The first compares one command and the second four, which is
-no proof, so the advice stands: stop every node before a restore.
+no proof. A fingerprint in the database has since [replaced both](restored-logs.md).
 
 **21333: a tail waited 2.4 s.** All three nodes had just been sealed, and each sat out its probation of 3 s
 while every shard was free. That was always so; but an append that is answered from a dead owner's log let

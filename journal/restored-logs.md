@@ -1,0 +1,34 @@
+# Telling a restored command log from the real one
+
+A database that goes back to a backup, and is then written to, soon has a log as long as ever. A node that
+ran on through that holds a map of commands that were lost. If it applies the news to that map, adopts a
+shard by it or saves it as a snapshot, a shard gets an owner whose manifests lack the last checkpoint, and
+records' numbers are used twice. The [simulation](simulation.md) found the first and the last of these, each
+in one seed of 100,000.
+
+## What was tried
+
+**A guard for each way in** (until `9c8cb1b`). They were added one by one, as the seeds showed the need:
+
+- News was asked for a second time, with the four commands before it, which had to match the map.
+- An adoption asked for those four too, since a log of just the same length brings no news.
+- A snapshot named its last command, which the log had to have in that place.
+- Whoever checked the marks also looked for nodes that were live in the map and sealed in the ledger.
+
+No seed got past them, but commands repeat: a `Seal` or an `Assign` may well come again in the same place. A
+test in which two logs differ in one command and then share twenty shows a node carrying on with the wrong one.
+
+**The database keeps the fingerprint** (`09bc42f`, kept). Maps and marks had a running hash of the commands
+already. Now the statement that appends a command extends the same hash, and the answer to every catch-up and
+every ledger states it. A snapshot is kept only if the log had its fingerprint at its position. That is one
+comparison, it covers the whole history, and it also vouches for a map that came from a peer. News takes one
+query again.
+
+The hash changed from XXH3 to SHA-256, because PostgreSQL has that one built in. It is still cut to 32 bits, since
+a map remembers 1,024 of them: a restore goes unnoticed once in four billion.
+
+## What it does not do
+
+A node that has read nothing of what was lost sees nothing wrong, and only the marks in the bucket can stop it.
+Until they do, an old owner whose seal was undone can answer stale reads. So the advice stands: stop every
+node before a restore.
