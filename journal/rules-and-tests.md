@@ -135,7 +135,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | A mark before a shard is served | `node/owner/adoption.rs` | `adopt` without `save_mark` | `a_database_that_has_forgotten_a_handoff_is_refused` | new |
 | And a check | `node/owner/adoption.rs` | `adopt` without `check_marks` | `no_shard_is_adopted_from_a_database_that_is_behind` | new |
 | Marks for other nodes' commits | `node/marks.rs` | `vouch` returns at once | `a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused` | new |
-| Marks know a log that grew back | `storage/mark.rs` | `check_fingerprint` always passes | `a_restored_command_log_that_grows_back_is_still_refused` (6 of 900 seeds, first 90) | old |
+| Marks know a log that grew back | `storage/mark.rs` | `check_fingerprint` always passes | `a_restored_command_log_that_grows_back_is_still_refused` (4 of 900 seeds, first 219), and `a_database_that_has_forgotten_a_join_is_refused_though_its_log_has_grown_back` | old |
 | Two windows are kept | `storage/collect.rs` | `kept` is one window | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
 | They are emptied | `storage/collect.rs` | Nothing is added to `empty` | `the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences` | new |
 | Tables in checkpoints are rewritten in time | `storage/merge/tiers.rs` | `pins_others` is false | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
@@ -145,7 +145,13 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Peers probe for a stalled node | `node/watch/mod.rs` | `well` is false | `an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer` | new |
 | Of a broken pair, the younger goes | `core/cluster/suspicion.rs` | `>=` in `blame` | `of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other` | old |
 | Doubts count in the blame | `core/cluster/suspicion.rs` | `doubted` is empty | `a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it` (34 of 200 seeds) | new |
-| An heir checks that its handoff is still in the log | `node/owner/adoption.rs` | Without `check_log` | `an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as_long` | new |
+| An heir checks that its handoff is still in the log | `node/marks.rs` | `checked_ledger` without `check_history` | `an_heir_that_hears_no_more_of_the_log_learns_from_the_ledger_that_its_handoff_is_lost` | new |
+| A log with no news is still compared | `node/follower.rs` | `apply` gives `Ok` if `end == known.position` | `a_log_that_brings_no_news_is_refused_if_it_is_another` | new |
+| News is compared before it is believed | `node/follower.rs` | `apply` without `check_history` at `end` | `the_news_of_another_log_never_reaches_the_map` | new |
+| A snapshot must continue the node's map | `node/follower.rs` | `apply` without `check_history` at `known.position` | `a_running_node_refuses_the_snapshot_of_another_log` | new |
+| No snapshot of another log is kept | `meta/memory.rs` | `is_of_this_log` for any fingerprint | `memory::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
+| The same, on SQLite | `meta/sqlite/mod.rs` | `save_snapshot` for any fingerprint | `sqlite::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
+| The same, on PostgreSQL | `meta/postgres/writes.sql` | `save_snapshot` for any fingerprint | `postgresql::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | Probation | `node/life.rs` | `probation` is zero | `a_node_that_was_sealed_gets_no_shards_during_its_probation` | new |
 | Peers are asked for the map | `node/relay/mod.rs` | Never `ask_for_map` | `a_node_that_cannot_hear_the_database_relays_by_the_map_of_its_peers` | new |
 
@@ -175,4 +181,5 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
   here shows it.
 - `vouch` was removed as a whole, and the test that fails reaches it through a sweep. Its other
   caller, an owner's `tidy`, has no test of its own.
-- The database's guards were mutated in memory and on PostgreSQL, but not in SQLite's own statements.
+- The database's guards were mutated in memory and on PostgreSQL, but in SQLite's own statements
+  only that of the snapshot.

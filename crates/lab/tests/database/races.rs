@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use freshet_core::LogPosition;
+use freshet_core::cluster::Fingerprint;
 use freshet_meta::{Commit, Snapshot, Wanted, Written};
 use futures::future::try_join_all;
 
@@ -53,6 +54,8 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
         assert_eq!(*log.entry(position).or_insert(command.clone()), command);
     }
     let end = (NODES * ROUNDS) as u64;
+    let fingerprint = log.values().fold(Fingerprint::default(), |sum, command| sum.after(command));
+    assert_eq!(nodes[0].ledger(&Wanted::Epochs).await?.fingerprint, fingerprint);
     assert!(log.into_keys().eq(1..=end));
     // A snapshot is refused in silence, and if all were, nothing above would have raced a drop.
     assert_eq!(nodes[0].catch_up(LogPosition(end - 4)).await?.snapshot, Some(bytes(end)));

@@ -5,6 +5,7 @@ mod cold;
 mod database;
 mod fates;
 mod faults;
+mod fingerprints;
 mod forks;
 mod handoffs;
 mod listing;
