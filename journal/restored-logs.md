@@ -21,11 +21,21 @@ test in which two logs differ in one command and then share twenty shows a node 
 **The database keeps the fingerprint** (`09bc42f`, kept). Maps and marks had a running hash of the commands
 already. Now the statement that appends a command extends the same hash, and the answer to every catch-up and
 every ledger states it. A snapshot is kept only if the log had its fingerprint at its position. That is one
-comparison, it covers the whole history, and it also vouches for a map that came from a peer. News takes one
-query again.
+comparison, and it covers the whole history. News takes one query again.
 
 The hash changed from XXH3 to SHA-256, because PostgreSQL has that one built in. It is still cut to 32 bits, since
 a map remembers 1,024 of them: a restore goes unnoticed once in four billion.
+
+## Two more ways in
+
+A review of that change found a hole that had been there all along, and guessed a second. In tests, both made an
+acknowledged stream read as absent. Every check compares the database with the map *as it is now*, so an
+heir whose map was replaced in mid-adoption passed them all, and kept the manifests of the restored database.
+
+- **A map from a peer** was taken if it was longer. Now it must also continue the node's own.
+- **A leap of over 1,024 commands,** by a peer's map or a snapshot, cannot be compared with anything. Refusing it
+  would strand every node that has been paused for long. So an adoption ends by looking for the map that began it
+  among the fingerprints, and starts again if it is not there. Once it has ended, its mark is in the bucket.
 
 ## What it does not do
 

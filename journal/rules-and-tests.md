@@ -149,6 +149,8 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | A log with no news is still compared | `node/follower.rs` | `apply` gives `Ok` if `end == known.position` | `a_log_that_brings_no_news_is_refused_if_it_is_another` | new |
 | News is compared before it is believed | `node/follower.rs` | `apply` without `check_history` at `end` | `the_news_of_another_log_never_reaches_the_map` | new |
 | A snapshot must continue the node's map | `node/follower.rs` | `apply` without `check_history` at `known.position` | `a_running_node_refuses_the_snapshot_of_another_log` | new |
+| A peer's map must continue the node's own | `node/follower.rs` | `adopt` compares only positions | `an_heir_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer` | new |
+| An adoption ends on the log on which it began | `node/owner/adoption.rs` | Always `is_sound` | `an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_reach` | new |
 | No snapshot of another log is kept | `meta/memory.rs` | `is_of_this_log` for any fingerprint | `memory::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on SQLite | `meta/sqlite/mod.rs` | `save_snapshot` for any fingerprint | `sqlite::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on PostgreSQL | `meta/postgres/writes.sql` | `save_snapshot` for any fingerprint | `postgresql::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |

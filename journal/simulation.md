@@ -185,11 +185,11 @@ mean what they did at `612ddbf`. Nothing here checks that a fork's records go in
 position 22, and another command took that place. The steward, which had read the release, then saved its
 map as the snapshot at 22. Whoever loaded that gave the shard to its heir, with manifests that lacked the
 last checkpoint. The earlier fix for such snapshots had looked only for ghosts among the nodes. The database
-now keeps a snapshot only if it has the snapshot's last command in that place.
+then came to keep a snapshot only if it had the snapshot's last command in that place.
 
 That suggested a twin, which no seed had found and a test then showed: the heir itself has read the lost
-release, and the log is again exactly as long, so there is no news to compare. An adoption now checks the
-log's last commands after it has read the manifests. The first compares one command and the second four, which is
+release, and the log is again exactly as long, so there is no news to compare. So an adoption checked the
+log's last commands after it had read the manifests. The first compared one command and the second four, which is
 no proof. A fingerprint in the database has since [replaced both](restored-logs.md).
 
 **21333: a tail waited 2.4 s.** All three nodes had just been sealed, and each sat out its probation of 3 s

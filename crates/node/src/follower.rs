@@ -89,10 +89,11 @@ impl Follower {
         self.host.timeout(patience, answered).await.map(|()| self.map())
     }
 
-    /// Takes a map that has come some other way, if it is news.
+    /// Takes a map that has come some other way, if it is news and of the same log.
     pub fn adopt(&self, map: ClusterMap) -> bool {
         self.map.send_if_modified(|own| {
-            let newer = map.position > own.position;
+            let newer = map.position > own.position
+                && !map.has_diverged_from(own.position, own.fingerprint());
             if newer {
                 *own = Arc::new(map);
             }

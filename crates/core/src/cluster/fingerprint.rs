@@ -47,14 +47,15 @@ impl ClusterMap {
         self.fingerprints.latest()
     }
 
+    /// `None` if this map has yet to get there, or no longer remembers.
+    pub fn fingerprint_at(&self, position: LogPosition) -> Option<Fingerprint> {
+        let age = self.position.0.checked_sub(position.0)?;
+        self.fingerprints.0.get(age as usize).copied()
+    }
+
     /// Whether this map came through `position` by other commands than those of `fingerprint`.
     pub fn has_diverged_from(&self, position: LogPosition, fingerprint: Fingerprint) -> bool {
-        let own = self
-            .position
-            .0
-            .checked_sub(position.0)
-            .and_then(|age| self.fingerprints.0.get(age as usize));
-        own.is_some_and(|&own| own != fingerprint)
+        self.fingerprint_at(position).is_some_and(|own| own != fingerprint)
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_core::cluster::{Plan, Shard};
+use freshet_core::cluster::{ClusterMap, Plan, Shard};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_meta::Wanted;
@@ -43,7 +43,7 @@ impl Owner {
                 |shard: &&Shard| holdings.find(shard.id()).is_none() && begun.insert(shard.id());
             let arrived: Vec<_> = map.shards_of(self.epoch).filter(is_new).cloned().collect();
             if !arrived.is_empty() {
-                adoptions.push(self.adopt(arrived));
+                adoptions.push(self.adopt(arrived, map));
             }
             tokio::select! {
                 biased;
@@ -56,7 +56,8 @@ impl Owner {
         }
     }
 
-    async fn adopt(self: &Arc<Self>, shards: Vec<Shard>) -> Vec<Shard> {
+    /// Returns the shards, each of which is now held or else may be tried again.
+    async fn adopt(self: &Arc<Self>, shards: Vec<Shard>, given_by: Arc<ClusterMap>) -> Vec<Shard> {
         let manifests = self.manifests(&shards).await;
         // If the database forgot this handoff, the last owner's heirs would never see what is
         // written here. So the mark comes first, in the time that filters and heads take anyway.
@@ -66,20 +67,27 @@ impl Owner {
         self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
         join3(self.save_mark(), self.base.check_marks(), filters).await;
 
-        let now = self.base.host.now();
+        // That vouches for the map as it is now, which may have leapt so far ahead that nothing
+        // shows whether it is of the same log.
+        let then = self.base.map().fingerprint_at(given_by.position);
+        let (is_sound, now) = (then == Some(given_by.fingerprint()), self.base.host.now());
         self.change_holdings(|holdings| {
             holdings.arriving.retain(|arriving| shards.iter().all(|s| s.range != arriving.range));
-            for (shard, manifest) in shards.iter().zip(manifests) {
-                self.base.host.note(Event::ShardAdopted);
-                holdings.shards.push(Holding::new(
-                    Arc::unwrap_or_clone(manifest),
-                    shard.epoch,
-                    now,
-                ));
+            if is_sound {
+                for (shard, manifest) in shards.iter().zip(manifests) {
+                    self.base.host.note(Event::ShardAdopted);
+                    holdings.shards.push(Holding::new(
+                        Arc::unwrap_or_clone(manifest),
+                        shard.epoch,
+                        now,
+                    ));
+                }
+                holdings.shards.sort_by_key(Holding::id);
             }
-            holdings.shards.sort_by_key(Holding::id);
         });
-        tracing::info!(shards = shards.len(), "adopted shards");
+        if is_sound {
+            tracing::info!(shards = shards.len(), "adopted shards");
+        }
         shards
     }
 

@@ -3,15 +3,16 @@
 
 use std::time::Duration;
 
-use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Op, Refusal};
+use freshet_core::{LogPosition, StreamName};
 use freshet_meta::{Database, Snapshot};
 use freshet_node::{Fatal, Node};
 use freshet_storage::mark::Mismatch;
 
-use crate::rig::{Rig, create, name_at, order, soon};
+use crate::faults::Hold;
+use crate::rig::{Rig, append, create, name_at, order, read_all, soon};
 
 async fn stops(node: &Node) -> bool {
     matches!(soon(node.stopped()).await, Fatal::Mismatch(Mismatch::Behind(_)))
@@ -64,28 +65,92 @@ async fn a_running_node_refuses_the_snapshot_of_another_log() {
     assert!(stops(&node).await);
 }
 
+/// A handoff that a restore has undone, of which only the heir has heard.
+struct LostHandoff {
+    rig: Rig,
+    owner: Node,
+    heir: Node,
+    peer: Node,
+    /// A stream of the shard, with one record that is in none of the restored manifests.
+    name: StreamName,
+    /// The heir's reading of the manifests, and of the log.
+    manifests: Hold,
+    news: Hold,
+    /// Keeps the owner from noticing, and everybody from recovering anybody.
+    stillness: Vec<Hold>,
+}
+
+impl LostHandoff {
+    /// The log has grown back by `count` commands, which the peer has read.
+    async fn new(count: usize) -> Self {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        let (owner, owner_faults) = rig.start_faulty().await;
+        let (heir, faults) = rig.start_faulty().await;
+        let (peer, peer_faults) = rig.start_faulty().await;
+        rig.host.sleep(Duration::from_secs(20)).await;
+        let name = name_at(&owner);
+        create(&owner, &name).await;
+        append(&owner, &name, 0, "acknowledged").await;
+
+        let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql ledger"));
+        order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
+        release.caught(1).await;
+        let backup = rig.database.backup();
+        let mut stillness =
+            vec![owner_faults.hold("sql catch up"), owner_faults.hold("sql propose")];
+        let _deaf_peer = peer_faults.hold("sql catch up");
+        drop(release);
+        rig.until("the handoff", async || owns(&heir, &name)).await;
+
+        let news = faults.hold("sql catch up");
+        rig.database.restore(backup);
+        for _ in 0..count {
+            let command = Command::Order(Vec::new()).to_bytes();
+            rig.database.propose(LogPosition(0), command).await.unwrap();
+        }
+        stillness.extend([faults, peer_faults, owner_faults].map(|it| it.hold("sql finish")));
+        Self { rig, owner, heir, peer, name, manifests, news, stillness }
+    }
+}
+
+fn owns(node: &Node, name: &StreamName) -> bool {
+    node.map().shard_of(node.seed().hash(name)).owner() == node.epoch()
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_heir_that_hears_no_more_of_the_log_learns_from_the_ledger_that_its_handoff_is_lost() {
-    let mut rig = Rig::new();
-    rig.config.checkpoint_every = Duration::from_secs(3600);
-    let (owner, owner_faults) = rig.start_faulty().await;
-    let (heir, faults) = rig.start_faulty().await;
-    let name = name_at(&owner);
-    create(&owner, &name).await;
+    let lost = LostHandoff::new(1).await;
+    drop(lost.manifests);
+    assert_eq!(lost.heir.call(lost.name, Op::Inspect).await, Err(Refusal::Unavailable));
+    assert!(stops(&lost.heir).await);
+}
 
-    let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql ledger"));
-    order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
-    release.caught(1).await;
-    let backup = rig.database.backup();
-    let _unheard = (owner_faults.hold("sql catch up"), owner_faults.hold("sql propose"));
-    drop(release);
-    let is_heir = async || heir.map().shard_of(heir.seed().hash(&name)).owner() == heir.epoch();
-    rig.until("the handoff", is_heir).await;
+#[tokio::test(start_paused = true)]
+async fn an_heir_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer() {
+    let lost = LostHandoff::new(2).await;
+    let position = lost.heir.map().position;
+    lost.rig.host.sleep(Duration::from_secs(3)).await;
+    assert!(lost.peer.map().position > position);
+    assert_eq!(lost.heir.map().position, position);
+    drop((lost.manifests, lost.news));
+    assert!(stops(&lost.heir).await);
+}
 
-    let _deaf = faults.hold("sql catch up");
-    rig.database.restore(backup);
-    rig.database.propose(LogPosition(0), Command::Order(Vec::new()).to_bytes()).await.unwrap();
-    drop(manifests);
-    assert_eq!(heir.call(name, Op::Inspect).await, Err(Refusal::Unavailable));
-    assert!(stops(&heir).await);
+#[tokio::test(start_paused = true)]
+async fn an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_reach() {
+    let LostHandoff { rig, owner, heir, peer, name, manifests, news, stillness } =
+        LostHandoff::new(1100).await;
+    rig.until("the peer's map", async || !owns(&heir, &name)).await;
+    // The query that was begun with the lost map has to time out.
+    rig.host.sleep(Duration::from_millis(1100)).await;
+    drop((manifests, news));
+    rig.host.sleep(Duration::from_secs(1)).await;
+
+    let dead = owner.epoch().unwrap_or_default();
+    drop((owner, stillness));
+    rig.until("the recovery", async || !peer.map().members.contains_key(&dead)).await;
+    order(&peer, &name, Plan::Move(heir.epoch().unwrap())).await;
+    rig.until("the move", async || owns(&heir, &name)).await;
+    assert_eq!(read_all(&heir, &name).await, Ok(vec!["acknowledged".to_owned()]));
 }
