@@ -145,12 +145,13 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Peers probe for a stalled node | `node/watch/mod.rs` | `well` is false | `an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer` | new |
 | Of a broken pair, the younger goes | `core/cluster/suspicion.rs` | `>=` in `blame` | `of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other` | old |
 | Doubts count in the blame | `core/cluster/suspicion.rs` | `doubted` is empty | `a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it` (34 of 200 seeds) | new |
-| An heir checks that its handoff is still in the log | `node/marks.rs` | `checked_ledger` without `check_history` | `an_heir_that_hears_no_more_of_the_log_learns_from_the_ledger_that_its_handoff_is_lost` | new |
+| An heir checks that its handoff is still in the log | `node/marks.rs` | `map_of` without `check_history` | `an_heir_that_hears_no_more_of_the_log_learns_from_the_ledger_that_its_handoff_is_lost` | new |
 | A log with no news is still compared | `node/follower.rs` | `apply` gives `Ok` if `end == known.position` | `a_log_that_brings_no_news_is_refused_if_it_is_another` | new |
 | News is compared before it is believed | `node/follower.rs` | `apply` without `check_history` at `end` | `the_news_of_another_log_never_reaches_the_map` | new |
 | A snapshot must continue the node's map | `node/follower.rs` | `apply` without `check_history` at `known.position` | `a_running_node_refuses_the_snapshot_of_another_log` | new |
 | A peer's map must continue the node's own | `node/follower.rs` | `adopt` compares only positions | `an_heir_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer` | new |
 | An adoption ends on the log on which it began | `node/owner/adoption.rs` | Always `is_sound` | `an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_reach` | new |
+| A recovery commits only to the row that it read | `meta/database.rs` | `EpochRow::preempted` never gives `Behind` | `a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkpoint` | new |
 | No snapshot of another log is kept | `meta/memory.rs` | `is_of_this_log` for any fingerprint | `memory::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on SQLite | `meta/sqlite/mod.rs` | `save_snapshot` for any fingerprint | `sqlite::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on PostgreSQL | `meta/postgres/writes.sql` | `save_snapshot` for any fingerprint | `postgresql::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |

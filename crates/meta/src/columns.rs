@@ -2,6 +2,7 @@
 //!
 //! Counts, which SQL compares, saturate. All else keeps its 64 bits, and may look negative.
 
+use freshet_core::cluster::Fingerprint;
 use freshet_core::{BatchNo, NameHash, NodeEpoch, ObjectId};
 
 use crate::{EpochRow, TableKey};
@@ -22,8 +23,16 @@ impl TableKey {
 }
 
 impl EpochRow {
-    pub(crate) fn from_columns(sealed: bool, columns: [i64; 4]) -> Self {
-        let [node, commits, trim, floor] = columns.map(i64::cast_unsigned);
-        Self { node: NodeEpoch(node), sealed, commits, trim: BatchNo(trim), floor }
+    pub(crate) fn from_columns(sealed: bool, columns: [i64; 5]) -> Self {
+        let [node, commits, trim, floor, seal] = columns.map(i64::cast_unsigned);
+        let seal_fingerprint = Fingerprint(seal as u32);
+        Self {
+            node: NodeEpoch(node),
+            sealed,
+            seal_fingerprint,
+            commits,
+            trim: BatchNo(trim),
+            floor,
+        }
     }
 }

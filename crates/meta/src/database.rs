@@ -60,11 +60,11 @@ pub trait Database: Send + Sync + 'static {
     async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written>;
 
     /// Adds `tables`, appends `command`, and forgets the epoch and its heartbeat. `Refused` unless
-    /// the epoch is there and sealed.
+    /// the epoch is there and sealed, and `Behind` unless its row is still as given.
     async fn finish(
         &self,
         seen: LogPosition,
-        node: NodeEpoch,
+        epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<Written>;
@@ -152,6 +152,8 @@ pub struct Ledger {
 pub struct EpochRow {
     pub node: NodeEpoch,
     pub sealed: bool,
+    /// Of the log up to the seal, which settles what shards the epoch had.
+    pub seal_fingerprint: Fingerprint,
     pub commits: u64,
     /// Every batch before this one is in a committed checkpoint.
     pub trim: BatchNo,
@@ -191,6 +193,17 @@ impl Commit {
                 Some(_) => Some(Written::Behind),
             },
             _ => Some(Written::Refused),
+        }
+    }
+}
+
+impl EpochRow {
+    /// The answer to give instead of finishing this epoch, if its row is not as it was read. A sealed
+    /// row never changes, unless it was restored and sealed again.
+    pub(crate) fn preempted(&self, row: Option<&Self>) -> Option<Written> {
+        match row.filter(|row| row.sealed) {
+            Some(row) => (row != self).then_some(Written::Behind),
+            None => Some(Written::Refused),
         }
     }
 }

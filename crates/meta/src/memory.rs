@@ -143,7 +143,7 @@ impl Database for Memory {
             if let Some(answer) = commit.preempted(state.row(node), state.end()) {
                 return answer;
             }
-            let row = EpochRow { node, sealed: false, commits: number, trim, floor };
+            let row = EpochRow { node, commits: number, trim, floor, ..EpochRow::default() };
             state.epochs.entry(node).and_modify(|epoch| epoch.row = row);
             for key in &commit.remove {
                 state.tables.remove(key);
@@ -157,6 +157,7 @@ impl Database for Memory {
         Ok(self.write(seen, |state| match state.epochs.get_mut(&node) {
             Some(epoch) if !epoch.row.sealed => {
                 epoch.row.sealed = true;
+                epoch.row.seal_fingerprint = state.fingerprint.after(&command);
                 state.append(Some(command))
             }
             _ => Written::Refused,
@@ -166,15 +167,15 @@ impl Database for Memory {
     async fn finish(
         &self,
         seen: LogPosition,
-        node: NodeEpoch,
+        epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<Written> {
         Ok(self.write(seen, |state| {
-            if !state.row(node).is_some_and(|row| row.sealed) {
-                return Written::Refused;
+            if let Some(answer) = epoch.preempted(state.row(epoch.node)) {
+                return answer;
             }
-            state.epochs.remove(&node);
+            state.epochs.remove(&epoch.node);
             state.add(tables);
             state.append(Some(command))
         }))

@@ -9,7 +9,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Backoff, Event, Host, Lane};
 use freshet_meta::{
-    Answered, Commit, Database, Ledger, Snapshot, TableRow, Unavailable, Wanted, Written,
+    Answered, Commit, Database, EpochRow, Ledger, Snapshot, TableRow, Unavailable, Wanted, Written,
 };
 use tokio::sync::watch;
 
@@ -117,11 +117,11 @@ impl Catalog {
 
     pub async fn finish(
         &self,
-        node: NodeEpoch,
+        epoch: EpochRow,
         tables: &[TableRow],
         command: &Command,
     ) -> Option<LogPosition> {
-        let finish = || self.database.finish(self.seen(), node, tables, command.to_bytes());
+        let finish = || self.database.finish(self.seen(), epoch, tables, command.to_bytes());
         self.settle(insist(&self.host, finish).await).await
     }
 

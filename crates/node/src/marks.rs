@@ -1,7 +1,9 @@
 //! Holding the database against the marks in the bucket, so that an old backup destroys nothing.
 
+use std::sync::Arc;
+
 use freshet_core::LogPosition;
-use freshet_core::cluster::Fingerprint;
+use freshet_core::cluster::{ClusterMap, Fingerprint};
 use freshet_meta::{Ledger, Wanted};
 use freshet_storage::mark::{Manifests, Mark};
 use futures::future::join_all;
@@ -10,6 +12,13 @@ use crate::base::Base;
 use crate::follower::check_history;
 
 impl Base {
+    /// The map, once it has come as far as the ledger. Stops the node if they are of different logs.
+    pub async fn map_of(&self, ledger: &Ledger) -> Arc<ClusterMap> {
+        let map = self.follower.reach(ledger.end).await;
+        self.brake.unless(check_history(&map, ledger.end, ledger.fingerprint)).await;
+        map
+    }
+
     /// Reads the ledger, and stops the node if it falls short of any of `marks`, or is of another
     /// log than the map.
     pub async fn checked_ledger(&self, marks: &[Mark], wanted: &Wanted) -> Ledger {
@@ -17,8 +26,7 @@ impl Base {
         let check = marks.iter().try_for_each(|mark| mark.check(self.identity.cluster, &ledger));
         self.brake.unless(check).await;
         // No mark is further on than the ledger, or that check would have failed.
-        let map = self.follower.reach(ledger.end).await;
-        self.brake.unless(check_history(&map, ledger.end, ledger.fingerprint)).await;
+        let map = self.map_of(&ledger).await;
         self.brake.unless(marks.iter().try_for_each(|mark| mark.check_fingerprint(&map))).await;
         ledger
     }

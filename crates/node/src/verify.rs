@@ -92,7 +92,7 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
 async fn snapshot(base: &Base) -> (Arc<ClusterMap>, Ledger) {
     loop {
         let ledger = base.catalog.ledger(&Wanted::Everything).await;
-        let map = base.follower.reach(ledger.end).await;
+        let map = base.map_of(&ledger).await;
         if map.position == ledger.end {
             return (map, ledger);
         }

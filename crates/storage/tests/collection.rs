@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::cluster::ClusterMap;
+use freshet_core::cluster::Fingerprint;
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{
     BatchNo, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, StreamName, Timestamp,
@@ -17,8 +18,14 @@ use freshet_storage::run::{Archive, CacheSizes, Manifest, Sizes};
 use freshet_storage::{Bucket, Cloud, Mint, Put, Store};
 
 const NODE: NodeEpoch = NodeEpoch(7);
-const LIVE: EpochRow =
-    EpochRow { node: NODE, sealed: false, commits: 1, trim: BatchNo(3), floor: 2 };
+const LIVE: EpochRow = EpochRow {
+    node: NODE,
+    sealed: false,
+    seal_fingerprint: Fingerprint(0),
+    commits: 1,
+    trim: BatchNo(3),
+    floor: 2,
+};
 const SEALED: EpochRow = EpochRow { sealed: true, ..LIVE };
 
 async fn bucket_with(keys: &[String]) -> Bucket {

@@ -9,7 +9,7 @@ use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch};
 use freshet_meta::Written::{Behind, Refused};
 use freshet_meta::{CatchUp, Commit, EpochRow, Ledger, Snapshot, TableRow, Wanted};
 
-use crate::rig::{Rig, START, bytes, done, join, row, step};
+use crate::rig::{Rig, START, bytes, done, epoch, join, row, step};
 
 fn fingerprint(log: impl IntoIterator<Item = impl ToString>) -> Fingerprint {
     log.into_iter().fold(Fingerprint::default(), |sum, command| sum.after(&bytes(command)))
@@ -69,24 +69,36 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
     assert_eq!(db.commit(START, &same_number).await?, done(2));
     assert_eq!(db.commit(START, &step(node, 1)).await?, Refused);
     assert_eq!(db.join(START, u64::MAX, bytes("again")).await?, done(1));
-    assert_eq!(db.finish(START, node, &[row(9, 9)], bytes("early")).await?, Refused);
+    assert_eq!(
+        db.finish(START, epoch(&*db, node).await?, &[row(9, 9)], bytes("early")).await?,
+        Refused
+    );
 
     assert_eq!(db.seal(START, node, bytes("seal")).await?, done(3));
     assert_eq!(db.seal(START, node, bytes("again")).await?, Refused);
     for number in 1..=4 {
         assert_eq!(db.commit(START, &step(node, number)).await?, Refused);
     }
-    let epoch = EpochRow { node, sealed: true, commits: 2, trim: BatchNo(20), floor: 200 };
-    let sealed = Ledger {
-        end: LogPosition(3),
-        fingerprint: fingerprint(["join", "release", "seal"]),
-        epochs: vec![epoch],
-        tables: vec![row(1, 2)],
+    let fingerprint = fingerprint(["join", "release", "seal"]);
+    let last = EpochRow {
+        node,
+        sealed: true,
+        seal_fingerprint: fingerprint,
+        commits: 2,
+        trim: BatchNo(20),
+        floor: 200,
     };
+    let sealed =
+        Ledger { end: LogPosition(3), fingerprint, epochs: vec![last], tables: vec![row(1, 2)] };
+    for lost in
+        [EpochRow { commits: 3, ..last }, EpochRow { seal_fingerprint: Fingerprint(7), ..last }]
+    {
+        assert_eq!(db.finish(START, lost, &[row(9, 9)], bytes("of another log")).await?, Behind);
+    }
     assert_eq!(db.ledger(&Wanted::Everything).await?, sealed);
 
-    assert_eq!(db.finish(START, node, &[row(1, 3)], bytes("finish")).await?, done(4));
-    assert_eq!(db.finish(START, node, &[row(9, 9)], bytes("again")).await?, Refused);
+    assert_eq!(db.finish(START, last, &[row(1, 3)], bytes("finish")).await?, done(4));
+    assert_eq!(db.finish(START, last, &[row(9, 9)], bytes("again")).await?, Refused);
     assert_eq!(db.seal(START, node, bytes("late")).await?, Refused);
     assert_eq!(db.commit(START, &step(node, 3)).await?, Refused);
     let finished = db.ledger(&Wanted::Everything).await?;
@@ -108,7 +120,7 @@ pub async fn a_database_that_lost_history_changes_nothing(rig: &Rig) -> Result<(
         assert_eq!(db.commit(seen, &step(live, 1)).await?, Behind);
         assert_eq!(db.commit(seen, &step(NodeEpoch(4), 1)).await?, Behind);
         assert_eq!(db.seal(seen, live, bytes("")).await?, Behind);
-        assert_eq!(db.finish(seen, sealed, &[row(1, 1)], bytes("")).await?, Behind);
+        assert_eq!(db.finish(seen, before.epochs[1], &[row(1, 1)], bytes("")).await?, Behind);
     }
     assert_eq!(db.ledger(&Wanted::Everything).await?, before);
     Ok(())
@@ -160,7 +172,7 @@ pub async fn a_heartbeat_ages_until_the_next(rig: &Rig) -> Result<()> {
     assert_eq!(reports, [(beating, bytes("well")), (silent, Bytes::new())]);
     assert!(beats[0].age < beats[1].age);
 
-    db.finish(START, beating, &[], bytes("finish")).await?;
+    db.finish(START, epoch(&*db, beating).await?, &[], bytes("finish")).await?;
     db.beat(beating, bytes("a ghost")).await?;
     assert_eq!(db.survey().await?.iter().map(|beat| beat.node).collect::<Vec<_>>(), [silent]);
     Ok(())

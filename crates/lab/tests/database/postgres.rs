@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::rig::{START, bytes, done, join, row, step};
+use crate::rig::{START, bytes, done, epoch, join, row, step};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -106,7 +106,7 @@ async fn a_node_that_stops_reading_a_large_ledger_stalls_nobody_nor_its_heartbea
         db.identify(bytes("newcomer")).await?;
         db.commit(START, &step(node, 2)).await?;
         db.seal(START, node, bytes("seal")).await?;
-        anyhow::Ok(db.finish(START, node, &[], bytes("finish")).await?)
+        anyhow::Ok(db.finish(START, epoch(&*db, node).await?, &[], bytes("finish")).await?)
     };
     tokio::select! {
         _ = victim.ledger(&Wanted::Everything) => panic!("a frozen call was answered"),

@@ -8,7 +8,7 @@ use freshet_core::cluster::Fingerprint;
 use freshet_meta::{Commit, Snapshot, Wanted, Written};
 use futures::future::try_join_all;
 
-use crate::rig::{Rig, START, bytes, done, join, row, step};
+use crate::rig::{Rig, START, bytes, done, epoch, join, row, step};
 
 pub async fn nodes_that_start_together_agree_on_one_identity(rig: &Rig) -> Result<()> {
     let nodes = try_join_all((0..16).map(|_| rig.open())).await?;
@@ -82,8 +82,9 @@ pub async fn a_call_sent_many_times_at_once_takes_effect_once(rig: &Rig) -> Resu
         let sealed: Vec<_> = winners(seals.await?);
         assert_eq!(sealed, [done(node.0 + 2)]);
 
+        let sealed = epoch(&*nodes[0], node).await?;
         let finishes = Rig::race(&nodes, |n, db| async move {
-            Ok(db.finish(START, node, &[row(node.0, 2 + n as u64)], bytes("")).await?)
+            Ok(db.finish(START, sealed, &[row(node.0, 2 + n as u64)], bytes("")).await?)
         });
         assert_eq!(winners(finishes.await?), [done(node.0 + 3)]);
     }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch, ObjectId};
 use freshet_lab::cluster::Postgres;
-use freshet_meta::{Commit, Database, Memory, TableKey, TableRow, Written};
+use freshet_meta::{Commit, Database, EpochRow, Memory, TableKey, TableRow, Wanted, Written};
 use futures::future::try_join_all;
 use tempfile::TempDir;
 
@@ -91,6 +91,12 @@ pub async fn join(database: &dyn Database, nonce: u64) -> Result<NodeEpoch> {
         Written::Done(position) => Ok(NodeEpoch(position.0)),
         other => bail!("joining gave {other:?}"),
     }
+}
+
+/// The epoch's row as it is now, or a blank one if it has none.
+pub async fn epoch(database: &dyn Database, node: NodeEpoch) -> Result<EpochRow> {
+    let ledger = database.ledger(&Wanted::Epochs).await?;
+    Ok(ledger.epoch(node).copied().unwrap_or(EpochRow { node, ..EpochRow::default() }))
 }
 
 pub fn row(shard: u64, serial: u64) -> TableRow {

@@ -22,7 +22,7 @@ use crate::columns::count;
 use crate::database::*;
 
 /// Of the tables and of the functions.
-const SCHEMA_VERSION: u32 = 3;
+const SCHEMA_VERSION: u32 = 4;
 
 /// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
 pub struct Postgres {
@@ -119,11 +119,12 @@ impl Database for Postgres {
     async fn finish(
         &self,
         seen: LogPosition,
-        node: NodeEpoch,
+        epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<Written> {
-        self.guarded("finish", &[&seen, &node, &tables, &command]).await
+        let (node, seal, commits) = (epoch.node, epoch.seal_fingerprint, count(epoch.commits));
+        self.guarded("finish", &[&seen, &node, &seal, &commits, &tables, &command]).await
     }
 
     async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
@@ -152,8 +153,8 @@ impl Database for Postgres {
                     ledger.end = LogPosition(end.cast_unsigned());
                     ledger.fingerprint = Fingerprint(fingerprint as u32);
                 }
-                ("epoch", &[node, commits, trim, floor]) => {
-                    let numbers = [node, commits, trim, floor];
+                ("epoch", &[node, commits, trim, floor, seal]) => {
+                    let numbers = [node, commits, trim, floor, seal];
                     ledger.epochs.push(EpochRow::from_columns(get(row, 2)?, numbers));
                 }
                 ("table", &[shard, node, serial]) => ledger.tables.push(TableRow {

@@ -26,7 +26,7 @@ stable language plpgsql as $$
 begin
     return query select 'end', array[last, fingerprint], null::boolean, null::bytea from freshet.log;
     return query
-        select 'epoch', array[node, commits, trim, floor], sealed, null::bytea
+        select 'epoch', array[node, commits, trim, floor, seal_fingerprint], sealed, null::bytea
         from freshet.epochs
         where node between coalesce(_node, 0) and coalesce(_node, 9223372036854775807)
         order by node;

@@ -41,12 +41,13 @@ create table freshet.snapshot (
 insert into freshet.snapshot values (0, 0, null);
 
 create table freshet.epochs (
-    node    bigint  primary key,
-    nonce   bigint  not null unique,
-    sealed  boolean not null default false,
-    commits bigint  not null default 0,
-    trim    bigint  not null default 0,
-    floor   bigint  not null default 0
+    node             bigint  primary key,
+    nonce            bigint  not null unique,
+    sealed           boolean not null default false,
+    seal_fingerprint integer not null default 0,
+    commits          bigint  not null default 0,
+    trim             bigint  not null default 0,
+    floor            bigint  not null default 0
 ) with (
     fillfactor = 30, vacuum_truncate = false,
     autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500

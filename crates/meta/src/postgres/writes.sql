@@ -110,19 +110,33 @@ end $$;
 
 create function freshet.seal(_seen bigint, _node bigint, _command bytea)
 returns text language plpgsql as $$
+declare
+    _position bigint;
 begin
     if freshet.log_end() < _seen then return 'behind'; end if;
-    update freshet.epochs set sealed = true where node = _node and not sealed;
+    perform from freshet.epochs where node = _node and not sealed for update;
     if not found then return 'refused'; end if;
-    return freshet.append(_command);
+    _position := freshet.append(_command);
+    update freshet.epochs
+    set sealed = true, seal_fingerprint = (select fingerprint from freshet.log) where node = _node;
+    return _position;
 end $$;
 
-create function freshet.finish(_seen bigint, _node bigint, _add freshet.tables[], _command bytea)
-returns text language plpgsql as $$
+-- The count of commits settles the rest of the row.
+create function freshet.finish(
+    _seen bigint, _node bigint, _seal_fingerprint integer, _commits bigint,
+    _add freshet.tables[], _command bytea
+) returns text language plpgsql as $$
+declare
+    _epoch freshet.epochs;
 begin
     if freshet.log_end() < _seen then return 'behind'; end if;
-    delete from freshet.epochs where node = _node and sealed;
+    select * into _epoch from freshet.epochs where node = _node and sealed for update;
     if not found then return 'refused'; end if;
+    if _epoch.seal_fingerprint <> _seal_fingerprint or _epoch.commits <> _commits then
+        return 'behind';
+    end if;
+    delete from freshet.epochs where node = _node;
     perform freshet.add_tables(_add);
     delete from freshet.heartbeats where node = _node;
     return freshet.append(_command);

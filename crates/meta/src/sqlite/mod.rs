@@ -131,8 +131,9 @@ impl Database for Sqlite {
 
     async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
         let work = move |sql: &_| {
-            let seal = "update epochs set sealed = true where node = ? and not sealed";
-            if !change(sql, seal, [count(node.0)])? {
+            let seal = "update epochs set sealed = true, seal_fingerprint = ? \
+                        where node = ? and not sealed";
+            if !change(sql, seal, (fingerprint(sql)?.after(&command).0, count(node.0)))? {
                 return Ok(Written::Refused);
             }
             append(sql, &command).map(Written::Done)
@@ -143,15 +144,16 @@ impl Database for Sqlite {
     async fn finish(
         &self,
         seen: LogPosition,
-        node: NodeEpoch,
+        epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<Written> {
         let tables = tables.to_vec();
         let work = move |sql: &_| {
-            if !change(sql, "delete from epochs where node = ? and sealed", [count(node.0)])? {
-                return Ok(Written::Refused);
+            if let Some(answer) = epoch.preempted(epochs(sql, Some(epoch.node))?.first()) {
+                return Ok(answer);
             }
+            change(sql, "delete from epochs where node = ?", [count(epoch.node.0)])?;
             add_tables(sql, &tables)?;
             append(sql, &command).map(Written::Done)
         };

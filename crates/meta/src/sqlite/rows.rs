@@ -50,11 +50,11 @@ pub fn append(sql: &Connection, command: &[u8]) -> Result<LogPosition> {
 
 /// One epoch's row, or all of them.
 pub fn epochs(sql: &Connection, only: Option<NodeEpoch>) -> Result<Vec<EpochRow>> {
-    let query = "select sealed, node, commits, trim, floor from epochs
+    let query = "select sealed, node, commits, trim, floor, seal_fingerprint from epochs
                  where node = coalesce(?, node) order by node";
     select(sql, query, [only.map(|node| count(node.0))], |row| {
-        let (sealed, node, commits, trim, floor) = row.try_into()?;
-        Ok(EpochRow::from_columns(sealed, [node, commits, trim, floor]))
+        let (sealed, node, commits, trim, floor, seal) = row.try_into()?;
+        Ok(EpochRow::from_columns(sealed, [node, commits, trim, floor, seal]))
     })
 }
 

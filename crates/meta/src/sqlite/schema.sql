@@ -23,14 +23,15 @@ create table commands (
 ) strict;
 
 create table epochs (
-    node       integer primary key,
-    nonce      integer not null unique,
-    sealed     integer not null default false,
-    commits    integer not null default 0,
-    trim       integer not null default 0,
-    floor      integer not null default 0,
-    beat_at_us integer not null,
-    report     blob    not null default x''
+    node             integer primary key,
+    nonce            integer not null unique,
+    sealed           integer not null default false,
+    seal_fingerprint integer not null default 0,
+    commits          integer not null default 0,
+    trim             integer not null default 0,
+    floor            integer not null default 0,
+    beat_at_us       integer not null,
+    report           blob    not null default x''
 ) strict;
 
 -- By shard these rows are the manifests, and by object the references.

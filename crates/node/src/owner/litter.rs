@@ -76,7 +76,7 @@ impl Owner {
             let marks = Mark::list(&base.bucket).await;
             base.vouch(&marks, &base.checked_ledger(&marks, &Wanted::Epochs).await).await;
         }
-        base.follower.reach(ledger.end).await;
+        base.map_of(&ledger).await;
         self.save_mark().await;
         keys.extend(objects.into_iter().map(keys::run_object));
         base.bucket.delete(&keys).await;

@@ -20,7 +20,7 @@ use crate::base::Base;
 pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     // Both are final only once the seal is committed: the trim point, and the node's shards.
     let ledger = base.catalog.ledger(&Wanted::Objects(node, Vec::new())).await;
-    let map = base.follower.reach(ledger.end).await;
+    let map = base.map_of(&ledger).await;
     let (Some(row), Some(member)) =
         (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
     else {
@@ -41,7 +41,7 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     let survey = base.catalog.survey().await.unwrap_or_default();
     let heirs = base.heirs_of(node, &survey);
     let command = Command::Finish { node, heirs, verdict: verdict.clone() };
-    match (base.catalog.finish(node, &tables, &command).await, verdict) {
+    match (base.catalog.finish(*row, &tables, &command).await, verdict) {
         (None, _) => base.host.note(Event::RecoveryOvertaken),
         (Some(_), Verdict::Damaged(damage)) => {
             tracing::error!(%node, damage, "stopped a sealed node's shards");

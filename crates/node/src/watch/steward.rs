@@ -126,7 +126,7 @@ impl Watch {
         let base = &self.base;
         let inventory = Inventory::take(&base.bucket).await;
         let ledger = base.checked_ledger(&inventory.marks, &Wanted::Everything).await;
-        let orphans = inventory.orphans(&ledger, &*base.follower.reach(ledger.end).await);
+        let orphans = inventory.orphans(&ledger, &*base.map_of(&ledger).await);
         // A sealed node would count its own mark among the orphans, and that may be the last one.
         if orphans.count() == 0 || ledger.epoch(self.owner.epoch).is_none_or(|own| own.sealed) {
             return;

@@ -9,7 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, Snapshot, TableRow, Wanted, Written,
+    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Snapshot, TableRow,
+    Wanted, Written,
 };
 use freshet_storage::{Listed, Put, Store, StoreError};
 use tokio::sync::watch;
@@ -164,11 +165,11 @@ impl Database for Faults {
     async fn finish(
         &self,
         seen: LogPosition,
-        node: NodeEpoch,
+        epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<Written> {
-        self.pass("sql finish", self.database.finish(seen, node, tables, command)).await
+        self.pass("sql finish", self.database.finish(seen, epoch, tables, command)).await
     }
 
     async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {

@@ -7,7 +7,7 @@ use freshet_core::cluster::{ClusterMap, Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{LogPosition, StreamName};
-use freshet_meta::{Database, Snapshot};
+use freshet_meta::{Database, Snapshot, Wanted};
 use freshet_node::{Fatal, Node};
 use freshet_storage::mark::Mismatch;
 
@@ -153,4 +153,61 @@ async fn an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_
     order(&peer, &name, Plan::Move(heir.epoch().unwrap())).await;
     rig.until("the move", async || owns(&heir, &name)).await;
     assert_eq!(read_all(&heir, &name).await, Ok(vec!["acknowledged".to_owned()]));
+}
+
+/// A checkpoint is no command, so a log that is sealed again has the very same fingerprint.
+#[tokio::test(start_paused = true)]
+async fn a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkpoint() {
+    let rig = Rig::new();
+    let (heir, faults) = rig.start_faulty().await;
+    let (owner, owner_faults) = rig.start_faulty().await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let (name, dead) = (name_at(&owner), owner.epoch().unwrap());
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "first").await;
+    rig.until_trimmed().await;
+
+    // The owner dies between a checkpoint and the mark that would have covered it.
+    let mark = owner_faults.hold("put marks/");
+    let backup = rig.database.backup();
+    append(&owner, &name, 1, "second").await;
+    mark.caught(1).await;
+    let (plans, finish) = (faults.hold("sql propose"), faults.hold("sql finish"));
+    drop(owner);
+    rig.seal(dead).await;
+    finish.caught(1).await;
+
+    rig.database.restore(backup);
+    rig.seal(dead).await;
+    drop((finish, plans));
+    assert!(stops(&heir).await);
+    assert!(rig.database.ledger(&Wanted::Epochs).await.unwrap().epoch(dead).is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_adoption_that_a_healthy_log_outruns_is_begun_again() {
+    let rig = Rig::new();
+    let (owner, _) = rig.start_faulty().await;
+    let (heir, faults) = rig.start_faulty().await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "acknowledged").await;
+    let marks = faults.hold("list marks/");
+    order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
+    marks.caught(1).await;
+    let position = heir.map().position;
+    let outrun = async {
+        for _ in 0..1100 {
+            let command = Command::Order(Vec::new()).to_bytes();
+            rig.database.propose(LogPosition(0), command).await.unwrap();
+        }
+        rig.until("the leap", async || heir.map().position - position >= 1100).await;
+        drop(marks);
+    };
+    let (parked, ()) = tokio::join!(read_all(&heir, &name), outrun);
+    assert_eq!(parked, Ok(vec!["acknowledged".to_owned()]));
+    assert!(faults.calls("list marks/").len() >= 2);
+    soon(heir.drain()).await;
+    assert_eq!(read_all(&owner, &name).await, Ok(vec!["acknowledged".to_owned()]));
 }

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, Ledger, Memory, Snapshot, TableRow, Unavailable,
-    Wanted, Written,
+    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Snapshot, TableRow,
+    Unavailable, Wanted, Written,
 };
 use futures::FutureExt;
 
@@ -86,14 +86,14 @@ impl Database for Sql {
     async fn finish(
         &self,
         seen: LogPosition,
-        node: NodeEpoch,
+        epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<Written> {
         let (tables, audit) = (tables.to_vec(), self.audit.clone());
         self.call(async move |memory| {
-            let at_stake = audit.log_at_stake(node);
-            let written = memory.finish(seen, node, &tables, command).await;
+            let at_stake = audit.log_at_stake(epoch.node);
+            let written = memory.finish(seen, epoch, &tables, command).await;
             audit.committed(&tables);
             if let (Ok(Written::Done(_)), Some(log)) = (&written, at_stake) {
                 audit.finished(log);
