@@ -26,7 +26,7 @@ comparison, and it covers the whole history. News takes one query again.
 The hash changed from XXH3 to SHA-256, because PostgreSQL has that one built in. It is still cut to 32 bits, since
 a map remembers 1,024 of them: a restore goes unnoticed once in four billion.
 
-## Three more ways in
+## Four more ways in
 
 A review of that change found a hole that had been there all along, and guessed a second. In tests, both made an
 acknowledged stream read as absent. Every check compares the database with the map *as it is now*, so an
@@ -37,15 +37,20 @@ heir whose map was replaced in mid-adoption passed them all, and kept the manife
   would strand every node that has been paused for long. So an adoption ends by looking for the map that began it
   among the fingerprints, and starts again if it is not there. Once it has ended, its mark is in the bucket.
 
-A review of those fixes found the third, in which an acknowledged record was lost and its number used again.
+A review of those fixes found the third, and a review of that one the fourth. Each lost an acknowledged record.
 
 - **A recovery's commit** asked only that the epoch be sealed. A node that had read the trim point before a restore
   could finish the epoch after it, if that had been sealed again, and so skip a checkpoint that was no longer
   there. A checkpoint is no command, so the fingerprints agreed. The commit is now a compare-and-swap on the
   epoch's row: its count of commits, and the fingerprint at its seal, which settles what shards it had.
+- **Rival recoveries** sent the same command with different checkpoints. If the loser's arrived late, in a restored
+  database, the log looked as before, but named a checkpoint that had been swept. `Finish` now has a nonce.
+
+With that, the reviewer had a guard for every write to the database and every deletion from the bucket.
 
 ## What it does not do
 
 A node that has read nothing of what was lost sees nothing wrong, and only the marks in the bucket can stop it.
-Until they do, an old owner whose seal was undone can answer stale reads. And the simulation found none
-of these three, so there may be more. The advice stands: stop every node before a restore.
+Until they do, an old owner whose seal was undone can answer stale reads. A mark that is over 1,024
+commands old is held only to its position and its commits. And the simulation found none of these four, so
+there may be more. The advice stands: stop every node before a restore.

@@ -152,6 +152,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | A peer's map must continue the node's own | `node/follower.rs` | `adopt` compares only positions | `an_heir_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer` | new |
 | An adoption ends on the log on which it began | `node/owner/adoption.rs` | Always `is_sound` | `an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_reach` | new |
 | A recovery commits only to the row that it read | `meta/database.rs` | `EpochRow::preempted` never gives `Behind` | `a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkpoint` | new |
+| Rival recoveries leave different logs | `node/watch/recovery.rs` | `nonce` is 0 | `a_recovery_that_lands_late_in_a_restored_log_does_not_pass_for_the_one_that_won` | new |
 | No snapshot of another log is kept | `meta/memory.rs` | `is_of_this_log` for any fingerprint | `memory::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on SQLite | `meta/sqlite/mod.rs` | `save_snapshot` for any fingerprint | `sqlite::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on PostgreSQL | `meta/postgres/writes.sql` | `save_snapshot` for any fingerprint | `postgresql::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |

@@ -31,6 +31,8 @@ pub enum Command {
         node: NodeEpoch,
         heirs: Vec<Heir>,
         verdict: Verdict,
+        /// Rival recoveries commit different checkpoints, so their logs must differ too.
+        nonce: u64,
     },
     Release {
         node: NodeEpoch,
@@ -54,7 +56,7 @@ pub enum Command {
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 /// What became of a sealed node's log.
@@ -110,7 +112,7 @@ impl ClusterMap {
                 }
                 self.unpin(node);
             }
-            Command::Finish { node, heirs, verdict } => self.finish(node, verdict, &heirs),
+            Command::Finish { node, heirs, verdict, .. } => self.finish(node, verdict, &heirs),
             Command::Release { node, shards, heirs } => {
                 for id in shards {
                     if let Some(at) = self.held_by(node, id) {

@@ -23,8 +23,8 @@ fn command(map: &ClusterMap, (kind, [shard, node, heir]): Dice) -> Command {
         0 | 1 => Command::Join(member(1)),
         2 => Command::Reweigh { node, weight: 2 },
         3 => Command::Seal(anyone),
-        4 => Command::Finish { node, heirs, verdict: Verdict::Ends(BatchNo(7)) },
-        5 => Command::Finish { node, heirs, verdict: Verdict::Damaged("lost".into()) },
+        4 => Command::Finish { node, heirs, verdict: Verdict::Ends(BatchNo(7)), nonce: 0 },
+        5 => Command::Finish { node, heirs, verdict: Verdict::Damaged("lost".into()), nonce: 0 },
         6 => Command::Release { node, shards, heirs },
         7 => Command::Split { node, shards },
         8 => Command::Order(vec![shard.order(Some(Plan::Move(heir)))]),
@@ -134,6 +134,7 @@ fn damaged_shards_go_to_nobody_until_an_operator_resumes_them() {
         node,
         heirs: heirs.clone(),
         verdict: Verdict::Damaged("lost".into()),
+        nonce: 0,
     });
     map.apply(Command::Assign(heirs.clone()));
     assert!(map.has_stopped(node));

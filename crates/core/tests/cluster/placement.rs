@@ -144,7 +144,7 @@ fn the_shards_of_dead_nodes_are_spread_so_that_none_need_move_again() {
     dead.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
     for node in dead {
         let heirs = heirs(&fleet.map, &fleet.survey(), &fleet.fit(), fleet.map.shards_of(node));
-        fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread });
+        fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread, nonce: 0 });
     }
     fleet.assert_balanced();
     assert_eq!(fleet.orders(), []);
@@ -205,7 +205,7 @@ fn heirs_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
     let (map, survey, fit) = (fleet.map.clone(), fleet.survey(), fleet.fit());
     for node in lost {
         let heirs = heirs(&map, &survey, &fit, map.shards_of(node));
-        fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread });
+        fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread, nonce: 0 });
     }
     assert!(fleet.map.shards().iter().all(|shard| shard.owner().is_some()));
     let heaviest = fleet.levels().into_values().fold(0.0, f64::max);

@@ -40,7 +40,8 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
 
     let survey = base.catalog.survey().await.unwrap_or_default();
     let heirs = base.heirs_of(node, &survey);
-    let command = Command::Finish { node, heirs, verdict: verdict.clone() };
+    let command =
+        Command::Finish { node, heirs, verdict: verdict.clone(), nonce: base.host.random() };
     match (base.catalog.finish(*row, &tables, &command).await, verdict) {
         (None, _) => base.host.note(Event::RecoveryOvertaken),
         (Some(_), Verdict::Damaged(damage)) => {

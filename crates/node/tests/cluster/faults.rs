@@ -19,7 +19,11 @@ pub struct Faults {
     store: Arc<dyn Store>,
     database: Arc<Memory>,
     state: watch::Sender<State>,
+    /// For a test to deliver late.
+    pub last_finish: parking_lot::Mutex<Option<Finish>>,
 }
+
+type Finish = (LogPosition, EpochRow, Vec<TableRow>, Bytes);
 
 #[derive(Default)]
 struct State {
@@ -45,7 +49,12 @@ pub struct Hold {
 
 impl Faults {
     pub fn new(store: Arc<dyn Store>, database: Arc<Memory>) -> Arc<Self> {
-        Arc::new(Self { store, database, state: watch::Sender::default() })
+        Arc::new(Self {
+            store,
+            database,
+            state: watch::Sender::default(),
+            last_finish: None.into(),
+        })
     }
 
     /// Keeps the calls that begin so from taking effect.
@@ -169,6 +178,7 @@ impl Database for Faults {
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<Written> {
+        *self.last_finish.lock() = Some((seen, epoch, tables.to_vec(), command.clone()));
         self.pass("sql finish", self.database.finish(seen, epoch, tables, command)).await
     }
 

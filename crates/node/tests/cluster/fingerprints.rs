@@ -211,3 +211,35 @@ async fn an_adoption_that_a_healthy_log_outruns_is_begun_again() {
     soon(heir.drain()).await;
     assert_eq!(read_all(&owner, &name).await, Ok(vec!["acknowledged".to_owned()]));
 }
+
+/// Two recoveries of one epoch have the same row and the same heirs, but their own checkpoints.
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_lands_late_in_a_restored_log_does_not_pass_for_the_one_that_won() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (winner, faults) = rig.start_faulty().await;
+    let (_loser, loser_faults) = rig.start_faulty().await;
+    let (owner, _) = rig.start_faulty().await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let (name, dead) = (name_at(&owner), owner.epoch().unwrap());
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "acknowledged").await;
+
+    let plans = [faults.hold("sql propose"), loser_faults.hold("sql propose")];
+    let (first, second) = (faults.hold("sql finish"), loser_faults.hold("sql finish"));
+    drop(owner);
+    rig.seal(dead).await;
+    first.caught(1).await;
+    second.caught(1).await;
+    let backup = rig.database.backup();
+    drop(first);
+    rig.host.sleep(Duration::from_secs(30)).await;
+    assert_eq!(read_all(&winner, &name).await, Ok(vec!["acknowledged".to_owned()]));
+
+    rig.database.restore(backup);
+    let (seen, row, tables, command) = loser_faults.last_finish.lock().take().unwrap();
+    rig.database.finish(seen, row, &tables, command).await.unwrap();
+    drop((second, plans));
+    assert!(stops(&winner).await);
+    assert!(matches!(rig.try_start().await, Err(Fatal::Mismatch(Mismatch::Behind(_)))));
+}
