@@ -5,11 +5,12 @@ import shutil
 import traceback
 from types import SimpleNamespace
 
-from drills import clocks, commands, doors, extensions, operating, pressure, storage
+from drills import backups, clocks, commands, doors, extensions, operating, pressure, storage
 from drills.solo import Solo, started
 from rig.record import Recorder, middle, unless
 
-DRILLS = [drill for subject in (pressure, storage, clocks, extensions, commands, doors, operating) for drill in subject.DRILLS]
+SUBJECTS = (pressure, storage, clocks, extensions, commands, doors, operating, backups)
+DRILLS = [drill for subject in SUBJECTS for drill in subject.DRILLS]
 
 
 async def conduct(drill, out, turns):
