@@ -156,6 +156,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | No snapshot of another log is kept | `meta/memory.rs` | `is_of_this_log` for any fingerprint | `memory::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on SQLite | `meta/sqlite/mod.rs` | `save_snapshot` for any fingerprint | `sqlite::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
 | The same, on PostgreSQL | `meta/postgres/writes.sql` | `save_snapshot` for any fingerprint | `postgresql::catching_up_gives_the_commands_or_a_snapshot_and_the_rest` | old |
+| A backlog is worked off before a shard is closed | `node/owner/handoff.rs` | One checkpoint, and no loop | `a_shard_that_is_to_move_is_served_while_the_backlog_of_an_outage_is_worked_off` | new |
 | Probation | `node/life.rs` | `probation` is zero | `a_node_that_was_sealed_gets_no_shards_during_its_probation` | new |
 | Peers are asked for the map | `node/relay/mod.rs` | Never `ask_for_map` | `a_node_that_cannot_hear_the_database_relays_by_the_map_of_its_peers` | new |
 

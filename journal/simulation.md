@@ -197,3 +197,10 @@ while every shard was free. That was always so; but an append that is answered f
 the calm begin before there was an heir. A probation now ends once some shard has been free for 400 ms.
 
 At `722a608`, none of seeds 0 to 99,999 fails.
+
+## One seed in 100,000, at `8a08d8e`
+
+**3067: a tail waited over 2 s, while its shard was closed for 4.** The first guess, a call to the database that
+had been lost in the storm, was wrong. The owner had a long outage's log still to checkpoint, and was told to move a shard.
+It made one checkpoint, closed the shard, and only then worked off the other hundred. It now keeps the shard open for
+as long as each pass over the backlog halves it. With the default sizes, this took a backlog of over 128 MiB.

@@ -37,8 +37,18 @@ impl Owner {
     }
 
     /// After an outage of the database, the backlog is worked off in parts.
-    pub(super) fn next_stretch(&self) -> Stretch {
+    fn next_stretch(&self) -> Stretch {
         self.log.take_stretch(4 * self.base.config.tuning.checkpoint_bytes)
+    }
+
+    /// Returns the stretch that reaches `end`, having committed any that come before it.
+    pub(super) async fn work_up_to(self: &Arc<Self>, end: BatchNo) -> Stretch {
+        let mut stretch = self.next_stretch();
+        while stretch.end < end {
+            self.checkpoint(stretch, None).await;
+            stretch = self.next_stretch();
+        }
+        stretch
     }
 
     /// Commits the stretch, together with `command`.

@@ -95,20 +95,17 @@ impl Owner {
 
     /// A release is a checkpoint that reaches past the shards' last entries.
     async fn release(self: &Arc<Self>, shards: Vec<NameHash>, heirs: Vec<Heir>) {
-        // The less is left for the last checkpoint, the shorter the shards are closed.
-        let little = self.base.config.tuning.checkpoint_bytes / 32;
-        if self.log.backlog().is_some_and(|(_, bytes)| bytes > little) {
-            self.checkpoint(self.next_stretch(), None).await;
+        // The less is left for the last checkpoint, the shorter the shards are closed. More comes in
+        // while a backlog is worked off, so that goes on for as long as it halves what is left.
+        let mut worth_it = self.base.config.tuning.checkpoint_bytes / 32..usize::MAX;
+        while let Some((_, bytes)) = self.log.backlog().filter(|(_, it)| worth_it.contains(it)) {
+            self.checkpoint(self.work_up_to(self.log.shelved()).await, None).await;
+            worth_it.end = bytes / 2;
         }
         self.change_holdings(|holdings| {
             shards.iter().for_each(|&id| holdings.get_mut(id).open = false)
         });
-        let last_entry = self.log.flush().await;
-        let mut stretch = self.next_stretch();
-        while stretch.end < last_entry {
-            self.checkpoint(stretch, None).await;
-            stretch = self.next_stretch();
-        }
+        let stretch = self.work_up_to(self.log.flush().await).await;
         self.litter.share_all(u64::MAX);
         let command = Command::Release { node: self.epoch, shards: shards.clone(), heirs };
         let position = self.checkpoint(stretch, Some(command)).await;

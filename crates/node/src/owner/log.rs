@@ -182,6 +182,11 @@ impl WriteAhead {
         Some((backlog.batches.front()?.since, backlog.bytes))
     }
 
+    /// The first batch that is not shelved yet.
+    pub fn shelved(&self) -> BatchNo {
+        self.backlog.borrow().end
+    }
+
     /// The oldest shelved batches, up to about `limit`.
     pub fn take_stretch(&self, limit: usize) -> Stretch {
         let mut stretch = Stretch::default();

@@ -7,7 +7,7 @@ use freshet_core::stream::{Answer, Op};
 use freshet_host::Event;
 use futures::FutureExt;
 
-use crate::rig::{Rig, create, name_at, order, soon};
+use crate::rig::{Rig, append, create, name_at, order, read_all, soon};
 
 #[tokio::test(start_paused = true)]
 async fn an_heir_has_read_all_it_needs_before_the_release_is_committed() {
@@ -57,4 +57,34 @@ async fn a_head_is_fetched_while_the_mark_is_saved_and_is_not_used_until_then() 
     assert!((&mut answer).now_or_never().is_none());
     drop(mark);
     assert!(matches!(answer.await, Ok(Answer::Found(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_to_move_is_served_while_the_backlog_of_an_outage_is_worked_off() {
+    let mut rig = Rig::new();
+    rig.config.tuning.checkpoint_bytes = 1024;
+    let ((owner, faults), heir) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+    rig.until_trimmed().await;
+
+    let mut commit = faults.hold("sql commit");
+    for counter in 0..20 {
+        append(&owner, &name, counter, &"x".repeat(5000)).await;
+    }
+    order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
+    for _ in 0..3 {
+        let upload = faults.hold("put runs/");
+        drop(commit);
+        upload.caught(1).await;
+        commit = faults.hold("sql commit");
+        drop(upload);
+        commit.caught(1).await;
+    }
+    append(&owner, &name, 20, "meanwhile").await;
+
+    drop(commit);
+    let hash = owner.seed().hash(&name);
+    rig.until("the move", async || heir.map().shard_of(hash).owner() == heir.epoch()).await;
+    assert_eq!(read_all(&heir, &name).await.unwrap().len(), 21);
 }
