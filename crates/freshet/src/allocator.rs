@@ -20,11 +20,11 @@ mod linux {
     /// No huge pages: giving back any part of one splits it, so they soon save no time, while Linux
     /// goes on filling in the holes with memory that the allocator does not know it has.
     ///
-    /// An arena for each core, not four, and one more for buffers from 128 KiB. Merges wander among
-    /// threads, and would otherwise leave freed pages in an arena of each.
+    /// Buffers from 128 KiB come from one arena. Merges wander among threads, and would otherwise
+    /// leave their freed buffers in the arena of each.
     #[expect(unsafe_code, reason = "jemalloc finds its options, a C string, under this name")]
     #[unsafe(export_name = "_rjem_malloc_conf")]
-    static OPTIONS: &[u8; 52] = b"thp:never,narenas_ratio:1,oversize_threshold:131072\0";
+    static OPTIONS: &[u8; 36] = b"thp:never,oversize_threshold:131072\0";
 
     pub async fn govern_pages(memory_bytes: usize) {
         loop {
