@@ -89,3 +89,17 @@ them as a hint, and not as a race.
 
 Freshet's are from `freshet-lab bench steady --nodes 1 --tailers 0 --rate 1000 --put-failure-rate 0.005
 --duration 20s -- --threads 4`, three runs, and from [runs at `--rate 120000`](../docs/benchmarks.md#from-append-to-delivery).
+
+## Without huge pages
+
+`8c4a536` against `8a08d8e`, at ten times the load as above, alternating. The second of each pair of rows is with
+`--warm-up 60s --duration 20s`. [Memory is why](memory-under-load.md#it-was-the-huge-pages).
+
+| | `8c4a536` | `8a08d8e` |
+|---|---|---|
+| Delivery p99, ms | 153, 154, 151 | 152, 154, 153 |
+| After a minute | 154, 153, 155 | 157, 153, 155 |
+| CPU-seconds per million appends | 63.6, 58.7, 56.7 | 62.0, 61.7, 65.7 |
+| After a minute | 60.0, 59.7, 60.5 | 63.2, 60.1, 61.6 |
+
+That is **6% more CPU** at first, by the means, and **3% more** after a minute.

@@ -2,7 +2,8 @@
 
 `bench soak` does the same work every minute, yet its largest node peaked at 323, 515, 565, 729, 704
 and 702 MiB in six periods of five minutes. Nothing leaked. Every part had a bound, and crept up to it.
-All figures below are from six cores of a shared machine, one run each unless more are given.
+Until the last two sections, figures are from six cores of a shared machine, one run each unless more are
+given. The huge pages that are kept at first turn out, [in the end](#it-was-the-huge-pages), to be a mistake.
 
 ## What it was
 
@@ -122,6 +123,49 @@ At `4d7f861`, each run alone on a machine of eight cores, the largest node's pea
 | With `--duration 48m`, periods of 8 | 213, 227, 239, 245, 250, 249; and 207, 217, 234, 245, 239, 254 |
 
 So here the rise is over a fifth, twice what six shared cores showed, and it was 209 to 279 before. It adds
-only 4 to 9 MiB after the first half hour, which fits a limit but does not show one. Why these machines
-differ has not been traced. More threads mean more arenas, and a faster merge frees more pages within the
-allocator's 10 s; giving large buffers back at once, which was tried only on the six, is the thing to try here.
+only 4 to 9 MiB after the first half hour, which fits a limit but does not show one. Our guess was more
+arenas, and more pages freed within the allocator's 10 s. That was wrong.
+
+## It was the huge pages
+
+The same probe, on those machines, with each setting alone on one. In MiB over three nodes, in the first five
+minutes and the last. *Unknown* is what Linux counts as resident and jemalloc does not.
+
+| | Resident: median | highest | Allocated: median | Unknown: median |
+|---|---|---|---|---|
+| As it was, with the heap profile on | 186, 219 | 245, 264 | 69, 78 | 40, 57 |
+| Large buffers given back at once | 166, 193 | 213, 233 | 66, 73 | 38, 56 |
+| That, and the same for one arena that all merges share | 158, 183 | 190, 217 | 66, 73 | 35, 54 |
+| Two arenas | 128, 166 | 163, 203 | 69, 76 | 12, 38 |
+| Two arenas, and nothing ever given back (to 27 minutes) | 170, 257 | 179, 274 | 69, 76 | 12, 12 |
+| **No huge pages** (`0b52645`, kept), two runs | 133, 151; 132, 149 | 164, 178; 164, 183 | 67, 75; 66, 74 | 0, 5; 1, 5 |
+| That, and large buffers given back at once | 124, 139 | 162, 174 | 66, 75 | 0, 3 |
+| That, with four arenas instead | 124, 137 | 160, 166 | 69, 75 | 4, 7 |
+| That, with pages given back after 2 s instead | 117, 135 | 160, 174 | 67, 74 | 0, 5 |
+
+Touching one byte brings in 2 MiB, and `khugepaged` fills in what has been given back. jemalloc knows of neither,
+and so never gives that back. It came to 95 MiB at the worst. We had cleared huge pages by looking at how much was
+*on* them, which is only about 20 MiB: giving back any part of one splits it, and the rest stays.
+
+By the same token they soon stop saving time. The tenth that they had saved was measured in short runs. In
+CPU-seconds per million appends, side by side, from `bench steady --nodes 1 --rate 25000 --tailers 30000
+--streams 200000 --warm-up 80s --duration 40s -- --threads 3`:
+
+| | |
+|---|---|
+| Huge pages | 42.5, 44.0, 45.1, 45.1 |
+| None | 43.5, 43.0, 43.8, 45.2 |
+| Huge pages, kept whole by giving nothing back | 41.7, 42.9, 43.8, 43.4 |
+
+The last saves 2%, and its memory rose by half. A quiet machine at ten times the usual load does show a price for
+going without, which the message of `0b52645` denies: [6% in a node's first 18 s, and 3% after a
+minute](baseline.md#without-huge-pages). We pay it, for a third less memory and for none that the budget cannot see.
+
+**An arena for each core** (`8a08d8e`, removed in `4027dfc`) followed from the row with four. Its soaks went from 146, 146
+and 145 MiB to 168, 168 and 159, against 158 and 156 to 168 and 168. So it lowers the start and hardly the end, and it
+has threads that serve requests share locks with those that merge at a low priority.
+
+**What is left** is in the heap profile. Between merges a node had 43 MiB allocated after two minutes, and 46 to 48
+after twenty-five. Of that rise, 4 are checkpoints, which stay until the last shard has merged its part, and 0.7
+the directories of the streams that the soak adds. Both are under the limit for fresh objects. The median rises
+more, since the soak rewrites its whole history every 40 s and so a merge is under way ever more of the time.
