@@ -4,7 +4,7 @@ The other checks were written with the server in view. `scripts/promise-check/ru
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
 OpenSSL for signatures. It takes five and a half minutes after the build, and exits with 1 if anything is
 broken. It has found nine faults in the server or its documents. **All are closed, and every check held in the latest run,
-at `8a08d8e`.** `--only` picks a stage, and `--judge` judges a saved record again.
+at `4027dfc`.** `--only` picks a stage, and `--judge` judges a saved record again.
 
 Three stages run at once. In both clusters each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
@@ -54,6 +54,7 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 21 | `722a608` | 4-14 | **Nothing**, in 107 checks |
 | 22 | `27b18e3`, built without LTO, on 16 of the cores | 9-13 | **Nothing**, in 107 checks |
 | 23 | `8a08d8e`, built without LTO | 3-6 | **Nothing**, in 109 checks |
+| 24 | `4027dfc`, built without LTO | 2-7 | **Nothing**, in 109 checks |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -74,6 +75,12 @@ as unchecked, and each gained a drill: that a deleted object is enough to get a 
 exits. The two were tried once by themselves before the run, and held then too. They use one node on SQLite, whose log
 only gets shorter. So the run does not test a restore in the middle of an adoption or a recovery, or a restored log
 that has grown again with other commands.
+
+Run 24 followed changes to what an owner does before a planned move, and to the allocator's settings. The check and the
+documents were as in run 23. No append waited over 0.52 s in the outages' SIGTERM, drain and moves, against 0.51 s in
+run 23. But the load is light, and nothing builds up a backlog on purpose before a move, or measures memory. So the run
+shows that the promises still hold, not that either change does what it is for. Reading the documents again added the
+last four entries under "Not checked".
 
 **The check's own mistakes.** In runs 1 and 2 it created its TTL streams just as the first node was killed, so
 some never existed. Run 2 recorded that; for run 1's single 404 it is inferred. An earlier start formed no cluster,
@@ -154,40 +161,41 @@ Keeping the order could have cost many more failed items. These are the items of
 | 20 | 4,576 | 96 | 49 | 0 | 0 |
 | 21 | 4,352 | 61 | 47 | 0 | 0 |
 | 23 | 4,816 | 111 | 43 | 0 | 0 |
+| 24 | 5,088 | 94 | 27 | 0 | 0 |
 
 So 2.6% were given up before the fix, and 1.9-3.2% after it. The later runs did meet the danger: simulating a late second
 sending of their `unavailable` items puts 20, 11 and 17 streams of runs 18 to 20 out of order, and breaks P1 in 9, 2 and 5 cases.
 
 ## Each promise
 
-The counts are the cases of run 23, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
+The counts are the cases of run 24, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
 
 ### [The promises](../docs/promises.md), and the README
 
 | Promise | How it is checked | Found |
 |---|---|---|
-| P1 | O, C: each acknowledgement against a replay after all nodes were killed | Holds, 142,929; for batches, see finding 5 |
-| P2 | O, C: each read and delivery against that replay, which all nodes give alike; nothing invented; no gap or repeat in a tail; a later append has a later number | Holds, 445,815 |
-| P2, the past | C: reads from any offset or time, while merges move the records | Holds, 1,702 |
-| P3, reads | O, C: each GET and HEAD reaches all that was acknowledged before it was sent, also on a node that wakes | Holds, 57,023 |
-| P3, tails | O: from each acknowledgement to each tail, unless the tail's node or the owner is failing | Finding 2; now holds, 419,840, at most 0.63 s |
-| P4, one owner | O, C: no number is given twice; stream epochs never fall along a stream; of four rivals with one `Freshet-If-Next`, at most one wins | Holds, 122,441 and 15,224 |
-| P4, 10 s | O: from each append to the next success on that stream and healthy node, which always answers | Holds, 31,444, at most 3.06 s |
-| P5 | O, C: pipelined, doubled and repeated appends are stored once and in order; no read falls short of an earlier one | Holds, 33,091 and 57,019 |
-| Records stay until deleted, trimmed or expired | C: the families; and a name is deleted and made again while a change to it is unanswered | Finding 6; now holds in 360 families with 57,485 operations, and for 573 names |
-| `refused` has no effect; a 503 or 429 says which it is | O, C, D: what was only refused is never seen; no other status appears | Holds, 6,763, and in the families |
-| Timestamps never go back | O, C: and are the same for every reader. D: with the clock a day behind | Holds, 195,524 |
+| P1 | O, C: each acknowledgement against a replay after all nodes were killed | Holds, 142,673; for batches, see finding 5 |
+| P2 | O, C: each read and delivery against that replay, which all nodes give alike; nothing invented; no gap or repeat in a tail; a later append has a later number | Holds, 445,590 |
+| P2, the past | C: reads from any offset or time, while merges move the records | Holds, 1,674 |
+| P3, reads | O, C: each GET and HEAD reaches all that was acknowledged before it was sent, also on a node that wakes | Holds, 56,633 |
+| P3, tails | O: from each acknowledgement to each tail, unless the tail's node or the owner is failing | Finding 2; now holds, 427,954, at most 0.46 s |
+| P4, one owner | O, C: no number is given twice; stream epochs never fall along a stream; of four rivals with one `Freshet-If-Next`, at most one wins | Holds, 122,119 and 15,371 |
+| P4, 10 s | O: from each append to the next success on that stream and healthy node, which always answers | Holds, 31,547, at most 2.76 s |
+| P5 | O, C: pipelined, doubled and repeated appends are stored once and in order; no read falls short of an earlier one | Holds, 33,286 and 56,629 |
+| Records stay until deleted, trimmed or expired | C: the families; and a name is deleted and made again while a change to it is unanswered | Finding 6; now holds in 360 families with 56,996 operations, and for 576 names |
+| `refused` has no effect; a 503 or 429 says which it is | O, C, D: what was only refused is never seen; no other status appears | Holds, 6,799, and in the families |
+| Timestamps never go back | O, C: and are the same for every reader. D: with the clock a day behind | Holds, 195,505 |
 | Any clock | D: what has expired or been trimmed stays so; a dead node is replaced | Finding 7; now holds, 7 and 2 |
-| A node dies or pauses | O: waits within 3 s or 5 s; producers and tails carry on; plain appends in flight succeed; the log lines | Holds, 5,837, 5,200 and 11 |
-| A node is cut off | O: its shards move, and it rejoins; the `cause`; without the database it relays and `/ready` fails | Holds, 525 |
-| The database is down | O: appends and reads go on; nobody is sealed. D: 429 by 12% of `--memory` | Finding 1; now holds, 7,262 and 229 |
-| The store is down | O: appends get 503 within 11 s; reads from memory go on; the log line | Findings 3, 4 and 9; now holds, 589 and 1,972 |
+| A node dies or pauses | O: waits within 3 s or 5 s; producers and tails carry on; plain appends in flight succeed; the log lines | Holds, 5,807, 5,086 and 12 |
+| A node is cut off | O: its shards move, and it rejoins; the `cause`; without the database it relays and `/ready` fails | Holds, 541 |
+| The database is down | O: appends and reads go on; nobody is sealed. D: 429 by 12% of `--memory` | Finding 1; now holds, 7,302 and 229 |
+| The store is down | O: appends get 503 within 11 s; reads from memory go on; the log line | Findings 3, 4 and 9; now holds, 611 and 1,951 |
 | The database is empty or old | O, D: a node refuses to start, after a join or only a deletion; one that runs exits; nothing is deleted; the latest state works | Holds, 6, 4 and 3 |
 | PgBouncer | C runs behind it | Holds |
 | A store that overwrites is refused | D: a proxy hides `If-None-Match` | Holds |
 | A log has lost a batch | D: lost, damaged or cut short; 500, `verify`, `resume`, and the reuse of numbers | Holds, 21 |
-| Changed bytes are never served | D: twelve harms to runs and stream objects; each stream is whole or a 500 names the object; so does `verify`; restoring it mends all | Holds, 312 |
-| Overload | D: 400 large appends at once; 429 with `Retry-After`; none of those is stored; no seal | Holds, 789 |
+| Changed bytes are never served | D: twelve harms to runs and stream objects; each stream is whole or a 500 names the object; so does `verify`; restoring it mends all | Holds, 310 |
+| Overload | D: 400 large appends at once; 429 with `Retry-After`; none of those is stored; no seal | Holds, 788 |
 | Deleted data leaves within `--reclaim-within` | D: random records are sought in the bucket after a delete, trim, expiry, retention or last fork, and a kill | Holds, 21 |
 | `freshet verify` | O, C: it passes after the faults | Holds |
 | The README's five minutes | D: with a `kill -9` under the tail | Holds, 13 |
@@ -196,34 +204,34 @@ The counts are the cases of run 23, summed over the stages. *O* is the outages, 
 
 | Promise | How it is checked | Found |
 |---|---|---|
-| Duplicates' numbers | O, C: the original's for the latest 32, and none beyond | Holds, 10,411 |
+| Duplicates' numbers | O, C: the original's for the latest 32, and none beyond | Holds, 10,461 |
 | Close, trim, delete, `Stream-Seq`, producer epochs, `Freshet-Create`, and their statuses | C: the families, over HTTP/1.1, HTTP/2 and batches. O: set before the faults, and asked after | Holds |
-| A fork has what its source had, and keeps it; a deleted source answers 410 | C: the families; a record has one number, time and predecessor in every fork and tail; forks outlive their sources' expiry and retention | Holds, 25,904 and 3,099 |
+| A fork has what its source had, and keeps it; a deleted source answers 410 | C: the families; a record has one number, time and predecessor in every fork and tail; forks outlive their sources' expiry and retention | Holds, 26,260 and 2,917 |
 | A source's name comes free in "moments" | C: taken as 10 s, in calm | Holds, 360 |
 | Sub-offsets, inherited settings, 64 ancestors, 10,000 forks | D | Holds, 82 and 4 |
-| Retention | C: no read misses a record early; none gets it, nor does a fork, a sixteenth late | Holds, 2,626 and 6,085 |
-| Expiry | O: reads and tails renew a TTL across failovers, and HEAD does not. C: never early, and for good | Holds, 5,999, 8,739 and 3,066 |
-| Listing | C: each page from another node; in order, once each, all that exists throughout, nothing deleted or not durable; no page fails. D: bytes, `+`, `limit` | Holds, 214 listings and 452 pages |
-| `EventSource` resumes | C: responses are cut off at any event, and asked again of any node; a new stream refuses an old ID | Holds, 250 |
+| Retention | C: no read misses a record early; none gets it, nor does a fork, a sixteenth late | Holds, 2,725 and 6,045 |
+| Expiry | O: reads and tails renew a TTL across failovers, and HEAD does not. C: never early, and for good | Holds, 5,984, 8,418 and 2,949 |
+| Listing | C: each page from another node; in order, once each, all that exists throughout, nothing deleted or not durable; no page fails. D: bytes, `+`, `limit` | Holds, 207 listings and 440 pages |
+| `EventSource` resumes | C: responses are cut off at any event, and asked again of any node; a new stream refuses an old ID | Holds, 251 |
 | Numbered records; compression, `Vary` and weak tags | C: in the reads. D | Holds, 18 and 40 |
 | `last`, `since`, caching, SSE's encodings and ends, the 15 s long-poll, a batch tail's lines | Scripts in O, and D | Holds |
 | Limits of names, records, numbers, bodies, headers, batches, seats and time; 415 | Scripts in O, and D | Finding 8; now holds |
-| A batch's appends keep their order, and each is whole; an item fails alone; a malformed one stops all | O, C | Holds, 20,077 |
-| A batch's other changes keep their order | C: four changes to a new stream, against the model; no item destroys what a later one stored; few are given up | Findings 5 and 6; now holds, 6,776 streams and 6,520 items |
+| A batch's appends keep their order, and each is whole; an item fails alone; a malformed one stops all | O, C | Holds, 20,046 |
+| A batch's other changes keep their order | C: four changes to a new stream, against the model; no item destroys what a later one stored; few are given up | Findings 5 and 6; now holds, 6,632 streams and 6,474 items |
 | SIGTERM | O: `/ready` turns 503; nobody is sealed; SSE and long-polls end without an error | Holds |
 
 ### [Security](../docs/security.md), [the command line](../docs/cli.md) and [operating](../docs/operating.md)
 
 | Promise | How it is checked | Found |
 |---|---|---|
-| 401 without a valid token | C: 14 kinds of bad token, on 20 kinds of request to both ports; nothing is told | Holds, 4,055 |
-| 403 beyond its scope, and service within it | C: six scopes for each right, from `freshet token` and from OpenSSL, against the table; forks' sources; each item of a batch; listings; `/v1/map` | Holds, 6,152 and 1,346 |
-| What is forbidden has no effect | C: the streams are whole and open afterwards, and have none of its records | Holds, 7,328 |
-| Path tricks; `access_token` only reads; `private` | C, D | Holds, 2,532 and 311 |
-| A tail ends with its token | C: no record that was sent later arrives; it ends within 1 s. D: also for a reader that lags | Holds, 196 and 276 |
-| A retired key | C: 401 within 2 s, and no record after 6 s, unless the node is paused | Holds, 191 |
+| 401 without a valid token | C: 14 kinds of bad token, on 20 kinds of request to both ports; nothing is told | Holds, 3,977 |
+| 403 beyond its scope, and service within it | C: six scopes for each right, from `freshet token` and from OpenSSL, against the table; forks' sources; each item of a batch; listings; `/v1/map` | Holds, 5,950 and 1,292 |
+| What is forbidden has no effect | C: the streams are whole and open afterwards, and have none of its records | Holds, 7,203 |
+| Path tricks; `access_token` only reads; `private` | C, D | Holds, 2,574 and 335 |
+| A tail ends with its token | C: no record that was sent later arrives; it ends within 1 s. D: also for a reader that lags | Holds, 174 and 256 |
+| A retired key | C: 401 within 2 s, and no record after 6 s, unless the node is paused | Holds, 179 |
 | Loopback only; a broken file of keys; secrets; origins; TLS and its renewal | D; and no token is in C's logs | Holds, 39, 9 and 7 |
-| `append` and `tail` through failures, and so the Rust client's producer and tail | C: 2,000 lines, once each and in order; a writer that fails says how many are stored | Holds, 173 pipes, of which 87 failed, most of them by design |
+| `append` and `tail` through failures, and so the Rust client's producer and tail | C: 2,000 lines, once each and in order; a writer that fails says how many are stored | Holds, 168 pipes, of which 86 failed, most of them by design |
 | Records, flags and exit codes | D | Holds, 33 |
 | `drain`, `weigh`, `move`, `unpin` | O: done on return; pins last, and end with a drain; P3 and P4 with no excuse. C: at random | Holds |
 | Metrics' names, JSON logs, the cap on PUTs, none when idle | D | Holds, 29 |
@@ -240,7 +248,9 @@ The counts are the cases of run 23, summed over the stages. *O* is the outages, 
   contents; clocks that differ within a cluster; damage and overload in a cluster; times under churn;
   a node cut from a store that also fails many of its PUTs (here it fails 1%), the compound fault of `27b18e3`;
   a backup that only a moved shard dates; a restore of PostgreSQL, or under several nodes; that no failover happens and
-  no node starts while the database is down; the 64 empty objects of a sealed epoch; `/ready` just after a pause.
+  no node starts while the database is down; the 64 empty objects of a sealed epoch; `/ready` just after a pause;
+  P4's 10 s and SIGTERM's 38 s for an owner with a large backlog; that a node refuses a format, schema or peer protocol
+  of an unknown version; that both halves of a pinned shard stay pinned; that a node's weight and pins end with its epoch.
 
 The forgeries show that the checks can fail, not that this load would provoke every bug. `d7a51e1` fixed a listing that
 failed on a source that had just expired, which runs 9 to 13 had missed because they listed no such stream.
