@@ -82,3 +82,17 @@ The longest that any stream was unavailable, in seconds, on machines of eight co
 
 Most of the gain in the first two rows is that no append fails any more: the longest that a request waits is
 what it was. The 1.27 was one second of 186 ms as the zombie came back, and has not been traced.
+
+After the fingerprints in the database, and without huge pages:
+
+| | `8a08d8e`, seven runs (`partition`: three) | `4027dfc`, nine (three) |
+|---|---|---|
+| `kill` | 0.72 to 0.86 | 0.69 to 1.14 |
+| `zombie` | 2.45 to 2.56, and **4.08** | 2.44 to 2.62 |
+| `partition` | 2.13 to 2.21 | 2.05, 2.09, 3.15 |
+| A move | 0.55 to 0.64 | 0.51 to 0.69 |
+| Untouched streams in `zombie`, over their quiet p99 | 1.06 to 1.23 | 1.07 to 1.16, and **1.36** |
+
+In the runs of 4.08, 3.15 and 1.14 s no single request waited over 2.53, 2.08 and 0.85. An outage is counted until
+a stream is next served, so these are probably a failed request and a pause before the next; that has not been
+traced. Nor has the 1.36, which was again one second, of 197 ms, as the zombie came back.

@@ -147,7 +147,7 @@ Touching one byte brings in 2 MiB, and `khugepaged` fills in what has been given
 and so never gives that back. It came to 95 MiB at the worst. We had cleared huge pages by looking at how much was
 *on* them, which is only about 20 MiB: giving back any part of one splits it, and the rest stays.
 
-By the same token they soon stop saving time. The tenth that they had saved was measured in short runs. In
+By the same token they soon save little time. The tenth that they had saved was measured in short runs. In
 CPU-seconds per million appends, side by side, from `bench steady --nodes 1 --rate 25000 --tailers 30000
 --streams 200000 --warm-up 80s --duration 40s -- --threads 3`:
 
@@ -166,6 +166,14 @@ and 145 MiB to 168, 168 and 159, against 158 and 156 to 168 and 168. So it lower
 has threads that serve requests share locks with those that merge at a low priority.
 
 **What is left** is in the heap profile. Between merges a node had 43 MiB allocated after two minutes, and 46 to 48
-after twenty-five. Of that rise, 4 are checkpoints, which stay until the last shard has merged its part, and 0.7
-the directories of the streams that the soak adds. Both are under the limit for fresh objects. The median rises
+after twenty-five. Checkpoints grew by 4, which stay until the last shard has merged its part, and the
+directories of the streams that the soak adds by 0.7. Both are under the limit for fresh objects. The median rises
 more, since the soak rewrites its whole history every 40 s and so a merge is under way ever more of the time.
+
+That this ends is now measured. The largest node's peak, in MiB:
+
+| | |
+|---|---|
+| `bench soak` at `4027dfc`, periods of 5 minutes | 154, 161, 161, 168, 162, 169; 154, 158, 162, 168, 167, 171; 156, 167, 162, 172, 167, 167 |
+| With `--duration 72m` at `8a08d8e`, periods of 12 | 150, 166, 161, 167, 167, 165 |
+| With `--duration 90m` at `0b52645`, periods of 15 | 166, 173, 174, 170, 176, 170 |

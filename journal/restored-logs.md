@@ -46,7 +46,8 @@ A review of those fixes found the third, and a review of that one the fourth. Ea
 - **Rival recoveries** sent the same command with different checkpoints. If the loser's arrived late, in a restored
   database, the log looked as before, but named a checkpoint that had been swept. `Finish` now has a nonce.
 
-With that, the reviewer had a guard for every write to the database and every deletion from the bucket.
+That review went through every other write to the database and every deletion from the bucket, and by reading
+found a guard for each.
 
 ## What it does not do
 

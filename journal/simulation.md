@@ -204,3 +204,5 @@ At `722a608`, none of seeds 0 to 99,999 fails.
 had been lost in the storm, was wrong. The owner had a long outage's log still to checkpoint, and was told to move a shard.
 It made one checkpoint, closed the shard, and only then worked off the other hundred. It now keeps the shard open for
 as long as each pass over the backlog halves it. With the default sizes, this took a backlog of over 128 MiB.
+
+At `5ba70ca`, none of seeds 0 to 99,999 fails.

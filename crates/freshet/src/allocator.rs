@@ -17,7 +17,7 @@ mod linux {
 
     const LOOK_EVERY: Duration = Duration::from_millis(200);
 
-    /// No huge pages: giving back any part of one splits it, so they soon save no time, while Linux
+    /// No huge pages: giving back any part of one splits it, so they soon save little, while Linux
     /// goes on filling in the holes with memory that the allocator does not know it has.
     ///
     /// Buffers from 128 KiB come from one arena. Merges wander among threads, and would otherwise
