@@ -166,8 +166,8 @@ and 145 MiB to 168, 168 and 159, against 158 and 156 to 168 and 168. So it lower
 has threads that serve requests share locks with those that merge at a low priority.
 
 **What is left** is in the heap profile. Between merges a node had 43 MiB allocated after two minutes, and 46 to 48
-after twenty-five. Checkpoints grew by 4, which stay until the last shard has merged its part, and the
-directories of the streams that the soak adds by 0.7. Both are under the limit for fresh objects. The median rises
+after twenty-five. Two things grew: checkpoints, which stay until the last shard has merged its part, by 4, and
+the directories of the streams that the soak adds by 0.7. Both are under the limit for fresh objects. The median rises
 more, since the soak rewrites its whole history every 40 s and so a merge is under way ever more of the time.
 
 That this ends is now measured. The largest node's peak, in MiB:
