@@ -8,14 +8,13 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{LogPosition, StreamName};
 use freshet_meta::{Database, Snapshot, Wanted};
-use freshet_node::{Fatal, Node};
-use freshet_storage::mark::Mismatch;
+use freshet_node::Node;
 
 use crate::faults::Hold;
-use crate::rig::{Rig, append, create, name_at, order, read_all, soon};
+use crate::rig::{Rig, append, create, is_behind, name_at, order, owns, read_all, soon};
 
 async fn stops(node: &Node) -> bool {
-    matches!(soon(node.stopped()).await, Fatal::Mismatch(Mismatch::Behind(_)))
+    is_behind(soon(node.stopped()).await)
 }
 
 /// Has the node read one command, and then puts `count` others in its place, all while the node is
@@ -112,10 +111,6 @@ impl LostHandoff {
         stillness.extend([faults, peer_faults, owner_faults].map(|it| it.hold("sql finish")));
         Self { rig, owner, heir, peer, name, manifests, news, stillness }
     }
-}
-
-fn owns(node: &Node, name: &StreamName) -> bool {
-    node.map().shard_of(node.seed().hash(name)).owner() == node.epoch()
 }
 
 #[tokio::test(start_paused = true)]
@@ -241,5 +236,5 @@ async fn a_recovery_that_lands_late_in_a_restored_log_does_not_pass_for_the_one_
     rig.database.finish(seen, row, &tables, command).await.unwrap();
     drop((second, plans));
     assert!(stops(&winner).await);
-    assert!(matches!(rig.try_start().await, Err(Fatal::Mismatch(Mismatch::Behind(_)))));
+    assert!(rig.try_start().await.is_err_and(is_behind));
 }

@@ -7,7 +7,7 @@ use freshet_core::stream::{Answer, Op};
 use freshet_host::Event;
 use futures::FutureExt;
 
-use crate::rig::{Rig, append, create, name_at, order, read_all, soon};
+use crate::rig::{Rig, append, create, name_at, order, owns, read_all, soon};
 
 #[tokio::test(start_paused = true)]
 async fn an_heir_has_read_all_it_needs_before_the_release_is_committed() {
@@ -84,7 +84,6 @@ async fn a_shard_that_is_to_move_is_served_while_the_backlog_of_an_outage_is_wor
     append(&owner, &name, 20, "meanwhile").await;
 
     drop(commit);
-    let hash = owner.seed().hash(&name);
-    rig.until("the move", async || heir.map().shard_of(hash).owner() == heir.epoch()).await;
+    rig.until("the move", async || owns(&heir, &name)).await;
     assert_eq!(read_all(&heir, &name).await.unwrap().len(), 21);
 }

@@ -30,7 +30,7 @@ use freshet_node::Fatal;
 use freshet_storage::mark::Mismatch;
 use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name, read_all, stamped};
+use crate::rig::{Rig, append, create, is_behind, name, read_all, stamped};
 
 #[tokio::test(start_paused = true)]
 async fn tails_and_producers_carry_on_when_an_owner_dies() {
@@ -160,9 +160,9 @@ async fn a_database_from_an_old_backup_is_refused_and_nothing_is_deleted() {
 
     rig.database.restore(backup);
     let before = rig.keys("runs/").await;
-    assert!(matches!(rig.try_start().await, Err(Fatal::Mismatch(Mismatch::Behind(_)))));
+    assert!(rig.try_start().await.is_err_and(is_behind));
     create(&nodes[0], &name(1)).await;
-    assert!(matches!(nodes[0].stopped().await, Fatal::Mismatch(Mismatch::Behind(_))));
+    assert!(is_behind(nodes[0].stopped().await));
     let after = rig.keys("runs/").await;
     assert!(before.iter().all(|key| after.contains(key)));
 }
@@ -211,7 +211,7 @@ async fn a_running_node_refuses_a_log_that_went_back_and_has_grown_past_it() {
         rig.database.propose(before, reweigh(weight).to_bytes()).await.unwrap();
     }
     let stopped = rig.host.timeout(Duration::from_secs(10), node.stopped()).await;
-    assert!(matches!(stopped, Some(Fatal::Mismatch(Mismatch::Behind(_)))));
+    assert!(stopped.is_some_and(is_behind));
 }
 
 #[tokio::test(start_paused = true)]
@@ -232,7 +232,7 @@ async fn a_running_node_refuses_a_restored_log_however_many_of_its_last_commands
         rig.database.restore(backup);
         write(3, 20 + news).await;
         let stopped = rig.host.timeout(Duration::from_secs(10), node.stopped()).await;
-        assert!(matches!(stopped, Some(Fatal::Mismatch(Mismatch::Behind(_)))));
+        assert!(stopped.is_some_and(is_behind));
     }
 }
 
@@ -248,5 +248,5 @@ async fn a_snapshot_in_which_a_sealed_node_is_live_is_refused_and_not_waited_on(
     let CatchUp { end: at, fingerprint, .. } = rig.database.catch_up(lost.position).await.unwrap();
     let snapshot = Snapshot { at, fingerprint, map: lost.to_bytes(), drop_through: at };
     rig.database.save_snapshot(snapshot).await.unwrap();
-    assert!(matches!(rig.try_start().await, Err(Fatal::Mismatch(Mismatch::Behind(_)))));
+    assert!(rig.try_start().await.is_err_and(is_behind));
 }

@@ -8,14 +8,10 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Op, Refusal};
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
-use freshet_storage::mark::{Manifests, Mismatch};
+use freshet_storage::mark::Manifests;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, create, name, name_at, order, soon};
-
-fn is_behind(fatal: Fatal) -> bool {
-    matches!(fatal, Fatal::Mismatch(Mismatch::Behind(_)))
-}
+use crate::rig::{Rig, create, is_behind, name, name_at, order, owns, soon};
 
 async fn is_refused(rig: &Rig, backup: Backup) -> bool {
     rig.database.restore(backup);
@@ -162,10 +158,7 @@ async fn an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as
     let backup = rig.database.backup();
     let _unheard = (owner_faults.hold("sql catch up"), owner_faults.hold("sql propose"));
     drop(release);
-    rig.until("the handoff", async || {
-        heir.map().shard_of(heir.seed().hash(&name)).owner() == heir.epoch()
-    })
-    .await;
+    rig.until("the handoff", async || owns(&heir, &name)).await;
 
     rig.database.restore(backup);
     rig.database.propose(LogPosition(0), Command::Order(Vec::new()).to_bytes()).await.unwrap();

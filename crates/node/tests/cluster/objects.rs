@@ -10,7 +10,7 @@ use freshet_host::Event;
 use freshet_node::Node;
 use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name, name_at, order, read_all};
+use crate::rig::{Rig, append, create, name, name_at, order, owns, read_all};
 
 /// Names that are spread over the shard of the first.
 fn neighbours(node: &Node) -> Vec<StreamName> {
@@ -75,7 +75,7 @@ async fn a_checkpoint_stays_while_a_shard_of_another_node_refers_to_it() {
     let second = &rig.start(1).await[0];
 
     // Every shard of the first node merges the checkpoint away.
-    let stays = |name: &&_| first.map().shard_of(first.seed().hash(name)).owner() == first.epoch();
+    let stays = |name: &&_| owns(first, name);
     join_all(names.iter().filter(stays).map(|name| append(first, name, 0, "a"))).await;
     let settled = || rig.host.count(Event::Merged) > 0 && first.gauges().merges_due == 0;
     rig.until("the merges", async || settled()).await;

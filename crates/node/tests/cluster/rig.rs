@@ -13,6 +13,7 @@ use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
 use freshet_meta::{Database, Memory};
 use freshet_node::{Config, Fatal, Node, Verification, World, verify};
+use freshet_storage::mark::Mismatch;
 use freshet_storage::{Cloud, Store};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -148,7 +149,7 @@ pub async fn soon<T>(work: impl Future<Output = T>) -> T {
 
 /// A name whose shard the node has.
 pub fn name_at(node: &Node) -> StreamName {
-    let is_own = |name: &_| node.map().shard_of(node.seed().hash(name)).owner() == node.epoch();
+    let is_own = |name: &_| owns(node, name);
     (0..1000).map(name).find(is_own).expect("the node has no shard")
 }
 
@@ -177,6 +178,15 @@ pub async fn append(node: &Node, name: &StreamName, counter: u64, body: &str) ->
         Ok(Answer::Appended(ack)) => ack,
         other => panic!("{other:?}"),
     }
+}
+
+/// By its own map.
+pub fn owns(node: &Node, name: &StreamName) -> bool {
+    node.map().shard_of(node.seed().hash(name)).owner() == node.epoch()
+}
+
+pub fn is_behind(fatal: Fatal) -> bool {
+    matches!(fatal, Fatal::Mismatch(Mismatch::Behind(_)))
 }
 
 pub async fn read_all(node: &Node, name: &StreamName) -> Result<Vec<String>, Refusal> {
