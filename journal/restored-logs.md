@@ -24,7 +24,9 @@ every ledger states it. A snapshot is kept only if the log had its fingerprint a
 comparison, and it covers the whole history. News takes one query again.
 
 The hash changed from XXH3 to SHA-256, because PostgreSQL has that one built in. It is still cut to 32 bits, since
-a map remembers 1,024 of them: a restore goes unnoticed once in four billion.
+a map remembers 1,024 of them: a restore goes unnoticed once in four billion. Its cost was not measured apart. In
+`bench scale --nodes 1000 --duration 4s`, one run each, PostgreSQL took 0.89 cores against 0.79 at `722a608`, and every
+stream was back in 4.7 s against 4.8.
 
 ## Four more ways in
 

@@ -204,5 +204,7 @@ At `722a608`, none of seeds 0 to 99,999 fails.
 had been lost in the storm, was wrong. The owner had a long outage's log still to checkpoint, and was told to move a shard.
 It made one checkpoint, closed the shard, and only then worked off the other hundred. It now keeps the shard open for
 as long as each pass over the backlog halves it. With the default sizes, this took a backlog of over 128 MiB.
+Halving bounds the work at twice the backlog, where waiting for it to be small might never end. No other rule was
+tried. Planned moves took 0.51 to 0.69 s with it, and 0.55 to 0.64 before.
 
 At `5ba70ca`, none of seeds 0 to 99,999 fails.
