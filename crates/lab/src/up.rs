@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long)]
     balancer: bool,
     /// Use SeaweedFS instead of the in-memory store.
-    #[arg(long, conflicts_with_all = ["latency", "bandwidth_mb_s", "put_failure_rate"])]
+    #[arg(long, conflicts_with_all = ["latency", "bandwidth_mb_s", "put_failure_rate", "Limits"])]
     seaweedfs: bool,
     #[command(flatten)]
     conditions: Conditions,

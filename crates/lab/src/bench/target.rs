@@ -10,8 +10,8 @@ use crate::cluster::{Cluster, ClusterOptions, State, StoreChoice};
 use crate::procfs;
 use crate::store::Conditions;
 
-const OWN_CLUSTER_ONLY: [&str; 6] =
-    ["nodes", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "node_flags"];
+const OWN_CLUSTER_ONLY: [&str; 7] =
+    ["nodes", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "Limits", "node_flags"];
 
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Cluster")]

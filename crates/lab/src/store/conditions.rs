@@ -9,6 +9,8 @@ use rand::RngExt;
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
 
+use super::Limits;
+
 /// The default is the store that Freshet is designed for: 30-150 ms, and 1% of PUTs fail.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 pub struct Conditions {
@@ -21,6 +23,9 @@ pub struct Conditions {
     /// The share of PUTs that fail, half of them after the object was stored.
     #[arg(long, value_name = "SHARE", default_value_t = Self::default().put_failure_rate)]
     pub put_failure_rate: f64,
+    #[command(flatten)]
+    #[serde(default)]
+    pub limits: Limits,
     #[arg(skip)]
     #[serde(default)]
     pub faults: Faults,
@@ -71,8 +76,13 @@ impl Default for Conditions {
 impl Conditions {
     /// No delay and no failures.
     pub fn perfect() -> Self {
-        let faults = Faults::default();
-        Self { latency: Latency::Zero, bandwidth_mb_s: None, put_failure_rate: 0.0, faults }
+        Self {
+            latency: Latency::Zero,
+            bandwidth_mb_s: None,
+            put_failure_rate: 0.0,
+            limits: Limits::default(),
+            faults: Faults::default(),
+        }
     }
 
     pub(super) fn transfer_time(&self, bytes: usize) -> Duration {

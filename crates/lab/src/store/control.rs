@@ -12,7 +12,7 @@ use axum::{Json, Router};
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
-use super::{BUCKET, Conditions, Faults, Stats, Store};
+use super::{BUCKET, Conditions, Faults, Limits, Stats, Store};
 
 #[derive(Serialize, Deserialize)]
 struct Damage {
@@ -48,7 +48,7 @@ async fn conditions(State(store): State<Arc<Store>>) -> Json<Conditions> {
 }
 
 async fn set_conditions(State(store): State<Arc<Store>>, Json(conditions): Json<Conditions>) {
-    *store.conditions.lock() = conditions;
+    store.set_conditions(conditions);
 }
 
 async fn damage(State(store): State<Arc<Store>>, Json(damage): Json<Damage>) -> StatusCode {
@@ -89,6 +89,11 @@ impl StoreControl {
     /// Replaces the faults and keeps the other conditions. `Faults::default()` ends them all.
     pub async fn set_faults(&self, faults: Faults) -> Result<()> {
         self.set_conditions(Conditions { faults, ..self.conditions().await? }).await
+    }
+
+    /// Replaces the limits and keeps the other conditions. `Limits::default()` lifts them all.
+    pub async fn set_limits(&self, limits: Limits) -> Result<()> {
+        self.set_conditions(Conditions { limits, ..self.conditions().await? }).await
     }
 
     /// Makes an object vanish.

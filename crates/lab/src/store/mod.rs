@@ -6,6 +6,8 @@
 mod bucket;
 mod conditions;
 mod control;
+mod limits;
+mod link;
 mod s3;
 mod stats;
 mod upload;
@@ -13,6 +15,7 @@ mod upload;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use axum::extract::Request;
@@ -21,6 +24,7 @@ use axum::serve::ListenerExt;
 pub use conditions::{Conditions, Faults, Latency};
 pub use control::StoreControl;
 use http::StatusCode;
+pub use limits::{Limits, SlowSpells};
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -54,11 +58,18 @@ pub async fn serve(listener: TcpListener, conditions: Conditions) -> Result<()> 
         buckets: Mutex::default(),
         stats: Mutex::default(),
         conditions: Mutex::new(conditions),
+        link: link::SharedLink::unlimited(),
+        prefix_rates: Mutex::default(),
+        started: Instant::now(),
     });
+    store.set_conditions(conditions);
     let service = S3ServiceBuilder::new(s3::Api(store.clone())).build();
-    let routes = control::routes(store).fallback(move |request| call_s3(service, request));
+    let routes = control::routes(store.clone()).fallback(move |request| call_s3(service, request));
     let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
-    Ok(axum::serve(listener, routes).await?)
+    tokio::select! {
+        served = axum::serve(listener, routes) => Ok(served?),
+        never = store.link.run_forever() => never,
+    }
 }
 
 /// The settings of an `object_store` client for [`BUCKET`] on the S3 server at `url`.
@@ -95,9 +106,17 @@ struct Store {
     buckets: Mutex<HashMap<String, bucket::Bucket>>,
     stats: Mutex<Stats>,
     conditions: Mutex<Conditions>,
+    link: link::SharedLink,
+    prefix_rates: Mutex<limits::PrefixRates>,
+    started: Instant,
 }
 
 impl Store {
+    fn set_conditions(&self, conditions: Conditions) {
+        *self.conditions.lock() = conditions;
+        self.link.set_bandwidth(conditions.limits.total_bandwidth_mb_s);
+    }
+
     /// Runs `action` as one atomic step.
     fn in_bucket<T>(&self, name: &str, action: impl FnOnce(&mut bucket::Bucket) -> T) -> T {
         action(self.buckets.lock().entry(name.to_owned()).or_default())

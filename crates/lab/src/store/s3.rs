@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use http::StatusCode;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep_until};
@@ -30,8 +31,9 @@ impl Api {
         lead: Duration,
         effect: impl FnOnce(&mut Bucket) -> S3Result<T> + Send + 'static,
     ) -> S3Result<T> {
-        let Conditions { latency, faults, .. } = self.conditions();
-        let latency = latency.draw(&mut rand::rng());
+        let Conditions { latency, faults, limits, .. } = self.conditions();
+        let slowness = limits.slow_spells.map_or(1, |it| it.factor_at(self.0.started.elapsed()));
+        let latency = latency.draw(&mut rand::rng()) * slowness;
         let start = Instant::now() + lead;
         let result = if faults.outage {
             Err(s3_error!(ServiceUnavailable, "the store is down"))
@@ -48,6 +50,32 @@ impl Api {
         };
         reach(start + latency).await;
         result
+    }
+
+    /// Refuses a PUT that goes beyond the write rate of its key or of its prefix.
+    fn check_write_rates(
+        &self,
+        PutObjectInput { bucket, key, .. }: &PutObjectInput,
+    ) -> S3Result<()> {
+        let limits = self.conditions().limits;
+        let key_is_hot = |per_s: u32| {
+            let written = self.0.in_bucket(bucket, |bucket| Some(bucket.get(key)?.modified));
+            written
+                .is_some_and(|at| at.elapsed().unwrap_or_default() * per_s < Duration::from_secs(1))
+        };
+        let prefix_is_hot = |per_s| !self.0.prefix_rates.lock().admit(key, per_s);
+        let mut refusal = s3_error!(SlowDown, "too many writes");
+        if limits.key_writes_per_s.is_some_and(key_is_hot) {
+            refusal.set_status_code(StatusCode::TOO_MANY_REQUESTS);
+        } else if !limits.prefix_writes_per_s.is_some_and(prefix_is_hot) {
+            return Ok(());
+        }
+        self.0.stats.lock().count_throttled(key);
+        Err(refusal)
+    }
+
+    fn delete_delay(&self) -> Duration {
+        Duration::from_millis(self.conditions().limits.delete_delay_ms)
     }
 
     async fn read(&self, bucket: String, key: String) -> S3Result<super::bucket::Object> {
@@ -88,6 +116,10 @@ impl S3 for Api {
         let body = upload::receive(&mut request.input).await?;
         self.0.stats.lock().count_put(&request.input.key, body.len());
         upload::verify(&request, &body)?;
+        self.0.link.transfer(body.len()).await;
+        if let Err(refusal) = self.check_write_rates(&request.input) {
+            return self.perform(request.input.bucket, Duration::ZERO, |_| Err(refusal)).await;
+        }
 
         let fate = conditions.draw_put_fate();
         let mut lead = conditions.transfer_time(body.len());
@@ -132,6 +164,7 @@ impl S3 for Api {
         }
         reach(Instant::now() + conditions.transfer_time(body.len())).await;
         self.0.stats.lock().count_sent(&key, body.len());
+        self.0.link.transfer(body.len()).await;
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some(body.len() as i64),
             content_range,
@@ -162,7 +195,8 @@ impl S3 for Api {
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
         self.0.stats.lock().list += 1;
         let input = request.input;
-        let listing = self.perform(input.bucket, Duration::ZERO, move |bucket| {
+        let delay = Duration::from_millis(self.conditions().limits.list_delay_ms);
+        let listing = self.perform(input.bucket, delay, move |bucket| {
             let from = match (&input.continuation_token, &input.start_after) {
                 (Some(next_key), _) => Bound::Included(next_key.as_str()),
                 (None, Some(after)) => Bound::Excluded(after.as_str()),
@@ -203,7 +237,7 @@ impl S3 for Api {
     ) -> S3Result<S3Response<DeleteObjectOutput>> {
         self.0.stats.lock().delete += 1;
         let DeleteObjectInput { bucket, key, .. } = request.input;
-        self.perform(bucket, Duration::ZERO, move |bucket| Ok(bucket.remove(&key))).await?;
+        self.perform(bucket, self.delete_delay(), move |bucket| Ok(bucket.remove(&key))).await?;
         Ok(S3Response::new(DeleteObjectOutput::default()))
     }
 
@@ -216,7 +250,7 @@ impl S3 for Api {
         if delete.objects.len() > MAX_KEYS as usize {
             return Err(s3_error!(MalformedXML, "delete at most {MAX_KEYS} keys at once"));
         }
-        let deletion = self.perform(bucket, Duration::ZERO, move |bucket| {
+        let deletion = self.perform(bucket, self.delete_delay(), move |bucket| {
             let remove = |object: ObjectIdentifier| {
                 bucket.remove(&object.key);
                 DeletedObject { key: Some(object.key), ..Default::default() }

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stats {
     pub put: u64,
+    /// The PUTs that were refused for going beyond a write rate. The others were allowed.
+    pub put_throttled: u64,
     pub get: u64,
     pub head: u64,
     pub list: u64,
@@ -23,6 +25,7 @@ pub struct Stats {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PrefixStats {
     pub put: u64,
+    pub put_throttled: u64,
     pub get: u64,
     pub bytes_in: u64,
     pub bytes_out: u64,
@@ -42,6 +45,11 @@ impl Stats {
         let prefix = self.prefix(key);
         prefix.put += 1;
         prefix.bytes_in += bytes as u64;
+    }
+
+    pub(super) fn count_throttled(&mut self, key: &str) {
+        self.put_throttled += 1;
+        self.prefix(key).put_throttled += 1;
     }
 
     pub(super) fn count_get(&mut self, key: &str) {

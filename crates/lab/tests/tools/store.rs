@@ -1,12 +1,12 @@
 //! The stand-in store behaves as S3 does, and misbehaves as told, to the client that nodes use.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshet_lab::cluster::{Cluster, ClusterOptions, StoreChoice};
-use freshet_lab::store::{self, Conditions, Faults, Latency, PrefixStats, StoreControl};
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt};
+use freshet_lab::store::{self, Conditions, Faults, Latency, Limits, PrefixStats, StoreControl};
+use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, Checksum};
 use object_store::path::Path;
 use object_store::{
@@ -123,8 +123,15 @@ async fn stats_count_requests_and_bytes_in_all_and_by_prefix() {
     let it = control.stats().await.unwrap();
     assert_eq!((it.put, it.get, it.head, it.bytes_in, it.bytes_out), (4, 1, 1, 33, 4));
     assert_eq!((it.objects, it.bytes_stored), (2, 13));
-    let log =
-        PrefixStats { put: 2, get: 1, bytes_in: 20, bytes_out: 4, objects: 1, bytes_stored: 10 };
+    let log = PrefixStats {
+        put: 2,
+        put_throttled: 0,
+        get: 1,
+        bytes_in: 20,
+        bytes_out: 4,
+        objects: 1,
+        bytes_stored: 10,
+    };
     assert_eq!(it.prefixes["log/"], log);
 }
 
@@ -175,6 +182,41 @@ async fn an_outage_and_throttling_refuse_requests_until_they_end() {
     }
     control.set_faults(Faults::default()).await.unwrap();
     create(&s3, "a", BODY).await.unwrap();
+}
+
+#[tokio::test]
+async fn writes_beyond_the_rate_of_a_key_or_a_prefix_are_refused_and_counted() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    create(&s3, "log/1", BODY).await.unwrap();
+    let refusal = async |limits, key: &str| {
+        control.set_limits(limits).await.unwrap();
+        s3.put(&key.into(), BODY.into()).await.unwrap_err().to_string()
+    };
+    let hot_key = Limits { key_writes_per_s: Some(0), ..Limits::default() };
+    assert!(refusal(hot_key, "log/1").await.contains("429"));
+    create(&s3, "log/2", BODY).await.unwrap();
+    let hot_prefix = Limits { prefix_writes_per_s: Some(0), ..Limits::default() };
+    assert!(refusal(hot_prefix, "log/3").await.contains("503"));
+    let log = control.stats().await.unwrap().prefixes["log/"];
+    assert_eq!((log.put, log.put_throttled, log.objects), (4, 2, 2));
+}
+
+#[tokio::test]
+async fn bandwidth_and_delays_hold_up_only_the_requests_that_they_name() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    let takes_a_tenth = async |limits, request: BoxFuture<'_, bool>| {
+        control.set_limits(limits).await.unwrap();
+        let began = Instant::now();
+        assert!(request.await && began.elapsed() >= Duration::from_millis(100), "{limits:?}");
+    };
+    let (none, key, body) = (Limits::default(), "a".into(), Bytes::from(vec![0; 101_000]));
+    let narrow = Limits { total_bandwidth_mb_s: Some(1.0), ..none };
+    takes_a_tenth(narrow, create(&s3, "a", body).map(|it| it.is_ok()).boxed()).await;
+    takes_a_tenth(narrow, read(&s3, "a").map(|it| it.is_ok()).boxed()).await;
+    let listing = s3.list_with_delimiter(None).map(|it| it.is_ok()).boxed();
+    takes_a_tenth(Limits { list_delay_ms: 100, delete_delay_ms: 600_000, ..none }, listing).await;
+    let deletion = s3.delete(&key).map(|it| it.is_ok()).boxed();
+    takes_a_tenth(Limits { delete_delay_ms: 100, list_delay_ms: 600_000, ..none }, deletion).await;
 }
 
 #[tokio::test]
