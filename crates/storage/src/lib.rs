@@ -16,7 +16,7 @@ mod store;
 pub mod verify;
 pub mod wal;
 
-pub use bucket::{Bucket, ReadError};
+pub use bucket::{Bucket, Priority, ReadError};
 pub use cloud::{Cloud, OpenError};
 pub use mint::{Lease, Mint};
 pub use store::{Listed, Put, Store, StoreError};

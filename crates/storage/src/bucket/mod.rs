@@ -1,5 +1,6 @@
 //! The store made dependable: timeouts, retries and hedges around its single attempts.
 
+mod priority;
 mod read;
 mod throttle;
 mod write;
@@ -13,6 +14,7 @@ use freshet_host::{Backoff, Host, Instant};
 use futures::future::select;
 use parking_lot::Mutex;
 
+pub use self::priority::Priority;
 pub(crate) use self::read::READS_BEFORE_DAMAGE;
 pub use self::read::ReadError;
 use self::throttle::Throttle;
@@ -43,6 +45,15 @@ impl Bucket {
             Health { waiting_since: None, hedge_after: Duration::from_millis(200), slowness: 1 };
         let (throttle, urgent) = (Some(Throttle::new()), Throttle::new());
         Self { store, host, health: Arc::new(Mutex::new(health)), throttle, urgent }
+    }
+
+    /// A handle whose requests are of this class.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        match priority {
+            Priority::Log => self.unthrottled(),
+            Priority::Recovery | Priority::Checkpoint => self.urgent(),
+            _ => self.clone(),
+        }
     }
 
     /// For what a failover or a handoff waits for. It has a throttle of its own, and so eases off

@@ -1,0 +1,18 @@
+//! The priority classes of requests to the store.
+
+/// What a request is for, most important first. When the store is the bottleneck, the later
+/// classes make way for the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// This node's own write-ahead log.
+    Log,
+    /// What a failover or a handoff waits for: WAL recovery, fences, marks and adoption.
+    Recovery,
+    /// The head of a cold stream, for which a request is waiting.
+    Load,
+    Checkpoint,
+    /// Records that a reader has asked for.
+    Replay,
+    Compaction,
+    GarbageCollection,
+}
