@@ -60,7 +60,7 @@ test("each path takes the methods that the document has, and no other", async ()
 
 test("a stream's life goes as the document says", async () => {
   const stream = "/v1/stream/openapi/s";
-  const offset = (seq) => `${"0".repeat(16)}_${`${seq}`.padStart(16, "0")}`;
+  const offset = (seq) => `${`${seq}`.padStart(16, "0")}_${"0".repeat(16)}`;
   const settings = { "Stream-TTL": "600", "Freshet-Retention": "600", json: [0, 1] };
   const producer = { "Producer-Id": "p", "Producer-Epoch": "1", "Producer-Seq": "0", json: [2] };
   await exchange(404, `HEAD ${stream}`);

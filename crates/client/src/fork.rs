@@ -19,7 +19,7 @@ impl Stream {
             format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED))
         };
         let (own, source) = (path(self.name()), path(source));
-        let offset = before.map(|Seq(number)| format!("{:016}_{number:016}", 0));
+        let offset = before.map(|Seq(number)| format!("{number:016}_{:016}", 0));
         let mut headers = vec![("stream-forked-from", source.as_str())];
         headers.extend(offset.as_deref().map(|offset| ("stream-fork-offset", offset)));
 

@@ -1,4 +1,4 @@
-//! How the protocol writes offsets, numbers and times. Each has one spelling, and no other is read.
+//! How the protocol writes offsets, numbers and times. Each is written in one way only.
 
 use std::borrow::Cow;
 
@@ -7,16 +7,21 @@ use freshet_core::{Seq, Timestamp};
 
 use crate::problem::Problem;
 
-const PREFIX: &[u8] = b"0000000000000000_";
+/// Digits in each half of an offset.
 const DIGITS: usize = 16;
 
-/// A sequence number as the protocol's sortable token.
-pub struct Offset([u8; PREFIX.len() + DIGITS]);
+/// A sequence number as the protocol's sortable token: the number, `_`, and sixteen zeros.
+///
+/// Offsets are meant to be opaque, but `y-durable-streams` adds 1 to the second half of one and
+/// expects to skip nothing. So that half may hold any digits, and they are ignored.
+pub struct Offset([u8; 2 * DIGITS + 1]);
 
 impl Offset {
     pub fn parse(text: &[u8]) -> Option<Seq> {
-        let digits = text.strip_prefix(PREFIX).filter(|digits| digits.len() == DIGITS)?;
-        decimal(digits).map(Seq)
+        let (number, rest) = text.split_at_checked(DIGITS)?;
+        let ignored = rest.strip_prefix(b"_")?;
+        let is_well_formed = ignored.len() == DIGITS && ignored.iter().all(u8::is_ascii_digit);
+        decimal(number).filter(|_| is_well_formed).map(Seq)
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -27,8 +32,8 @@ impl Offset {
 impl From<Seq> for Offset {
     fn from(Seq(mut rest): Seq) -> Self {
         let mut text = [b'0'; _];
-        text[..PREFIX.len()].copy_from_slice(PREFIX);
-        for digit in text[PREFIX.len()..].iter_mut().rev() {
+        text[DIGITS] = b'_';
+        for digit in text[..DIGITS].iter_mut().rev() {
             *digit += (rest % 10) as u8;
             rest /= 10;
         }
@@ -46,7 +51,7 @@ fn decimal(digits: &[u8]) -> Option<u64> {
 pub fn offset(what: &str, text: &[u8]) -> Result<Seq, Problem> {
     Offset::parse(text).ok_or_else(|| {
         Problem::bad(format_args!(
-            "give {what} an offset from this stream, such as 0000000000000000_0000000000000042"
+            "give {what} an offset from this stream, such as 0000000000000042_0000000000000000"
         ))
     })
 }
@@ -93,6 +98,15 @@ mod tests {
             let (left, right) = (Offset::from(Seq(a)), Offset::from(Seq(b)));
             prop_assert_eq!(left.as_bytes().cmp(right.as_bytes()), a.cmp(&b));
             prop_assert_eq!(Offset::parse(left.as_bytes()), Some(Seq(a)));
+        }
+    }
+
+    #[test]
+    fn the_second_half_of_an_offset_is_sixteen_digits_that_mean_nothing() {
+        let parse = |rest: &str| Offset::parse(format!("0000000000000042{rest}").as_bytes());
+        assert_eq!(parse("_0000000000000001"), Some(Seq(42)));
+        for rest in ["", "_", "_1", "-0000000000000000", "_000000000000000x"] {
+            assert_eq!(parse(rest), None, "{rest}");
         }
     }
 

@@ -28,11 +28,11 @@ class Answer:
 
 
 def offset(number):
-    return f"{0:016}_{number:016}"
+    return f"{number:016}_{0:016}"
 
 
 def position(text):
-    return int(text.split("_")[-1])
+    return int(text.split("_")[0])
 
 
 def path(stream, query=""):

@@ -33,7 +33,7 @@ const CLIENT_ROUTES: &[Route] = &[
     (r#"POST /v1/tail [{"stream":"a/s"}]"#, READ, 200),
     ("GET /v1/streams?prefix=a/", READ, 200),
     ("GET /v1/map", "--read *", 200),
-    ("DELETE /v1/stream/a/s?before=0000000000000000_0000000000000001", WRITE, 204),
+    ("DELETE /v1/stream/a/s?before=0000000000000001_0000000000000000", WRITE, 204),
     ("DELETE /v1/stream/a/s", WRITE, 204),
 ];
 

@@ -14,7 +14,7 @@ pub enum Version {
 pub const VERSIONS: [Version; 2] = [Version::Http1, Version::Http2];
 
 pub fn offset(seq: u64) -> String {
-    format!("0000000000000000_{seq:016}")
+    format!("{seq:016}_0000000000000000")
 }
 
 pub struct Stream {

@@ -84,7 +84,7 @@ impl Kind {
             Number => json!({"type": "integer", "minimum": 0}),
             Flag => json!({"type": "boolean"}),
             Time => json!({"type": "string", "format": "date-time"}),
-            Offset => json!({"type": "string", "pattern": "^0{16}_[0-9]{16}$"}),
+            Offset => json!({"type": "string", "pattern": "^[0-9]{16}_[0-9]{16}$"}),
             Limit => {
                 json!({"type": "integer", "minimum": 1, "maximum": MAX_LIMIT, "default": MAX_LIMIT})
             }

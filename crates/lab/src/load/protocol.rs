@@ -11,7 +11,7 @@ use super::check::{Ack, Position, Wrong};
 use super::nodes::Reply;
 
 const TEXT: HeaderValue = HeaderValue::from_static("text/plain");
-const OFFSET_PREFIX: &str = "0000000000000000_";
+const OFFSET_SUFFIX: &str = "_0000000000000000";
 
 static PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
 static PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
@@ -107,7 +107,7 @@ pub fn read(stream: &Uri, from: u64, mode: Mode) -> Request<Bytes> {
         Mode::LongPoll => "&live=long-poll",
         Mode::Sse => "&live=sse",
     };
-    let uri = format!("{}?offset={OFFSET_PREFIX}{from:016}{live}", stream.path());
+    let uri = format!("{}?offset={from:016}{OFFSET_SUFFIX}{live}", stream.path());
     request(Method::GET, uri.try_into().expect("a valid path and query"), Bytes::new())
 }
 
@@ -175,5 +175,5 @@ fn number(headers: &HeaderMap, name: &HeaderName) -> Option<u64> {
 }
 
 pub fn offset(text: &str) -> Option<u64> {
-    text.strip_prefix(OFFSET_PREFIX).filter(|digits| digits.len() == 16)?.parse().ok()
+    text.strip_suffix(OFFSET_SUFFIX).filter(|digits| digits.len() == 16)?.parse().ok()
 }

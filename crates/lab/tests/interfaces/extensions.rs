@@ -60,7 +60,7 @@ async fn expect(status: u16, request: RequestBuilder) -> Result<Response> {
 }
 
 fn offset(seq: u64) -> String {
-    format!("0000000000000000_{seq:016}")
+    format!("{seq:016}_0000000000000000")
 }
 
 #[tokio::test]

@@ -47,7 +47,7 @@ impl Door {
             [(&child, &root, 2, "[4]"), (&grandchild, &child, 3, "5")]
         {
             let (source, offset) =
-                (format!("/v1/stream/{source}"), format!("{:016}_{offset:016}", 0));
+                (format!("/v1/stream/{source}"), format!("{offset:016}_{:016}", 0));
             let headers = [("stream-forked-from", &*source), ("stream-fork-offset", &offset)];
             assert_eq!(self.ask(Method::PUT, name, &headers, body).await?.0, 201);
         }

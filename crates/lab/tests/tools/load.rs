@@ -90,7 +90,7 @@ impl Server {
 }
 
 async fn read(stream: &watch::Sender<Stored>, query: &str) -> Response<Full<Bytes>> {
-    let from: usize = query.split(['_', '&']).nth(1).unwrap().parse().unwrap();
+    let from: usize = query.split(['=', '_']).nth(1).unwrap().parse().unwrap();
     let mut stream = stream.subscribe();
     let answerable = |it: &Stored| !query.contains("live") || it.records.len() > from || it.closed;
     let stored = stream.wait_for(answerable).await.unwrap();
@@ -109,7 +109,7 @@ async fn read(stream: &watch::Sender<Stored>, query: &str) -> Response<Full<Byte
 }
 
 fn offset(record: usize) -> String {
-    format!("0000000000000000_{record:016}")
+    format!("{record:016}_0000000000000000")
 }
 
 fn reaching(record: usize) -> Builder {
