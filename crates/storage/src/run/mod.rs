@@ -14,6 +14,7 @@ mod archive;
 mod block;
 mod census;
 mod directory;
+mod filter;
 mod index;
 mod manifest;
 mod records;
