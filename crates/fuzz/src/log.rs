@@ -1,12 +1,15 @@
 //! A log of hostile objects, sealed and made into a checkpoint as a dead node's would be.
 
+use std::time::Duration;
+
 use freshet_core::cluster::{Shard, Tenure};
+use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, HashRange, NodeEpoch, StreamEpoch, codec};
 use freshet_storage::checkpoint::Checkpoint;
 use freshet_storage::frame;
 use freshet_storage::keys::Log;
 use freshet_storage::run::{Manifest, Run};
-use freshet_storage::wal::Inquest;
+use freshet_storage::wal::{Inquest, RecoveryBudget, SealedLog};
 use serde::{Deserialize, Serialize};
 
 use crate::shelf::{SEED, SIZES, Shelf, runtime};
@@ -73,9 +76,10 @@ pub fn run(mut input: &[u8]) -> Option<()> {
             shelf.put(&LOG.slot(slot), object.into_bytes(slot)).await;
         }
         let (first, second) = (seal(&shelf, trim).await, seal(&shelf, trim).await);
-        assert_eq!(first.verdict(), second.verdict(), "all sealers agree");
+        assert_eq!(first, second, "all sealers agree");
 
-        let (range, end, (batches, _)) = (HashRange::ALL, first.end(), first.verdict());
+        let (range, (batches, verdict)) = (HashRange::ALL, first?);
+        let end = verdict.unwrap_or(trim);
         let shards = &[Shard::new(range, StreamEpoch(1), Tenure::Free)];
         let checkpoint = Checkpoint { seed: SEED, sizes: SIZES, shards, end };
         let written = checkpoint.write(shelf.archive.bucket(), &shelf.mint.lease(), &batches).await;
@@ -85,8 +89,16 @@ pub fn run(mut input: &[u8]) -> Option<()> {
     })
 }
 
-async fn seal(shelf: &Shelf, trim: BatchNo) -> Inquest {
-    let mut inquest = Inquest::open(shelf.archive.bucket(), LOG, trim).await;
-    inquest.fence(shelf.archive.bucket()).await;
-    inquest
+/// The log's batches and the verdict on it, unless it is of another release. The budget is so small
+/// that some objects exceed a first read, and some batches are evicted.
+async fn seal(shelf: &Shelf, trim: BatchNo) -> Option<(Vec<Vec<Entry>>, Result<BatchNo, String>)> {
+    let sealed =
+        SealedLog { log: LOG, trim, reported: trim, report_age: Duration::from_secs(3600) };
+    let budget = RecoveryBudget::new(16 << 10);
+    let mut inquest = Inquest::open(shelf.archive.bucket(), &budget, sealed).await;
+    let mut batches = Vec::new();
+    while let Some(stretch) = inquest.next_stretch(usize::MAX).await.ok()? {
+        batches.extend(stretch.batches);
+    }
+    Some((batches, inquest.verdict()))
 }

@@ -8,6 +8,7 @@ use freshet_core::{HashSeed, NameHash, StreamName};
 use freshet_host::{Host, Network};
 use freshet_meta::Database;
 use freshet_storage::run::Archive;
+use freshet_storage::wal::RecoveryBudget;
 use freshet_storage::{Bucket, Store};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -59,6 +60,7 @@ pub(crate) struct Base {
     pub host: Host,
     pub bucket: Bucket,
     pub archive: Arc<Archive>,
+    pub recovery_budget: RecoveryBudget,
     pub catalog: Catalog,
     pub follower: Follower,
     pub identity: Identity,
@@ -86,6 +88,7 @@ impl Base {
         let archive = Arc::new(Archive::new(bucket.clone(), config.cache_sizes()));
         let reviews = Reviews::default();
         Ok(Arc::new(Self {
+            recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
             config,
             host,
             bucket,

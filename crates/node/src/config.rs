@@ -91,6 +91,12 @@ impl Config {
         self.share(12).min(1 << 30)
     }
 
+    /// For reading other nodes' logs: all recoveries together, and the relay's looks into finished
+    /// logs. The floor keeps a failover quick on the smallest of budgets.
+    pub(crate) fn recovery_bytes(&self) -> usize {
+        self.share(12).clamp(1 << 20, 1 << 30)
+    }
+
     /// For requests that wait: in the relay for their answer, and at the owner for their stream.
     pub(crate) fn waiting_bytes(&self) -> usize {
         self.share(4)
@@ -114,6 +120,11 @@ impl Config {
             reading_bytes: self.share(3).min(1 << 30),
             window_bytes: (self.sizes().object_bytes / 8).clamp(512, 1 << 20),
         }
+    }
+
+    /// The most log entries that go into one checkpoint, when a backlog is worked off in parts.
+    pub(crate) fn stretch_bytes(&self) -> usize {
+        4 * self.tuning.checkpoint_bytes
     }
 
     /// A chunk is copied several times between the store and its reader.

@@ -12,7 +12,9 @@ use freshet_core::{BatchNo, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::keys::Log;
 use freshet_storage::mark::{Manifests, Mark};
-use freshet_storage::wal::{Inquest, Landing, Window, encode_batch, write_slot};
+use freshet_storage::wal::{
+    Inquest, Landing, RecoveryBudget, SealedLog, Window, encode_batch, write_slot,
+};
 use freshet_storage::{Bucket, Cloud, Listed, Put, Store, StoreError};
 use parking_lot::Mutex;
 
@@ -94,6 +96,15 @@ async fn an_object_that_has_lost_its_end_reads_short_and_not_as_an_outage() {
     assert_eq!(store.get("runs/1.1", Some(5..9)).await, Ok(Bytes::new()));
 }
 
+/// Fences a log that has no entries, and says where it ends.
+async fn seal(bucket: &Bucket) -> Result<BatchNo, String> {
+    let (trim, reported, report_age) = Default::default();
+    let sealed = SealedLog { log: LOG, trim, reported, report_age };
+    let mut inquest = Inquest::open(bucket, &RecoveryBudget::new(1 << 20), sealed).await;
+    assert_eq!(inquest.next_stretch(usize::MAX).await, Ok(None));
+    inquest.verdict()
+}
+
 /// A bucket whose first writes are told "already exists", although nothing does.
 fn bucket_with_conflicts(count: usize) -> Bucket {
     let conflicts = Mutex::new(vec![StoreError::Exists; count]);
@@ -105,14 +116,14 @@ async fn a_conflict_that_leaves_a_slot_free_is_no_landing() {
     let bucket = bucket_with_conflicts(1);
     let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
     assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Landed);
-    assert_eq!(Inquest::open(&bucket, LOG, BatchNo(0)).await.end(), BatchNo(1));
+    assert_eq!(seal(&bucket).await, Ok(BatchNo(1)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_conflict_that_leaves_a_slot_free_is_no_fence() {
     // Each fence is sent twice at once, and one that got through would hide a mistake in the other.
     let bucket = bucket_with_conflicts(2 * usize::from(LOG.window));
-    Inquest::open(&bucket, LOG, BatchNo(0)).await.fence(&bucket).await;
+    seal(&bucket).await.unwrap();
     let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
     assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Fenced);
 }
@@ -137,7 +148,7 @@ async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
     let bucket = flooded_bucket().await;
     let recovery = async {
         Mark::list(&bucket).await;
-        Inquest::open(&bucket, LOG, BatchNo(0)).await.fence(&bucket).await;
+        seal(&bucket).await.unwrap();
         MARK.save(&bucket, &Manifests::default()).await;
     };
     assert_eq!(bucket.host().timeout(Duration::from_secs(10), recovery).await, Some(()));

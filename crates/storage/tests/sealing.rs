@@ -1,16 +1,25 @@
 //! What a sealer makes of each kind of log, and what that leaves a writer able to do.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{BatchNo, NodeEpoch, StreamId, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
 use freshet_storage::keys::Log;
-use freshet_storage::wal::{Inquest, Landing, SlotObject, Window, encode_batch, write_slot};
+use freshet_storage::wal::{
+    Inquest, Landing, RecoveryBudget, SealedLog, SlotObject, Window, encode_batch, read_finished,
+    write_slot,
+};
 use freshet_storage::{Bucket, Cloud, Put, Store, frame};
 
 const LOG: Log = Log { node: NodeEpoch(7), window: 4 };
+/// That log, of a writer that never checkpointed and whose heartbeat says nothing.
+const SEALED: SealedLog =
+    SealedLog { log: LOG, trim: BatchNo(0), reported: BatchNo(0), report_age: Duration::ZERO };
+const ROOMY: usize = 64 << 20;
 
 struct Writer {
     store: Arc<Cloud>,
@@ -57,17 +66,39 @@ impl Writer {
             .unwrap();
     }
 
+    async fn write_many(&mut self, count: u64) {
+        for _ in 0..count {
+            self.write_next().await;
+        }
+    }
+
+    async fn lose(&self, slots: Range<u64>) {
+        let keys: Vec<_> = slots.map(|slot| LOG.slot(BatchNo(slot))).collect();
+        self.store.delete(&keys).await.unwrap();
+    }
+
     /// The batches that a sealer recovers, and whether it reports damage.
     async fn seal(&self, trim: u64) -> (Vec<u64>, bool) {
-        let mut inquest = Inquest::open(&self.bucket, LOG, BatchNo(trim)).await;
-        inquest.fence(&self.bucket).await;
-        let (batches, damage) = inquest.verdict();
-        let number = |entry: &Entry| match entry.change {
-            Change::Touch { at } => at.0,
-            _ => unreachable!(),
-        };
-        (batches.iter().flatten().map(number).collect(), damage.is_some())
+        finish(self.inquest(ROOMY, SealedLog { trim: BatchNo(trim), ..SEALED }).await).await
     }
+
+    async fn inquest(&self, budget_bytes: usize, sealed: SealedLog) -> Inquest {
+        Inquest::open(&self.bucket, &RecoveryBudget::new(budget_bytes), sealed).await
+    }
+}
+
+async fn finish(mut inquest: Inquest) -> (Vec<u64>, bool) {
+    let mut numbers = Vec::new();
+    while let Some(stretch) = inquest.next_stretch(usize::MAX).await.unwrap() {
+        numbers.extend(stretch.batches.iter().flatten().map(number));
+        assert_eq!(numbers.last(), Some(&(stretch.end.0 - 1)));
+    }
+    (numbers, inquest.verdict().is_err())
+}
+
+fn number(entry: &Entry) -> u64 {
+    let Change::Touch { at } = entry.change else { unreachable!() };
+    at.0
 }
 
 #[tokio::test]
@@ -108,25 +139,84 @@ async fn no_slot_that_a_sealed_writer_may_start_is_free() {
 #[tokio::test]
 async fn data_that_beats_a_fence_is_recovered_and_fenced_past() {
     let mut writer = Writer::new(1 << 20);
-    let mut inquest = Inquest::open(&writer.bucket, LOG, BatchNo(0)).await;
-    for _ in 0..6 {
-        writer.write_next().await;
-    }
-    assert!(inquest.fence(&writer.bucket).await);
-    assert_eq!((inquest.end(), inquest.verdict().0.len()), (BatchNo(6), 6));
+    let mut inquest = writer.inquest(ROOMY, SEALED).await;
+    inquest.advance().await;
+    writer.write_many(6).await;
+    assert_eq!(finish(inquest).await, ((0..6).collect(), false));
     let late = writer.cut();
     assert_eq!(writer.write(&late).await, Landing::Fenced);
 }
 
 #[tokio::test]
-async fn a_guess_at_the_end_of_the_log_changes_nothing_that_is_found() {
-    let mut writer = Writer::new(0);
-    for _ in 0..12 {
-        writer.write_next().await;
+async fn neither_the_heartbeats_age_nor_the_budget_changes_what_is_found() {
+    for (reported, budget_bytes) in [(0, ROOMY), (5, 0), (300, 2000), (700, 40_000)] {
+        let mut writer = Writer::new(1 << 20);
+        // Only every fourth object lands, so most batches are found in a later slot than their own.
+        for _ in 0..175 {
+            let _slow = [(); 3].map(|()| writer.cut());
+            writer.write_next().await;
+        }
+        let sealed = SealedLog { trim: BatchNo(2), reported: BatchNo(reported), ..SEALED };
+        let found = finish(writer.inquest(budget_bytes, sealed).await).await;
+        assert_eq!(found, ((2..700).collect(), false));
     }
-    for guess in [0, 5, 12, 40, u64::MAX] {
-        let inquest = Inquest::open_near(&writer.bucket, LOG, BatchNo(2), BatchNo(guess)).await;
-        assert_eq!((inquest.end(), inquest.verdict().0.len()), (BatchNo(12), 10));
+}
+
+#[tokio::test]
+async fn batches_that_were_evicted_while_an_earlier_one_was_late_are_read_again() {
+    let mut writer = Writer::new(0);
+    let late = writer.cut();
+    writer.write_many(3).await;
+    let mut inquest = writer.inquest(0, SEALED).await;
+    // The first reads, and then each of the three objects alone.
+    for _ in 0..4 {
+        inquest.advance().await;
+    }
+    assert_eq!(writer.write(&late).await, Landing::Landed);
+    assert_eq!(finish(inquest).await, (vec![0, 1, 2, 3], false));
+}
+
+#[tokio::test]
+async fn a_batch_that_lands_after_its_slot_was_read_is_not_called_lost() {
+    let mut writer = Writer::new(0);
+    let mut inquest = writer.inquest(ROOMY, SEALED).await;
+    inquest.advance().await;
+    writer.write_many(40).await;
+    assert_eq!(finish(inquest).await, ((0..40).collect(), false));
+}
+
+#[tokio::test]
+async fn lost_objects_that_the_last_heartbeat_calls_durable_are_damage_though_none_follows() {
+    let mut writer = Writer::new(0);
+    writer.write_many(3).await;
+    writer.lose(1..3).await;
+    let inquest = writer.inquest(ROOMY, SealedLog { reported: BatchNo(2), ..SEALED }).await;
+    assert_eq!(finish(inquest).await, (vec![0], true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_of_lost_objects_that_is_longer_than_the_window_is_damage() {
+    // The first survivor is within reach of the reads. Only the listing can find the second.
+    for (survivor, report_age) in [(32, Duration::ZERO), (300, Duration::from_secs(60))] {
+        let mut writer = Writer::new(0);
+        writer.write_many(survivor + 1).await;
+        writer.lose(1..survivor).await;
+        let inquest = writer.inquest(ROOMY, SealedLog { report_age, ..SEALED }).await;
+        assert_eq!(finish(inquest).await, (vec![0], true));
+    }
+}
+
+#[tokio::test]
+async fn a_finished_log_is_read_as_far_as_collection_has_left_it() {
+    let mut writer = Writer::new(0);
+    writer.write_many(100).await;
+    writer.seal(0).await;
+    writer.lose(0..50).await;
+    for budget in [0, ROOMY].map(RecoveryBudget::new) {
+        let mut found = Vec::new();
+        let take = |_, entries: Option<Vec<_>>| found.push(entries.map(|all| number(&all[0])));
+        read_finished(&writer.bucket, &budget, LOG, BatchNo(10)..BatchNo(100), take).await;
+        assert_eq!(found, (10..100).map(|n| (n >= 50).then_some(n)).collect::<Vec<_>>());
     }
 }
 
@@ -183,5 +273,5 @@ async fn a_log_of_another_release_is_not_taken_for_damage() {
         frame::write(bytes, |preamble| preamble.extend(b"FWL9 and so."));
     };
     writer.tamper(&object, newer).await;
-    assert!(Inquest::open(&writer.bucket, LOG, BatchNo(0)).await.check_format().is_err());
+    assert!(writer.inquest(ROOMY, SEALED).await.next_stretch(usize::MAX).await.is_err());
 }

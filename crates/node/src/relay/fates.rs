@@ -13,7 +13,7 @@ use freshet_core::stream::{Ack, Change, Entry, Op};
 use freshet_core::{BatchNo, Moment, NodeEpoch, Seq, StreamId, StreamName};
 use freshet_host::{Lane, Task};
 use freshet_storage::keys::Log;
-use freshet_storage::wal::Inquest;
+use freshet_storage::wal::read_finished;
 
 use super::Relay;
 use crate::peer::wire::{Call, Errand};
@@ -95,9 +95,14 @@ impl Reading {
         let (host, evidence) = (relay.base.host.clone(), Arc::<OnceLock<_>>::default());
         let found = evidence.clone();
         let read = async move {
-            let batches =
-                Inquest::recall(&relay.base.bucket, Log { node, window }, from, end).await;
-            found.get_or_init(|| Evidence::new(batches, end));
+            let (base, mut evidence) = (&relay.base, Evidence::starting_at(from));
+            let take = |batch, entries| match entries {
+                Some(entries) => evidence.add(batch, entries),
+                None => evidence = Evidence::starting_at(batch + 1),
+            };
+            let log = Log { node, window };
+            read_finished(&base.bucket, &base.recovery_budget, log, from..end, take).await;
+            found.get_or_init(|| evidence);
             relay.stir();
         };
         Self { evidence, _task: host.spawn(Lane::Bulk, read) }
@@ -105,24 +110,24 @@ impl Reading {
 }
 
 impl Evidence {
-    fn new(last_batches: Vec<Vec<Entry>>, end: BatchNo) -> Self {
-        let from = BatchNo(end.0 - last_batches.len() as u64);
-        let (mut writes, mut removals) = (BTreeMap::new(), BTreeMap::new());
-        for (batch, entries) in (from.0..).map(BatchNo).zip(last_batches.into_iter().rev()) {
-            for Entry { name, change, .. } in entries {
-                match change {
-                    Change::Write(write) => {
-                        let records = write.span.first..write.span.end();
-                        writes.insert((name, write.call), Written { records, closed: write.close });
-                    }
-                    Change::Trim { .. } | Change::Delete { .. } | Change::Retire { .. } => {
-                        removals.insert(name, batch);
-                    }
-                    _ => {}
+    fn starting_at(from: BatchNo) -> Self {
+        Self { from, writes: BTreeMap::new(), removals: BTreeMap::new() }
+    }
+
+    fn add(&mut self, batch: BatchNo, entries: Vec<Entry>) {
+        for Entry { name, change, .. } in entries {
+            match change {
+                Change::Write(write) => {
+                    let records = write.span.first..write.span.end();
+                    self.writes
+                        .insert((name, write.call), Written { records, closed: write.close });
                 }
+                Change::Trim { .. } | Change::Delete { .. } | Change::Retire { .. } => {
+                    self.removals.insert(name, batch);
+                }
+                _ => {}
             }
         }
-        Self { from, writes, removals }
     }
 
     fn fate_of(&self, call: &Call, sent: Moment, own: NodeEpoch) -> Fate {

@@ -1,21 +1,23 @@
-//! Finishing a sealed node: fence its log, write its last checkpoint, and give its shards away.
+//! Finishing a sealed node: fence its log, write its last checkpoints, and give its shards away.
 //!
 //! Any number of nodes may do this at once. They all find the same end of the log, and only the
 //! first commit counts.
 
 use std::sync::Arc;
 
+use freshet_core::NodeEpoch;
 use freshet_core::cluster::{Command, Shard, Verdict};
-use freshet_core::{BatchNo, NodeEpoch};
+use freshet_core::codec::DecodeError;
 use freshet_host::{Event, Lane};
 use freshet_meta::{TableRow, Wanted};
-use freshet_storage::Mint;
 use freshet_storage::checkpoint::Checkpoint;
 use freshet_storage::keys::Log;
-use freshet_storage::wal::Inquest;
+use freshet_storage::wal::{Inquest, SealedLog, Stretch};
+use freshet_storage::{Lease, Mint};
 use futures::future::join;
 
 use crate::base::Base;
+use crate::catalog::insist;
 
 pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     // Both are final only once the seal is committed: the trim point, and the node's shards.
@@ -31,10 +33,17 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     let (tables, verdict) = if shards.is_empty() {
         (Vec::new(), Verdict::Unread)
     } else {
-        let survey = base.catalog.survey().await.unwrap_or_default();
+        // The last heartbeat is evidence of how far the log went, so it is waited for.
+        let survey = insist(&base.host, || base.catalog.survey()).await;
         let log = Log { node, window: member.window };
-        let durable = survey.get(&node).map_or(row.trim, |beat| beat.report.durable);
-        let checkpoint = last_checkpoint(&base, log, row.trim, durable, &shards);
+        let beat = survey.get(&node);
+        let sealed = SealedLog {
+            log,
+            trim: row.trim,
+            reported: beat.map_or(row.trim, |beat| beat.report.durable),
+            report_age: beat.map(|beat| beat.age).unwrap_or_default(),
+        };
+        let checkpoint = last_checkpoints(&base, sealed, &shards);
         join(checkpoint, base.name_heirs(node, &survey)).await.0
     };
 
@@ -55,41 +64,48 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     base.follower.hurry();
 }
 
-async fn last_checkpoint(
+/// The tables that hold the whole log, and where it ends. Never returns if this release cannot read it.
+async fn last_checkpoints(
     base: &Arc<Base>,
-    log: Log,
-    trim: BatchNo,
-    durable: BatchNo,
+    sealed: SealedLog,
     shards: &Arc<[Shard]>,
 ) -> (Vec<TableRow>, Verdict) {
-    let inquest = Inquest::open_near(&base.bucket, log, trim, durable);
-    let (mut inquest, ()) = join(inquest, base.check_marks()).await;
-    // The fences seldom turn up anything new, so the checkpoint is written while they go in.
-    let write = |inquest| {
-        base.host.spawn(Lane::Bulk, write(base.clone(), log.node, inquest, shards.clone()))
-    };
-    let mut checkpoint = write(inquest.clone());
-    if inquest.fence(&base.bucket).await {
-        checkpoint = write(inquest);
+    match join(checkpoint_log(base, sealed, shards), base.check_marks()).await.0 {
+        Ok(recovered) => recovered,
+        Err(error) => {
+            let node = sealed.log.node;
+            tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
+            std::future::pending().await
+        }
     }
-    checkpoint.await
 }
 
-async fn write(
-    base: Arc<Base>,
-    node: NodeEpoch,
-    inquest: Inquest,
-    shards: Arc<[Shard]>,
-) -> (Vec<TableRow>, Verdict) {
-    if let Err(error) = inquest.check_format() {
-        tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
-        return std::future::pending().await;
+/// Writes one checkpoint for each stretch of the log, so that memory does not grow with its length.
+/// Each is ranked by where its stretch ends, and they are all committed together.
+async fn checkpoint_log(
+    base: &Arc<Base>,
+    sealed: SealedLog,
+    shards: &Arc<[Shard]>,
+) -> Result<(Vec<TableRow>, Verdict), DecodeError> {
+    let mut inquest = Inquest::open(&base.bucket, &base.recovery_budget, sealed).await;
+    let lease = Mint::on_behalf_of(sealed.log.node, base.host.random()).lease();
+    let mut tables = Vec::new();
+    while let Some(stretch) = inquest.next_stretch(base.config.stretch_bytes()).await? {
+        let write = write_checkpoint(base.clone(), lease.clone(), shards.clone(), stretch);
+        // Meanwhile more of the log is read, or in an ordinary failover, the fences go in.
+        tables.extend(join(base.host.spawn(Lane::Bulk, write), inquest.advance()).await.0);
     }
-    let (batches, damage) = inquest.verdict();
-    let (seed, sizes, end) = (base.identity.seed, base.config.sizes(), inquest.end());
-    let lease = Mint::on_behalf_of(node, base.host.random()).lease();
+    Ok((tables, inquest.verdict().map_or_else(Verdict::Damaged, Verdict::Ends)))
+}
+
+async fn write_checkpoint(
+    base: Arc<Base>,
+    lease: Arc<Lease>,
+    shards: Arc<[Shard]>,
+    Stretch { batches, end }: Stretch,
+) -> Vec<TableRow> {
+    let (seed, sizes) = (base.identity.seed, base.config.sizes());
     let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
     let written = base.brake.unless(checkpoint.write(&base.bucket, &lease, &batches).await).await;
-    let rows = written.iter().map(|written| written.table.row(written.table.hashes.start));
-    (rows.collect(), damage.map_or(Verdict::Ends(end), Verdict::Damaged))
+    written.iter().map(|written| written.table.row(written.table.hashes.start)).collect()
 }

@@ -124,3 +124,33 @@ async fn free_shards_get_an_owner_although_the_steward_is_stuck() {
     create(&elder, &name(0)).await;
     assert_eq!(elder.map().steward(), steward.epoch());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_does_not_wait_for_a_listing_of_the_log() {
+    let mut rig = Rig::new();
+    let dead = leave_a_log(&mut rig).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let _listings = faults.hold("list log/");
+    let heir = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    rig.until("the recovery", async || !heir.map().members.contains_key(&dead)).await;
+    assert_eq!(read_all(&heir, &name(0)).await.unwrap(), ["a", "b"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_larger_than_the_budget_is_recovered_as_several_checkpoints() {
+    let mut rig = Rig::new();
+    leave_a_log(&mut rig).await;
+    let first = rig.start(1).await.remove(0);
+    let mut expected = vec!["a".to_owned(), "b".to_owned()];
+    for counter in 2..200 {
+        expected.push(format!("{counter:10000}"));
+        append(&first, &name(0), counter, expected.last().unwrap()).await;
+    }
+    drop(first);
+
+    (rig.config.memory_bytes, rig.config.tuning.merge_fan_in) = (8 << 20, 1000);
+    let heir = &rig.start(1).await[0];
+    assert_eq!(read_all(heir, &name(0)).await.unwrap(), expected);
+    assert!(heir.gauges().runs >= 10, "{} runs", heir.gauges().runs);
+    assert_eq!(rig.verify().await.problems, Vec::<String>::new());
+}

@@ -42,8 +42,18 @@ impl From<DecodeError> for ReadError {
 impl Bucket {
     /// The whole object, however long that takes. `bytes` is a guess at its size.
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
+        self.get_part(key, None, bytes).await
+    }
+
+    /// The same, but no more than the first `limit` bytes.
+    pub(crate) async fn get_front(&self, key: &str, limit: u64) -> Option<Bytes> {
+        self.get_part(key, Some(0..limit), limit).await
+    }
+
+    async fn get_part(&self, key: &str, range: Option<Range<u64>>, bytes: u64) -> Option<Bytes> {
+        let range = &range;
         let attempt = |failures| async move {
-            match self.attempt(bytes, failures, self.store.get(key, None)).await {
+            match self.attempt(bytes, failures, self.store.get(key, range.clone())).await {
                 Err(StoreError::NotFound) => Ok(None),
                 answer => answer.map(Some),
             }

@@ -3,12 +3,15 @@
 //! The *durable prefix* is the first batch that no landed object covers. A writer never starts a
 //! slot a whole window past it, which is what lets a sealer stop the writer with that many fences.
 
+mod budget;
 mod object;
+mod reader;
 mod seal;
 mod slot;
 mod window;
 
+pub use budget::RecoveryBudget;
 pub use object::{Contents, SlotObject, encode_batch};
-pub use seal::Inquest;
+pub use seal::{Inquest, SealedLog, Stretch, read_finished};
 pub use slot::{Landing, write_slot};
 pub use window::Window;

@@ -14,7 +14,7 @@ const MAGIC: [u8; 3] = *b"FWL";
 const VERSION: u8 = b'3';
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.
-const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
+pub(super) const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;
 
 /// Many times what an owner lets into one batch.
 const LARGEST_BATCH_BYTES: usize = 1 << 30;
@@ -93,12 +93,10 @@ impl Contents {
     }
 
     fn parse_whole(node: NodeEpoch, slot: BatchNo, object: &Bytes) -> Option<Self> {
-        let preamble = frame::read(&object.slice(..PREAMBLE_BYTES))?;
-        let (&version, length) = preamble.strip_prefix(&MAGIC)?.split_first()?;
+        let (version, length) = preamble(object)?;
         if version != VERSION {
             return Some(Self::Foreign(version));
         }
-        let length = u64::from_le_bytes(length.try_into().ok()?);
         if (object.len() as u64) < length {
             return Some(Self::Torn);
         }
@@ -121,6 +119,18 @@ impl Contents {
             Self::Batches { batches, .. } => batches.iter().any(|(_, batch)| batch.is_none()),
         }
     }
+}
+
+/// The version and the length that an object states, if its preamble is sound.
+fn preamble(object: &Bytes) -> Option<(u8, u64)> {
+    let preamble = frame::read(&object.slice(..PREAMBLE_BYTES.min(object.len())))?;
+    let (&version, length) = preamble.strip_prefix(&MAGIC)?.split_first()?;
+    Some((version, u64::from_le_bytes(length.try_into().ok()?)))
+}
+
+/// The length in bytes of the object that begins with `front`, if it is of this version.
+pub(super) fn declared_length(front: &Bytes) -> Option<u64> {
+    preamble(front).filter(|&(version, _)| version == VERSION).map(|(_, length)| length)
 }
 
 /// The frame of a batch, compressed once however many objects carry it.

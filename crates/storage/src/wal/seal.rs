@@ -1,185 +1,252 @@
-//! Reading a sealed node's log, and fencing it so that its end can never move again.
+//! Recovering a sealed node's log: reading it a stretch at a time, and fencing it so that its end can
+//! never move again, as BookKeeper fences a ledger.
+//!
+//! Damage must never pass for the end of the log. A run of lost objects is noticed if it begins before
+//! the durable prefix of the writer's last heartbeat, or if an object survives within [`READ_AHEAD`]
+//! slots of its start. A listing finds survivors at any distance, but is used only if it comes in time.
 
-use std::collections::BTreeMap;
-use std::pin::pin;
+use std::ops::Range;
+use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_core::BatchNo;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
-use freshet_host::{Backoff, Event};
-use futures::future::{join, join_all, select};
-use futures::{StreamExt, stream};
+use freshet_host::{Event, Instant, Lane, Task};
 
-use super::object::{Contents, decode_batch};
-use crate::bucket::READS_BEFORE_DAMAGE;
+use super::budget::RecoveryBudget;
+use super::reader::{LogReader, PARALLEL_READS, Visit};
+use crate::Bucket;
 use crate::keys::{self, Log};
-use crate::{Bucket, Put};
 
-const PARALLEL_READS: usize = 512;
-/// Sets the time that a slot of unknown size is given at first.
-const USUAL_SLOT_BYTES: u64 = 2 << 20;
+/// How many slots past the end of the log are always looked at, however small its window is.
+const READ_AHEAD: u64 = 32;
+/// The listing is given the age of the writer's last heartbeat, divided by this. In an ordinary
+/// failover that is less than the fences take. After an outage the heartbeat proves little and the
+/// listing matters, and the wait adds little to the time that has passed already.
+const LISTING_PATIENCE_DIVISOR: u32 = 16;
 
-/// What is known of a log, from its trim point on.
-#[derive(Clone)]
+/// What the database knows of a sealed node's log.
+#[derive(Clone, Copy, Debug)]
+pub struct SealedLog {
+    pub log: Log,
+    /// Every batch before this one is in a committed checkpoint.
+    pub trim: BatchNo,
+    /// The durable prefix in the writer's last heartbeat. The log cannot end before it.
+    pub reported: BatchNo,
+    /// The age of that heartbeat.
+    pub report_age: Duration,
+}
+
+/// Consecutive batches of a log, for one checkpoint.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Stretch {
+    /// Those that are not empty, in order.
+    pub batches: Vec<Vec<Entry>>,
+    /// The first batch that is not included.
+    pub end: BatchNo,
+}
+
+/// The recovery of one log, from its trim point on.
 pub struct Inquest {
-    log: Log,
-    trim: BatchNo,
-    slots: BTreeMap<BatchNo, Contents>,
+    sealed: SealedLog,
+    reader: LogReader,
+    /// The first slot that has never been visited.
+    unvisited: BatchNo,
+    /// Slots up to here are read before any more are fenced.
+    horizon: BatchNo,
+    /// The last batch whose absence was checked by a second look.
+    rechecked: Option<BatchNo>,
+    listing: Listing,
+}
+
+/// The search for objects beyond the fences, which begins with the first of them.
+enum Listing {
+    NotBegun,
+    Running { last_slot: Task<Option<BatchNo>>, deadline: Instant },
+    Over,
 }
 
 impl Inquest {
-    pub async fn open(bucket: &Bucket, log: Log, trim: BatchNo) -> Self {
-        Self::open_near(bucket, log, trim, trim).await
+    /// Waits for a part of the budget, which it holds until it is dropped.
+    pub async fn open(bucket: &Bucket, budget: &RecoveryBudget, sealed: SealedLog) -> Self {
+        let reader =
+            LogReader::open(bucket, budget, sealed.log, sealed.trim, sealed.reported).await;
+        Self {
+            sealed,
+            unvisited: sealed.trim,
+            horizon: reader.end() + READ_AHEAD,
+            reader,
+            rechecked: None,
+            listing: Listing::NotBegun,
+        }
     }
 
-    /// Reads the slots up to a window past `guess` at once, and then any others that a listing
-    /// shows. Both only save time: a slot that matters and that they miss is found by
-    /// [`fence`](Self::fence).
-    pub async fn open_near(bucket: &Bucket, log: Log, trim: BatchNo, guess: BatchNo) -> Self {
-        let (bucket, folder) = (&bucket.urgent(), log.folder());
-        let after = trim.0.checked_sub(1).map_or(folder.clone(), |slot| log.slot(BatchNo(slot)));
-        let likely = trim.0..guess.max(trim).0.saturating_add(log.window.into());
-        let likely = likely.take(PARALLEL_READS).map(|slot| (BatchNo(slot), USUAL_SLOT_BYTES));
-        let mut this = Self { log, trim, slots: BTreeMap::new() };
-        let listing = bucket.list(&folder, after.as_str()..keys::END);
-        let (listed, ()) = join(listing, this.read(bucket, likely.collect())).await;
-
-        let listed = listed.iter().filter_map(|o| Some((Log::parse_slot(&o.key)?.1, o.bytes)));
-        let unread = listed.filter(|(slot, _)| !this.slots.contains_key(slot)).collect();
-        this.read(bucket, unread).await;
-        this
-    }
-
-    /// The last batches before the `end` of a finished log, newest first: back to `from`, or as
-    /// far as collection has left them.
-    pub async fn recall(bucket: &Bucket, log: Log, from: BatchNo, end: BatchNo) -> Vec<Vec<Entry>> {
-        let mut this = Self { log, trim: from, slots: BTreeMap::new() };
-        let slots = from.0..end.0 + u64::from(log.window);
-        let slots = slots.map(|slot| (BatchNo(slot), USUAL_SLOT_BYTES));
-        this.read(&bucket.urgent(), slots.collect()).await;
-        let sound = this.sound_batches();
-        (from.0..end.0).rev().map_while(|number| decode_batch(sound.get(&number)?).ok()).collect()
-    }
-
-    /// Takes every slot that the writer could still use. Returns whether that turned up more data.
-    pub async fn fence(&mut self, bucket: &Bucket) -> bool {
-        let (bucket, before) = (&bucket.urgent(), (self.end(), self.first_unreadable()));
+    /// The next sound batches, up to about `most_bytes` of entries or as many as the budget allows.
+    /// `None` once the log is fenced and there are no more. An error means that the log is not
+    /// damaged, but in a format that only another release can read.
+    ///
+    /// Batches that landed objects cover are in the log whatever the fences turn up. So those that
+    /// have been read are handed out before fencing begins, and can be checkpointed meanwhile.
+    pub async fn next_stretch(
+        &mut self,
+        most_bytes: usize,
+    ) -> Result<Option<Stretch>, DecodeError> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
         loop {
-            let (end, log) = (self.end(), self.log);
-            let open = (end.0..end.0 + u64::from(log.window)).map(BatchNo);
-            let open: Vec<_> = open.filter(|slot| !self.slots.contains_key(slot)).collect();
-            if open.is_empty() {
+            self.reader.check_format()?;
+            if let Some(entries) = self.reader.take_batch() {
+                bytes += entries.iter().map(Entry::bytes).sum::<usize>();
+                batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
+                if bytes > most_bytes.min(self.reader.entry_allowance()) {
+                    break;
+                }
+            } else if !batches.is_empty() && self.is_about_to_fence() || !self.advance().await {
                 break;
             }
-            // Everybody waits for the slowest of these, and among so many, one often fails.
-            let twice = |slot| async move {
-                let (one, another) = (take(bucket, log, slot), take(bucket, log, slot));
-                (slot, select(pin!(one), pin!(another)).await.factor_first().0)
-            };
-            self.slots.extend(join_all(open.into_iter().map(twice)).await);
-            if self.end() > end {
-                bucket.host().note(Event::FencedAgain);
-            }
         }
-        // Before calling a batch lost, ask for every object that could hold it.
-        let doubtful = self.first_unreadable().0..self.end().0;
-        let unread = doubtful.map(BatchNo).filter(|slot| !self.slots.contains_key(slot));
-        self.read(bucket, unread.map(|slot| (slot, 0)).collect()).await;
-        before != (self.end(), self.first_unreadable())
+        Ok((!batches.is_empty()).then(|| Stretch { batches, end: self.reader.next() }))
     }
 
-    async fn read(&mut self, bucket: &Bucket, slots: Vec<(BatchNo, u64)>) {
-        let log = self.log;
-        let reads = stream::iter(slots).map(|(slot, bytes)| async move {
-            Some((slot, read(bucket, log, slot, bytes).await?))
-        });
-        let found: Vec<_> = reads.buffer_unordered(PARALLEL_READS).collect().await;
-        self.slots.extend(found.into_iter().flatten());
+    /// Makes the next round of requests, which a caller may do while it works on a stretch. Returns
+    /// `false` if none is left to make.
+    pub async fn advance(&mut self) -> bool {
+        !self.reader.make_room()
+            || self.reader.fetch_known().await
+            || self.read_ahead().await
+            || self.fence().await
+            || self.recheck().await
+            || self.consult_listing().await
     }
 
-    /// The durable prefix at its furthest: the writer cannot have acknowledged this batch.
-    pub fn end(&self) -> BatchNo {
-        let mut end = self.trim;
-        let mut covered = Vec::new();
-        for (&slot, contents) in &self.slots {
-            match contents {
-                Contents::Fence | Contents::Torn => {}
-                Contents::Unreadable | Contents::Foreign(_) => end = end.max(slot + 1),
-                Contents::Batches { durable, batches } => {
-                    end = end.max(*durable);
-                    covered.extend(batches.iter().map(|(number, _)| *number));
-                }
-            }
+    /// The end of the log, or else what is wrong with it. Ask when there are no more stretches.
+    pub fn verdict(&self) -> Result<BatchNo, String> {
+        let next = self.reader.next();
+        if next < self.reader.end() {
+            let slot = self.sealed.log.slot(next);
+            return Err(format!("{slot} is lost or unreadable, and may have been acknowledged"));
         }
-        covered.sort_unstable();
-        covered.into_iter().fold(end, |end, batch| if batch == end { end + 1 } else { end })
+        Ok(next)
     }
 
-    fn sound_batches(&self) -> BTreeMap<u64, &Bytes> {
-        let mut sound = BTreeMap::new();
-        for contents in self.slots.values() {
-            if let Contents::Batches { batches, .. } = contents {
-                sound.extend(batches.iter().filter_map(|(n, batch)| Some((n.0, batch.as_ref()?))));
-            }
+    fn is_about_to_fence(&self) -> bool {
+        let has_reading = self.reader.has_known_objects() || self.unvisited < self.reading_goal();
+        !has_reading && matches!(self.listing, Listing::NotBegun)
+    }
+
+    /// The slot that reading should reach. While the last slot visited is the writer's, the log
+    /// probably goes on, and the goal moves ahead in growing steps.
+    fn reading_goal(&self) -> BatchNo {
+        let goes_on = self.reader.last_written().is_some_and(|last| last + 1 >= self.unvisited);
+        if goes_on && self.unvisited >= self.horizon {
+            let unreported = self.unvisited - self.sealed.reported.max(self.sealed.trim);
+            return self.unvisited + (4 * unreported).clamp(READ_AHEAD, PARALLEL_READS);
         }
-        sound
+        self.horizon.max(self.reader.end())
     }
 
-    /// The sound batches from the trim point on, up to the first that no object can supply.
-    fn batches(&self) -> Vec<&Bytes> {
-        let sound = self.sound_batches();
-        (self.trim.0..).map_while(|number| sound.get(&number).copied()).collect()
+    async fn read_ahead(&mut self) -> bool {
+        self.horizon = self.reading_goal();
+        let slots = next_round(&self.reader, &mut self.unvisited, self.horizon);
+        self.reader.visit(slots).await
     }
 
-    fn first_unreadable(&self) -> BatchNo {
-        self.trim + self.batches().len() as u64
+    /// Takes every slot that the writer could still use, if the log ends where it seems to.
+    async fn fence(&mut self) -> bool {
+        let end = self.reader.end();
+        let window_end = end + u64::from(self.sealed.log.window);
+        let free = slots(end..window_end).filter(|&slot| !self.reader.is_occupied(slot));
+        let beyond = slots(self.unvisited.max(window_end)..end + READ_AHEAD);
+        let visits = free.map(|slot| (slot, Visit::Fence));
+        let visits = visits.chain(beyond.map(|slot| (slot, Visit::Read))).collect();
+        self.unvisited = self.unvisited.max(window_end).max(end + READ_AHEAD);
+        if matches!(self.listing, Listing::NotBegun) {
+            self.listing = self.begin_listing();
+        }
+        let has_visited = self.reader.visit(visits).await;
+        if self.reader.end() > end {
+            self.reader.bucket().host().note(Event::FencedAgain);
+        }
+        has_visited
     }
 
-    /// Fails if the log is not damaged but merely not for this release to judge.
-    pub fn check_format(&self) -> Result<(), DecodeError> {
-        self.slots.values().try_for_each(|contents| match contents {
-            Contents::Foreign(version) => Err(DecodeError::Version(*version)),
-            _ => Ok(()),
-        })
+    /// Before calling a batch lost, asks again for every object that could hold it: one may have
+    /// landed after its slot was read.
+    async fn recheck(&mut self) -> bool {
+        let next = self.reader.next();
+        if self.reader.has_batch() || self.rechecked.replace(next) == Some(next) {
+            return false;
+        }
+        let carriers = slots(next..self.reader.end().min(next + u64::from(self.sealed.log.window)));
+        let free = carriers.filter(|&slot| !self.reader.is_occupied(slot));
+        self.reader.visit(free.map(|slot| (slot, Visit::Read)).collect()).await
     }
 
-    /// The batches that survive, and what is wrong if any that may have been acknowledged do not.
-    pub fn verdict(&self) -> (Vec<Vec<Entry>>, Option<String>) {
-        let batches: Vec<_> =
-            self.batches().into_iter().map_while(|b| decode_batch(b).ok()).collect();
-        let next = self.trim + batches.len() as u64;
-        let damage = (next < self.end()).then(|| {
-            format!("{} is lost or unreadable, and may have been acknowledged", self.log.slot(next))
-        });
-        (batches, damage)
+    fn begin_listing(&self) -> Listing {
+        let (bucket, log) = (self.reader.bucket().clone(), self.sealed.log);
+        let after = log.slot(BatchNo(self.unvisited.0 - 1));
+        let last_slot = async move {
+            let listed = bucket.list(&log.folder(), after.as_str()..keys::END).await;
+            let written = listed.iter().filter(|object| object.bytes > 0);
+            written.filter_map(|object| Some(Log::parse_slot(&object.key)?.1)).max()
+        };
+        let host = self.reader.bucket().host();
+        let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
+        Listing::Running { last_slot: host.spawn(Lane::Live, last_slot), deadline }
+    }
+
+    /// Moves the horizon past any object that the listing shows beyond the slots visited.
+    async fn consult_listing(&mut self) -> bool {
+        let host = self.reader.bucket().host();
+        let listing = std::mem::replace(&mut self.listing, Listing::Over);
+        let Listing::Running { last_slot, deadline } = listing else { return false };
+        if let Some(Some(last)) = host.timeout(deadline - host.now(), last_slot).await {
+            self.horizon = self.horizon.max(last + 1);
+        }
+        self.unvisited < self.horizon
     }
 }
 
-async fn read(bucket: &Bucket, log: Log, slot: BatchNo, bytes: u64) -> Option<Contents> {
-    let mut reads = 1;
-    loop {
-        let contents = Contents::parse(log.node, slot, &bucket.get(&log.slot(slot), bytes).await?);
-        if !contents.is_damaged() || reads == READS_BEFORE_DAMAGE {
-            return Some(contents);
+/// Reads these batches of a log that is finished, and passes each to `take` in order, with `None` for
+/// one that has been collected or cannot be read.
+pub async fn read_finished(
+    bucket: &Bucket,
+    budget: &RecoveryBudget,
+    log: Log,
+    batches: Range<BatchNo>,
+    mut take: impl FnMut(BatchNo, Option<Vec<Entry>>),
+) {
+    let mut reader = LogReader::open(bucket, budget, log, batches.start, batches.end).await;
+    let mut unvisited = batches.start;
+    while reader.next() < batches.end {
+        let number = reader.next();
+        if let Some(entries) = reader.take_batch() {
+            take(number, Some(entries));
+            continue;
         }
-        bucket.host().note(Event::ChecksumFailed);
-        reads += 1;
+        reader.make_room();
+        // A batch may be in any of the window of slots that begins with its own.
+        let goal = batches.end + u64::from(log.window);
+        let is_exhausted = unvisited >= goal.min(number + u64::from(log.window));
+        if reader.fetch_known().await {
+            continue;
+        }
+        if is_exhausted {
+            reader.skip_batch();
+            take(number, None);
+        } else {
+            reader.visit(next_round(&reader, &mut unvisited, goal)).await;
+        }
     }
 }
 
-/// Puts a fence into the slot, or else finds what got there first.
-async fn take(bucket: &Bucket, log: Log, slot: BatchNo) -> Contents {
-    let mut backoff = Backoff::new(bucket.host(), "a fence");
-    while !bucket.put(&log.slot(slot), &[], Put::IfAbsent).await {
-        match read(bucket, log, slot, 0).await {
-            Some(Contents::Fence) => break,
-            Some(contents) => {
-                bucket.host().note(Event::FenceLost);
-                return contents;
-            }
-            None => backoff.wait("the slot is taken, but does not read back").await,
-        }
-    }
-    Contents::Fence
+/// The reads of as many slots from `unvisited` towards `goal` as there is room for.
+fn next_round(reader: &LogReader, unvisited: &mut BatchNo, goal: BatchNo) -> Vec<(BatchNo, Visit)> {
+    let start = *unvisited;
+    let most = reader.slots_with_room().clamp(READ_AHEAD, PARALLEL_READS);
+    *unvisited = goal.clamp(start, start + most);
+    slots(start..*unvisited).map(|slot| (slot, Visit::Read)).collect()
+}
+
+fn slots(range: Range<BatchNo>) -> impl Iterator<Item = BatchNo> {
+    (range.start.0..range.end.0).map(BatchNo)
 }

@@ -1,0 +1,78 @@
+//! The memory that a node may spend on reading other nodes' logs.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// The budget is handed out in this many equal parts.
+const PARTS: usize = 32;
+
+/// A byte budget that all recoveries of a node share. Cheap to clone.
+///
+/// Each reader takes half of what is free, so a lone recovery is fast and several still run at once.
+/// A reader never waits while it holds a reservation, so readers cannot deadlock.
+#[derive(Clone)]
+pub struct RecoveryBudget {
+    parts: Arc<Semaphore>,
+    part_bytes: usize,
+}
+
+/// One reader's part of a [`RecoveryBudget`], which goes back when this is dropped.
+pub(super) struct Reservation {
+    budget: RecoveryBudget,
+    parts: OwnedSemaphorePermit,
+}
+
+impl RecoveryBudget {
+    pub fn new(bytes: usize) -> Self {
+        Self { parts: Arc::new(Semaphore::new(PARTS)), part_bytes: bytes / PARTS }
+    }
+
+    /// The bytes that are reserved now.
+    pub fn used(&self) -> usize {
+        (PARTS - self.parts.available_permits()) * self.part_bytes
+    }
+
+    /// Waits, in order of arrival, until some of the budget is free.
+    pub(super) async fn reserve(&self) -> Reservation {
+        let parts = self.parts.clone().acquire_owned().await.expect("it is never closed");
+        let mut reservation = Reservation { budget: self.clone(), parts };
+        reservation.grow();
+        reservation
+    }
+}
+
+impl Reservation {
+    pub fn bytes(&self) -> usize {
+        self.parts.num_permits() * self.budget.part_bytes
+    }
+
+    /// Grows to half of what other readers do not hold, if that is more than it has.
+    pub fn grow(&mut self) {
+        let held = self.parts.num_permits();
+        let wanted = self.budget.parts.available_permits().saturating_sub(held) / 2;
+        if let Ok(more) = self.budget.parts.clone().try_acquire_many_owned(wanted as u32) {
+            self.parts.merge(more);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn readers_share_the_budget_and_the_rest_wait_their_turn() {
+        let budget = RecoveryBudget::new(3200);
+        let mut held: Vec<_> = std::iter::from_fn(|| budget.reserve().now_or_never()).collect();
+        let bytes: Vec<_> = held.iter().map(Reservation::bytes).collect();
+        assert_eq!(bytes, [1600, 800, 400, 200, 100, 100]);
+
+        let mut last = held.pop().unwrap();
+        drop(held);
+        last.grow();
+        assert_eq!(budget.used(), 1600);
+    }
+}

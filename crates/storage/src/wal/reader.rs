@@ -1,0 +1,354 @@
+//! Reading a log's objects within a memory budget, and handing out its batches in order.
+//!
+//! Nothing says how large a slot's object is, so a first read asks only for as many bytes as the
+//! budget has for each of the slots that are read together. That is usually the whole object. A larger
+//! one states its length, and is fetched when there is room. Of each batch one copy is kept.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use bytes::Bytes;
+use freshet_core::BatchNo;
+use freshet_core::codec::DecodeError;
+use freshet_core::stream::Entry;
+use freshet_host::{Backoff, Event};
+use futures::StreamExt;
+use futures::future::select;
+use futures::stream::FuturesUnordered;
+
+use super::budget::{RecoveryBudget, Reservation};
+use super::object::{Contents, PREAMBLE_BYTES, declared_length, decode_batch};
+use crate::bucket::READS_BEFORE_DAMAGE;
+use crate::keys::Log;
+use crate::{Bucket, Put};
+
+/// The most slots that are read at once.
+pub(super) const PARALLEL_READS: u64 = 512;
+/// The most bytes that a first read asks for. Its timeout grows with this.
+const LARGEST_FIRST_READ: u64 = 2 << 20;
+
+/// What to do about a slot.
+#[derive(Clone, Copy)]
+pub(super) enum Visit {
+    Read,
+    /// Put a fence into it, or else read what got there first.
+    Fence,
+}
+
+pub(super) struct LogReader {
+    slots: Slots,
+    memory: Reservation,
+    /// The first batch that has not been handed out. All that lies before it is forgotten.
+    next: BatchNo,
+    /// The first batch that, by all that has been read, the writer cannot have acknowledged.
+    end: BatchNo,
+    /// The batches that some object covers.
+    batches: BTreeMap<BatchNo, Batch>,
+    /// The size of those that are [`Batch::Held`].
+    held_bytes: u64,
+    /// The slots that are known to hold something, be it a fence.
+    occupied: BTreeSet<BatchNo>,
+    /// Those of them whose objects did not fit in a first read, with their lengths.
+    oversized: BTreeMap<BatchNo, u64>,
+    /// The highest slot that is known to hold something of the writer's.
+    last_written: Option<BatchNo>,
+    largest_object_bytes: u64,
+    /// The version of an object that only another release can read.
+    foreign_version: Option<u8>,
+}
+
+enum Batch {
+    /// A sound copy, still compressed.
+    Held(Source, Bytes),
+    /// A sound copy was dropped to make room while an earlier batch was missing.
+    Evicted(Source),
+    /// Every copy so far is damaged.
+    Damaged,
+}
+
+/// An object of the log whose length is known.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Source {
+    slot: BatchNo,
+    bytes: u64,
+}
+
+/// What a read of an occupied slot gave: its contents, unless the object is too long for the read.
+type Found = (Source, Option<Contents>);
+
+impl LogReader {
+    /// Waits for a part of the budget. The log is known not to end before `least_end`.
+    pub async fn open(
+        bucket: &Bucket,
+        budget: &RecoveryBudget,
+        log: Log,
+        from: BatchNo,
+        least_end: BatchNo,
+    ) -> Self {
+        Self {
+            slots: Slots { bucket: bucket.urgent(), log },
+            memory: budget.reserve().await,
+            next: from,
+            end: least_end.max(from),
+            batches: BTreeMap::new(),
+            held_bytes: 0,
+            occupied: BTreeSet::new(),
+            oversized: BTreeMap::new(),
+            last_written: None,
+            largest_object_bytes: 0,
+            foreign_version: None,
+        }
+    }
+
+    pub fn bucket(&self) -> &Bucket {
+        &self.slots.bucket
+    }
+
+    pub fn next(&self) -> BatchNo {
+        self.next
+    }
+
+    pub fn end(&self) -> BatchNo {
+        self.end
+    }
+
+    pub fn last_written(&self) -> Option<BatchNo> {
+        self.last_written
+    }
+
+    pub fn is_occupied(&self, slot: BatchNo) -> bool {
+        self.occupied.contains(&slot)
+    }
+
+    /// Fails if the log is not damaged but merely not for this release to judge.
+    pub fn check_format(&self) -> Result<(), DecodeError> {
+        self.foreign_version.map_or(Ok(()), |version| Err(DecodeError::Version(version)))
+    }
+
+    /// The most decoded entries, in bytes, that the caller may hold. Half of the reservation is for
+    /// reading, a quarter for these, and a quarter for the checkpoint that is made of them.
+    pub fn entry_allowance(&self) -> usize {
+        self.memory.bytes() / 4
+    }
+
+    fn read_allowance(&self) -> u64 {
+        self.memory.bytes() as u64 / 2
+    }
+
+    fn room(&self) -> u64 {
+        self.read_allowance().saturating_sub(self.held_bytes)
+    }
+
+    /// How many slots can be read at once, so that objects like those seen so far fit a first read.
+    pub fn slots_with_room(&self) -> u64 {
+        (self.room() / 2).checked_div(self.largest_object_bytes).unwrap_or(u64::MAX)
+    }
+
+    /// Whether the next batch is in memory.
+    pub fn has_batch(&self) -> bool {
+        matches!(self.batches.get(&self.next), Some(Batch::Held(..)))
+    }
+
+    /// Whether [`fetch_known`](Self::fetch_known) has anything to fetch.
+    pub fn has_known_objects(&self) -> bool {
+        !self.oversized.is_empty()
+            || matches!(self.batches.get(&self.next), Some(Batch::Evicted(_)))
+    }
+
+    /// Hands out the next batch, if it is in memory and sound.
+    pub fn take_batch(&mut self) -> Option<Vec<Entry>> {
+        let batch = self.batches.get_mut(&self.next)?;
+        let Batch::Held(_, frame) = batch else { return None };
+        let entries = decode_batch(frame);
+        self.held_bytes -= frame.len() as u64;
+        *batch = Batch::Damaged;
+        entries.ok().inspect(|_| self.skip_batch())
+    }
+
+    /// Moves past the next batch, which is not in memory.
+    pub fn skip_batch(&mut self) {
+        self.batches.remove(&self.next);
+        self.occupied.remove(&self.next);
+        self.oversized.remove(&self.next);
+        self.next = self.next + 1;
+    }
+
+    /// Frees at least half of the memory for reading, unless the caller should do that by taking
+    /// batches. Returns whether it is free.
+    pub fn make_room(&mut self) -> bool {
+        self.memory.grow();
+        if self.held_bytes <= self.read_allowance() / 2 {
+            return true;
+        } else if self.has_batch() {
+            return false;
+        }
+        for batch in self.batches.values_mut() {
+            if let Batch::Held(source, _) = batch {
+                *batch = Batch::Evicted(*source);
+            }
+        }
+        self.held_bytes = 0;
+        true
+    }
+
+    /// Visits all of these slots at once. Returns whether there were any.
+    pub async fn visit(&mut self, visits: Vec<(BatchNo, Visit)>) -> bool {
+        let Some(share) = self.room().checked_div(visits.len() as u64) else { return false };
+        let limit = share.clamp(PREAMBLE_BYTES as u64, LARGEST_FIRST_READ);
+        let slots = &self.slots.clone();
+        let visit = |(slot, visit)| async move {
+            match visit {
+                Visit::Read => slots.read(slot, limit).await,
+                Visit::Fence => Some(slots.fence(slot, limit).await),
+            }
+        };
+        self.absorb_all(visits.into_iter().map(visit).collect()).await;
+        true
+    }
+
+    /// Fetches objects whose lengths are known, in order, as many as there is room for and at least
+    /// one. Returns whether there were any.
+    pub async fn fetch_known(&mut self) -> bool {
+        let mut room = self.room();
+        let mut sources = BTreeSet::new();
+        let mut admit = |source: Source| {
+            let fits = sources.is_empty() || source.bytes <= room;
+            let is_admitted = fits && sources.len() < PARALLEL_READS as usize;
+            if is_admitted && sources.insert(source) {
+                room = room.saturating_sub(source.bytes);
+            }
+            is_admitted
+        };
+        for number in (self.next.0..).map(BatchNo) {
+            match self.batches.get(&number) {
+                // It stays so only if its object can no longer be read.
+                Some(&Batch::Evicted(source)) if admit(source) => {
+                    self.batches.insert(number, Batch::Damaged);
+                }
+                _ => break,
+            }
+        }
+        while let Some(first) = self.oversized.first_entry()
+            && admit(Source { slot: *first.key(), bytes: *first.get() })
+        {
+            first.remove();
+        }
+
+        let slots = &self.slots.clone();
+        let reads = sources.iter().map(|source| slots.read_whole(*source));
+        self.absorb_all(reads.collect()).await;
+        !sources.is_empty()
+    }
+
+    async fn absorb_all(
+        &mut self,
+        mut reads: FuturesUnordered<impl Future<Output = Option<Found>>>,
+    ) {
+        while let Some(read) = reads.next().await {
+            if let Some((source, contents)) = read {
+                self.absorb(source, contents);
+            }
+        }
+        while self.batches.contains_key(&self.end) {
+            self.end = self.end + 1;
+        }
+    }
+
+    fn absorb(&mut self, source: Source, contents: Option<Contents>) {
+        self.occupied.insert(source.slot);
+        self.largest_object_bytes = self.largest_object_bytes.max(source.bytes);
+        if source.bytes > 0 {
+            self.last_written = self.last_written.max(Some(source.slot));
+        }
+        match contents {
+            None => drop(self.oversized.insert(source.slot, source.bytes)),
+            Some(Contents::Fence | Contents::Torn) => {}
+            Some(Contents::Unreadable) => self.end = self.end.max(source.slot + 1),
+            Some(Contents::Foreign(version)) => self.foreign_version = Some(version),
+            Some(Contents::Batches { durable, batches }) => {
+                self.end = self.end.max(durable);
+                for (number, frame) in batches.into_iter().filter(|(n, _)| *n >= self.next) {
+                    let batch = self.batches.entry(number).or_insert(Batch::Damaged);
+                    if let (Batch::Damaged | Batch::Evicted(_), Some(frame)) = (&batch, frame) {
+                        self.held_bytes += frame.len() as u64;
+                        // A slice would keep the whole object in memory, with all that it carries.
+                        *batch = Batch::Held(source, Bytes::copy_from_slice(&frame));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The requests for a log's slots.
+#[derive(Clone)]
+struct Slots {
+    bucket: Bucket,
+    log: Log,
+}
+
+impl Slots {
+    /// Reads at most `limit` bytes. `None` if the slot is free.
+    async fn read(&self, slot: BatchNo, limit: u64) -> Option<Found> {
+        let key = &self.log.slot(slot);
+        self.until_sound(|| async move {
+            let front = self.bucket.get_front(key, limit).await?;
+            let is_cut_short = |length: &u64| front.len() as u64 == limit && *length > limit;
+            Some(match declared_length(&front).filter(is_cut_short) {
+                Some(bytes) => (Source { slot, bytes }, None),
+                None => self.parse(slot, &front),
+            })
+        })
+        .await
+    }
+
+    async fn read_whole(&self, Source { slot, bytes }: Source) -> Option<Found> {
+        let key = &self.log.slot(slot);
+        let read = || async move { Some(self.parse(slot, &self.bucket.get(key, bytes).await?)) };
+        self.until_sound(read).await
+    }
+
+    fn parse(&self, slot: BatchNo, object: &Bytes) -> Found {
+        let source = Source { slot, bytes: object.len() as u64 };
+        (source, Some(Contents::parse(self.log.node, slot, object)))
+    }
+
+    /// Repeats a read that shows damage, in case that happened on the way.
+    async fn until_sound<F: Future<Output = Option<Found>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Option<Found> {
+        for _ in 1..READS_BEFORE_DAMAGE {
+            match read().await? {
+                (_, Some(contents)) if contents.is_damaged() => {
+                    self.bucket.host().note(Event::ChecksumFailed);
+                }
+                found => return Some(found),
+            }
+        }
+        read().await
+    }
+
+    /// Each fence is sent twice, because a failover waits for the slowest of a whole window of them.
+    async fn fence(&self, slot: BatchNo, limit: u64) -> Found {
+        let limit = (limit / 2).max(PREAMBLE_BYTES as u64);
+        let twins = (self.fence_once(slot, limit), self.fence_once(slot, limit));
+        select(pin!(twins.0), pin!(twins.1)).await.factor_first().0
+    }
+
+    async fn fence_once(&self, slot: BatchNo, limit: u64) -> Found {
+        let host = self.bucket.host();
+        let mut backoff = Backoff::new(host, "a fence");
+        while !self.bucket.put(&self.log.slot(slot), &[], Put::IfAbsent).await {
+            match self.read(slot, limit).await {
+                Some((_, Some(Contents::Fence))) => break,
+                Some(found) => {
+                    host.note(Event::FenceLost);
+                    return found;
+                }
+                None => backoff.wait("the slot is taken, but does not read back").await,
+            }
+        }
+        (Source { slot, bytes: 0 }, Some(Contents::Fence))
+    }
+}
