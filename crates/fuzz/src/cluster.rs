@@ -37,8 +37,9 @@ pub fn run(input: &[u8]) -> Option<()> {
 
 fn plan(map: &mut ClusterMap, survey: &Survey) {
     let (node, long) = (map.steward().unwrap_or_default(), Duration::from_secs(60));
+    let refused = [node + 1].into();
     let observer =
-        Observer { node, in_contact: long, store_well: long, refused: [node + 1].into() };
+        Observer { node, in_contact: long, store_well: long, refused, ..Observer::default() };
     suspicion::suspects(map, survey, &observer);
 
     let fit = suspicion::fit_nodes(map, survey);

@@ -38,6 +38,8 @@ events! {
     FenceLost,
     /// The durable prefix moved while a sealer was fencing.
     FencedAgain,
+    /// A peer was silent on its link or in the database, and so was asked whether it is alive.
+    PeerProbed,
     SealedDead,
     SealedSilent,
     SealedStalled,

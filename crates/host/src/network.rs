@@ -1,10 +1,15 @@
 //! Byte streams between nodes.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
 use async_trait::async_trait;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::OnceCell;
+
+use crate::real::is_on_vital_lane;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -12,6 +17,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 pub type Connection = Box<dyn Duplex>;
 
+/// Both calls may be made on the vital lane or the live one, and a connection may then be handed
+/// from the first to the second.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
     /// Fails with [`io::ErrorKind::ConnectionRefused`] if the machine is up and nobody listens.
@@ -19,20 +26,78 @@ pub trait Network: Send + Sync + 'static {
     async fn accept(&self) -> io::Result<Connection>;
 }
 
-pub struct Tcp(pub TcpListener);
+pub struct Tcp {
+    socket: std::net::TcpListener,
+    /// Registered with the runtime that first accepts, so that no busier one has to wake it.
+    listener: OnceCell<TcpListener>,
+}
+
+impl Tcp {
+    pub fn new(listener: TcpListener) -> io::Result<Self> {
+        Ok(Self { socket: listener.into_std()?, listener: OnceCell::new() })
+    }
+}
 
 #[async_trait]
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        undelayed(TcpStream::connect(address).await?)
+        Socket::open(TcpStream::connect(address).await?)
     }
 
     async fn accept(&self) -> io::Result<Connection> {
-        undelayed(self.0.accept().await?.0)
+        let register = async || TcpListener::from_std(self.socket.try_clone()?);
+        Socket::open(self.listener.get_or_try_init(register).await?.accept().await?.0)
     }
 }
 
-fn undelayed(stream: TcpStream) -> io::Result<Connection> {
-    stream.set_nodelay(true)?;
-    Ok(Box::new(stream))
+/// A TCP stream that moves to the runtime of whoever uses it once it has left the vital lane.
+/// Otherwise the vital lane's one thread would handle the readiness events of all peer traffic.
+struct Socket {
+    /// `None` if the move failed.
+    stream: Option<TcpStream>,
+    is_vital: bool,
+}
+
+impl Socket {
+    fn open(stream: TcpStream) -> io::Result<Connection> {
+        stream.set_nodelay(true)?;
+        Ok(Box::new(Self { stream: Some(stream), is_vital: is_on_vital_lane() }))
+    }
+
+    fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if self.is_vital && !is_on_vital_lane() {
+            self.is_vital = false;
+            let moved = self.stream.take().map(|stream| TcpStream::from_std(stream.into_std()?));
+            self.stream = moved.transpose()?;
+        }
+        self.stream.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.stream()?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.stream()?.poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.stream()?.poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.stream()?.poll_shutdown(context)
+    }
 }

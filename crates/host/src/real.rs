@@ -15,6 +15,10 @@ thread_local! {
     static IS_VITAL: Cell<bool> = const { Cell::new(false) };
 }
 
+pub(crate) fn is_on_vital_lane() -> bool {
+    IS_VITAL.get()
+}
+
 pub struct RealMachine {
     started: tokio::time::Instant,
     /// Set if the time of day follows the runtime's clock, from this start.

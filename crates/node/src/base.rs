@@ -17,6 +17,7 @@ use crate::Config;
 use crate::brake::{Brake, Fatal};
 use crate::catalog::Catalog;
 use crate::follower::Follower;
+use crate::pulse::Pulse;
 use crate::relay::Reviews;
 
 /// Everything outside the node.
@@ -66,6 +67,7 @@ pub(crate) struct Base {
     pub identity: Identity,
     pub brake: Brake,
     pub reviews: Reviews,
+    pub pulse: Pulse,
 }
 
 impl Base {
@@ -89,6 +91,7 @@ impl Base {
         let reviews = Reviews::default();
         Ok(Arc::new(Self {
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
+            pulse: Pulse::new(host.clone()),
             config,
             host,
             bucket,

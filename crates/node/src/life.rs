@@ -13,7 +13,6 @@ use crate::base::Base;
 use crate::brake::Fatal;
 use crate::owner::Owner;
 use crate::peer;
-use crate::pulse::Pulse;
 use crate::relay::Relay;
 use crate::watch::{Watch, recover};
 
@@ -28,7 +27,6 @@ pub(crate) struct Life {
     network: Arc<dyn Network>,
     pub state: watch::Sender<State>,
     pub leave: Notify,
-    pub pulse: Pulse,
 }
 
 #[derive(Default)]
@@ -41,10 +39,9 @@ pub(crate) struct State {
 
 impl Life {
     pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Arc<Self> {
-        let (relay, pulse) =
-            (Relay::new(base.clone(), network.clone()), Pulse::new(base.host.clone()));
+        let relay = Relay::new(base.clone(), network.clone());
         let (state, leave) = Default::default();
-        Arc::new(Self { base, relay, network, state, leave, pulse })
+        Arc::new(Self { base, relay, network, state, leave })
     }
 
     pub fn owner(&self) -> Option<Arc<Owner>> {
@@ -64,8 +61,11 @@ impl Life {
         let _follower = self.base.host.spawn(Lane::Live, async move { base.follower.run().await });
         let _relay = self.base.host.spawn(Lane::Live, async move { relay.run().await });
         let _reviews = self.base.host.spawn(Lane::Live, self.relay.clone().review_anchors());
-        let this = self.clone();
-        let _pulse = self.base.host.spawn(Lane::Vital, async move { this.pulse.run().await });
+        let (vital, live) = (self.base.clone(), self.base.clone());
+        let _pulse = [
+            self.base.host.spawn(Lane::Vital, async move { vital.pulse.vital.run().await }),
+            self.base.host.spawn(Lane::Live, async move { live.pulse.live.run().await }),
+        ];
         let life = async {
             tokio::select! {
                 biased;
@@ -125,7 +125,7 @@ impl Life {
 
         let (network, listener) = (self.network.clone(), owner.clone());
         let _peers =
-            base.host.spawn(Lane::Live, async move { peer::listen(&*network, &listener).await });
+            base.host.spawn(Lane::Vital, async move { peer::listen(&*network, &listener).await });
         let mark = owner.save_mark().await;
         // The second look is for another cluster that has started in this bucket at the same time.
         let (conditional, ()) =

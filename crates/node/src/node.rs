@@ -124,7 +124,7 @@ impl Node {
     /// Whether a load balancer should send requests here.
     pub fn is_ready(&self) -> bool {
         let state = self.life.state.borrow();
-        state.epoch.is_some() && !state.draining && self.life.pulse.is_steady()
+        state.epoch.is_some() && !state.draining && self.life.base.pulse.is_steady()
     }
 
     /// Whether every node is well and no shard is waiting to be placed, moved or split.

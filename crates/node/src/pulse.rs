@@ -1,5 +1,5 @@
-//! Noticing that this process has been paused. It then has a pile of old requests to get through,
-//! and has most likely been sealed, so it is not ready however well it feels.
+//! A node's watch on its own threads: whether the process has been paused, and whether the threads
+//! that serve requests are busy or have hung. A timer on each lane measures how late that lane runs.
 
 use std::time::Duration;
 
@@ -7,30 +7,59 @@ use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 
 const TICK: Duration = Duration::from_millis(500);
+/// A gap between the vital lane's ticks that shows that the whole process was paused.
 const PAUSE: Duration = Duration::from_millis(1500);
+/// A delay of the live lane's tick that shows that the node is busy.
+const BUSY: Duration = Duration::from_millis(200);
+/// One that shows that it has hung. However busy a node is, its tasks take turns far more often.
+const HUNG: Duration = Duration::from_secs(4);
 
 pub(crate) struct Pulse {
     host: Host,
-    /// The last tick, and whether it came on time.
-    last: Mutex<(Instant, bool)>,
+    pub vital: Ticker,
+    pub live: Ticker,
+}
+
+/// A timer on one lane.
+pub(crate) struct Ticker {
+    host: Host,
+    /// The last tick, and the time between that and the one before.
+    last: Mutex<(Instant, Duration)>,
 }
 
 impl Pulse {
     pub fn new(host: Host) -> Self {
-        Self { last: Mutex::new((host.now(), true)), host }
+        let ticker = || Ticker { host: host.clone(), last: Mutex::new((host.now(), TICK)) };
+        Self { vital: ticker(), live: ticker(), host }
     }
 
-    /// False from the first instant after a pause, and for a tick from then.
+    /// False from the first instant after a pause, and for a tick from then. The node then has a pile
+    /// of old requests, and has most likely been sealed, so it is not ready however well it feels.
     pub fn is_steady(&self) -> bool {
-        let (tick, on_time) = *self.last.lock();
-        on_time && self.host.now() - tick < PAUSE
+        self.vital.gap() < PAUSE
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.live.gap() >= TICK + BUSY
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.host.now() - self.live.last.lock().0 >= TICK + HUNG
+    }
+}
+
+impl Ticker {
+    /// The time between the last two ticks, or since the last one if that is longer.
+    fn gap(&self) -> Duration {
+        let (tick, gap) = *self.last.lock();
+        gap.max(self.host.now() - tick)
     }
 
     pub async fn run(&self) {
         loop {
             self.host.sleep(TICK).await;
             let (now, mut last) = (self.host.now(), self.last.lock());
-            *last = (now, now - last.0 < PAUSE);
+            *last = (now, now - last.0);
         }
     }
 }
@@ -46,7 +75,7 @@ mod tests {
     async fn a_pause_shows_before_anything_has_run_and_passes_by_itself() {
         let host = Host::new(RealMachine::on_current_runtime());
         let pulse = Pulse::new(host.clone());
-        let mut running = pulse.run().boxed();
+        let mut running = pulse.vital.run().boxed();
         host.timeout(PAUSE * 2, &mut running).await;
         assert!(pulse.is_steady());
         host.sleep(PAUSE).await;

@@ -15,8 +15,11 @@ pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
 pub const MARKS: &str = "marks/";
 
-/// An empty object that is written to see whether the store works.
-pub(crate) const PROBE: &str = "probe";
+/// An empty object that is written to see whether the store works. There are many, to be drawn at
+/// random, since some stores take only one write a second for a key.
+pub(crate) fn probe(random: u64) -> String {
+    format!("probes/{}", random % 1024)
+}
 
 /// Sorts after every key.
 pub(crate) const END: &str = "~";

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::suspicion::{LOG_STUCK, STALL};
 use crate::codec::Versioned;
 use crate::{BatchNo, NameHash, NodeEpoch};
 
@@ -16,15 +17,24 @@ pub struct Report {
     pub unreachable: Vec<NodeEpoch>,
     /// Those that are well on their way to that.
     pub doubted: Vec<NodeEpoch>,
-    /// For how long the node has wanted something of the store and not got it.
+    /// For how long the store has answered none of the node's requests, its probes included.
     pub stalled: Duration,
+    /// For how long its oldest batch has been waiting to become durable.
+    pub log_lag: Duration,
     /// Its durable prefix, which tells a sealer about where the log ends.
     pub durable: BatchNo,
     pub loads: Vec<ShardLoad>,
 }
 
+impl Report {
+    /// Whether the node is on its way to being suspected for its trouble with the store.
+    pub fn may_be_stalled(&self) -> bool {
+        self.stalled > STALL / 3 || self.log_lag > LOG_STUCK - STALL * 2
+    }
+}
+
 impl Versioned for Report {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,13 +1,25 @@
-//! When to seal a node. A wrong suspicion costs time and never data, so these are only policy.
+//! The failure detector: when to seal a node. A wrong suspicion costs time and never data, so this
+//! is only policy.
+//!
+//! A seal makes work for the survivors, so it must be likely to help. Being busy is never a cause:
+//! all evidence is gathered on threads that client load cannot delay. A node that is gone is sealed
+//! at once, however many are. One that is alive but impaired must stay so for longer when others
+//! are in trouble too, and such seals are limited in rate across the cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{ClusterMap, Report, Survey};
+use super::{ClusterMap, Heartbeat, Report, Survey};
 use crate::NodeEpoch;
 
 /// A node is stalled once the store has given it nothing for this long.
 pub const STALL: Duration = Duration::from_millis(1200);
+/// Or once its log has not moved for this long, although the store answers it and takes the others'.
+pub const LOG_STUCK: Duration = Duration::from_secs(6);
+/// How long a node must have been impaired, when the trouble is widespread.
+const WIDESPREAD_PATIENCE: Duration = Duration::from_millis(4800);
+/// A living node is sealed only while under a third of the cluster has been, within this time.
+pub const SEAL_WINDOW: Duration = Duration::from_secs(5);
 
 /// How often a node beats: ten times a second, until the whole cluster would pass 2,000.
 pub fn beat_interval(map: &ClusterMap) -> Duration {
@@ -37,6 +49,10 @@ pub struct Observer {
     pub store_well: Duration,
     /// Peers at whose address nobody listens, or somebody else does.
     pub refused: BTreeSet<NodeEpoch>,
+    /// Nodes whose heartbeats are late, but that have not failed a probe.
+    pub maybe_alive: BTreeSet<NodeEpoch>,
+    /// How many nodes anybody has sealed within the [`SEAL_WINDOW`].
+    pub recent_seals: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,36 +67,99 @@ pub enum Cause {
     Isolated,
 }
 
+/// The live nodes that have missed several heartbeats, for an observer that is so long `in_contact`.
+pub fn late_nodes(map: &ClusterMap, survey: &Survey, in_contact: Duration) -> Vec<NodeEpoch> {
+    let limit = beat_interval(map) * 5;
+    let late = survey.iter().filter(|(_, heartbeat)| heartbeat.age.min(in_contact) > limit);
+    late.map(|(&node, _)| node).filter(|&node| map.is_live(node)).collect()
+}
+
+/// The nodes to seal now.
 pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(NodeEpoch, Cause)> {
-    let beat = beat_interval(map);
-    let isolated = most_isolated(map, survey);
-    // When many are stalled, the store is likely short. Recovering them would add to its load, and
-    // their heirs would stall too.
-    let is_stalled = |node| survey.get(&node).is_some_and(|h| h.report.stalled > STALL / 3);
-    let troubled = map.members.iter().filter(|&(&node, m)| m.sealed || is_stalled(node)).count();
-    let is_widespread = troubled > (map.members.len() / 2).min(2);
-    let patience = if is_widespread { STALL * 4 } else { Duration::ZERO };
-    let dead_after = dead_after_refusals(map, observer.refused.len());
-    let cause = |node| {
-        let heartbeat = survey.get(&node)?;
-        let silence = heartbeat.age.min(observer.in_contact);
-        // After a long outage of the store, each node has a pile of requests to get through first.
-        let grace = (heartbeat.report.stalled / 4).clamp(STALL / 2, STALL * 2) + beat;
-        if node == observer.node {
-            (isolated == Some(node)).then_some(Cause::Isolated)
-        } else if observer.refused.contains(&node) && silence > dead_after {
-            Some(Cause::Dead)
-        } else if silence > beat * 3 + Duration::from_millis(1500) {
-            Some(Cause::Silent)
-        } else if heartbeat.report.stalled > STALL.max(patience)
-            && observer.store_well > grace.max(patience)
+    let evidence = Evidence::new(map, survey, observer);
+    let nodes = || map.live().filter_map(|(node, _)| Some((node, survey.get(&node)?)));
+    let gone = nodes().filter_map(|(node, beat)| Some((node, evidence.of_death(node, beat)?)));
+    let mut suspects: BTreeMap<_, _> = gone.collect();
+
+    let allowed = (map.members.len() / 3).max(2);
+    let allowed = allowed.saturating_sub(observer.recent_seals + suspects.len());
+    let living = nodes().filter(|(node, _)| !suspects.contains_key(node));
+    let impaired = living.filter_map(|(node, beat)| Some((node, evidence.of_a_cut(node, beat)?)));
+    suspects.extend(impaired.take(allowed).collect::<Vec<_>>());
+    suspects.into_iter().collect()
+}
+
+/// What one survey says of the whole cluster.
+struct Evidence<'a> {
+    map: &'a ClusterMap,
+    survey: &'a Survey,
+    observer: &'a Observer,
+    isolated: Option<NodeEpoch>,
+    /// Several nodes are in trouble, so the store or the database is the likelier cause. Recovering
+    /// those nodes would add to its load, and their new owners would fare no better.
+    is_widespread: bool,
+}
+
+impl<'a> Evidence<'a> {
+    fn new(map: &'a ClusterMap, survey: &'a Survey, observer: &'a Observer) -> Self {
+        let is_troubled = |node| {
+            observer.maybe_alive.contains(node)
+                || survey.get(node).is_some_and(|beat| beat.report.may_be_stalled())
+        };
+        let troubled = map.members.iter().filter(|(node, m)| m.sealed || is_troubled(node));
+        let is_widespread = troubled.count() > (map.members.len() / 2).min(2);
+        Self { map, survey, observer, isolated: most_isolated(map, survey), is_widespread }
+    }
+
+    fn silence(&self, heartbeat: &Heartbeat) -> Duration {
+        heartbeat.age.min(self.observer.in_contact)
+    }
+
+    /// A heartbeat that is lost takes a second to time out, and its successor must have a chance.
+    fn silent_after(&self) -> Duration {
+        beat_interval(self.map) * 3 + Duration::from_millis(1500)
+    }
+
+    /// Why the node is held to be gone: dead, paused or cut off from everything.
+    fn of_death(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<Cause> {
+        let (Observer { refused, maybe_alive, .. }, silence) =
+            (self.observer, self.silence(heartbeat));
+        if node == self.observer.node {
+            None
+        } else if refused.contains(&node) && silence > dead_after_refusals(self.map, refused.len())
         {
-            map.shards_of(node).next().map(|_| Cause::Stalled)
+            Some(Cause::Dead)
         } else {
-            (isolated == Some(node)).then_some(Cause::Isolated)
+            (silence > self.silent_after() && !maybe_alive.contains(&node)).then_some(Cause::Silent)
         }
-    };
-    map.live().filter_map(|(node, _)| Some((node, cause(node)?))).collect()
+    }
+
+    /// Why a node that may be alive is held to be cut off from something that it needs.
+    fn of_a_cut(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<Cause> {
+        let patience = if self.is_widespread { WIDESPREAD_PATIENCE } else { Duration::ZERO };
+        let is_other = node != self.observer.node;
+        if is_other && self.silence(heartbeat) > self.silent_after().max(patience) {
+            Some(Cause::Silent)
+        } else if is_other && self.is_cut_from_store(node, &heartbeat.report, patience) {
+            self.map.shards_of(node).next().map(|_| Cause::Stalled)
+        } else {
+            (self.isolated == Some(node)).then_some(Cause::Isolated)
+        }
+    }
+
+    fn is_cut_from_store(&self, node: NodeEpoch, report: &Report, patience: Duration) -> bool {
+        // After a long outage of the store, each node has a pile of requests to get through first.
+        let outage = report.stalled.max(report.log_lag);
+        let grace = (outage / 4).clamp(STALL / 2, STALL * 2) + beat_interval(self.map);
+        // A store that is short of bandwidth holds up every log, and a seal would not help that.
+        let others_are_prompt = || {
+            let mut others = self.survey.iter().filter(|&(&other, _)| other != node);
+            others.all(|(_, heartbeat)| heartbeat.report.log_lag < STALL)
+        };
+        self.observer.store_well > grace.max(patience)
+            && (report.stalled > STALL.max(patience)
+                || report.log_lag > LOG_STUCK && others_are_prompt())
+    }
 }
 
 /// Whether `node` can be given shards: it beats, reaches the store, and is in no broken pair.

@@ -194,3 +194,43 @@ fn the_first_peer_to_report_an_older_node_that_is_cut_off_is_not_blamed_for_it()
     scene.cannot_reach(4, 1);
     assert_eq!((scene.suspects(), scene.unfit()), (vec![(1, Cause::Isolated)], vec![1]));
 }
+
+#[test]
+fn nodes_that_are_gone_are_all_sealed_at_once_whatever_else_is_going_on() {
+    let mut scene = Scene::of(&[1; 12]);
+    scene.observer.recent_seals = 12;
+    (2..=12).for_each(|node| scene.node(node).age = Duration::from_secs(2));
+    assert_eq!(scene.suspects().len(), 11);
+}
+
+#[test]
+fn a_database_that_is_slow_for_many_living_nodes_gets_none_of_them_sealed() {
+    let mut scene = Scene::of(&[1; 12]);
+    for node in 2..=6 {
+        scene.node(node).age = Duration::from_secs(3);
+        scene.observer.maybe_alive.insert(NodeEpoch(node));
+        let expected = if node <= 3 { node as usize - 1 } else { 0 };
+        assert_eq!(scene.suspects().len(), expected);
+    }
+}
+
+#[test]
+fn living_nodes_are_sealed_no_faster_than_a_third_of_the_cluster_at_a_time() {
+    let mut scene = Scene::of(&[1; 12]);
+    scene.observer.store_well = LONG;
+    (2..=12).for_each(|node| scene.node(node).report.stalled = LONG);
+    for (recent_seals, allowed) in [(0, 4), (3, 1), (4, 0)] {
+        scene.observer.recent_seals = recent_seals;
+        assert_eq!(scene.suspects().len(), allowed);
+    }
+}
+
+#[test]
+fn a_stuck_log_is_a_cause_only_while_the_others_move() {
+    let mut scene = Scene::of(&[1; 4]);
+    scene.observer.store_well = LONG;
+    scene.node(2).report.log_lag = LONG;
+    assert_eq!(scene.suspects(), [(2, Cause::Stalled)]);
+    scene.node(3).report.log_lag = Duration::from_secs(2);
+    assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![]));
+}

@@ -111,11 +111,11 @@ impl Locks<'_> {
         advertised: &str,
     ) -> anyhow::Result<Arc<dyn Network>> {
         let Some(certificate) = self.certificate(Side::Peers) else {
-            return Ok(Arc::new(Tcp(listener)));
+            return Ok(Arc::new(Tcp::new(listener)?));
         };
         let roots = peers::roots(self.flags.peer_ca.as_deref()).context("cannot use --peer-ca")?;
         let name = self.flags.peer_name.clone();
-        Ok(Arc::new(peers::Tls::new(Tcp(listener), certificate, roots, name, advertised)?))
+        Ok(Arc::new(peers::Tls::new(Tcp::new(listener)?, certificate, roots, name, advertised)?))
     }
 
     fn certificate(&self, side: Side) -> Option<&Arc<Certificate>> {

@@ -1,4 +1,5 @@
-//! One link to an owner: made, watched with pings, and made again when lost.
+//! One link to an owner: made, watched with pings, and made again when lost. A link that falls
+//! silent accuses nobody by itself: it starts a [probe](super::probe).
 
 use std::io;
 use std::sync::Arc;
@@ -8,13 +9,16 @@ use std::time::Duration;
 use freshet_core::NodeEpoch;
 use freshet_host::{Connection, Event};
 
+use super::handshake::Purpose;
 use super::link::{Link, Remote};
+use super::pipe;
+use super::probe::{Finding, TICK};
 use super::wire::{Request, Response};
-use super::{handshake, pipe};
 use crate::relay::Relay;
 
-pub(super) const TICK: Duration = Duration::from_millis(200);
-/// In ticks: when a silent peer is reported, when its link is given up, and when an unused one is.
+/// In ticks: when a silent peer is probed, when it is reported, when its link is given up, and when
+/// an unused one is.
+pub(super) const PROBED: u32 = 2;
 pub(super) const UNREACHABLE: u32 = 6;
 const BROKEN: u32 = 15;
 const UNUSED: u32 = 450;
@@ -33,12 +37,12 @@ impl Relay {
             let counting = async {
                 for _ in 0..UNREACHABLE {
                     host.sleep(TICK).await;
-                    silent.fetch_add(1, Relaxed);
+                    self.count_silence(node, &silent);
                 }
             };
             let connected = tokio::select! {
                 biased;
-                connected = self.connect(node) => connected,
+                connected = self.links.dialer.connect(node, Purpose::Link) => connected,
                 () = counting => continue,
             };
             let refused = match connected {
@@ -54,20 +58,21 @@ impl Relay {
             };
             self.update_peer(node, None, refused);
             paced.await;
-            if silent.fetch_add(1, Relaxed) >= 2 {
+            if refused {
+                silent.fetch_add(1, Relaxed);
+            } else {
+                self.count_silence(node, &silent);
+            }
+            if silent.load(Relaxed) > 2 {
                 host.sleep(TICK * 3 / 4).await;
             }
         }
     }
 
-    async fn connect(&self, node: NodeEpoch) -> io::Result<Option<Connection>> {
-        let address =
-            self.base.follower.peek(|map| Some(map.members.get(&node)?.peer_address.clone()));
-        let Some(address) = address else { return Ok(None) };
-        let mut connection = self.links.network.connect(&address).await?;
-        let own = (self.links.own_epoch(), self.links.process);
-        let found = handshake::greet(&self.base, &mut connection, own, node).await?;
-        Ok(found.then_some(connection))
+    /// Adds a tick to the peer's silence, and has it probed if that is long enough.
+    fn count_silence(&self, node: NodeEpoch, silent: &AtomicU32) -> Finding {
+        let ticks = silent.fetch_add(1, Relaxed) + 1;
+        if ticks >= PROBED { self.links.prober.probe(node) } else { Finding::default() }
     }
 
     /// Ends well only if the link has fallen out of use.
@@ -81,6 +86,7 @@ impl Relay {
         let link = Link::remote(node, remote.clone());
         let (from, to) = tokio::io::split(connection);
         let heard = || {
+            remote.since_bytes.store(0, Relaxed);
             if remote.since_pong.load(Relaxed) <= PONG_OVERDUE {
                 remote.unanswered.store(0, Relaxed);
                 silent.store(0, Relaxed);
@@ -131,11 +137,15 @@ impl Relay {
         loop {
             let mut pause = TICK;
             if unused % self.ticks_between_pings() == 0 || remote.unanswered.load(Relaxed) > 0 {
-                silent.fetch_add(1, Relaxed);
+                let probe = self.count_silence(node, silent);
                 remote.since_pong.fetch_add(1, Relaxed);
+                // Giving up a link resends its calls and restarts its readers, which is the last
+                // thing that a busy peer needs.
+                let is_flowing = remote.since_bytes.fetch_add(1, Relaxed) < BROKEN;
+                let is_only_slow = probe.silent < UNREACHABLE && (probe.is_busy || is_flowing);
                 match remote.unanswered.fetch_add(1, Relaxed) {
                     0 => remote.outbox.send(&Request::Ping),
-                    BROKEN.. => return Err(io::ErrorKind::TimedOut.into()),
+                    BROKEN.. if !is_only_slow => return Err(io::ErrorKind::TimedOut.into()),
                     _ => {}
                 }
             } else {

@@ -1,59 +1,96 @@
 //! How two nodes prove to each other that they know the cluster's secret, without sending it.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::NodeEpoch;
-use freshet_host::Connection;
+use freshet_host::{Connection, Network};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::base::Base;
 
-const MAGIC_AND_VERSION: u64 = u64::from_be_bytes(*b"freshet1");
+/// What a connection is for.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Link,
+    Probe,
+}
+
+impl Purpose {
+    /// The first word of a connection. Its last byte is the version of the peer protocol.
+    const fn magic(self) -> u64 {
+        u64::from_be_bytes(match self {
+            Self::Link => *b"freshet2",
+            Self::Probe => *b"fprobe_2",
+        })
+    }
+}
 
 /// The magic, the dialer's epoch, the epoch that it wants, its process, and two random numbers.
 type Hello = [u64; 6];
 /// The listener's epoch, and two random numbers.
 type Welcome = [u64; 3];
 
-/// Whether `wanted` is at the other end. If not, it is no longer at this address.
-pub(super) async fn greet(
-    base: &Base,
-    connection: &mut Connection,
-    (own, process): (NodeEpoch, u64),
-    wanted: NodeEpoch,
-) -> io::Result<bool> {
-    let hello =
-        [MAGIC_AND_VERSION, own.0, wanted.0, process, base.host.random(), base.host.random()];
-    connection.write_all(&words(&hello)).await?;
-    let welcome = read_words(connection).await?;
-    let genuine = check(connection, proof(base, b"listener", hello, welcome)).await?;
-    if !genuine || welcome[0] != wanted.0 {
-        return Ok(false);
-    }
-    connection.write_all(&proof(base, b"dialer", hello, welcome).finalize().into_bytes()).await?;
-    Ok(true)
+/// This process as the calling end of connections.
+pub(super) struct Dialer {
+    pub base: Arc<Base>,
+    network: Arc<dyn Network>,
+    /// Tells this process from others across its node epochs.
+    process: u64,
+    /// This node's latest epoch.
+    pub epoch: AtomicU64,
 }
 
-/// Returns the number that the dialer's process goes by.
+impl Dialer {
+    pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Self {
+        Self { process: base.host.random(), epoch: AtomicU64::new(0), base, network }
+    }
+
+    /// Connects to `node`. Returns `None` if it is no longer at its address, or in the map.
+    pub async fn connect(
+        &self,
+        node: NodeEpoch,
+        purpose: Purpose,
+    ) -> io::Result<Option<Connection>> {
+        let base = &self.base;
+        let address = base.follower.peek(|map| Some(map.members.get(&node)?.peer_address.clone()));
+        let Some(address) = address else { return Ok(None) };
+        let mut connection = self.network.connect(&address).await?;
+
+        let (own, random) = (self.epoch.load(Relaxed), || base.host.random());
+        let hello = [purpose.magic(), own, node.0, self.process, random(), random()];
+        connection.write_all(&words(&hello)).await?;
+        let welcome = read_words(&mut connection).await?;
+        let genuine = check(&mut connection, proof(base, b"listener", hello, welcome)).await?;
+        if !genuine || welcome[0] != node.0 {
+            return Ok(None);
+        }
+        let proof = proof(base, b"dialer", hello, welcome).finalize().into_bytes();
+        connection.write_all(&proof).await?;
+        Ok(Some(connection))
+    }
+}
+
+/// Returns what the dialer wants, and the number that its process goes by.
 pub(super) async fn welcome(
     base: &Base,
     connection: &mut Connection,
     own: NodeEpoch,
-) -> io::Result<u64> {
-    let hello @ [MAGIC_AND_VERSION, _, _, process, ..]: Hello = read_words(connection).await?
-    else {
-        return Err(io::Error::other(
-            "the caller does not speak this version of the peer protocol",
-        ));
-    };
+) -> io::Result<(Purpose, u64)> {
+    let hello @ [magic, _, wanted, process, ..]: Hello = read_words(connection).await?;
+    let purpose = [Purpose::Link, Purpose::Probe].into_iter().find(|it| it.magic() == magic);
+    let purpose = purpose.ok_or_else(|| {
+        io::Error::other("the caller does not speak this version of the peer protocol")
+    })?;
     let welcome = [own.0, base.host.random(), base.host.random()];
     let mut reply = words(&welcome);
     reply.extend(proof(base, b"listener", hello, welcome).finalize().into_bytes());
     connection.write_all(&reply).await?;
-    if check(connection, proof(base, b"dialer", hello, welcome)).await? && hello[2] == own.0 {
-        Ok(process)
+    if check(connection, proof(base, b"dialer", hello, welcome)).await? && wanted == own.0 {
+        Ok((purpose, process))
     } else {
         Err(io::Error::other("the caller does not know the cluster's secret"))
     }

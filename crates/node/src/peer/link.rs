@@ -31,6 +31,8 @@ pub(super) struct Remote {
     pub unanswered: AtomicU32,
     /// Ticks since a ping was last answered.
     pub since_pong: AtomicU32,
+    /// Ticks since any bytes arrived.
+    pub since_bytes: AtomicU32,
     /// A call has been sent since the last tick.
     pub used: AtomicBool,
 }

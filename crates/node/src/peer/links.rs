@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{ClusterMap, suspicion};
@@ -10,8 +10,11 @@ use freshet_host::{Lane, Network, Task};
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
 
-use super::dial::{TICK, UNREACHABLE};
+use super::dial::{PROBED, UNREACHABLE};
+use super::handshake::Dialer;
 use super::link::Link;
+use super::probe::{Prober, TICK};
+use crate::base::Base;
 use crate::owner::Owner;
 use crate::relay::Relay;
 
@@ -22,11 +25,8 @@ const WARDS: usize = 2;
 const RESPONSES_AT_ONCE: usize = 1024;
 
 pub(crate) struct Links {
-    pub(super) network: Arc<dyn Network>,
-    /// Tells this process from others across its node epochs.
-    pub(super) process: u64,
-    /// This node's latest epoch.
-    own: AtomicU64,
+    pub(super) dialer: Arc<Dialer>,
+    pub prober: Prober,
     peers: RwLock<BTreeMap<NodeEpoch, Peer>>,
 }
 
@@ -40,16 +40,17 @@ struct Peer {
 }
 
 impl Links {
-    pub fn new(network: Arc<dyn Network>, process: u64) -> Self {
-        Self { network, process, own: AtomicU64::new(0), peers: RwLock::default() }
+    pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Self {
+        let dialer = Arc::new(Dialer::new(base, network));
+        Self { prober: Prober::new(dialer.clone()), dialer, peers: RwLock::default() }
     }
 
     pub fn own_epoch(&self) -> NodeEpoch {
-        NodeEpoch(self.own.load(Relaxed))
+        NodeEpoch(self.dialer.epoch.load(Relaxed))
     }
 
     pub fn set_own_epoch(&self, epoch: NodeEpoch) {
-        self.own.store(epoch.0, Relaxed);
+        self.dialer.epoch.store(epoch.0, Relaxed);
     }
 
     pub fn get(&self, node: NodeEpoch) -> Option<Arc<Link>> {
@@ -84,25 +85,35 @@ impl Links {
         self.neighbours(map).take(WARDS).filter(|node| refused.contains(node)).collect()
     }
 
-    /// A peer that refuses is most likely dead, and is left out until that would have shown.
+    /// Peers that have answered neither on their link nor to a probe for the unreachable timeout.
+    /// One that refuses connections is most likely dead, and is left out until that would have shown.
     pub fn unreachable(&self, map: &ClusterMap) -> Vec<NodeEpoch> {
         let doubt = (suspicion::dead_after(map) * 2).div_duration_f64(TICK) as u32;
-        let limit = |peer: &Peer| if peer.refused { UNREACHABLE.max(doubt) } else { UNREACHABLE };
-        let peers = self.peers.read();
-        let silent = peers.iter().filter(|(_, peer)| peer.silent.load(Relaxed) >= limit(peer));
-        silent.map(|(&node, _)| node).collect()
+        self.silent_peers(|peer, ticks| ticks >= UNREACHABLE && (!peer.refused || ticks >= doubt))
     }
 
-    /// When one peer is first unreachable, all that fell silent with it have been here for a beat.
+    /// Peers that have been silent for half the unreachable timeout. They are reported early, so that
+    /// when a partition cuts off several, the failure detector sees all of them before it picks a
+    /// node to blame.
     pub fn doubted(&self) -> Vec<NodeEpoch> {
-        let is_doubted =
-            |peer: &Peer| !peer.refused && peer.silent.load(Relaxed) >= UNREACHABLE / 2;
-        self.peers
-            .read()
-            .iter()
-            .filter(|(_, peer)| is_doubted(peer))
-            .map(|(&node, _)| node)
-            .collect()
+        self.silent_peers(|peer, ticks| !peer.refused && ticks >= UNREACHABLE / 2)
+    }
+
+    /// Whether `node` has refused a connection, or failed its probe for half the unreachable timeout.
+    pub fn seems_gone(&self, node: NodeEpoch) -> bool {
+        self.peers.read().get(&node).is_some_and(|peer| peer.refused)
+            || self.prober.finding(node).silent >= UNREACHABLE / 2
+    }
+
+    /// The peers that `pick` chooses, given the ticks for which nothing has been heard of each.
+    fn silent_peers(&self, pick: impl Fn(&Peer, u32) -> bool) -> Vec<NodeEpoch> {
+        let ticks = |node, peer: &Peer| match peer.silent.load(Relaxed) {
+            on_link if peer.refused || on_link <= PROBED => on_link,
+            on_link => on_link.min(PROBED + self.prober.finding(node).silent),
+        };
+        let peers = self.peers.read();
+        let picked = peers.iter().filter(|&(&node, peer)| pick(peer, ticks(node, peer)));
+        picked.map(|(&node, _)| node).collect()
     }
 
     /// Whether every neighbour has either answered or been reported.

@@ -1,4 +1,4 @@
-//! Serving other nodes' relays.
+//! Serving other nodes: their relays' links, and their liveness probes.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,9 +12,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
+use super::handshake::{self, Purpose};
 use super::pipe::{self, Outbox};
 use super::wire::{Request, Response};
-use super::{Caller, handshake};
+use super::{Caller, probe};
 use crate::owner::Owner;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
@@ -30,6 +31,8 @@ struct Turn {
     taking_calls: Mutex<()>,
 }
 
+/// Runs on the vital lane, so that a busy node still answers probes.
+///
 /// Dropping this ends every connection, which is how relays learn that the epoch is over.
 pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
     let host = &owner.base.host;
@@ -43,7 +46,7 @@ pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
             },
             accepted = network.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
                 Ok(connection) => {
-                    connections.push(host.spawn(Lane::Live, serve(owner.clone(), latest.clone(), connection)));
+                    connections.push(host.spawn(Lane::Vital, serve(owner.clone(), latest.clone(), connection)));
                 }
                 Err(error) => backoff.wait(error).await,
             },
@@ -56,14 +59,22 @@ async fn serve(
     latest: Arc<Latest>,
     mut connection: Connection,
 ) -> io::Result<()> {
-    let welcome = handshake::welcome(&owner.base, &mut connection, owner.epoch);
-    let process = owner
-        .base
-        .host
-        .timeout(HANDSHAKE_LIMIT, welcome)
-        .await
-        .ok_or(io::ErrorKind::TimedOut)??;
+    let base = owner.base.clone();
+    let welcome = handshake::welcome(&base, &mut connection, owner.epoch);
+    match base.host.timeout(HANDSHAKE_LIMIT, welcome).await.ok_or(io::ErrorKind::TimedOut)?? {
+        (Purpose::Probe, _) => probe::answer(&base, connection).await,
+        (Purpose::Link, process) => {
+            base.host.spawn(Lane::Live, serve_link(owner, latest, connection, process)).await
+        }
+    }
+}
 
+async fn serve_link(
+    owner: Arc<Owner>,
+    latest: Arc<Latest>,
+    connection: Connection,
+    process: u64,
+) -> io::Result<()> {
     // The relay will send again what it sent on its last link. If that link's calls could still
     // come in after those, a change could be made twice.
     let outbox = Arc::new(Outbox::within(owner.base.config.waiting_bytes() / 2));

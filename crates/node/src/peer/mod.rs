@@ -6,6 +6,7 @@ mod link;
 mod links;
 mod listen;
 mod pipe;
+mod probe;
 pub mod wire;
 
 pub(crate) use link::{Caller, Link};

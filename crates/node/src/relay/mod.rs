@@ -56,7 +56,7 @@ pub(crate) struct Relay {
 impl Relay {
     pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Arc<Self> {
         Arc::new(Self {
-            links: Links::new(network, base.host.random()),
+            links: Links::new(base.clone(), network),
             calls: Stripes::default(),
             feeds: Stripes::default(),
             inquiries: listing::Inquiries::default(),

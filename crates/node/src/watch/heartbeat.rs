@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::suspicion::beat_interval;
 use freshet_core::cluster::{ClusterMap, Report, Tenure};
+use freshet_host::Lane;
 
 use super::Watch;
 
@@ -21,9 +22,14 @@ impl Watch {
     pub async fn keep_beating(self: Arc<Self>, probation: Duration) {
         let (base, links) = (&self.base, &self.relay.links);
         let (begun, mut settled, mut free_since) = (base.host.now(), false, None);
+        let _loads = base.host.spawn(Lane::Live, self.clone().measure_loads());
         loop {
             let map = base.map();
             let paced = base.host.sleep(beat_interval(&map));
+            if base.pulse.is_hung() {
+                paced.await;
+                continue;
+            }
             let now = base.host.now();
             let has_free = !settled && map.shards().iter().any(|s| s.tenure == Tenure::Free);
             free_since = has_free.then(|| free_since.unwrap_or(now));
@@ -35,9 +41,10 @@ impl Watch {
                 settled,
                 unreachable: links.unreachable(&map),
                 doubted: links.doubted(),
-                stalled: self.owner.stalled().max(base.bucket.stalled()),
+                stalled: base.bucket.stalled(),
+                log_lag: self.owner.stalled(),
                 durable: self.owner.durable(),
-                loads: self.owner.loads(),
+                loads: self.loads.lock().clone(),
             };
             if base.catalog.beat(self.owner.epoch, &report).await.is_ok() {
                 let (now, mut contact) = (base.host.now(), self.contact.lock());
@@ -51,6 +58,15 @@ impl Watch {
                 }
             }
             paced.await;
+        }
+    }
+
+    /// Measures the shards' loads for the heartbeat, which must not wait for the locks that this takes.
+    async fn measure_loads(self: Arc<Self>) {
+        loop {
+            let loads = self.owner.loads();
+            *self.loads.lock() = loads;
+            self.base.host.sleep(self.base.follower.peek(beat_interval)).await;
         }
     }
 }

@@ -5,14 +5,15 @@ mod calendar;
 mod heartbeat;
 mod recovery;
 mod steward;
+mod store_probe;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::placement::lot;
-use freshet_core::cluster::suspicion::{self, Cause, Observer, STALL};
-use freshet_core::cluster::{ClusterMap, Survey};
+use freshet_core::cluster::suspicion::{self, Cause, Observer, SEAL_WINDOW};
+use freshet_core::cluster::{ClusterMap, ShardLoad, Survey};
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Instant, Lane, Task};
 use futures::future::join;
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::calendar::Calendar;
 pub(crate) use self::recovery::recover;
+use self::store_probe::StoreProbe;
 use crate::base::Base;
 use crate::owner::Owner;
 use crate::relay::Relay;
@@ -30,8 +32,6 @@ const HELP_AFTER: Duration = Duration::from_millis(1500);
 const PARALLEL_RECOVERIES: usize = 8;
 /// The oldest nodes survey at every beat: the steward, and those who would take over from it.
 const ELDERS: usize = 3;
-/// A stall that a survey has shown is a reason to probe the store for this long.
-const DOUBT_LASTS: Duration = Duration::from_secs(3);
 
 pub(crate) struct Watch {
     base: Arc<Base>,
@@ -39,11 +39,11 @@ pub(crate) struct Watch {
     owner: Arc<Owner>,
     /// Since when, and until when, this node's beats have got through without a break.
     contact: Mutex<Option<(Instant, Instant)>>,
-    /// Since when every probe of the store has succeeded.
-    store_well: Mutex<Option<Instant>>,
+    store_probe: StoreProbe,
     survey: Mutex<Arc<Survey>>,
-    /// When the latest survey was taken, if it shows a stalled node.
-    stall_seen: Mutex<Option<Instant>>,
+    /// When this node learned of each recent seal, oldest first.
+    seals: Mutex<Vec<Instant>>,
+    loads: Mutex<Vec<ShardLoad>>,
 }
 
 /// A sealed node, since this node has known of it.
@@ -55,9 +55,9 @@ struct Orphaned {
 
 impl Watch {
     pub fn new(relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
-        let (contact, store_well, survey, stall_seen) = Default::default();
+        let (contact, store_probe, survey, seals, loads) = Default::default();
         let base = relay.base.clone();
-        Arc::new(Self { base, relay, owner, contact, store_well, survey, stall_seen })
+        Arc::new(Self { base, relay, owner, contact, store_probe, survey, seals, loads })
     }
 
     pub fn survey(&self) -> Arc<Survey> {
@@ -70,7 +70,8 @@ impl Watch {
         let _chores = host.spawn(Lane::Bulk, chores);
         let _sweeps = host.spawn(Lane::Spare, self.clone().keep_sweeping());
         let _watch = host.spawn(Lane::Vital, self.clone().keep_watch());
-        self.keep_probing().await;
+        let this = self.clone();
+        host.spawn(Lane::Vital, async move { this.store_probe.run(&this.owner).await }).await;
     }
 
     async fn keep_watch(self: Arc<Self>) {
@@ -84,16 +85,12 @@ impl Watch {
             let refused = self.relay.links.refused_wards(&map);
             if host.now() >= next_survey || !refused.is_empty() && host.now() >= next_alarm {
                 // Whatever its size, the cluster takes about fifty surveys a second between its nodes.
-                let is_elder = map.live().take(ELDERS).any(|(node, _)| node == self.owner.epoch);
-                let nodes = if is_elder { 1 } else { map.members.len() };
+                let nodes = if self.is_elder(&map) { 1 } else { map.members.len() };
                 let pace = (Duration::from_millis(20) * nodes as u32).max(beat);
                 let asked = host.now();
                 next_survey = asked + pace / 2 + pace * (host.random() % 16) as u32 / 16;
                 for node in self.seal_suspects().await {
-                    orphaned.insert(
-                        node,
-                        Orphaned { since: host.now(), sealed_here: true, recovery: None },
-                    );
+                    orphaned.insert(node, self.note_seal(true));
                 }
                 // No survey can show one of them dead before it has been silent for long enough.
                 let survey = self.survey();
@@ -117,8 +114,7 @@ impl Watch {
         let (base, mut sealed) = (&self.base, Vec::new());
         let Ok(survey) = base.catalog.survey().await.map(Arc::new) else { return sealed };
         *self.survey.lock() = survey.clone();
-        let has_stall = survey.values().any(|heartbeat| heartbeat.report.stalled > STALL / 3);
-        *self.stall_seen.lock() = has_stall.then(|| base.host.now());
+        self.store_probe.note_survey(&survey, base.host.now());
         let map = base.map();
         for (node, cause) in suspicion::suspects(&map, &survey, &self.observe(&map, &survey)) {
             if !base.follower.peek(|map| map.is_live(node)) {
@@ -153,12 +149,34 @@ impl Watch {
         if has_lapsed || survey.get(&node).is_none_or(|own| own.age > gap) {
             *contact = None;
         }
+        let in_contact = contact.map_or(Duration::ZERO, |(since, until)| until - since);
+        drop(contact);
+
+        let links = &self.relay.links;
+        let late = suspicion::late_nodes(map, survey, in_contact);
+        if self.is_elder(map) {
+            late.iter().for_each(|&other| _ = links.prober.probe(other));
+        }
+        let mut seals = self.seals.lock();
+        seals.retain(|&at| now - at < SEAL_WINDOW);
         Observer {
             node,
-            in_contact: contact.map_or(Duration::ZERO, |(since, until)| until - since),
-            store_well: self.store_well.lock().map_or(Duration::ZERO, |since| now - since),
-            refused: self.relay.links.refused(),
+            in_contact,
+            store_well: self.store_probe.well_for(now),
+            refused: links.refused(),
+            maybe_alive: late.into_iter().filter(|&other| !links.seems_gone(other)).collect(),
+            recent_seals: seals.len(),
         }
+    }
+
+    fn is_elder(&self, map: &ClusterMap) -> bool {
+        map.live().take(ELDERS).any(|(node, _)| node == self.owner.epoch)
+    }
+
+    fn note_seal(&self, sealed_here: bool) -> Orphaned {
+        let since = self.base.host.now();
+        self.seals.lock().push(since);
+        Orphaned { since, sealed_here, recovery: None }
     }
 
     /// A sealed node is every node's job until it is finished, but not all at once.
@@ -166,11 +184,7 @@ impl Watch {
         let (host, own) = (&self.base.host, self.owner.epoch);
         orphaned.retain(|node, _| map.members.contains_key(node));
         for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
-            orphaned.entry(node).or_insert(Orphaned {
-                since: host.now(),
-                sealed_here: false,
-                recovery: None,
-            });
+            orphaned.entry(node).or_insert_with(|| self.note_seal(false));
         }
         let mut running = orphaned.values().filter(|orphan| orphan.recovery.is_some()).count();
         for (&node, orphan) in orphaned.iter_mut().filter(|(_, orphan)| orphan.recovery.is_none()) {
@@ -182,21 +196,6 @@ impl Watch {
                 running += 1;
                 orphan.recovery = Some(host.spawn(Lane::Bulk, recover(self.base.clone(), node)));
             }
-        }
-    }
-
-    /// While any node is stalled, finds out whether the store is to blame.
-    async fn keep_probing(&self) {
-        loop {
-            let seen = self.stall_seen.lock().filter(|&at| self.base.host.now() - at < DOUBT_LASTS);
-            let in_doubt = seen.is_some() || self.base.bucket.stalled() > STALL / 3;
-            let probe = self.base.host.timeout(STALL / 2, self.base.bucket.probe());
-            let well = in_doubt && probe.await == Some(true) && self.owner.stalled() < STALL / 2;
-            {
-                let mut since = self.store_well.lock();
-                *since = well.then(|| since.unwrap_or(self.base.host.now()));
-            }
-            self.base.host.sleep(STALL / 8).await;
         }
     }
 }

@@ -9,6 +9,7 @@ mod fingerprints;
 mod forks;
 mod handoffs;
 mod listing;
+mod liveness;
 mod marks;
 mod objects;
 mod recovery;

@@ -92,7 +92,8 @@ impl Bucket {
     pub async fn probe(&self) -> bool {
         const ATTEMPTS: usize = 3;
         for _ in 0..ATTEMPTS {
-            let put = self.store.put(keys::PROBE, Vec::new(), Put::Overwrite);
+            let key = keys::probe(self.host.random());
+            let put = self.store.put(&key, Vec::new(), Put::Overwrite);
             if self.unthrottled().attempt(0, 0, put).await.is_ok() {
                 return true;
             }

@@ -1,0 +1,133 @@
+//! A node that is short of CPU keeps its shards, and one that has hung loses them.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use freshet_core::Timestamp;
+use freshet_host::{Event, Host, Instant, Lane, Machine, RealMachine};
+use freshet_node::Node;
+use futures::future::BoxFuture;
+use tokio::sync::watch;
+
+use crate::rig::{Rig, append, create, name_at, read_all};
+
+/// A machine on which only the vital lane runs while `is_starved` is set.
+struct Starvable {
+    machine: RealMachine,
+    is_starved: watch::Sender<bool>,
+}
+
+impl Machine for Starvable {
+    fn now(&self) -> Instant {
+        self.machine.now()
+    }
+
+    fn wall(&self) -> Timestamp {
+        self.machine.wall()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.machine.sleep(duration)
+    }
+
+    fn spawn(&self, lane: Lane, mut task: BoxFuture<'static, ()>) {
+        let mut is_starved = self.is_starved.subscribe();
+        let gated = async move {
+            loop {
+                let _ = is_starved.wait_for(|&starved| !starved || lane == Lane::Vital).await;
+                let until_starved = poll_fn(|context| {
+                    if lane != Lane::Vital && *is_starved.borrow() {
+                        return std::task::Poll::Ready(false);
+                    }
+                    task.as_mut().poll(context).map(|()| true)
+                });
+                if until_starved.await {
+                    return;
+                }
+            }
+        };
+        self.machine.spawn(lane, Box::pin(gated));
+    }
+
+    fn random(&self) -> u64 {
+        self.machine.random()
+    }
+}
+
+/// Two ordinary nodes, one that can be starved, and the switch for that.
+async fn cluster(rig: &mut Rig) -> (Vec<Node>, Node, watch::Sender<bool>) {
+    let others = rig.start(2).await;
+    let (machine, is_starved) = (RealMachine::on_current_runtime(), watch::Sender::new(false));
+    let own = Host::new(Starvable { machine, is_starved: is_starved.clone() });
+    let shared = std::mem::replace(&mut rig.host, own);
+    let starvable = rig.start(1).await.remove(0);
+    rig.host = shared;
+    (others, starvable, is_starved)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_requests_wait_seconds_for_a_core_is_not_sealed() {
+    let mut rig = Rig::new();
+    let (others, busy, is_starved) = cluster(&mut rig).await;
+    let (name, members) = (name_at(&busy), busy.map().members.clone());
+    create(&others[0], &name).await;
+
+    for counter in 0..10 {
+        is_starved.send_replace(true);
+        let feed = async {
+            rig.host.sleep(Duration::from_millis(3800)).await;
+            is_starved.send_replace(false);
+        };
+        tokio::join!(append(&others[0], &name, counter, "late"), feed);
+    }
+    assert_eq!(others[0].map().members, members);
+    assert!(rig.host.count(Event::PeerProbed) > 0);
+    assert_eq!(rig.host.count(Event::CallSentAgain), 0, "a slow link was given up");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_requests_get_no_turn_at_all_loses_its_shards_in_time() {
+    let mut rig = Rig::new();
+    let (others, hung, is_starved) = cluster(&mut rig).await;
+    let name = name_at(&hung);
+    create(&others[0], &name).await;
+    append(&others[0], &name, 0, "before").await;
+
+    is_starved.send_replace(true);
+    append(&others[0], &name, 1, "after").await;
+    assert_eq!(read_all(&others[1], &name).await.unwrap(), ["before", "after"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_healthy_cluster_sends_no_probes() {
+    let rig = Rig::new();
+    let _nodes = rig.start(3).await;
+    let before = rig.host.count(Event::PeerProbed);
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert_eq!(rig.host.count(Event::PeerProbed), before);
+    assert_eq!(rig.keys("probes/").await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_log_is_no_reason_to_seal_a_node_that_reaches_the_store() {
+    let rig = Rig::new();
+    let (others, (owner, faults)) = (rig.start(2).await, rig.start_faulty().await);
+    let (name, members) = (name_at(&owner), owner.map().members.clone());
+    let slow = faults.hold("put log/");
+    let recover = async {
+        rig.host.sleep(Duration::from_secs(4)).await;
+        drop(slow);
+    };
+    tokio::join!(create(&others[0], &name), recover);
+    assert_eq!(others[0].map().members, members);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_log_alone_is_stuck_loses_its_shards_in_time() {
+    let rig = Rig::new();
+    let (others, (owner, faults)) = (rig.start(2).await, rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&others[0], &name).await;
+    let _stuck = faults.hold("put log/");
+    append(&others[0], &name, 0, "stored by the next owner").await;
+}
