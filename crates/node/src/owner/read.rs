@@ -62,8 +62,9 @@ impl Owner {
         let skipped =
             stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
         let in_runs = from < in_memory && skipped == 0;
-        let limit = self.base.config.chunk_bytes();
-        let limit = if reply.is_tail { limit.min(reply.caller.turn_bytes()) } else { limit };
+        let link_bytes =
+            if reply.is_tail { reply.caller.turn_bytes() } else { reply.caller.read_bytes() };
+        let limit = self.base.config.chunk_bytes().min(link_bytes);
         let recent = stream.recent.range(skipped.min(pending)..pending).map(|(_, span)| span);
         let bytes = if in_runs { limit.min(TOP_UP_BYTES) } else { limit };
         let recent = portion(recent, bytes, |span| span.bytes());

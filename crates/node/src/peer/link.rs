@@ -136,6 +136,13 @@ impl Caller {
         }
     }
 
+    pub fn read_bytes(&self) -> usize {
+        match self {
+            Self::Remote(outbox) => outbox.read_bytes(),
+            Self::Local(_) | Self::Nobody => usize::MAX,
+        }
+    }
+
     pub fn is_congested(&self) -> bool {
         matches!(self, Self::Remote(outbox) if outbox.is_congested())
     }

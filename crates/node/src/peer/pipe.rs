@@ -25,6 +25,9 @@ const GATHER: Duration = Duration::from_micros(500);
 const SLICE_BYTES: usize = 16 << 10;
 /// How long one message that is not sent as bulky should hold up the link.
 const TURN: Duration = Duration::from_millis(100);
+/// The largest answer to a read, in turns. On a slow link a few whole chunks would otherwise keep
+/// the reads behind them waiting past their deadline.
+const TURNS_PER_READ: usize = 4;
 /// The writing of a smaller packet says little about the link's speed.
 const MEASURED_BYTES: usize = 2 << 10;
 /// With this much unsent, whatever can be refused is.
@@ -113,6 +116,12 @@ impl Outbox {
     /// About the most that can be sent at once without holding up what follows.
     pub fn turn_bytes(&self) -> usize {
         self.state.lock().turn_bytes.unwrap_or(SLICE_BYTES).max(MEASURED_BYTES)
+    }
+
+    /// The most bytes of records to put into the answer to one read.
+    pub fn read_bytes(&self) -> usize {
+        let measured = self.state.lock().turn_bytes;
+        measured.map_or(usize::MAX, |turn| turn.max(MEASURED_BYTES).saturating_mul(TURNS_PER_READ))
     }
 
     pub fn close(&self) {
