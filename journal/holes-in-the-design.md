@@ -35,3 +35,4 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | Of a broken pair, the one in more pairs is blamed. | The pairs of one cut are reported one by one, and each is blamed on the other node. | Doubts count too: see `failover-time.md`. |
 | Marks show that a database is behind. | A release that no mark covers yet can come back in a snapshot, or in its heir's map, without its tables. | The database keeps a fingerprint of its log, and states it with every answer: see `restored-logs.md`. |
 | Whoever may read a stream may fork it. | Each fork grows the source's head. | At most 10,000 at a time. |
+| Marks show that a database and a bucket belong together. | An empty prefix has no marks, and passes. A node then recovers an empty log, and commits that. | The bucket holds the cluster's identity: see `bucket-identity.md`. |

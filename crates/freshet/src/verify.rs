@@ -27,7 +27,7 @@ pub struct Verify {
 pub async fn run(flags: Verify) -> anyhow::Result<()> {
     let (sql, store) = flags.homes.resolve()?;
     let store = Arc::new(Cloud::open(store).context("cannot use --store")?);
-    let database = freshet_meta::open(sql).await.context("cannot use --sql")?;
+    let database = freshet_meta::open_existing(sql).await.context("cannot use --sql")?;
     let host = Host::new(RealMachine::with_lanes(std::thread::available_parallelism()?.get())?);
 
     let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;

@@ -32,6 +32,9 @@ pub type Answered<T> = Result<T, Unavailable>;
 /// before that, the database has lost history: they change nothing and say [`Written::Behind`].
 #[async_trait]
 pub trait Database: Send + Sync + 'static {
+    /// The cluster's identity, if it has one. Writes nothing, not even the schema.
+    async fn identity(&self) -> Answered<Option<Bytes>>;
+
     /// Makes the schema if need be, and returns the cluster's identity: `fresh`, if it had none.
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes>;
 

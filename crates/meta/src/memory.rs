@@ -91,6 +91,10 @@ impl State {
 
 #[async_trait]
 impl Database for Memory {
+    async fn identity(&self) -> Answered<Option<Bytes>> {
+        Ok(self.state.lock().identity.clone())
+    }
+
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         Ok(self.state.lock().identity.get_or_insert(fresh).clone())
     }

@@ -17,6 +17,7 @@ use crate::Config;
 use crate::brake::{Brake, Fatal};
 use crate::catalog::Catalog;
 use crate::follower::Follower;
+use crate::pairing::Pairing;
 use crate::pulse::Pulse;
 use crate::relay::Reviews;
 
@@ -76,17 +77,13 @@ impl Base {
         store: Arc<dyn Store>,
         database: Arc<dyn Database>,
         config: Config,
+        pairing: Pairing,
     ) -> Result<Arc<Self>, Fatal> {
         let brake = Brake::default();
         let follower = Follower::new(host.clone(), database.clone(), brake.clone());
         let catalog = Catalog::new(host.clone(), database, follower.maps(), brake.clone());
-        let fresh = Identity {
-            cluster: host.random(),
-            seed: HashSeed(host.random()),
-            secret: std::array::from_fn(|_| host.random()),
-        };
-        let identity = Identity::from_bytes(&catalog.identify(fresh.to_bytes()).await)?;
         let bucket = Bucket::new(store, host.clone());
+        let identity = pairing.establish(&catalog, &bucket).await?;
         let archive = Arc::new(Archive::new(bucket.clone(), config.cache_sizes()));
         let reviews = Reviews::default();
         Ok(Arc::new(Self {

@@ -92,6 +92,10 @@ impl Catalog {
         }
     }
 
+    pub async fn identity(&self) -> Option<Bytes> {
+        insist(&self.host, || self.database.identity()).await
+    }
+
     pub async fn identify(&self, fresh: Bytes) -> Bytes {
         insist(&self.host, || self.database.identify(fresh.clone())).await
     }

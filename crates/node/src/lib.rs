@@ -18,6 +18,7 @@ mod life;
 mod marks;
 mod node;
 mod owner;
+mod pairing;
 mod peer;
 mod pulse;
 mod relay;

@@ -101,7 +101,7 @@ impl Life {
 
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let (base, config) = (&self.base, &self.base.config);
-        base.check_marks().await;
+        futures::join!(base.check_bucket(), base.check_marks());
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),

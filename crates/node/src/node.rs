@@ -16,6 +16,7 @@ use crate::Config;
 use crate::base::{Base, World, until};
 use crate::brake::Fatal;
 use crate::life::Life;
+use crate::pairing::Pairing;
 use crate::peer::wire::Errand;
 use crate::relay::{Series, Tail};
 
@@ -54,7 +55,8 @@ impl Node {
     /// Waits for the database and the store, and returns once the node has joined.
     pub async fn start(world: World, config: Config) -> Result<Self, Fatal> {
         let World { host, network, store, database } = world;
-        let life = Life::new(Base::open(host, store, database, config).await?, network);
+        let base = Base::open(host, store, database, config, Pairing::CreateIfNew).await?;
+        let life = Life::new(base, network);
         let running = life.base.host.spawn(Lane::Live, life.clone().run());
         life.base.brake.guard(until(&life.state, |state| state.epoch.as_ref().map(drop))).await?;
         Ok(Self { life, _running: Arc::new(running) })

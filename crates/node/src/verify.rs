@@ -14,6 +14,7 @@ use futures::{StreamExt, stream};
 use serde::Serialize;
 
 use crate::base::Base;
+use crate::pairing::Pairing;
 use crate::{Config, Fatal};
 
 const PARALLEL_SHARDS: usize = 8;
@@ -40,7 +41,7 @@ pub async fn verify(
     database: Arc<dyn Database>,
     progress: impl Fn(f64),
 ) -> Result<Verification, Fatal> {
-    let base = Base::open(host, store, database, Config::default()).await?;
+    let base = Base::open(host, store, database, Config::default(), Pairing::ReadOnly).await?;
     let followed = base.clone();
     let _follower = base.host.spawn(Lane::Live, async move { followed.follower.run().await });
     base.brake.guard(verify_all(&base, progress)).await

@@ -1,6 +1,7 @@
 //! The layout of the bucket. Numbers that are listed in order are padded.
 //!
 //! ```text
+//! identity/{cluster}, identity/claim-{number}         whose bucket this is
 //! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
@@ -10,6 +11,7 @@
 
 use freshet_core::{BatchNo, NameHash, NodeEpoch, ObjectId, StreamId};
 
+pub const IDENTITY: &str = "identity/";
 pub const LOG: &str = "log/";
 pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
@@ -47,6 +49,14 @@ impl Log {
         let log = Self { node: NodeEpoch(node.parse().ok()?), window: window.parse().ok()? };
         Some((log, BatchNo(slot.parse().ok()?)))
     }
+}
+
+pub(crate) fn cluster_object(cluster: u64) -> String {
+    format!("{IDENTITY}{cluster:016x}")
+}
+
+pub(crate) fn claim(number: u32) -> String {
+    format!("{IDENTITY}claim-{number}")
 }
 
 pub fn run_object(object: ObjectId) -> String {

@@ -7,6 +7,7 @@ mod cloud;
 pub mod collect;
 mod compression;
 pub mod frame;
+pub mod identity;
 pub mod keys;
 pub mod mark;
 pub mod merge;

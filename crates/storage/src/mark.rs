@@ -42,6 +42,13 @@ pub enum Mismatch {
     )]
     OtherCluster(String),
     #[error(
+        "this is not the bucket of the database's cluster: it has no object {0}. Check --store, \
+         and that its volume is mounted. Nothing has been recovered or deleted"
+    )]
+    WrongBucket(String),
+    #[error("neither the database nor the bucket holds a cluster; check --sql and --store")]
+    NoCluster,
+    #[error(
         "the database is behind the bucket ({0}): it was lost or restored from an older backup. \
          Nothing has been deleted; restore it to its latest state"
     )]

@@ -12,6 +12,7 @@ use crate::rig::{Rig, START, bytes, done, epoch, join, row, step};
 
 pub async fn nodes_that_start_together_agree_on_one_identity(rig: &Rig) -> Result<()> {
     let nodes = try_join_all((0..16).map(|_| rig.open())).await?;
+    assert_eq!(nodes[0].identity().await?, None);
     let identities = Rig::race(&nodes, async |n, db| {
         // A session may remember that there was no schema.
         db.propose(LogPosition(u64::MAX), bytes("too early")).await.ok();

@@ -18,6 +18,7 @@ async fn sqlite_has_everything_when_it_is_opened_again() -> Result<()> {
 
     let db = rig.open().await?;
     assert_eq!(db.identify(bytes("another")).await?, "cluster");
+    assert_eq!(db.identity().await?, Some(bytes("cluster")));
     assert_eq!(db.ledger(&Wanted::Everything).await?, before);
     Ok(())
 }

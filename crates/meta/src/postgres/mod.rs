@@ -60,6 +60,16 @@ impl Postgres {
 
 #[async_trait]
 impl Database for Postgres {
+    async fn identity(&self) -> Answered<Option<Bytes>> {
+        let sql = "select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'";
+        if self.bulk.read(sql, &[]).await?.is_empty() {
+            return Ok(None);
+        }
+        let sql = "select version || ' ' || encode(identity, 'hex') from freshet.cluster";
+        let rows = self.bulk.read(sql, &[]).await?;
+        parse_identity(get(rows.first().ok_or_else(malformed)?, 0)?).map(Some)
+    }
+
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         let sql = format!(
             include_str!("identify.sql"),
@@ -69,14 +79,7 @@ impl Database for Postgres {
             version = SCHEMA_VERSION,
             fresh = fresh.sql(),
         );
-        let found = self.durable.write(&sql).await?;
-        let (version, identity) = found.split_once(' ').ok_or_else(malformed)?;
-        if version != SCHEMA_VERSION.to_string() {
-            return Err(Unavailable(format!(
-                "its schema has version {version}, and this program needs {SCHEMA_VERSION}"
-            )));
-        }
-        Ok(hex::decode(identity).map_err(Unavailable::because)?.into())
+        parse_identity(&self.durable.write(&sql).await?)
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
@@ -191,6 +194,17 @@ fn call(function: &str, arguments: &[&dyn Literal]) -> String {
 
 fn get<'a, T: FromSql<'a>>(row: &'a Row, column: usize) -> Answered<T> {
     row.try_get(column).map_err(Unavailable::because)
+}
+
+/// Reads "{schema version} {identity in hexadecimal}".
+fn parse_identity(found: &str) -> Answered<Bytes> {
+    let (version, identity) = found.split_once(' ').ok_or_else(malformed)?;
+    if version != SCHEMA_VERSION.to_string() {
+        return Err(Unavailable(format!(
+            "its schema has version {version}, and this program needs {SCHEMA_VERSION}"
+        )));
+    }
+    Ok(hex::decode(identity).map_err(Unavailable::because)?.into())
 }
 
 fn malformed() -> Unavailable {

@@ -51,6 +51,12 @@ impl Sqlite {
 
 #[async_trait]
 impl Database for Sqlite {
+    async fn identity(&self) -> Answered<Option<Bytes>> {
+        let query = "select identity from cluster where identity is not null";
+        let work = move |sql: &_| Ok(select(sql, query, [], |row| bytes(row, 0))?.pop());
+        self.urgent.run(Access::Read, work).await
+    }
+
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         let keep = "update cluster set identity = coalesce(identity, ?) returning identity";
         let work = move |sql: &Connection| sql.query_one(keep, [&fresh[..]], |row| bytes(row, 0));

@@ -63,7 +63,8 @@ impl Owner {
         let (seed, sizes, end) = (base.identity.seed, base.config.sizes(), stretch.end);
         let lease = self.mint.lease();
         let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
-        let written = checkpoint.write(&base.bucket, &lease, &stretch.batches).await;
+        let written = checkpoint.write(&base.bucket, &lease, &stretch.batches);
+        let written = base.in_own_bucket(written).await;
         let written = written.expect("a shard is released only with all of its entries");
 
         let mut turn = self.take_turn().await;

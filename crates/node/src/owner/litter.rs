@@ -77,7 +77,7 @@ impl Owner {
             base.vouch(&marks, &base.checked_ledger(&marks, &Wanted::Epochs).await).await;
         }
         base.map_of(&ledger).await;
-        self.save_mark().await;
+        base.in_own_bucket(self.save_mark()).await;
         keys.extend(objects.into_iter().map(keys::run_object));
         base.bucket.delete(&keys).await;
     }

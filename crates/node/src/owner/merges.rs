@@ -126,6 +126,7 @@ impl Owner {
             Err(ReadError::Gone(_)) if self.holdings().still(&holding).is_none() => return Ok(()),
             Err(error) => return Err(error),
         };
+        base.check_bucket().await;
         if self.commit_merge(&holding, &inputs, Run::new(tables)).await {
             base.host.note(Event::Merged);
             self.litter.add_keys(retired);

@@ -41,6 +41,7 @@ use self::holdings::Holdings;
 use crate::admission::{Room, Seniority};
 use crate::base::Base;
 use crate::budget::Share;
+use crate::pairing::keep_checking_bucket;
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Ticket};
 use crate::stripes::Stripes;
@@ -139,6 +140,7 @@ impl Owner {
             host.spawn(Lane::Live, self.clone().refuse_early_appends()),
             host.spawn(Lane::Live, self.clone().expect_shards()),
             host.spawn(Lane::Live, self.clone().adopt_shards()),
+            host.spawn(Lane::Live, keep_checking_bucket(self.clone())),
             host.spawn(Lane::Bulk, self.clone().keep_checkpoints()),
             host.spawn(Lane::Bulk, self.clone().evict_streams()),
             host.spawn(Lane::Live, self.clone().keep_merging()),

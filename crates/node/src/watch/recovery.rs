@@ -70,7 +70,8 @@ async fn last_checkpoints(
     sealed: SealedLog,
     shards: &Arc<[Shard]>,
 ) -> (Vec<TableRow>, Verdict) {
-    match join(checkpoint_log(base, sealed, shards), base.check_marks()).await.0 {
+    let recovered = base.in_own_bucket(checkpoint_log(base, sealed, shards));
+    match join(recovered, base.check_marks()).await.0 {
         Ok(recovered) => recovered,
         Err(error) => {
             let node = sealed.log.node;
@@ -93,7 +94,12 @@ async fn checkpoint_log(
     while let Some(stretch) = inquest.next_stretch(base.config.stretch_bytes()).await? {
         let write = write_checkpoint(base.clone(), lease.clone(), shards.clone(), stretch);
         // Meanwhile more of the log is read, or in an ordinary failover, the fences go in.
-        tables.extend(join(base.host.spawn(Lane::Bulk, write), inquest.advance()).await.0);
+        let both = join(base.host.spawn(Lane::Bulk, write), inquest.advance());
+        tables.extend(base.in_own_bucket(both).await.0);
+    }
+    // A wrong bucket shows an empty log, so that answer needs a check that began after it was read.
+    if tables.is_empty() {
+        base.check_bucket().await;
     }
     Ok((tables, inquest.verdict().map_or_else(Verdict::Damaged, Verdict::Ends)))
 }

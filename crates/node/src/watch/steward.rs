@@ -124,7 +124,7 @@ impl Watch {
 
     async fn sweep(&self) {
         let base = &self.base;
-        let inventory = Inventory::take(&base.bucket).await;
+        let inventory = base.in_own_bucket(Inventory::take(&base.bucket)).await;
         let ledger = base.checked_ledger(&inventory.marks, &Wanted::Everything).await;
         let orphans = inventory.orphans(&ledger, &*base.map_of(&ledger).await);
         // A sealed node would count its own mark among the orphans, and that may be the last one.
@@ -132,6 +132,7 @@ impl Watch {
             return;
         }
         futures::join!(base.vouch(&inventory.marks, &ledger), self.owner.save_mark());
+        base.check_bucket().await;
         orphans.clear(&base.bucket).await;
         (0..orphans.count()).for_each(|_| base.host.note(Event::OrphanCollected));
         tracing::info!(objects = orphans.count(), "swept the bucket");

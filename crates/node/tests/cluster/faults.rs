@@ -16,7 +16,7 @@ use freshet_storage::{Listed, Put, Store, StoreError};
 use tokio::sync::watch;
 
 pub struct Faults {
-    store: Arc<dyn Store>,
+    store: parking_lot::Mutex<Arc<dyn Store>>,
     database: Arc<Memory>,
     state: watch::Sender<State>,
     /// For a test to deliver late.
@@ -50,7 +50,7 @@ pub struct Hold {
 impl Faults {
     pub fn new(store: Arc<dyn Store>, database: Arc<Memory>) -> Arc<Self> {
         Arc::new(Self {
-            store,
+            store: store.into(),
             database,
             state: watch::Sender::default(),
             last_finish: None.into(),
@@ -70,6 +70,15 @@ impl Faults {
     fn hold_at(&self, on: (Stage, &'static str)) -> Hold {
         self.state.send_modify(|state| state.holds.push(on));
         Hold { state: self.state.clone(), on, since: self.state.borrow().passages.len() }
+    }
+
+    /// Sends the calls that have yet to take effect to another store.
+    pub fn swap_store(&self, store: Arc<dyn Store>) {
+        *self.store.lock() = store;
+    }
+
+    fn store(&self) -> Arc<dyn Store> {
+        self.store.lock().clone()
     }
 
     pub fn ignore_conditions(&self) {
@@ -120,24 +129,28 @@ impl Drop for Hold {
 impl Store for Faults {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let mode = if self.state.borrow().unconditional { Put::Overwrite } else { mode };
-        self.pass(&format!("put {key}"), self.store.put(key, body, mode)).await
+        self.pass(&format!("put {key}"), async { self.store().put(key, body, mode).await }).await
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        self.pass(&format!("get {key}"), self.store.get(key, range)).await
+        self.pass(&format!("get {key}"), async { self.store().get(key, range).await }).await
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
-        self.pass(&format!("list {folder}"), self.store.list(folder, keys)).await
+        self.pass(&format!("list {folder}"), async { self.store().list(folder, keys).await }).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        self.pass("delete", self.store.delete(keys)).await
+        self.pass("delete", async { self.store().delete(keys).await }).await
     }
 }
 
 #[async_trait]
 impl Database for Faults {
+    async fn identity(&self) -> Answered<Option<Bytes>> {
+        self.pass("sql identity", self.database.identity()).await
+    }
+
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         self.pass("sql identify", self.database.identify(fresh)).await
     }

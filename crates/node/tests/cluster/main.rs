@@ -12,6 +12,7 @@ mod listing;
 mod liveness;
 mod marks;
 mod objects;
+mod pairing;
 mod recovery;
 mod repeats;
 mod retention;

@@ -49,6 +49,10 @@ pub fn at_once<T>(call: impl Future<Output = Answered<T>>) -> T {
 
 #[async_trait]
 impl Database for Sql {
+    async fn identity(&self) -> Answered<Option<Bytes>> {
+        self.call(async move |memory| memory.identity().await).await
+    }
+
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         self.call(async move |memory| memory.identify(fresh).await).await
     }

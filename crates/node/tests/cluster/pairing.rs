@@ -1,0 +1,239 @@
+//! A database and a bucket that do not belong together, at start-up and under running nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::StreamName;
+use freshet_core::cluster::Tenure;
+use freshet_meta::Database;
+use freshet_node::{Fatal, Node, verify};
+use freshet_storage::mark::Mismatch;
+use freshet_storage::{Cloud, Put, Store};
+
+use crate::faults::Faults;
+use crate::rig::{Rig, append, create, name_at, read_all, soon, stamped};
+
+fn empty_store() -> Arc<dyn Store> {
+    Arc::new(Cloud::in_memory())
+}
+
+async fn all_keys(store: &dyn Store) -> Vec<String> {
+    store.list("", "".."~").await.unwrap().into_iter().map(|object| object.key).collect()
+}
+
+async fn copy_of(store: &dyn Store) -> Arc<dyn Store> {
+    let copy = empty_store();
+    for key in all_keys(store).await {
+        let body = store.get(&key, None).await.unwrap();
+        copy.put(&key, vec![body], Put::Overwrite).await.unwrap();
+    }
+    copy
+}
+
+fn is_wrong_bucket(fatal: Fatal) -> bool {
+    matches!(fatal, Fatal::Mismatch(Mismatch::WrongBucket(_)))
+}
+
+fn is_other_cluster(fatal: Fatal) -> bool {
+    matches!(fatal, Fatal::Mismatch(Mismatch::OtherCluster(_)))
+}
+
+/// A rig whose records stay in the log, where only a recovery can find them.
+fn without_checkpoints() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    rig
+}
+
+async fn write_a_record(node: &Node) -> StreamName {
+    let name = name_at(node);
+    create(node, &name).await;
+    append(node, &name, 0, "paid").await;
+    name
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_with_the_wrong_store_is_refused_and_loses_nothing() {
+    let (rig, wrong) = (without_checkpoints(), empty_store());
+    let name = write_a_record(&rig.start(1).await[0]).await;
+
+    let started = rig.try_start_with(wrong.clone(), rig.database.clone()).await;
+    assert!(started.err().is_some_and(is_wrong_bucket));
+    assert_eq!(all_keys(&*wrong).await, [""; 0]);
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_database_is_left_empty_beside_a_bucket_that_is_in_use() {
+    let (used, empty) = (Rig::new(), Rig::new());
+    drop(used.start(1).await);
+    let before = all_keys(&*used.store).await;
+
+    let started = empty.try_start_with(used.store.clone(), empty.database.clone()).await;
+    assert!(started.err().is_some_and(is_other_cluster));
+    assert_eq!(empty.database.identity().await, Ok(None));
+    assert_eq!(all_keys(&*used.store).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_start_that_crashes_at_any_step_is_finished_in_the_same_bucket_only() {
+    for step in ["put identity/", "sql identify", "put identity/claim"] {
+        let rig = Rig::new();
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        let crash = faults.hold_answers(step);
+        tokio::select! {
+            _ = rig.try_start_with(faults.clone(), faults.clone()) => panic!("it passed {step}"),
+            () = crash.caught(1) => {}
+        }
+        if rig.database.identity().await.unwrap().is_some() {
+            let started = rig.try_start_with(empty_store(), rig.database.clone()).await;
+            assert!(started.err().is_some_and(is_wrong_bucket), "after {step}");
+        }
+        write_a_record(&rig.start(1).await[0]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_first_nodes_with_different_stores_only_one_joins() {
+    let (rig, other) = (Rig::new(), empty_store());
+    let faults = Faults::new(other.clone(), rig.database.clone());
+    let overtaken = faults.hold("sql identify");
+    let (loser, winner) = tokio::join!(rig.try_start_with(faults.clone(), faults.clone()), async {
+        overtaken.caught(1).await;
+        let winner = rig.try_start().await;
+        drop(overtaken);
+        winner
+    });
+    assert!(winner.is_ok() && loser.err().is_some_and(is_wrong_bucket));
+    assert_eq!(all_keys(&*other).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_new_databases_only_one_gets_the_bucket() {
+    let (rig, other) = (Rig::new(), Rig::new());
+    let faults = Faults::new(rig.store.clone(), other.database.clone());
+    let overtaken = faults.hold("put identity/claim");
+    let (loser, winner) =
+        tokio::join!(other.try_start_with(faults.clone(), faults.clone()), async {
+            overtaken.caught(1).await;
+            let winner = rig.try_start().await;
+            drop(overtaken);
+            winner
+        });
+    assert!(winner.is_ok() && loser.err().is_some_and(is_other_cluster));
+    assert_eq!(faults.calls("sql join"), [""; 0]);
+    rig.try_start().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_fails_unless_given_a_pair_and_writes_to_neither() {
+    let (used, empty) = (Rig::new(), Rig::new());
+    drop(used.start(1).await);
+    let refusal = async |bucket: &Rig, sql: &Rig| {
+        let (store, database) = (bucket.store.clone(), sql.database.clone());
+        verify(used.host.clone(), store, database, |_| {}).await.unwrap_err()
+    };
+    assert!(is_wrong_bucket(refusal(&empty, &used).await));
+    assert!(is_other_cluster(refusal(&used, &empty).await));
+    assert_eq!(refusal(&empty, &empty).await, Mismatch::NoCluster.into());
+    assert_eq!(empty.database.identity().await, Ok(None));
+    assert_eq!(all_keys(&*empty.store).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_log_in_a_swapped_bucket_does_not_count() {
+    let rig = without_checkpoints();
+    let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let name = write_a_record(&owner).await;
+
+    faults.swap_store(empty_store());
+    drop(owner);
+    assert!(is_wrong_bucket(soon(sealer.stopped()).await));
+    assert_eq!(faults.calls("sql finish"), [""; 0]);
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_log_does_not_count_if_the_bucket_is_swapped_while_it_is_read() {
+    let rig = without_checkpoints();
+    let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    write_a_record(&owner).await;
+
+    let reads = faults.hold("get log/");
+    drop(owner);
+    reads.caught(1).await;
+    rig.host.sleep(Duration::from_millis(10)).await;
+    faults.swap_store(empty_store());
+    drop(reads);
+    assert!(is_wrong_bucket(soon(sealer.stopped()).await));
+    assert_eq!(faults.calls("sql finish"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fences_do_not_count_if_the_store_comes_back_from_an_outage_as_another() {
+    let rig = without_checkpoints();
+    let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    write_a_record(&owner).await;
+
+    let outage = faults.hold("put log/");
+    drop(owner);
+    outage.caught(1).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    faults.swap_store(empty_store());
+    drop(outage);
+    assert!(is_wrong_bucket(soon(sealer.stopped()).await));
+    assert_eq!(faults.calls("sql finish"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_in_a_swapped_bucket_is_not_committed() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+
+    faults.swap_store(empty_store());
+    assert!(is_wrong_bucket(soon(node.stopped()).await));
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["paid"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
+    let rig = without_checkpoints();
+    let (node, faults) = rig.start_faulty().await;
+    let name = write_a_record(&node).await;
+    rig.host.sleep(Duration::from_secs(60)).await;
+
+    faults.swap_store(empty_store());
+    let _ = node.call(name, stamped(1, "astray")).await;
+    assert!(is_wrong_bucket(soon(node.stopped()).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_sweep_deletes_from_the_bucket_of_another_cluster() {
+    let (mut rig, other) = (Rig::new(), Rig::new());
+    write_a_record(&other.start(2).await[1]).await;
+    // Without its marks, only its identity shows whose it is.
+    other.store.delete(&other.keys("marks/").await).await.unwrap();
+    let before = all_keys(&*other.store).await;
+
+    rig.config.sweep_every = Duration::from_secs(1);
+    let (steward, faults) = rig.start_faulty().await;
+    faults.swap_store(other.store.clone());
+    assert!(is_wrong_bucket(soon(steward.stopped()).await));
+    assert_eq!(all_keys(&*other.store).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_ends_before_its_last_heartbeat_is_not_taken_for_whole() {
+    let rig = without_checkpoints();
+    let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let old_copy = copy_of(&*rig.store).await;
+    let (name, epoch) = (write_a_record(&owner).await, owner.epoch().unwrap());
+    rig.until("a heartbeat", async || sealer.survey()[&epoch].report.durable.0 >= 2).await;
+
+    faults.swap_store(old_copy);
+    drop(owner);
+    rig.until("the recovery", async || !sealer.map().members.contains_key(&epoch)).await;
+    let tenure = sealer.map().shard_of(sealer.seed().hash(&name)).tenure.clone();
+    assert!(matches!(tenure, Tenure::Stopped { .. }), "{tenure:?}");
+}
