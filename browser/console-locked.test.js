@@ -2,10 +2,9 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { createInterface } from "node:readline";
 import { test } from "node:test";
 
-import { openPage, photograph, program, scratch, start, until } from "./rig.js";
+import { openPage, photograph, program, scratch, serve } from "./rig.js";
 
 test("the console asks for a token, and shows only what that token may read", async (t) => {
   const cwd = scratch();
@@ -15,15 +14,8 @@ test("the console asks for a token, and shows only what that token may read", as
   run("openssl", "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key.pem -out cert.pem");
   run(program("freshet"), "key new");
 
-  const flags = [
-    ...["--listen", "--admin-listen", "--peer-listen"].map((flag) => `${flag}=127.0.0.1:0`),
-    ...["--tls-cert=cert.pem", "--tls-key=key.pem", "--tls-ports=admin"],
-    ...["--auth-keys=auth-keys.json", "--log-format=json", "--threads=2"],
-  ];
-  const node = start(t, program("freshet"), ["serve", ...flags], { cwd, stdio: "pipe" });
-  const log = [];
-  createInterface(node.stderr).on("line", (line) => log.push(JSON.parse(line)));
-  const { url, admin_url } = await until(() => log.find((line) => line.admin_url));
+  const tls = ["--tls-cert=cert.pem", "--tls-key=key.pem", "--tls-ports=admin"];
+  const { url, admin_url } = await serve(t, [...tls, "--auth-keys=auth-keys.json"], cwd);
   assert.match(admin_url, /^https:/);
   const headers = { Authorization: `Bearer ${mint("--write *")}` };
   for (const name of ["mine/diary", "theirs/diary"]) {

@@ -3,20 +3,14 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
-import { createInterface } from "node:readline";
 import { test } from "node:test";
 
-import { openPage, program, scratch, start, until } from "./rig.js";
+import { openPage, serve } from "./rig.js";
 
 // The limit ends a wait that is hopeless. It measures nothing.
 const options = { timeout: 120_000 };
 test("an EventSource that is cut off anywhere repeats and skips no record", options, async (t) => {
-  const ports = ["--listen", "--admin-listen", "--peer-listen"].map((it) => `${it}=127.0.0.1:0`);
-  const flags = ["serve", ...ports, "--log-format=json", "--threads=2"];
-  const node = start(t, program("freshet"), flags, { cwd: scratch(), stdio: "pipe" });
-  const log = [];
-  createInterface(node.stderr).on("line", (line) => log.push(JSON.parse(line)));
-  const { url } = await until(() => log.find((line) => line.admin_url));
+  const { url } = await serve(t);
   const send = async (method, body, headers) => {
     const request = { method, body, headers: { "Content-Type": "application/json", ...headers } };
     assert.ok((await fetch(`${url}/v1/stream/s`, request)).ok);

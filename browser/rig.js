@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
@@ -30,10 +31,21 @@ export function start(test, command, args, options) {
   return child;
 }
 
+/** Starts a node on any free ports, and returns its `url` and `admin_url` once it serves. */
+export async function serve(test, flags = [], cwd = scratch()) {
+  const ports = ["--listen", "--admin-listen", "--peer-listen"].map((it) => `${it}=127.0.0.1:0`);
+  const args = ["serve", ...ports, "--log-format=json", "--threads=2", ...flags];
+  const node = start(test, program("freshet"), args, { cwd, stdio: "pipe" });
+  const log = [];
+  createInterface(node.stderr).on("line", (line) => log.push(JSON.parse(line)));
+  await until(() => log.some((line) => line.message.startsWith("serving")));
+  return log.find((line) => line.admin_url);
+}
+
 // The test fails if the page throws, opens an alert, or asks anything of another machine.
-export async function openPage(test, options) {
+export async function openPage(test, options, args) {
   const executablePath = process.env.CHROMIUM ?? `${execSync("command -v chromium")}`.trim();
-  const browser = await chromium.launch({ executablePath });
+  const browser = await chromium.launch({ executablePath, args });
   const page = await browser.newPage(options);
   page.setDefaultTimeout(PATIENCE_MS);
   const mishaps = [];

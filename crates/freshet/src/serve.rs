@@ -46,8 +46,8 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
     config.memory_bytes = node_bytes;
     let url = config.url.clone();
     let admin_url = format!("{}://{}", flags.security.scheme(Side::Admin), operators.local_addr()?);
-    let clients = locks.port(Side::Clients, clients);
-    let operators = locks.port(Side::Admin, operators);
+    let clients = locks.port(Side::Clients, clients, &config);
+    let operators = locks.port(Side::Admin, operators, &config);
     let peers = locks.network(peers, &config.peer_address)?;
 
     let admin = Admin::default();

@@ -18,7 +18,7 @@ use crate::origins::preflight;
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::transport::{self, Budgets, Content, Handler, Line, Session, Upload};
-use crate::{Origins, Port, batch, listing, openapi, streams};
+use crate::{Hosts, Origins, Port, batch, listing, openapi, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 ///
@@ -32,14 +32,21 @@ pub async fn serve(
     seats: usize,
     closing: CancellationToken,
 ) {
-    let Port { listener, tls, gate, origins } = port;
-    let door = Door { node, wicket: Wicket::new(gate), origins, is_encrypted: tls.is_some() };
+    let Port { listener, tls, gate, origins, hosts } = port;
+    let door =
+        Door { node, wicket: Wicket::new(gate), origins, hosts, is_encrypted: tls.is_some() };
     transport::serve(listener, tls, door, Budgets::with_seats(body_bytes, seats), closing).await;
 }
 
 /// Serves one connection that has been made in some other way, until it ends.
 pub async fn serve_one(connection: impl Duplex + 'static, node: Node, body_bytes: usize) {
-    let door = Door { node, wicket: Wicket::new(None), origins: Origins::Any, is_encrypted: false };
+    let door = Door {
+        node,
+        wicket: Wicket::new(None),
+        origins: Origins::Any,
+        hosts: Hosts::Any,
+        is_encrypted: false,
+    };
     transport::serve_one(connection, door, Budgets::new(body_bytes)).await;
 }
 
@@ -48,6 +55,7 @@ struct Door {
     node: Node,
     wicket: Wicket,
     origins: Origins,
+    hosts: Hosts,
     is_encrypted: bool,
 }
 
@@ -66,6 +74,7 @@ impl Door {
             self.node.host().note(Event::Overloaded);
             return Err(Refusal::Overloaded.into());
         }
+        self.hosts.admit(head)?;
         self.origins.admit(head)?;
         // Browsers send no token with a preflight, whose answer is the same for every path.
         if head.method == Method::OPTIONS {

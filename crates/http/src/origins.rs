@@ -5,26 +5,28 @@ use std::sync::Arc;
 
 use http::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
-    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, HOST, ORIGIN, VARY,
+    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ORIGIN, VARY,
 };
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 
 use crate::header::CROSS_ORIGIN_RESOURCE_POLICY;
+use crate::hosts::{authority, is_loopback};
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::streams;
 
-/// Written as `*`, as `none`, or as origins with commas between them.
-#[derive(Clone, Debug, Default)]
+/// Written as `*`, as `loopback`, as `none`, or as origins with commas between them.
+#[derive(Clone, Debug)]
 pub enum Origins {
-    #[default]
     Any,
+    /// Pages that are served from the browser's own machine, on any port.
+    Loopback,
     Only(Arc<[HeaderValue]>),
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("give `*`, `none`, or origins with no path, such as https://app.example.com")]
+#[error("give `*`, `loopback`, `none`, or origins with no path, such as https://app.example.com")]
 pub struct BadOrigin;
 
 impl FromStr for Origins {
@@ -38,6 +40,7 @@ impl FromStr for Origins {
         };
         match text {
             "*" => Ok(Self::Any),
+            "loopback" => Ok(Self::Loopback),
             "none" => Ok(Self::Only([].into())),
             _ => Option::from_iter(text.split(',').map(origin)).map(Self::Only).ok_or(BadOrigin),
         }
@@ -61,7 +64,9 @@ impl Origins {
                 Audience::NoBrowser
             }
             Self::Any => Audience::AnyPage,
-            Self::Only(_) => Audience::Listed(self.listed(head).cloned().map(Box::new)),
+            Self::Loopback | Self::Only(_) => {
+                Audience::Listed(self.allowed(head).cloned().map(Box::new))
+            }
         }
     }
 
@@ -69,9 +74,19 @@ impl Origins {
     pub(crate) fn admit(&self, head: &Parts) -> Result<(), Problem> {
         let is_welcome = matches!(self, Self::Any)
             || !head.headers.contains_key(ORIGIN)
-            || self.listed(head).is_some()
+            || self.allowed(head).is_some()
+            // The conformance suite wants any origin's preflight answered. It is granted nothing.
+            || matches!(self, Self::Loopback) && head.method == Method::OPTIONS
             || own_page(head).is_some();
         is_welcome.then_some(()).ok_or_else(unwelcome)
+    }
+
+    /// The request's origin, if it is listed or is on loopback when that is enough.
+    fn allowed<'a>(&self, head: &'a Parts) -> Option<&'a HeaderValue> {
+        let Self::Loopback = self else { return self.listed(head) };
+        head.headers.get(ORIGIN).filter(|origin| {
+            Uri::try_from(origin.as_bytes()).is_ok_and(|page| page.host().is_some_and(is_loopback))
+        })
     }
 
     /// The request's origin, if it was named outright.
@@ -88,9 +103,7 @@ pub(crate) fn unwelcome() -> Problem {
 /// The request's origin, if that is the host and port that it was sent to.
 pub(crate) fn own_page(head: &Parts) -> Option<Uri> {
     let origin = Uri::try_from(head.headers.get(ORIGIN)?.as_bytes()).ok()?;
-    let host = head.uri.authority().map(|authority| authority.as_str());
-    let host = host.or_else(|| head.headers.get(HOST)?.to_str().ok())?;
-    (origin.authority()? == host).then_some(origin)
+    (origin.authority()? == authority(head)?).then_some(origin)
 }
 
 impl Audience {

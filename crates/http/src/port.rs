@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::net::TcpListener;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::{Gate, Origins};
+use crate::{Gate, Hosts, Origins};
 
 pub struct Port {
     pub listener: TcpListener,
@@ -14,4 +14,5 @@ pub struct Port {
     /// Without this, anybody may do anything.
     pub gate: Option<Arc<Gate>>,
     pub origins: Origins,
+    pub hosts: Hosts,
 }

@@ -15,10 +15,6 @@ use crate::problem::Problem;
 /// Without this, a body of one-digit numbers would take eight times its size to split.
 const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
 
-pub fn max_body_bytes(content_type: &ContentType) -> usize {
-    if content_type.is_json() { Bodies::MAX_APPEND_BYTES } else { Bodies::MAX_RECORD_BYTES }
-}
-
 /// A JSON array is a record for each element. Any other body is one record, unless it is empty.
 pub fn split(body: &[u8], content_type: &ContentType) -> Result<Bodies, Problem> {
     if body.is_empty() {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use freshet_core::Seq;
 use freshet_core::stream::ContentType;
-use http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 use crate::notation::Offset;
@@ -78,8 +78,16 @@ impl Reply {
 
     pub fn content(mut self, content: Content) -> Self {
         *self.0.body_mut() = content;
+        sandbox(self.0.headers_mut());
         self
     }
+}
+
+/// Keeps a browser from running a body as a page of this origin, unless it has a policy already.
+/// Clients choose both the bytes of a stream and its content type, which may be HTML or SVG.
+pub fn sandbox(headers: &mut HeaderMap) {
+    let policy = HeaderValue::from_static("sandbox; default-src 'none'");
+    headers.entry(CONTENT_SECURITY_POLICY).or_insert(policy);
 }
 
 impl From<Reply> for Response<Content> {

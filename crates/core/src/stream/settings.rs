@@ -39,7 +39,7 @@ pub enum Expiry {
 pub struct ContentType(Cow<'static, str>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("send a Content-Type of the form type/subtype, in at most 256 characters of ASCII")]
+#[error("send one Content-Type of the form type/subtype, in at most 256 characters of ASCII")]
 pub struct BadContentType;
 
 impl ContentType {
@@ -56,7 +56,7 @@ impl ContentType {
         let printable = text.bytes().all(|byte| matches!(byte, b' '..=b'~' | b'\t'));
         match this.essence().split_once('/') {
             Some(("", _) | (_, "")) | None => Err(BadContentType),
-            Some(_) if text.len() > 256 || !printable => Err(BadContentType),
+            Some(_) if text.len() > 256 || !printable || may_be_list(text) => Err(BadContentType),
             Some(_) => Ok(this),
         }
     }
@@ -76,6 +76,14 @@ impl ContentType {
     fn essence(&self) -> &str {
         self.0.split(';').next().unwrap_or_default().trim()
     }
+}
+
+/// Whether a browser may take the text for several types. It would then use the last, as in
+/// `application/json;,text/html`. A comma is safe only between plain quotes.
+fn may_be_list(text: &str) -> bool {
+    let mut unquoted = text.split('"').step_by(2);
+    let is_plain = !text.contains('\\') && text.matches('"').count().is_multiple_of(2);
+    text.contains(',') && (!is_plain || unquoted.any(|part| part.contains(',')))
 }
 
 impl Default for ContentType {
@@ -102,5 +110,19 @@ impl fmt::Display for ContentType {
 impl<'de> Deserialize<'de> for ContentType {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::new(<&str>::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_content_type_cannot_hide_a_second_one() {
+        assert!(ContentType::new(r#"video/mp4; codecs="avc1, mp4a""#).is_ok());
+        for text in ["application/json;,text/html", "a/b,text/html", r#"a/b;c="\"",text/html;d=""#]
+        {
+            assert_eq!(ContentType::new(text), Err(BadContentType), "{text}");
+        }
     }
 }

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use freshet_host::{Network, Tcp};
-use freshet_http::{Gate, Origins, Port};
+use freshet_http::{Gate, Hosts, Origins, Port};
+use freshet_node::Config;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpListener;
 
@@ -28,9 +29,14 @@ pub struct Security {
     /// Listen beyond loopback without --auth-keys. Whoever reaches a port can do anything
     #[arg(long, env = "FRESHET_ALLOW_ANONYMOUS")]
     allow_anonymous: bool,
-    /// The web pages that may call the API: `*`, `none`, or origins with commas between them
-    #[arg(long, env = "FRESHET_ALLOW_ORIGINS", value_name = "ORIGINS", default_value = "*")]
-    allow_origins: Origins,
+    /// The web pages that may call the API: `*`, `loopback`, `none`, or origins with commas between
+    /// them [default: `*` with --auth-keys, and otherwise `loopback`]
+    #[arg(long, env = "FRESHET_ALLOW_ORIGINS", value_name = "ORIGINS")]
+    allow_origins: Option<Origins>,
+    /// The host names that requests may be sent to, besides localhost, IP addresses and those in
+    /// --url and --advertise: `*`, or names with commas between them [default: `*` with --auth-keys]
+    #[arg(long, env = "FRESHET_ALLOW_HOSTS", value_name = "NAMES")]
+    allow_hosts: Option<Hosts>,
 
     /// Speak TLS with this chain of certificates, in PEM. It is read again when it changes
     #[arg(long, env = "FRESHET_TLS_CERT", value_name = "FILE", requires = "tls_key")]
@@ -99,9 +105,17 @@ pub struct Locks<'a> {
 }
 
 impl Locks<'_> {
-    pub fn port(&self, side: Side, listener: TcpListener) -> Port {
+    pub fn port(&self, side: Side, listener: TcpListener, config: &Config) -> Port {
         let tls = self.certificate(side).map(|it| it.settings(&["h2", "http/1.1"]));
-        Port { listener, tls, gate: self.gate.clone(), origins: self.flags.allow_origins.clone() }
+        // Without tokens, these two are all that keeps a web page out of its visitor's node.
+        let (origins, hosts) = match self.gate {
+            Some(_) => (Origins::Any, Hosts::Any),
+            None => (Origins::Loopback, Hosts::Only([].into())),
+        };
+        let origins = self.flags.allow_origins.clone().unwrap_or(origins);
+        let hosts = self.flags.allow_hosts.clone().unwrap_or(hosts);
+        let hosts = hosts.with(&config.url).with(&config.peer_address);
+        Port { listener, tls, gate: self.gate.clone(), origins, hosts }
     }
 
     /// `advertised` is what the other nodes will dial.

@@ -39,3 +39,15 @@ async fn no_other_site_changes_anything_on_the_admin_port_even_without_tokens() 
     let read = node.admin("GET /cluster").header("origin", EVIL).expect(200).await;
     assert_eq!(header(&read, ALLOWED), None);
 }
+
+#[tokio::test]
+async fn without_tokens_other_origins_and_host_names_must_be_allowed_outright() {
+    for (flags, status) in [("", 403), ("--allow-origins * --allow-hosts evil.example", 200)] {
+        let node = Node::start(flags).await;
+        node.ask("GET /v1/streams").header("origin", "http://localhost:3000").expect(200).await;
+        node.ask("GET /v1/streams").header("origin", EVIL).expect(status).await;
+        node.ask("GET /v1/streams").header("host", "evil.example").expect(status).await;
+        node.admin("GET /cluster").header("host", "evil.example").expect(status).await;
+        node.admin("GET /ready").header("host", "evil.example").expect(200).await;
+    }
+}

@@ -35,7 +35,7 @@ async fn pace(node: &Node) {
 }
 
 async fn post(sender: &SendRequest<Bytes>, path: &str, json: Value) -> ResponseFuture {
-    let request = http::Request::post(format!("http://node{path}"));
+    let request = http::Request::post(format!("http://localhost{path}"));
     let request = request.header("content-type", "application/json").body(()).unwrap();
     let mut sender = sender.clone().ready().await.unwrap();
     let (response, mut body) = sender.send_request(request, false).unwrap();

@@ -55,7 +55,7 @@ pub async fn http2(node: &Node, stream_window: u32) -> SendRequest<Bytes> {
 }
 
 pub fn get(path: &str) -> http::Request<()> {
-    http::Request::get(format!("http://node{path}")).body(()).unwrap()
+    http::Request::get(format!("http://localhost{path}")).body(()).unwrap()
 }
 
 /// That they are dropped in the end is tested beside the transport, on a clock that can be hurried.

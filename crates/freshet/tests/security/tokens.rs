@@ -5,6 +5,8 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::expect::Expect;
 use crate::node::{AUTH, CLIENTS, Node, eventually, status_of};
@@ -45,6 +47,39 @@ async fn every_kind_of_tail_ends_when_its_token_expires() {
         node.ask("GET /v1/stream/s").bearer_auth(&token).expect(401).await;
     }))
     .await;
+}
+
+#[tokio::test]
+async fn a_request_whose_body_arrives_after_its_token_has_expired_does_nothing() {
+    let node = node_with_a_stream().await;
+    let token = node.vault.token("--read * --write * --expires-in 5s");
+    let requests = [
+        ("POST /v1/batch", r#"[{"append": {"stream": "s", "records": [2]}}]"#),
+        ("POST /v1/tail", r#"[{"stream": "s"}]"#),
+        ("POST /v1/stream/s", "2"),
+        ("PUT /v1/stream/t", "2"),
+    ];
+    join_all(requests.map(async |(line, body)| {
+        let head = format!(
+            "{line} HTTP/1.1\r\nauthorization: Bearer {token}\r\nexpect: 100-continue\r\n\
+             content-type: application/json\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        let mut socket = TcpStream::connect(node.address(CLIENTS)).await.unwrap();
+        let mut answer = *b"HTTP/1.1 100 Continue\r\n\r\n";
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.read_exact(&mut answer).await.unwrap();
+        assert!(answer.starts_with(b"HTTP/1.1 100"), "{line} came too late to show anything");
+
+        let inspect = || node.ask("HEAD /v1/stream/s").bearer_auth(&token);
+        eventually(async || status_of(inspect()).await == 401).await;
+        socket.write_all(body.as_bytes()).await.unwrap();
+        socket.read_exact(&mut answer).await.unwrap();
+        assert!(answer.starts_with(b"HTTP/1.1 401"), "{line}: {}", answer.escape_ascii());
+    }))
+    .await;
+    let read = node.ask("GET /v1/stream/s").bearer_auth(node.vault.token("--read s"));
+    assert_eq!(read.expect(200).await.text().await.unwrap(), "[1]");
 }
 
 #[tokio::test]

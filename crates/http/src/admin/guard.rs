@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use http::header::ORIGIN;
+use http::header::{ORIGIN, X_CONTENT_TYPE_OPTIONS};
 use http::request::Parts;
-use http::{Request, Response, StatusCode};
+use http::{HeaderValue, Request, Response, StatusCode};
 use hyper::body::Incoming;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
@@ -16,9 +16,9 @@ use super::console;
 use crate::auth::{Access, Wicket};
 use crate::origins::{own_page, unwelcome};
 use crate::problem::Problem;
-use crate::reply::Reply;
+use crate::reply::{Reply, sandbox};
 use crate::transport::{self, Budgets, Content, Handler, Line, Session, Upload};
-use crate::{Origins, Port};
+use crate::{Hosts, Origins, Port};
 
 /// Probes cannot carry a token.
 const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
@@ -29,8 +29,8 @@ const SEATS: usize = 512;
 
 /// Serves `routes` for ever. They find the request's [`Access`] among its extensions.
 pub async fn serve(port: Port, routes: Router) {
-    let Port { listener, tls, gate, origins } = port;
-    let guard = Guard { routes, wicket: Wicket::new(gate), origins };
+    let Port { listener, tls, gate, origins, hosts } = port;
+    let guard = Guard { routes, wicket: Wicket::new(gate), origins, hosts };
     let budgets = Budgets::with_seats(BODY_BYTES, SEATS);
     transport::serve(listener, tls, guard, budgets, CancellationToken::new()).await;
 }
@@ -40,6 +40,7 @@ struct Guard {
     routes: Router,
     wicket: Wicket,
     origins: Origins,
+    hosts: Hosts,
 }
 
 impl Handler for Guard {
@@ -63,6 +64,7 @@ impl Guard {
             Err(problem) => return Err(upload.refuse(problem).await),
         };
         let body = Body::from(upload.read(MAX_REQUEST_BYTES, line).await?);
+        access.check_unexpired()?;
         let is_read = head.method.is_safe();
         head.extensions.insert(access.clone());
         let answering = self.routes.clone().call(Request::from_parts(head, body));
@@ -72,7 +74,9 @@ impl Guard {
             lapsed = access.lapse(), if is_read => return Err(lapsed),
             response = answering => response,
         };
-        let (head, body) = response.into_parts();
+        let (mut head, body) = response.into_parts();
+        sandbox(&mut head.headers);
+        head.headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         let body = to_bytes(body, usize::MAX).await;
         let body = body.map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
         Ok(access.confine(Response::from_parts(head, Content::Whole(body)), is_read))
@@ -83,6 +87,7 @@ impl Guard {
         if head.method.is_safe() && (OPEN_PATHS.contains(&path) || console::is_file(path)) {
             return Ok(Access::EVERYTHING);
         }
+        self.hosts.admit(head)?;
         if !head.method.is_safe() && self.is_cross_site(head) {
             return Err(unwelcome());
         }

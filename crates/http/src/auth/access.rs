@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use freshet_core::StreamName;
 use freshet_core::stream::Op;
 use futures::StreamExt;
-use http::header::CACHE_CONTROL;
+use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
 
@@ -102,6 +102,11 @@ impl Access {
         Err(Problem::new(StatusCode::FORBIDDEN, format_args!("use a token that may {what}")))
     }
 
+    /// To be called once a request's body has arrived, which may be long after its token was checked.
+    pub fn check_unexpired(&self) -> Result<(), Problem> {
+        self.0.as_ref().map_or(Ok(()), |pass| pass.time_left().map(drop))
+    }
+
     /// Resolves when the token stops being valid, which without one is never.
     pub fn lapse(&self) -> impl Future<Output = Problem> + use<> {
         // Boxed, so that requests without a token do not carry room for a timer.
@@ -114,8 +119,13 @@ impl Access {
         }
     }
 
-    /// Keeps a response from outliving the token: in a shared cache, or by going on.
+    /// Keeps a response from outliving the token: in a cache, or by going on.
     pub fn confine(self, mut response: Response<Content>, is_read: bool) -> Response<Content> {
+        // A page can tell its browser to use a cached response without asking. This is sent without
+        // a token too, since a proxy in front of the node may be the one that checks them.
+        if is_read && response.headers().get(CACHE_CONTROL).is_some_and(|it| it == "no-cache") {
+            response.headers_mut().append(VARY, HeaderValue::from_static("authorization"));
+        }
         let Some(pass) = self.0 else { return response };
         // No cache keeps the answer to any other method unasked.
         if is_read {

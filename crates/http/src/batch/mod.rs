@@ -54,6 +54,7 @@ impl Ask {
         line: &Arc<Line>,
     ) -> Result<Reply, Problem> {
         let body = upload.read(batch::MAX_REQUEST_BYTES, line).await?;
+        access.check_unexpired()?;
         let reply = |media_type| {
             let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-store");
             reply.fixed(CONTENT_TYPE, media_type)

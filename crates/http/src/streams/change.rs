@@ -9,7 +9,7 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 
 use super::fields::Fields;
-use super::{fork, mismatch};
+use super::{fork, mismatch, receive};
 use crate::auth::Access;
 use crate::header::*;
 use crate::problem::Problem;
@@ -43,18 +43,19 @@ impl Creation {
         self,
         name: StreamName,
         upload: Upload,
+        access: &Access,
         node: &Node,
         line: &Line,
     ) -> Result<Reply, Problem> {
         let Self { settings, closed, location, fork } = self;
         let is_fork = fork.is_some();
+        let body = receive(upload, access, line).await?;
         let outcome = match fork {
             // Boxed, so that no other request's future has to make room for it.
-            Some(fork) => Box::pin(fork::create(name, fork, upload, node, line)).await?,
+            Some(fork) => Box::pin(fork::create(name, fork, body, node)).await?,
             None => {
-                let limit_bytes = records::max_body_bytes(&settings.content_type);
-                let bodies =
-                    records::split(&upload.read(limit_bytes, line).await?, &settings.content_type)?;
+                let bodies = records::split(&body, &settings.content_type)?;
+                drop(body);
                 node.call(name, Op::Create(Create { settings, bodies, closed })).await
             }
         };
@@ -143,11 +144,11 @@ impl Addition {
         self,
         name: StreamName,
         upload: Upload,
+        access: &Access,
         node: &Node,
         line: &Line,
     ) -> Result<Reply, Problem> {
-        let limit_bytes = records::max_body_bytes(&self.append.content_type);
-        let append = self.with_body(&upload.read(limit_bytes, line).await?)?;
+        let append = self.with_body(&receive(upload, access, line).await?)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
         match node.call(name, Op::Append(append)).await? {
             Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),

@@ -1,15 +1,15 @@
 //! A PUT that forks another stream.
 
+use bytes::Bytes;
 use freshet_core::StreamName;
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Answer, ContentType, Expiry, Op, Outcome, Refusal};
+use freshet_core::stream::{Answer, Expiry, Op, Outcome, Refusal};
 use freshet_node::Node;
 
 use super::fields::Fields;
 use super::mismatch;
 use crate::auth::{Access, Right};
 use crate::problem::Problem;
-use crate::transport::{Line, Upload};
 use crate::{notation, records};
 
 /// The fork that the headers ask for, if any, as yet without records.
@@ -43,12 +43,9 @@ fn source_name(path: &[u8]) -> Result<StreamName, Problem> {
 pub async fn create(
     name: StreamName,
     mut fork: Box<Fork>,
-    upload: Upload,
+    body: Bytes,
     node: &Node,
-    line: &Line,
 ) -> Result<Outcome, Problem> {
-    let widest = fork.content_type.as_ref().unwrap_or(&ContentType::JSON);
-    let body = upload.read(records::max_body_bytes(widest), line).await?;
     if !body.is_empty() {
         // Only the source can say how a body without a type is split into records.
         let content_type = match fork.content_type.take() {

@@ -12,8 +12,9 @@ mod sse;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freshet_core::stream::{Answer, Op};
-use freshet_core::{Seq, StreamName};
+use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -73,8 +74,12 @@ impl Ask {
         line: &Arc<Line>,
     ) -> Result<Reply, Problem> {
         let op = match self.verb {
-            Verb::Create(creation) => return creation.answer(self.name, upload, node, line).await,
-            Verb::Append(addition) => return addition.answer(self.name, upload, node, line).await,
+            Verb::Create(creation) => {
+                return creation.answer(self.name, upload, access, node, line).await;
+            }
+            Verb::Append(addition) => {
+                return addition.answer(self.name, upload, access, node, line).await;
+            }
             Verb::Read(reading) => {
                 // Now, and not when a record has come and a crowd is waiting for its turn.
                 drop(upload);
@@ -91,6 +96,13 @@ impl Ask {
             _ => Err(mismatch()),
         }
     }
+}
+
+/// The body of a create or an append, if its token has lasted until it has all arrived.
+async fn receive(upload: Upload, access: &Access, line: &Line) -> Result<Bytes, Problem> {
+    let body = upload.read(Bodies::MAX_APPEND_BYTES, line).await?;
+    access.check_unexpired()?;
+    Ok(body)
 }
 
 /// Answers come from peers too, so one of the wrong kind is not a reason to crash.

@@ -161,7 +161,7 @@ async fn hoard(urls: &[String], readers: u64) -> Result<Vec<TcpStream>> {
         let mut connection = socket.connect(url.trim_start_matches("http://").parse()?).await?;
         let live = ["", "&live=long-poll", "&live=sse"][reader as usize % 3];
         let stream = path(rand::random());
-        let request = format!("GET {stream}?offset=-1{live} HTTP/1.1\r\nhost: lab\r\n\r\n");
+        let request = format!("GET {stream}?offset=-1{live} HTTP/1.1\r\nhost: localhost\r\n\r\n");
         connection.write_all(request.as_bytes()).await?;
         connections.push(connection);
     }
