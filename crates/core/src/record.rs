@@ -17,14 +17,23 @@ pub struct Bodies {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("split the record: at most {} bytes fit in one", Bodies::MAX_RECORD_BYTES)]
-pub struct RecordTooLarge;
+#[error("split the record: at most {limit_bytes} bytes fit in one")]
+pub struct RecordTooLarge {
+    pub limit_bytes: usize,
+}
+
+impl RecordTooLarge {
+    pub fn check(record: &[u8], limit_bytes: usize) -> Result<(), Self> {
+        if record.len() <= limit_bytes { Ok(()) } else { Err(Self { limit_bytes }) }
+    }
+}
 
 const NO_FLAGS: u8 = 0;
 
 impl Bodies {
-    pub const MAX_RECORD_BYTES: usize = 1 << 20;
-    /// The most that one append may hold, in all of its records.
+    /// The largest record that can be stored. A node may be set to accept only smaller ones.
+    pub const MAX_RECORD_BYTES: usize = Self::MAX_APPEND_BYTES;
+    /// The most that one append may hold in all of its records, not counting their framing.
     pub const MAX_APPEND_BYTES: usize = 8 << 20;
     pub const MAX_APPEND_RECORDS: usize = 100_000;
 
@@ -36,17 +45,17 @@ impl Bodies {
         let packed_bytes = |body: &[u8]| match body.len() {
             length @ ..0x80 => 2 + length,
             length @ ..0x4000 => 3 + length,
-            length => 4 + length,
+            length @ ..0x20_0000 => 4 + length,
+            length => 5 + length,
         };
         let mut packed = Vec::with_capacity(bodies.iter().map(|b| packed_bytes(b.as_ref())).sum());
         for body in bodies.iter().map(AsRef::as_ref) {
-            if body.len() > Self::MAX_RECORD_BYTES {
-                return Err(RecordTooLarge);
-            }
+            RecordTooLarge::check(body, Self::MAX_RECORD_BYTES)?;
             codec::encode(&(NO_FLAGS, body.len()), &mut packed);
             packed.extend_from_slice(body);
         }
-        let count = u32::try_from(bodies.len()).map_err(|_| RecordTooLarge)?;
+        let count = u32::try_from(bodies.len())
+            .map_err(|_| RecordTooLarge { limit_bytes: Self::MAX_APPEND_BYTES })?;
         Ok(Self { count, packed: packed.into() })
     }
 
@@ -173,8 +182,11 @@ mod tests {
     }
 
     #[test]
-    fn a_record_may_be_one_mebibyte_and_no_more() {
-        assert!(Bodies::one(&vec![0; 1 << 20]).is_ok());
-        assert_eq!(Bodies::one(&vec![0; (1 << 20) + 1]), Err(RecordTooLarge));
+    fn a_record_may_be_eight_mebibytes_and_no_more() {
+        assert!(Bodies::one(&vec![0; 8 << 20]).is_ok());
+        assert_eq!(
+            Bodies::one(&vec![0; (8 << 20) + 1]),
+            Err(RecordTooLarge { limit_bytes: 8 << 20 })
+        );
     }
 }

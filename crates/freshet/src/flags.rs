@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use freshet_client::Bodies;
 use freshet_node::Config;
 use sysinfo::System;
 
@@ -79,6 +80,11 @@ pub struct Serve {
     /// This node's share of the load, against the others'. With 0 it only relays
     #[arg(long, env = "FRESHET_WEIGHT", value_name = "N", default_value = "1")]
     weight: u16,
+    /// The largest record, from 1KiB to 8MiB. A larger JSON value is refused, and a larger body of
+    /// text or bytes becomes several records. Give every node the same
+    #[arg(long, env = "FRESHET_MAX_RECORD_SIZE", value_name = "SIZE", default_value = "8MiB")]
+    #[arg(value_parser = record_size)]
+    max_record_size: usize,
 
     /// Write-ahead objects a second while busy. More lowers latency and raises the store's bill
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N", default_value = "50")]
@@ -137,6 +143,7 @@ impl Serve {
             peer_address,
             weight: self.weight,
             memory_bytes: memory_bytes.try_into()?,
+            max_record_bytes: self.max_record_size,
             log_puts_per_s: self.log_puts_per_s.get(),
             cluster_log_puts_per_s: self.cluster_log_puts_per_s.map(NonZeroU32::get),
             checkpoint_every: self.checkpoint_every,
@@ -159,6 +166,12 @@ fn period(text: &str) -> anyhow::Result<Duration> {
     let period = humantime::parse_duration(text)?;
     ensure!(!period.is_zero(), "give a time longer than zero");
     Ok(period)
+}
+
+fn record_size(text: &str) -> anyhow::Result<usize> {
+    let bytes = text.parse::<ByteSize>().map_err(anyhow::Error::msg)?.0.try_into()?;
+    ensure!((1 << 10..=Bodies::MAX_RECORD_BYTES).contains(&bytes), "give a size from 1KiB to 8MiB");
+    Ok(bytes)
 }
 
 fn host_and_port(text: &str) -> anyhow::Result<String> {

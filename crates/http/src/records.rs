@@ -3,8 +3,8 @@
 use std::fmt;
 
 use bytes::Bytes;
-use freshet_core::stream::{Chunk, ContentType};
-use freshet_core::{Bodies, Span};
+use freshet_core::stream::{Chunk, ContentType, Op};
+use freshet_core::{Bodies, RecordTooLarge, Span};
 use serde::Deserializer;
 use serde::de::{SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -15,24 +15,50 @@ use crate::problem::Problem;
 /// Without this, a body of one-digit numbers would take eight times its size to split.
 const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
 
-/// A JSON array is a record for each element. Any other body is one record, unless it is empty.
-pub fn split(body: &[u8], content_type: &ContentType) -> Result<Bodies, Problem> {
+/// A JSON array is a record for each element. Any other body is one record, unless it is empty or
+/// is larger than `record_bytes`.
+pub fn split(
+    body: &[u8],
+    content_type: &ContentType,
+    record_bytes: usize,
+) -> Result<Bodies, Problem> {
     if body.is_empty() {
         return Ok(Bodies::default());
     }
     if !content_type.is_json() {
-        return Bodies::one(body).map_err(Problem::too_large);
+        return Bodies::new(&pieces(body, record_bytes, content_type.is_text()))
+            .map_err(Problem::too_large);
     }
     let values = json_values(body)
         .map_err(|error| Problem::bad(format_args!("send valid JSON: {error}")))?;
     if values.len() > MAX_RECORDS {
         return Err(Problem::too_large(format_args!("send at most {MAX_RECORDS} records at once")));
     }
-    let bodies = Bodies::new(&values).map_err(Problem::too_large)?;
-    if bodies.packed().len() > Bodies::MAX_APPEND_BYTES {
-        return Err(Problem::too_large("split these records between two appends"));
+    for value in &values {
+        RecordTooLarge::check(value.as_bytes(), record_bytes).map_err(Problem::too_large)?;
     }
-    Ok(bodies)
+    Bodies::new(&values).map_err(Problem::too_large)
+}
+
+/// Cuts a body into pieces of at most `piece_bytes`. Text in UTF-8 is cut between characters.
+fn pieces(mut rest: &[u8], piece_bytes: usize, is_text: bool) -> SmallVec<[&[u8]; 1]> {
+    let mut pieces = SmallVec::new();
+    while rest.len() > piece_bytes {
+        let begins_character = |&at: &usize| rest[at] & 0b1100_0000 != 0b1000_0000;
+        let boundary = (1..=piece_bytes).rev().take(4).find(begins_character);
+        let piece;
+        (piece, rest) = rest.split_at(boundary.filter(|_| is_text).unwrap_or(piece_bytes));
+        pieces.push(piece);
+    }
+    pieces.push(rest);
+    pieces
+}
+
+/// Refuses an op of a batch call if one of its records is larger than `record_bytes`.
+pub fn check_sizes(op: &Op, record_bytes: usize) -> Result<(), Problem> {
+    op.records()
+        .try_for_each(|record| RecordTooLarge::check(record, record_bytes))
+        .map_err(Problem::too_large)
 }
 
 type Values<'a> = SmallVec<[&'a str; 8]>;
@@ -97,7 +123,7 @@ mod tests {
     use super::*;
 
     fn records(body: &[u8]) -> Result<Vec<String>, StatusCode> {
-        match split(body, &ContentType::JSON) {
+        match split(body, &ContentType::JSON, Bodies::MAX_RECORD_BYTES) {
             Ok(bodies) => Ok(bodies.iter().map(|b| String::from_utf8_lossy(b).into()).collect()),
             Err(Problem::Request(status, _)) => Err(status),
             Err(other) => panic!("{other:?}"),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshet_core::Bodies;
 use freshet_storage::merge::Tiers;
 use freshet_storage::run::{CacheSizes, Sizes};
 
@@ -13,6 +14,8 @@ pub struct Config {
     pub peer_address: String,
     pub weight: u16,
     pub memory_bytes: usize,
+    /// The largest record that this node accepts from its clients.
+    pub max_record_bytes: usize,
     pub log_puts_per_s: u32,
     /// Shared evenly among the nodes that have weight.
     pub cluster_log_puts_per_s: Option<u32>,
@@ -48,6 +51,7 @@ impl Default for Config {
             peer_address: "127.0.0.1:4439".to_owned(),
             weight: 1,
             memory_bytes: 2 << 30,
+            max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,
             cluster_log_puts_per_s: None,
             checkpoint_every: Duration::from_secs(5),

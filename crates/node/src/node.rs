@@ -111,6 +111,10 @@ impl Node {
         self.life.state.borrow().epoch.as_ref().map(|(_, watch)| watch.survey()).unwrap_or_default()
     }
 
+    pub fn config(&self) -> &Config {
+        &self.life.base.config
+    }
+
     pub fn seed(&self) -> HashSeed {
         self.life.base.identity.seed
     }

@@ -78,7 +78,7 @@ class Claims(Script):
         for name, status in (("n" * 512, 201), ("n" * 513, 400), ("a//b", 400), ("a/../b", 400), ("a%01", 400), ("__ds/a", 400)):
             await expect(f"the name {name[:8]} of {len(name)} bytes", [status], "PUT", name)
         for more, fine in ((0, True), (1, False)):
-            await expect(f"1 MiB + {more}", [204 if fine else 413], "POST", "big", bytes(2**20 + more), CREATE | BYTES)
+            await expect(f"8 MiB + {more}", [204 if fine else 413], "POST", "big", bytes(2**23 + more), CREATE | BYTES)
             await expect(f"100,000 + {more} records", [204 if fine else 413], "POST", "many", [0] * (100_000 + more), CREATE)
             long, high = producer_headers("i" * (256 + more), 0, 0), producer_headers("e", 2**53 - 1 + more, 0)
             await expect(f"a Producer-Id of 256 + {more}", [200 if fine else 400], "POST", "many", [0], long)

@@ -90,7 +90,7 @@ impl Outbox {
             let fits = |record: &&Record| {
                 let had_room = bytes < APPEND_BYTES;
                 bytes += record.body.len();
-                had_room
+                had_room && bytes <= Bodies::MAX_APPEND_BYTES
             };
             let count =
                 self.records.iter().take(Bodies::MAX_APPEND_RECORDS).take_while(fits).count();

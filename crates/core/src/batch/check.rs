@@ -86,7 +86,8 @@ fn check_expiry(expiry: Expiry) -> Result<(), Invalid> {
 }
 
 fn check_bodies(bodies: &Bodies, content_type: &ContentType) -> Result<(), Invalid> {
-    require(bodies.packed().len() <= Bodies::MAX_APPEND_BYTES, Invalid::AppendTooLarge)?;
+    let bytes: usize = bodies.iter().map(<[u8]>::len).sum();
+    require(bytes <= Bodies::MAX_APPEND_BYTES, Invalid::AppendTooLarge)?;
     require(bodies.count() <= Bodies::MAX_APPEND_RECORDS as u64, Invalid::AppendTooLarge)?;
     let json = content_type.is_json();
     bodies.iter().try_for_each(|record| check_record(record, json))
@@ -94,7 +95,7 @@ fn check_bodies(bodies: &Bodies, content_type: &ContentType) -> Result<(), Inval
 
 pub fn check_record(record: &[u8], json: bool) -> Result<(), Invalid> {
     require(!record.is_empty(), Invalid::EmptyRecord)?;
-    require(record.len() <= Bodies::MAX_RECORD_BYTES, RecordTooLarge.into())?;
+    RecordTooLarge::check(record, Bodies::MAX_RECORD_BYTES)?;
     let is_json = |text| serde_json::from_str::<IgnoredAny>(text).is_ok();
     require(!json || str::from_utf8(record).is_ok_and(is_json), Invalid::NotJson)
 }
@@ -131,7 +132,7 @@ mod tests {
         let cases = [
             (with(Bodies::default()), Invalid::EmptyAppend),
             (with(Bodies::one(b"").unwrap()), Invalid::EmptyRecord),
-            (with(smuggled(Bytes::from(oversized))), RecordTooLarge.into()),
+            (with(smuggled(Bytes::from(oversized))), Invalid::AppendTooLarge),
             (with(Bodies::new(&vec![vec![1; 1 << 20]; 9]).unwrap()), Invalid::AppendTooLarge),
             (with(Bodies::new(&vec![b"x"; 100_001]).unwrap()), Invalid::AppendTooLarge),
             (stamped("", 0), BadProducerId.into()),

@@ -80,6 +80,17 @@ impl Op {
         }
     }
 
+    /// The records that the op brings.
+    pub fn records(&self) -> impl Iterator<Item = &[u8]> {
+        let bodies = match self {
+            Self::Create(Create { bodies, .. }) | Self::Append(Append { bodies, .. }) => {
+                Some(bodies)
+            }
+            _ => None,
+        };
+        bodies.into_iter().flat_map(Bodies::iter)
+    }
+
     /// The size of the records that the op brings.
     pub fn bytes(&self) -> usize {
         match self {

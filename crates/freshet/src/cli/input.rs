@@ -34,7 +34,7 @@ pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> any
             Err(error) if error.is_io() && !spent => bail!("cannot read the input: {error}"),
             Err(error) if !spent => bail!("this stream takes only JSON; mend the input: {error}"),
             _ => {
-                bail!("a value is larger than a record's 1 MiB; split it, perhaps with `jq '.[]'`")
+                bail!("a value is larger than a record's 8 MiB; split it, perhaps with `jq '.[]'`")
             }
         };
         if !take(value.into_boxed_bytes().into()) {
@@ -92,6 +92,6 @@ mod tests {
     #[test]
     fn an_endless_value_is_refused() {
         let endless = BufReader::new(b"\"".chain(io::repeat(b'x')));
-        assert!(values(endless, |_| true).unwrap_err().to_string().contains("1 MiB"));
+        assert!(values(endless, |_| true).unwrap_err().to_string().contains("8 MiB"));
     }
 }

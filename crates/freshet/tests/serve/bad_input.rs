@@ -15,7 +15,7 @@ const MIB: usize = 1 << 20;
 
 #[tokio::test]
 async fn a_bad_request_is_told_what_to_change_and_changes_nothing() {
-    let node = Solo::start().await;
+    let node = Solo::start_with(&["--max-record-size", "1MiB"]).await;
     for version in VERSIONS {
         let stream = node.stream(&format!("{version:?}"), version);
         stream.put("1").expect(201).await;
@@ -62,7 +62,7 @@ async fn a_bad_request_is_told_what_to_change_and_changes_nothing() {
 }
 
 #[tokio::test]
-async fn a_record_may_be_one_mebibyte_even_if_its_length_is_not_announced() {
+async fn a_body_may_be_eight_mebibytes_even_if_its_length_is_not_announced() {
     let node = Solo::start().await;
     for version in VERSIONS {
         let stream = node.stream(&format!("{version:?}"), version);
@@ -70,10 +70,10 @@ async fn a_record_may_be_one_mebibyte_even_if_its_length_is_not_announced() {
             let pieces = [1000, bytes - 1000].map(|bytes| io::Result::Ok(vec![7u8; bytes]));
             stream.request(Method::PUT, "").body(Body::wrap_stream(futures::stream::iter(pieces)))
         };
-        put(MIB + 1).expect(413).await;
+        put(8 * MIB + 1).expect(413).await;
         put(10 * MIB).expect(413).await;
-        put(MIB).expect(201).await;
-        assert!(stream.get("").expect(200).await.bytes().await.unwrap() == vec![7; MIB]);
+        put(8 * MIB).expect(201).await;
+        assert!(stream.get("").expect(200).await.bytes().await.unwrap() == vec![7; 8 * MIB]);
     }
 }
 

@@ -5,6 +5,7 @@ mod bad_input;
 #[path = "../expect/mod.rs"]
 mod expect;
 mod extensions;
+mod large_bodies;
 mod observation;
 mod process;
 mod solo;

@@ -23,7 +23,11 @@ pub struct Solo {
 
 impl Solo {
     pub async fn start() -> Self {
-        let solo = Self::spawn(&[]);
+        Self::start_with(&[]).await
+    }
+
+    pub async fn start_with(flags: &[&str]) -> Self {
+        let solo = Self::spawn(flags);
         solo.wait_for("/ready").await;
         solo
     }

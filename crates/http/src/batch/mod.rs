@@ -64,6 +64,9 @@ impl Ask {
                 let items = encoding.items(&body)?;
                 drop(body);
                 each(&items, |item| access.may_perform(&item.name, &item.op))?;
+                each(&items, |item| {
+                    records::check_sizes(&item.op, node.config().max_record_bytes)
+                })?;
                 let outcomes = perform(items, node, line).await;
                 freshet_metrics::count_batch(&outcomes);
                 let results = encoding.results(&outcomes).into();

@@ -54,7 +54,8 @@ impl Creation {
             // Boxed, so that no other request's future has to make room for it.
             Some(fork) => Box::pin(fork::create(name, fork, body, node)).await?,
             None => {
-                let bodies = records::split(&body, &settings.content_type)?;
+                let bodies =
+                    records::split(&body, &settings.content_type, node.config().max_record_bytes)?;
                 drop(body);
                 node.call(name, Op::Create(Create { settings, bodies, closed })).await
             }
@@ -148,7 +149,8 @@ impl Addition {
         node: &Node,
         line: &Line,
     ) -> Result<Reply, Problem> {
-        let append = self.with_body(&receive(upload, access, line).await?)?;
+        let append =
+            self.with_body(&receive(upload, access, line).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
         match node.call(name, Op::Append(append)).await? {
             Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
@@ -156,13 +158,13 @@ impl Addition {
         }
     }
 
-    fn with_body(self, body: &[u8]) -> Result<Append, Problem> {
+    fn with_body(self, body: &[u8], record_bytes: usize) -> Result<Append, Problem> {
         let Self { append, typed } = self;
         match body {
             [] if append.close => Ok(append),
             [] => Err(Problem::bad("send a body to append, or Stream-Closed: true to close")),
             _ if !typed => Err(Problem::bad("send the stream's Content-Type with the body")),
-            _ => match records::split(body, &append.content_type)? {
+            _ => match records::split(body, &append.content_type, record_bytes)? {
                 none if none.is_empty() => Err(Problem::bad("put at least one value in the array")),
                 bodies => Ok(Append { bodies, ..append }),
             },

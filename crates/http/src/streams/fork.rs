@@ -56,7 +56,7 @@ pub async fn create(
                 Err(refusal) => return Ok(Err(refusal)),
             },
         };
-        fork.bodies = records::split(&body, &content_type)?;
+        fork.bodies = records::split(&body, &content_type, node.config().max_record_bytes)?;
         fork.content_type = Some(content_type);
     }
     drop(body);

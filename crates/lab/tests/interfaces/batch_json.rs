@@ -77,7 +77,7 @@ async fn each_item_has_its_own_result_and_a_stream_takes_its_items_in_order() ->
 #[tokio::test]
 async fn a_batch_with_a_bad_item_changes_nothing() -> Result<()> {
     let door = Door::open().await?;
-    let large = "x".repeat(1 << 20);
+    let large = "x".repeat(8 << 20);
     for (status, bad) in [
         (400, json!({"append": {"stream": "a"}})),
         (400, json!({"append": {"stream": "a", "records": []}})),

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_core::cluster::Plan;
-use freshet_core::stream::{Answer, Create, Info, Op, Refusal};
-use freshet_core::{Seq, StreamName};
+use freshet_core::stream::{Answer, Create, Info, Op, Refusal, Start};
+use freshet_core::{Bodies, Seq, StreamName};
 use freshet_host::Event;
 use freshet_node::Node;
 use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name, name_at, order, owns, read_all};
+use crate::rig::{Rig, append, create, name, name_at, order, owns, read_all, soon};
 
 /// Names that are spread over the shard of the first.
 fn neighbours(node: &Node) -> Vec<StreamName> {
@@ -157,4 +157,22 @@ async fn each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects
         ids.push(id);
     }
     assert_ne!(ids[0], ids[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_largest_record_passes_through_links_failover_and_compaction_on_small_nodes() {
+    let mut rig = Rig::new();
+    (rig.config.memory_bytes, rig.config.reclaim_within) = (64 << 20, Duration::from_secs(1));
+    let mut nodes = rig.start(2).await;
+    let (owner, relay) = (nodes.remove(0), nodes.remove(0));
+    let (name, record) = (name_at(&owner), "x".repeat(Bodies::MAX_RECORD_BYTES));
+    create(&relay, &name).await;
+    let mut tail = relay.tail(name.clone(), Start::Oldest);
+    tail.next().await.unwrap();
+    append(&relay, &name, 0, &record).await;
+    assert!(soon(tail.next()).await.unwrap().bodies().eq([record.as_bytes()]));
+
+    drop(owner);
+    rig.until("a stream object", async || !rig.keys("streams/").await.is_empty()).await;
+    assert!(read_all(&relay, &name).await.unwrap() == [record]);
 }

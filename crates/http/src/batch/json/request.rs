@@ -163,7 +163,7 @@ impl Writing<'_> {
         match (self.records.map(RawValue::get), &self.base64) {
             (None, None) => Ok(Bodies::default()),
             (Some(array), None) if content_type.is_json() && array.starts_with('[') => {
-                records::split(array.as_bytes(), content_type)
+                records::split(array.as_bytes(), content_type, Bodies::MAX_RECORD_BYTES)
             }
             (None, Some(Bounded(encoded))) => {
                 let decoded = encoded.iter().map(|record| BASE64_STANDARD.decode(record));
