@@ -90,10 +90,27 @@ function balanced() {
     });
 }
 
+/**
+ * Appends one record through the owner, which is killed after it has stored the record and before
+ * its answer reaches the client. Returns what the stream then holds.
+ */
+async function appendAsOwnerDies(name, underway, append) {
+  const url = survivor.url + (await streamOf(owner, name));
+  const dying = async (url, options) => {
+    if (ownerIsDead || options?.method !== "POST") return fetch(url, options);
+    assert.ok((await fetch(`${url}`.replace(survivor.url, owner.url), options)).ok);
+    await underway();
+    throw new TypeError("fetch failed");
+  };
+  const options = { url, contentType: "application/json", fetch: dying };
+  await append(await stock.DurableStream.create(options), dying);
+  return (await stock.stream({ url, live: false })).json();
+}
+
 // The limit ends a wait that is hopeless. It measures nothing.
 const options = { concurrency: true, timeout: 120_000 };
 test("every record arrives once and in order when the owner is killed", options, async (t) => {
-  const underway = killAfter(3);
+  const underway = killAfter(5);
   await Promise.all([
     t.test("npm, through another node, where the producer needs no retry", () =>
       npm({ name: "relayed", underway }),
@@ -102,6 +119,19 @@ test("every record arrives once and in order when the owner is killed", options,
       const fetch = balanced();
       const producerFetch = stock.createFetchWithBackoff(fetch);
       return npm({ name: "direct", fetch, producerFetch, resumes: true, underway });
+    }),
+    t.test("npm's producer stores once an append whose answer died with the node", async () => {
+      const stored = await appendAsOwnerDies("producer", underway, (handle, fetch) => {
+        const options = { fetch: stock.createFetchWithBackoff(fetch), onError: assert.ifError };
+        const producer = new stock.IdempotentProducer(handle, "p", options);
+        producer.append('"token"');
+        return producer.flush();
+      });
+      assert.deepEqual(stored, ["token"]);
+    }),
+    t.test("npm's plain append() stores it twice, as the documents warn", async () => {
+      const stored = await appendAsOwnerDies("plain", underway, (handle) => handle.append('"token"'));
+      assert.deepEqual(stored, ["token", "token"]);
     }),
     t.test("Python, through another node", (t) => python(t, underway)),
   ]);
