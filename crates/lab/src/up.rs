@@ -28,6 +28,9 @@ pub struct Args {
     /// Spread connections to `balancer_url` over the nodes.
     #[arg(long)]
     balancer: bool,
+    /// Make the nodes ask for tokens, and put one for each of this many tenants in the state file.
+    #[arg(long, default_value_t = 0)]
+    tenants: usize,
     /// Use SeaweedFS instead of the in-memory store.
     #[arg(long, conflicts_with_all = ["latency", "bandwidth_mb_s", "put_failure_rate", "Limits"])]
     seaweedfs: bool,
@@ -86,6 +89,7 @@ async fn start(args: &Args) -> Result<Cluster> {
         nodes: args.nodes,
         node_flags: args.node_flags.clone(),
         store,
+        tenants: args.tenants,
         pgbouncer: args.pgbouncer,
         balancer: args.balancer,
         log_dir: args.logs.clone(),

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use freshet_client::Token;
 use freshet_core::{HashRange, NameHash};
+use http::header::AUTHORIZATION;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -54,9 +56,13 @@ pub struct Admin {
 
 impl Admin {
     pub fn new() -> Result<Self> {
-        Ok(Self {
-            http: reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build()?,
-        })
+        Self::with_token(None)
+    }
+
+    pub fn with_token(token: Option<Token>) -> Result<Self> {
+        let headers = token.map(|token| (AUTHORIZATION, token.header())).into_iter().collect();
+        let builder = reqwest::Client::builder().no_proxy().default_headers(headers);
+        Ok(Self { http: builder.timeout(Duration::from_secs(2)).build()? })
     }
 
     pub async fn ready(&self, admin_url: &str) -> Result<()> {

@@ -24,8 +24,18 @@ impl Cluster {
 
     /// SIGTERM. Returns when the node has handed over its shards and exited with success.
     pub async fn terminate(&mut self, node: usize) -> Result<()> {
-        let status = self.nodes[node].end(Some(Signal::SIGTERM)).await.with_context(about(node))?;
-        ensure!(status.success(), "node {node} answered SIGTERM with {status}");
+        self.terminate_together(&[node]).await
+    }
+
+    /// SIGTERM to them all in one instant. Returns when all have exited with success.
+    pub async fn terminate_together(&mut self, nodes: &[usize]) -> Result<()> {
+        for &node in nodes {
+            self.nodes[node].signal(Signal::SIGTERM).with_context(about(node))?;
+        }
+        for &node in nodes {
+            let status = self.wait_exit(node).await?;
+            ensure!(status.success(), "node {node} answered SIGTERM with {status}");
+        }
         Ok(())
     }
 

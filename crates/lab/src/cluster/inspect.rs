@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
-use super::{Cluster, programs};
+use super::Cluster;
 use crate::store;
 
 /// A part of a node's answer to `/stats`.
@@ -43,6 +43,12 @@ impl Cluster {
         Ok(rejoins)
     }
 
+    /// All that a node has logged, over all of its lives.
+    pub fn log_of(&self, node: usize) -> Result<String> {
+        let log = std::fs::read(self.logs.file(&format!("node-{node}")))?;
+        Ok(String::from_utf8_lossy(&log).into_owned())
+    }
+
     /// The node that owns a stream, as the first node that is awake sees it.
     pub async fn owner(&self, stream: &str) -> Result<usize> {
         let awake = self.nodes.iter().find(|node| node.is_awake()).context("no node is awake")?;
@@ -63,7 +69,7 @@ impl Cluster {
 
     /// Runs `freshet verify`. Problems that it finds are in the result, and are not an error here.
     pub async fn verify(&self) -> Result<Verification> {
-        let output = tokio::process::Command::new(programs::freshet()?)
+        let output = tokio::process::Command::new(&self.recipe.server)
             .args(["verify", "--json", "--sql", &self.sql.url()])
             .args(["--store", &format!("s3://{}", store::BUCKET)])
             .env_clear()

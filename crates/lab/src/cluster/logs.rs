@@ -41,6 +41,12 @@ impl Logs {
     pub fn dismiss(&mut self) {
         self.dismissed = true;
     }
+
+    /// Leaves the files on disk, and prints none.
+    pub fn keep(&mut self) -> PathBuf {
+        self.dismiss();
+        self.temporary.take().map_or_else(|| self.dir.clone(), TempDir::keep)
+    }
 }
 
 impl Drop for Logs {

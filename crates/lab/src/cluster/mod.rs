@@ -2,8 +2,10 @@
 
 mod admin;
 mod balancer;
+mod cores;
 mod harm;
 mod inspect;
+mod issuer;
 mod logs;
 mod network;
 mod node;
@@ -17,20 +19,22 @@ mod store_server;
 pub(crate) mod wait;
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::process::ExitStatus;
 
 pub(crate) use admin::Admin;
 pub use admin::{ClusterView, NodeView, ShardView};
 use anyhow::{Context, Result};
 use balancer::Balancer;
+pub use cores::{Cores, Pinning};
 use futures::future::try_join_all;
 pub use inspect::{Gauges, Verification};
+use issuer::Issuer;
 use logs::Logs;
 use network::Network;
 pub use network::{Direction, Link};
 use nix::sys::signal::Signal;
-use node::Node;
+use node::{Node, Recipe};
 pub use sql::{Backup, Postgres};
 pub use state::{NodeState, State};
 pub use store_server::StoreChoice;
@@ -44,6 +48,12 @@ pub struct ClusterOptions {
     pub nodes: usize,
     /// Added to every `freshet serve`.
     pub node_flags: Vec<String>,
+    /// The `freshet` program. By default, `$FRESHET_BIN` or the one that was built with the lab.
+    pub server: Option<PathBuf>,
+    /// A core for each of the first nodes.
+    pub pinning: Option<Pinning>,
+    /// With more than 0, the nodes ask for tokens, and [`State::tokens`] has one for each tenant.
+    pub tenants: usize,
     pub store: StoreChoice,
     /// Put PgBouncer, in transaction mode, in front of PostgreSQL.
     pub pgbouncer: bool,
@@ -62,6 +72,9 @@ impl Default for ClusterOptions {
         Self {
             nodes: 3,
             node_flags: Vec::new(),
+            server: None,
+            pinning: None,
+            tenants: 0,
             store: StoreChoice::default(),
             pgbouncer: false,
             balancer: false,
@@ -83,8 +96,10 @@ pub struct Cluster {
     store: StoreServer,
     sql: Postgres,
     admin: Admin,
-    node_flags: Vec<String>,
-    nice_nodes: bool,
+    recipe: Recipe,
+    pinning: Option<Pinning>,
+    issuer: Option<Issuer>,
+    tokens: Vec<String>,
     logs: Logs,
 }
 
@@ -97,7 +112,14 @@ impl Cluster {
             Postgres::start(&sql_log, options.pgbouncer),
             StoreServer::start(options.store, &store_log),
         )?;
-        let admin = Admin::new()?;
+        let issuer = (options.tenants > 0).then(Issuer::new).transpose()?;
+        let admin_token = issuer.as_ref().map(Issuer::admin_token).transpose()?;
+        let admin = Admin::with_token(admin_token.map(|token| token.parse()).transpose()?)?;
+        let recipe = Recipe {
+            server: options.server.map_or_else(programs::freshet, |it| Ok(path::absolute(it)?))?,
+            flags: issuer.iter().map(Issuer::node_flag).chain(options.node_flags).collect(),
+            nice: options.nice_nodes,
+        };
         let mut cluster = Self {
             nodes: Vec::new(),
             balancer: options.balancer.then(Balancer::open).transpose()?,
@@ -105,10 +127,15 @@ impl Cluster {
             store,
             sql,
             admin,
-            node_flags: options.node_flags,
-            nice_nodes: options.nice_nodes,
+            recipe,
+            pinning: options.pinning,
+            issuer,
+            tokens: Vec::new(),
             logs,
         };
+        for tenant in 0..options.tenants {
+            cluster.tokens.push(cluster.token_for(&format!("tenant-{tenant}"))?);
+        }
         cluster.add_nodes(options.nodes).await?;
         Ok(cluster)
     }
@@ -122,7 +149,13 @@ impl Cluster {
             sql_url: self.sql.url(),
             sql_pid: self.sql.pid(),
             balancer_url: self.balancer.as_ref().map(Balancer::url),
+            tokens: self.tokens.clone(),
         }
+    }
+
+    /// A token with which `subject` may read and write every stream.
+    pub fn token_for(&self, subject: &str) -> Result<String> {
+        self.issuer.as_ref().context("the cluster has no tenants")?.tenant_token(subject)
     }
 
     /// Holds `node-N.log`, `sql.log` and `store.log`.
@@ -159,7 +192,7 @@ impl Cluster {
         if self.nodes[node].is_up() {
             self.kill(node).await?;
         }
-        self.nodes[node].spawn(&self.node_flags, self.nice_nodes).with_context(about(node))
+        self.launch(node)
     }
 
     pub async fn wait_ready(&mut self, node: usize) -> Result<()> {
@@ -216,6 +249,11 @@ impl Cluster {
         self.logs.dismiss();
     }
 
+    /// Like [`Self::discard`], but leaves the logs on disk, and returns where.
+    pub fn abandon(mut self) -> PathBuf {
+        self.logs.keep()
+    }
+
     fn spawn_new_node(&mut self) -> Result<()> {
         let number = self.nodes.len();
         let log = self.logs.file(&format!("node-{number}"));
@@ -224,7 +262,12 @@ impl Cluster {
             balancer.add(node.address());
         }
         self.nodes.push(node);
-        self.nodes[number].spawn(&self.node_flags, self.nice_nodes).with_context(about(number))
+        self.launch(number)
+    }
+
+    fn launch(&mut self, node: usize) -> Result<()> {
+        let cores = self.pinning.as_ref().and_then(|pinning| pinning.core_of(node));
+        self.nodes[node].spawn(&self.recipe, cores).with_context(about(node))
     }
 }
 

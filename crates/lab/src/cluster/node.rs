@@ -14,7 +14,7 @@ use super::port::Port;
 use super::process::{Launch, Process};
 use super::proxy::Proxy;
 use super::state::NodeState;
-use super::{programs, sql};
+use super::{Cores, sql};
 use crate::store;
 
 pub struct Node {
@@ -28,6 +28,13 @@ pub struct Node {
     sql: SocketAddr,
     store: SocketAddr,
     log: PathBuf,
+}
+
+/// How every node of a cluster is started.
+pub struct Recipe {
+    pub server: PathBuf,
+    pub flags: Vec<String>,
+    pub nice: bool,
 }
 
 /// What begins and ends with one process.
@@ -82,18 +89,19 @@ impl Node {
     }
 
     /// Starts a process in a new, empty directory.
-    pub fn spawn(&mut self, flags: &[String], nice: bool) -> Result<()> {
+    pub fn spawn(&mut self, recipe: &Recipe, cores: Option<Cores>) -> Result<()> {
         let dir = TempDir::with_prefix("freshet-node-")?;
         let peer_proxy = self.proxies.as_ref().map(Proxies::open_to_peers).transpose()?;
-        let launch = if nice { Launch::nice } else { Launch::new };
-        let process = launch(&programs::freshet()?)
+        let launch = if recipe.nice { Launch::nice } else { Launch::new };
+        let process = launch(&recipe.server)
+            .on(cores)
             .args(["serve", "--sql", &sql::url(self.sql)])
             .args(["--store", &format!("s3://{}", store::BUCKET)])
             .args(["--listen", &self.client_port.address().to_string()])
             .args(["--admin-listen", &self.admin_port.address().to_string()])
             .args(["--peer-listen", &self.peer_port.address().to_string()])
             .args(peer_proxy.iter().flat_map(|it| ["--advertise".into(), it.address().to_string()]))
-            .args(flags)
+            .args(&recipe.flags)
             .without_env("AWS_")
             .envs(store::client_env(self.store))
             .spawn(dir.path(), &self.log)?;

@@ -12,13 +12,14 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, User};
 
-use super::wait;
+use super::{Cores, wait};
 
 /// A program about to be started. `setpriv` makes the kernel end it when the lab dies.
 pub struct Launch {
     name: String,
     command: Command,
     end_signal: Signal,
+    cores: Option<Cores>,
 }
 
 /// Dropping it ends the process and reaps it.
@@ -51,7 +52,12 @@ impl Launch {
         // In a group of its own, Ctrl-C reaches only the lab, which then stops things in order.
         command.process_group(0).stdin(Stdio::null());
         let name = program.file_name().unwrap_or_default().display().to_string();
-        Self { name, command, end_signal }
+        Self { name, command, end_signal, cores: None }
+    }
+
+    /// Confines the program to these cores, if given. Otherwise it gets the calling thread's.
+    pub fn on(self, cores: Option<Cores>) -> Self {
+        Self { cores, ..self }
     }
 
     pub fn args(mut self, args: impl IntoIterator<Item: AsRef<OsStr>>) -> Self {
@@ -76,30 +82,33 @@ impl Launch {
 
     /// Starts the program in `dir`, and adds its output to the file `log`.
     pub fn spawn(self, dir: &Path, log: &Path) -> Result<Process> {
-        let Self { name, mut command, end_signal } = self;
+        let Self { name, mut command, end_signal, cores } = self;
         let log = File::options().create(true).append(true).open(log)?;
         command.current_dir(dir).stdout(log.try_clone()?).stderr(log);
-        let child = spawn_from_lasting_thread(command)
+        let child = spawn_from_lasting_thread(command, cores.map_or_else(Cores::allowed, Ok)?)
             .with_context(|| format!("starting {name} through setpriv, from util-linux"))?;
         Ok(Process { name, child, end_signal })
     }
 }
 
 /// The death signal is sent when the parent *thread* ends, so that must be one that never does.
-fn spawn_from_lasting_thread(command: Command) -> Result<Child> {
-    type Job = (Command, mpsc::SyncSender<std::io::Result<Child>>);
+fn spawn_from_lasting_thread(command: Command, cores: Cores) -> Result<Child> {
+    type Job = (Command, Cores, mpsc::SyncSender<Result<Child>>);
     static PARENT: LazyLock<mpsc::SyncSender<Job>> = LazyLock::new(|| {
         let (sender, jobs) = mpsc::sync_channel::<Job>(0);
         std::thread::spawn(move || {
-            for (mut command, reply) in jobs {
-                drop(reply.send(command.spawn()));
+            for (mut command, cores, reply) in jobs {
+                drop(reply.send(cores.enter().and_then(|()| Ok(command.spawn()?))));
             }
         });
         sender
     });
     let (reply, child) = mpsc::sync_channel(1);
-    PARENT.send((command, reply)).ok().context("the thread that starts processes is gone")?;
-    Ok(child.recv()??)
+    PARENT
+        .send((command, cores, reply))
+        .ok()
+        .context("the thread that starts processes is gone")?;
+    child.recv()?
 }
 
 impl Process {

@@ -1,5 +1,7 @@
 //! The addresses and process IDs of a cluster, as `freshet-lab up` writes them to its state file.
 
+use anyhow::Result;
+use freshet_client::Token;
 use serde::{Deserialize, Serialize};
 
 /// A process ID is the latest that the part had, even if it has been killed since.
@@ -12,12 +14,23 @@ pub struct State {
     pub sql_pid: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub balancer_url: Option<String>,
+    /// One for each tenant, if the nodes ask for tokens.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<String>,
 }
 
 impl State {
     /// Where clients reach each node.
     pub fn urls(&self) -> Vec<String> {
         self.nodes.iter().map(|node| node.url.clone()).collect()
+    }
+
+    pub fn admin_urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.admin_url.clone()).collect()
+    }
+
+    pub fn tokens(&self) -> Result<Vec<Token>> {
+        Ok(self.tokens.iter().map(|token| token.parse()).collect::<Result<_, _>>()?)
     }
 }
 
