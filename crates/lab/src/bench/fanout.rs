@@ -33,7 +33,7 @@ pub async fn run(
     crowd: &CrowdOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let steady = load.plan(Workload::Steady, target.urls.len());
+    let steady = load.plan(Workload::Steady, target);
     let &CrowdOptions { readers, crowd_rate, crowd_workers } = crowd;
     let crowd = Crowd { readers, appends_per_s: crowd_rate, workers: crowd_workers.into() };
     let timing = Timing { begin_at: None, ..load.timing };

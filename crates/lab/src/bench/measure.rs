@@ -8,7 +8,7 @@ use super::options::Timing;
 use super::report::{NodeUse, Report};
 use super::store_meter::StoreMeter;
 use super::target::Target;
-use crate::load::{Load, Plan, Share};
+use crate::load::{Load, Manners, Plan, Share};
 use crate::procfs;
 
 /// Runs a load to its end. Wrong answers are in the report, and are not an error here.
@@ -26,7 +26,11 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
         }
         None => None,
     };
-    let load = Load::prepare(plan, &target.urls).await?;
+    let is_balanced = plan.manners != Manners::Patient && !target.admin_urls.is_empty();
+    let mut load = Load::prepare(plan, &target.urls).await?;
+    if is_balanced {
+        load.route_to_checked(&target.urls, &target.admin_urls)?;
+    }
     if let Some(time) = timing.begin_at {
         let wait = time.duration_since(SystemTime::now());
         load.run_for(wait.context("the streams were not ready by --begin-at")?).await;

@@ -26,6 +26,7 @@ use self::figures::{Figures, print_figures};
 use self::options::LoadOptions;
 use self::report::Report;
 use self::scale::ScaleOptions;
+pub(crate) use self::storage::{Shelf, write};
 use self::storage::{bulk, idle, replay, soak};
 use self::target::{Target, TargetOptions};
 use crate::load::Workload;
@@ -135,7 +136,7 @@ impl Setup {
     async fn run(self, workload: Workload) -> anyhow::Result<()> {
         let Self { output, target, load } = self;
         let run = async |target: &Target| {
-            let plan = load.plan(workload, target.urls.len());
+            let plan = load.plan(workload, target);
             output.publish(&measure::measure(target, plan, load.timing).await?, Figures::new())
         };
         target.with(run).await

@@ -4,7 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use clap::Args;
 
-use crate::load::{Http, Plan, Share, Sizes, Workload};
+use super::target::Target;
+use crate::load::{Http, Manners, Plan, Share, Sizes, Workload};
 
 /// Quantities are for the whole cluster and for all shares together.
 #[derive(Args, Clone, Debug)]
@@ -31,6 +32,10 @@ pub struct LoadOptions {
     /// Most appends in flight on one stream
     #[arg(long, default_value_t = 512)]
     pub pipeline: usize,
+    /// Make the clients impatient: they give up on an append after this long, as in 3s, back off
+    /// with jitter, honour Retry-After, and are spread over the nodes as by a load balancer
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub timeout: Option<Duration>,
     /// Version of HTTP; with 1.1, every tailer and append in flight takes a connection
     #[arg(long, value_enum, default_value_t = Http::V2)]
     pub http: Http,
@@ -62,8 +67,8 @@ pub struct Timing {
 }
 
 impl LoadOptions {
-    pub fn plan(&self, workload: Workload, nodes: usize) -> Plan {
-        let usual = Plan::for_nodes(nodes);
+    pub fn plan(&self, workload: Workload, target: &Target) -> Plan {
+        let usual = Plan::for_nodes(target.urls.len());
         let usual_tailers = if workload == Workload::Creates { 0 } else { usual.tailers };
         let tailers = self.tailers.unwrap_or(usual_tailers);
         let one_each = (workload == Workload::Conversations && tailers > 0).then_some(tailers);
@@ -78,6 +83,10 @@ impl LoadOptions {
             sizes: self.sizes,
             pipeline: self.pipeline,
             http: self.http,
+            manners: self
+                .timeout
+                .map_or(Manners::Patient, |timeout| Manners::Impatient { timeout }),
+            tokens: target.tokens.clone(),
             share: self.share,
             workers: self.workers,
             ..usual

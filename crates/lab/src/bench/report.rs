@@ -79,14 +79,6 @@ impl Report {
     /// The figures by name. What was not measured is null or absent.
     pub fn json(&self) -> Figures {
         let (tally, store) = (&self.tally, self.store.as_ref());
-        let timeline = tally.timeline.iter().map(|(unix_second, second)| {
-            json!({
-                "unix_second": unix_second,
-                "appends": second.ack.count(),
-                "ack_p99_ms": second.ack.percentile_ms(99.0),
-                "delivery_p99_ms": second.delivery.percentile_ms(99.0),
-            })
-        });
         let mut figures = figures([
             // As text, since JavaScript and jq would round it.
             ("seed", json!(self.seed.to_string())),
@@ -100,11 +92,12 @@ impl Report {
             ("store_requests_per_s", json!(store.map(|store| store.per_s))),
             ("dollars_per_month", json!(store.map(|store| store.per_s.dollars_per_month()))),
             ("longest_unavailable_ms", json!(tally.longest_unavailable.as_millis())),
+            ("longest_wait_ms", json!(tally.longest_wait.as_millis())),
             ("retries", json!(tally.retries)),
             ("conversations", json!(tally.conversations)),
             ("records_replayed", json!(tally.records_replayed)),
             ("wrong_answers", json!(tally.wrong_answers)),
-            ("timeline", timeline.collect()),
+            ("timeline", json!(tally.timeline_json())),
         ]);
         for (name, latencies) in self.latencies() {
             figures.insert(format!("{name}_count"), latencies.count().into());
@@ -142,6 +135,7 @@ impl fmt::Display for Report {
             line("worst second", format!("delivery p99 of {worst:.0} ms"))?;
         }
         line("unavailable", format!("{} ms at most", tally.longest_unavailable.as_millis()))?;
+        line("longest wait", format!("{} ms", tally.longest_wait.as_millis()))?;
         if !tally.retries.is_empty() {
             line("retries", format!("{:?}", tally.retries))?;
         }

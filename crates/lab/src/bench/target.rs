@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
+use freshet_client::Token;
 
 use crate::cluster::{Cluster, ClusterOptions, State, StoreChoice};
 use crate::procfs;
@@ -19,6 +20,12 @@ pub struct TargetOptions {
     /// Drive these nodes, each given as http://host:port
     #[arg(long, value_delimiter = ',', conflicts_with_all = OWN_CLUSTER_ONLY)]
     urls: Vec<String>,
+    /// The admin ports of --urls, in order. With --timeout, a node gets requests only while /ready
+    #[arg(long, value_delimiter = ',', requires = "urls")]
+    admin_urls: Vec<String>,
+    /// Tokens for --urls that may read and write every stream. The load's threads take one each
+    #[arg(long, env = "FRESHET_TOKENS", value_delimiter = ',', hide_env_values = true)]
+    tokens: Vec<Token>,
     /// The `freshet-lab store` behind --urls, to count its requests and time bare PUTs
     #[arg(long, value_name = "URL", requires = "urls")]
     store_url: Option<String>,
@@ -50,6 +57,7 @@ pub struct OwnCluster {
 pub struct Target {
     pub urls: Vec<String>,
     pub admin_urls: Vec<String>,
+    pub tokens: Vec<Token>,
     pub pids: Vec<u32>,
     pub store_url: Option<String>,
 }
@@ -61,10 +69,10 @@ impl TargetOptions {
     ) -> anyhow::Result<()> {
         if let Some(file) = self.state {
             let state = fs::read(&file).with_context(|| format!("reading {}", file.display()))?;
-            benchmark(&serde_json::from_slice::<State>(&state)?.into()).await
+            benchmark(&serde_json::from_slice::<State>(&state)?.try_into()?).await
         } else if !self.urls.is_empty() {
-            benchmark(&Target { urls: self.urls, store_url: self.store_url, ..Target::default() })
-                .await
+            let Self { urls, admin_urls, tokens, store_url, .. } = self;
+            benchmark(&Target { urls, admin_urls, tokens, store_url, pids: Vec::new() }).await
         } else {
             self.own.with(self.nodes, benchmark).await
         }
@@ -95,7 +103,7 @@ impl OwnCluster {
         benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let cluster = self.start(nodes).await?;
-        let target = cluster.state().into();
+        let target = cluster.state().try_into()?;
         tokio::select! {
             outcome = benchmark(&target) => outcome?,
             _ = tokio::signal::ctrl_c() => {
@@ -113,13 +121,16 @@ impl Target {
     }
 }
 
-impl From<State> for Target {
-    fn from(state: State) -> Self {
-        Self {
+impl TryFrom<State> for Target {
+    type Error = anyhow::Error;
+
+    fn try_from(state: State) -> anyhow::Result<Self> {
+        Ok(Self {
             urls: state.urls(),
-            admin_urls: state.nodes.iter().map(|node| node.admin_url.clone()).collect(),
+            admin_urls: state.admin_urls(),
+            tokens: state.tokens()?,
             pids: state.nodes.iter().map(|node| node.pid).collect(),
             store_url: Some(state.store_url),
-        }
+        })
     }
 }

@@ -40,6 +40,8 @@ pub async fn connect(
     let (sender, mut connection) = h2::client::Builder::new()
         .initial_window_size(4 << 20)
         .initial_connection_window_size(256 << 20)
+        // Answers to requests that have timed out keep coming, and are no sign of an attack.
+        .max_local_error_reset_streams(None)
         .handshake(socket)
         .await?;
     // The kernel accepts connections even for a frozen process. A pong shows that the server has

@@ -4,10 +4,12 @@
 //! own runtime, streams, connections and tally, so the generator scales with cores and machines.
 
 pub(crate) mod arrivals;
+mod balancer;
 mod channel;
 mod check;
 pub(crate) mod content;
 mod latencies;
+mod manners;
 mod nodes;
 mod plan;
 mod producer;
@@ -16,6 +18,7 @@ mod reader;
 mod script;
 pub(crate) mod sse;
 mod stream;
+mod surge;
 mod tally;
 mod worker;
 
@@ -24,13 +27,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
-use http::Uri;
-use http::uri::Authority;
 use tokio::sync::{Barrier, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use self::balancer::{Backend, Balancer};
 pub use self::content::Content;
 pub use self::latencies::Latencies;
+pub use self::manners::Manners;
 pub use self::plan::{Crowd, Http, Plan, Share, Sizes, Workload};
 pub use self::protocol::Setback;
 use self::script::{Part, Script};
@@ -41,7 +44,9 @@ use self::worker::Worker;
 /// What all the workers of a load share.
 struct Shared {
     plan: Plan,
-    addresses: watch::Sender<Vec<Authority>>,
+    backends: watch::Receiver<Vec<Backend>>,
+    /// The rate of appends as a multiple of the plan's. These are the bits of an `f64`.
+    speed: AtomicU64,
     start: SetOnce<Instant>,
     measured_from: OnceLock<Instant>,
     /// No more appends become due.
@@ -59,6 +64,10 @@ impl Shared {
         self.measured_from.get().is_some_and(|&from| due >= from)
     }
 
+    fn speed(&self) -> f64 {
+        f64::from_bits(self.speed.load(Ordering::Relaxed))
+    }
+
     fn unix_second(&self, moment: Instant) -> u64 {
         let time = self.origin.1 + (moment - self.origin.0);
         time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
@@ -68,6 +77,7 @@ impl Shared {
 /// A running load. Dropping it ends its workers.
 pub struct Load {
     shared: Arc<Shared>,
+    balancer: Balancer,
     tallies: Vec<oneshot::Receiver<Tally>>,
 }
 
@@ -76,9 +86,11 @@ impl Load {
     pub async fn prepare(plan: Plan, urls: &[String]) -> anyhow::Result<Self> {
         ensure!(plan.workers > 0 && plan.pipeline > 0, "a load needs a worker and a pipeline");
         let parts = parts(&plan);
+        let balancer = Balancer::new(urls)?;
         let shared = Arc::new(Shared {
             plan,
-            addresses: watch::Sender::new(addresses(urls)?),
+            backends: balancer.subscribe(),
+            speed: AtomicU64::new(1f64.to_bits()),
             start: SetOnce::new(),
             measured_from: OnceLock::new(),
             stopped: CancellationToken::new(),
@@ -87,7 +99,7 @@ impl Load {
             acknowledged: AtomicU64::new(0),
             origin: (Instant::now(), SystemTime::now()),
         });
-        let mut load = Self { shared, tallies: Vec::new() };
+        let mut load = Self { shared, balancer, tallies: Vec::new() };
         let readiness: Vec<_> = parts.into_iter().map(|part| load.spawn_worker(part)).collect();
         for ready in readiness {
             if ready?.await.is_err() {
@@ -101,13 +113,16 @@ impl Load {
     fn spawn_worker(&mut self, part: Part) -> anyhow::Result<oneshot::Receiver<()>> {
         let ((ready, is_ready), (done, tally)) = (oneshot::channel(), oneshot::channel());
         let shared = self.shared.clone();
+        let Plan { tokens, share, workers, .. } = &shared.plan;
+        let turn = share.index as usize * workers + self.tallies.len();
+        let token = tokens.iter().cycle().nth(turn).cloned();
         std::thread::Builder::new().name("load".into()).spawn(move || {
             // However this thread ends, the others must not wait for it.
             let leaving = shared.failed.clone().drop_guard();
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().build_local(Default::default());
             runtime.expect("a runtime for the worker").block_on(async {
-                let worker = Worker::start(shared.clone());
+                let worker = Worker::start(shared.clone(), token);
                 let script = Script::play(worker.clone(), part, || _ = ready.send(()));
                 shared.failed.run_until_cancelled(script).await;
                 _ = done.send(std::mem::take(&mut *worker.tally()));
@@ -130,8 +145,26 @@ impl Load {
 
     /// Changes the nodes that new requests go to, as a load balancer would.
     pub fn route_to(&self, urls: &[String]) -> anyhow::Result<()> {
-        self.shared.addresses.send_replace(addresses(urls)?);
-        Ok(())
+        self.balancer.route_to(urls)
+    }
+
+    /// Like [`Self::route_to`], but a node gets requests only while its admin port says `/ready`.
+    pub fn route_to_checked(
+        &mut self,
+        urls: &[String],
+        admin_urls: &[String],
+    ) -> anyhow::Result<()> {
+        self.balancer.route_to_checked(urls, admin_urls)
+    }
+
+    /// Changes how many appends become due each second. With 0, none do.
+    pub fn set_rate(&self, appends_per_s: f64) {
+        let speed = appends_per_s / self.shared.plan.appends_per_s;
+        self.shared.speed.store(speed.to_bits(), Ordering::Relaxed);
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.shared.speed() * self.shared.plan.appends_per_s
     }
 
     /// How many appends have been acknowledged so far.
@@ -162,6 +195,19 @@ impl Load {
         }
         Ok(total)
     }
+
+    /// Like [`Self::finish`], but gives up after `limit`, which then counts as a wrong answer.
+    pub async fn finish_within(self, limit: Duration) -> anyhow::Result<Tally> {
+        let failed = self.shared.failed.clone();
+        let mut finishing = std::pin::pin!(self.finish());
+        if let Ok(tally) = tokio::time::timeout(limit, &mut finishing).await {
+            return tally;
+        }
+        failed.cancel();
+        let mut tally = finishing.await?;
+        tally.note_wrong(format!("not all was acknowledged and read back {limit:?} after the end"));
+        Ok(tally)
+    }
 }
 
 impl Drop for Load {
@@ -180,14 +226,4 @@ fn parts(plan: &Plan) -> Vec<Part> {
         parts.extend((0..crowd.workers).map(|n| Part::Crowd(crowd, stream.clone(), readers(n))));
     }
     parts
-}
-
-fn addresses(urls: &[String]) -> anyhow::Result<Vec<Authority>> {
-    ensure!(!urls.is_empty(), "a load needs a node to go to");
-    let address = |url: &String| {
-        let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("http"));
-        let address = uri.and_then(|uri| uri.into_parts().authority);
-        address.filter(|it| it.port().is_some()).context(format!("{url} is not http://host:port"))
-    };
-    urls.iter().map(address).collect()
 }

@@ -1,21 +1,24 @@
 //! One worker's connections to the nodes, and which of the nodes are answering.
 //!
-//! Requests have no timeouts. A node that falls silent is probed, and if the probe goes
-//! unanswered too, its connections are cut, which fails everything that was waiting on it.
+//! A node that falls silent is probed, and if the probe goes unanswered too, its connections are
+//! cut, which fails everything that was waiting on it.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_client::Token;
+use http::header::AUTHORIZATION;
 use http::uri::Authority;
-use http::{HeaderMap, Request, StatusCode};
+use http::{HeaderMap, HeaderValue, Request, StatusCode};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
+use super::balancer::Backend;
 use super::channel::{self, Body, Channel};
-use super::{Http, Setback};
+use super::{Http, Manners, Plan, Setback};
 
 const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,35 +26,65 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The nodes that requests may go to.
-#[derive(Default)]
-pub struct Nodes(RefCell<Vec<Rc<Node>>>);
+pub struct Nodes {
+    all: RefCell<Vec<Rc<Node>>>,
+    http: Http,
+    manners: Manners,
+    authorization: Option<HeaderValue>,
+}
 
 impl Nodes {
+    pub fn new(plan: &Plan, token: Option<&Token>) -> Self {
+        let authorization = token.map(Token::header);
+        Self { all: RefCell::default(), http: plan.http, manners: plan.manners, authorization }
+    }
+
     /// Sends later requests to these nodes. Requests under way carry on where they are.
-    pub fn replace(&self, addresses: &[Authority], http: Http) {
-        let old = self.0.take();
-        let node = |address: &Authority| {
+    pub fn replace(&self, backends: &[Backend]) {
+        let old = self.all.take();
+        let node = |Backend { address, is_ready }: &Backend| {
             let kept = old.iter().find(|node| node.address == *address).cloned();
-            kept.unwrap_or_else(|| Node::watched(address.clone(), http))
+            let new = || Node::watched(address.clone(), self.http, self.authorization.clone());
+            let node = kept.unwrap_or_else(new);
+            node.is_ready.set(*is_ready);
+            node
         };
-        self.0.replace(addresses.iter().map(node).collect());
+        self.all.replace(backends.iter().map(node).collect());
     }
 
     pub fn count(&self) -> usize {
-        self.0.borrow().len()
+        self.all.borrow().len()
     }
 
-    /// The first node that is answering, going round from `preferred`.
+    /// The `preferred` node if it is in service, or else another. If every node fails its health
+    /// check, they are used regardless, as load balancers do.
     pub fn pick(&self, preferred: usize) -> Option<Rc<Node>> {
-        let nodes = self.0.borrow();
-        let mut round = (0..nodes.len()).map(|step| &nodes[(preferred + step) % nodes.len()]);
-        round.find(|node| node.answering.get()).cloned()
+        self.pick_among(preferred, Node::is_in_service)
+            .or_else(|| self.pick_among(preferred, |node| node.answering.get()))
+    }
+
+    fn pick_among(&self, preferred: usize, is_eligible: fn(&Node) -> bool) -> Option<Rc<Node>> {
+        let nodes = self.all.borrow();
+        let (before, from) = nodes.split_at(preferred % nodes.len());
+        if is_eligible(&from[0]) {
+            return Some(from[0].clone());
+        }
+        let mut eligible = from.iter().chain(before).filter(|node| is_eligible(node));
+        eligible.nth(self.manners.substitute(preferred, eligible.clone().count())).cloned()
+    }
+
+    /// Whether `node` is out of service, while some other node is not.
+    pub fn is_ejected(&self, node: &Node) -> bool {
+        !node.is_in_service() && self.all.borrow().iter().any(|other| other.is_in_service())
     }
 }
 
 pub struct Node {
     address: Authority,
     http: Http,
+    authorization: Option<HeaderValue>,
+    /// What the balancer's health check says.
+    is_ready: Cell<bool>,
     answering: Cell<bool>,
     heard_lately: Cell<bool>,
     idle: RefCell<Vec<Channel>>,
@@ -61,10 +94,12 @@ pub struct Node {
 }
 
 impl Node {
-    fn watched(address: Authority, http: Http) -> Rc<Self> {
+    fn watched(address: Authority, http: Http, authorization: Option<HeaderValue>) -> Rc<Self> {
         let node = Rc::new(Self {
             address,
             http,
+            authorization,
+            is_ready: Cell::new(true),
             answering: Cell::new(true),
             heard_lately: Cell::new(false),
             idle: RefCell::default(),
@@ -75,16 +110,29 @@ impl Node {
         node
     }
 
-    pub async fn send(self: Rc<Self>, request: Request<Bytes>) -> Result<Reply, Setback> {
-        let mut channel = match self.idle_channel().await {
-            Some(channel) => channel,
-            // Boxed to keep the rare path's state out of every request's future.
-            None => Box::pin(self.new_channel()).await?,
+    fn is_in_service(&self) -> bool {
+        self.answering.get() && self.is_ready.get()
+    }
+
+    pub async fn send(self: Rc<Self>, mut request: Request<Bytes>) -> Result<Reply, Setback> {
+        let mut lease = match self.idle_channel().await {
+            Some(channel) => Lease { channel: Some(channel), node: self },
+            // In a task of its own, so that a request that times out does not end a connection
+            // attempt for which others are waiting.
+            None => spawn_local(self.lease_new_channel()).await.map_err(|_| Setback::Unsent)??,
         };
-        let (head, body) = channel.send(&self.address, request).await?.into_parts();
-        self.heard_lately.set(true);
-        let (status, headers) = (head.status, head.headers);
-        Ok(Reply { status, headers, body, channel: Some(channel), node: self })
+        let Lease { channel, node } = &mut lease;
+        if let Some(authorization) = &node.authorization {
+            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        }
+        let sending = channel.as_mut().expect("just leased").send(&node.address, request);
+        let (head, body) = sending.await.inspect_err(|_| *channel = None)?.into_parts();
+        node.heard_lately.set(true);
+        Ok(Reply { status: head.status, headers: head.headers, body, lease })
+    }
+
+    async fn lease_new_channel(self: Rc<Self>) -> Result<Lease, Setback> {
+        Ok(Lease { channel: Some(self.new_channel().await?), node: self })
     }
 
     async fn idle_channel(&self) -> Option<Channel> {
@@ -140,19 +188,31 @@ async fn watch(node: Weak<Node>) {
     }
 }
 
-/// A response, which gives its channel back when it is dropped.
+/// A channel in use, which goes back to its node when this is dropped.
+struct Lease {
+    /// None once a request has failed on it.
+    channel: Option<Channel>,
+    node: Rc<Node>,
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.node.idle.borrow_mut().extend(self.channel.take());
+    }
+}
+
+/// A response, which holds its channel until it is dropped.
 pub struct Reply {
     pub status: StatusCode,
     pub headers: HeaderMap,
     body: Body,
-    channel: Option<Channel>,
-    node: Rc<Node>,
+    lease: Lease,
 }
 
 impl Reply {
     pub async fn next_piece(&mut self) -> Result<Option<Bytes>, Setback> {
         let piece = self.body.next_piece().await?;
-        self.node.heard_lately.set(true);
+        self.lease.node.heard_lately.set(true);
         Ok(piece)
     }
 
@@ -162,11 +222,5 @@ impl Reply {
             body.extend_from_slice(&piece);
         }
         Ok(body)
-    }
-}
-
-impl Drop for Reply {
-    fn drop(&mut self) {
-        self.node.idle.borrow_mut().extend(self.channel.take());
     }
 }

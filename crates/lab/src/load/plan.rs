@@ -5,6 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
+use freshet_client::Token;
+
+use super::Manners;
 
 /// The description of a load.
 #[derive(Clone, Debug)]
@@ -28,6 +31,11 @@ pub struct Plan {
     /// For each stream, the node that gets its appends. Otherwise the streams take turns.
     pub entry_nodes: Option<Arc<[usize]>>,
     pub http: Http,
+    pub manners: Manners,
+    /// The workers take one each, in turn. None, for a cluster that asks for no tokens.
+    pub tokens: Vec<Token>,
+    /// How many streams each worker creates, or reads back, at a time.
+    pub setup_concurrency: usize,
     pub share: Share,
     /// Threads on this machine, each with its own streams and connections.
     pub workers: usize,
@@ -49,6 +57,9 @@ impl Plan {
             crowd: None,
             entry_nodes: None,
             http: Http::V2,
+            manners: Manners::Patient,
+            tokens: Vec::new(),
+            setup_concurrency: 512,
             share: Share::WHOLE,
             workers: 4,
         }
@@ -69,6 +80,8 @@ pub enum Workload {
     Conversations,
     /// Each append that would be due creates a new stream instead. The latest are read back.
     Creates,
+    /// Each append that is due is tried once, on any stream that has none in flight. No tailers.
+    Surge,
     /// The appends of `Steady` and nothing else, for a server that keeps nothing.
     Bare,
 }

@@ -7,11 +7,11 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
 use serde::{Deserialize, Serialize};
 
+use super::Manners;
 use super::check::{Ack, Position, Wrong};
 use super::nodes::Reply;
 
 const TEXT: HeaderValue = HeaderValue::from_static("text/plain");
-const OFFSET_SUFFIX: &str = "_0000000000000000";
 
 static PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
 static PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
@@ -38,18 +38,28 @@ pub enum Setback {
     Throttled,
     /// 409: an append arrived too long before its predecessor.
     Overtook,
+    /// An impatient client gave up waiting, or was told 408.
+    TimedOut,
 }
 
 /// Why a request did not succeed.
 pub enum Failure {
-    Retry { setback: Setback, after: Duration },
+    Retry { setback: Setback, retry_after: Option<Duration> },
     Wrong(Wrong),
 }
 
+impl Failure {
+    pub fn setback(&self) -> Option<Setback> {
+        match self {
+            Self::Retry { setback, .. } => Some(*setback),
+            Self::Wrong(_) => None,
+        }
+    }
+}
+
 impl From<Setback> for Failure {
-    /// The pause is short because it is counted in the time for which a stream was unavailable.
     fn from(setback: Setback) -> Self {
-        Self::Retry { setback, after: Duration::from_millis(50) }
+        Self::Retry { setback, retry_after: None }
     }
 }
 
@@ -65,6 +75,23 @@ pub enum Mode {
     CatchUp,
     LongPoll,
     Sse,
+}
+
+/// The two halves of an offset. One is a record's number and the other is zero. Readers send back
+/// what they were given, so a load also runs against older servers, which had them the other way round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Offset(u64, u64);
+
+impl Offset {
+    fn parse(text: &str) -> Option<Self> {
+        let half = |digits: &str| digits.parse().ok().filter(|_| digits.len() == 16);
+        let (first, second) = text.split_once('_')?;
+        Some(Self(half(first)?, half(second)?)).filter(|offset| offset.0 == 0 || offset.1 == 0)
+    }
+
+    fn record(self) -> u64 {
+        self.0 + self.1
+    }
 }
 
 pub fn stream_uri(name: &str) -> Uri {
@@ -102,24 +129,28 @@ pub fn close(stream: Uri) -> Request<Bytes> {
 }
 
 pub fn read(stream: &Uri, from: u64, mode: Mode) -> Request<Bytes> {
+    read_at(stream, Offset(from, 0), mode)
+}
+
+pub fn read_at(stream: &Uri, Offset(first, second): Offset, mode: Mode) -> Request<Bytes> {
     let live = match mode {
         Mode::CatchUp => "",
         Mode::LongPoll => "&live=long-poll",
         Mode::Sse => "&live=sse",
     };
-    let uri = format!("{}?offset={from:016}{OFFSET_SUFFIX}{live}", stream.path());
+    let uri = format!("{}?offset={first:016}_{second:016}{live}", stream.path());
     request(Method::GET, uri.try_into().expect("a valid path and query"), Bytes::new())
 }
 
 /// Sorts an answer that is not a success into those worth a retry and those that are wrong.
-pub async fn refusal(mut reply: Reply) -> Failure {
+pub async fn refusal(mut reply: Reply, manners: Manners) -> Failure {
     let explanation = reply.whole_body().await.unwrap_or_default();
-    match (reply.status, number(&reply.headers, &RETRY_AFTER)) {
-        // Another node may well be able to serve at once.
-        (StatusCode::SERVICE_UNAVAILABLE, Some(_)) => Setback::Unavailable.into(),
-        (StatusCode::TOO_MANY_REQUESTS, Some(seconds)) => {
-            Failure::Retry { setback: Setback::Throttled, after: Duration::from_secs(seconds) }
-        }
+    let retry_after = number(&reply.headers, &RETRY_AFTER).map(Duration::from_secs);
+    let retry = |setback| Failure::Retry { setback, retry_after };
+    match (reply.status, retry_after) {
+        (StatusCode::SERVICE_UNAVAILABLE, Some(_)) => retry(Setback::Unavailable),
+        (StatusCode::TOO_MANY_REQUESTS, Some(_)) => retry(Setback::Throttled),
+        (StatusCode::REQUEST_TIMEOUT, _) if manners != Manners::Patient => retry(Setback::TimedOut),
         (StatusCode::CONFLICT, _) if reply.headers.contains_key(&EXPECTED_SEQ) => {
             Setback::Overtook.into()
         }
@@ -141,18 +172,20 @@ pub fn ack(reply: &Reply) -> Ack {
 }
 
 /// The position in the headers of the answer to a create, a close or a read.
-pub fn position(reply: &Reply) -> Result<Position, Wrong> {
+pub fn position(reply: &Reply) -> Result<(Position, Offset), Wrong> {
     let headers = &reply.headers;
     let malformed = || Wrong::Protocol(format!("no valid next offset in {headers:?}"));
-    Ok(Position {
-        next: text(headers, &NEXT_OFFSET).and_then(offset).ok_or_else(malformed)?,
+    let next = text(headers, &NEXT_OFFSET).and_then(Offset::parse).ok_or_else(malformed)?;
+    let position = Position {
+        next: next.record(),
         up_to_date: text(headers, &UP_TO_DATE) == Some("true"),
         closed: text(headers, &CLOSED) == Some("true"),
-    })
+    };
+    Ok((position, next))
 }
 
 /// The position in an SSE control event.
-pub fn control_position(json: &[u8]) -> Result<Position, Wrong> {
+pub fn control_position(json: &[u8]) -> Result<(Position, Offset), Wrong> {
     #[derive(Default, Deserialize)]
     #[serde(default, rename_all = "camelCase")]
     struct Control<'a> {
@@ -162,8 +195,9 @@ pub fn control_position(json: &[u8]) -> Result<Position, Wrong> {
     }
     let malformed = || Wrong::Protocol(format!("bad control event {}", json.escape_ascii()));
     let control: Control = serde_json::from_slice(json).map_err(|_| malformed())?;
-    let next = offset(control.stream_next_offset).ok_or_else(malformed)?;
-    Ok(Position { next, up_to_date: control.up_to_date, closed: control.stream_closed })
+    let next = Offset::parse(control.stream_next_offset).ok_or_else(malformed)?;
+    let Control { up_to_date, stream_closed: closed, .. } = control;
+    Ok((Position { next: next.record(), up_to_date, closed }, next))
 }
 
 fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Option<&'a str> {
@@ -175,5 +209,5 @@ fn number(headers: &HeaderMap, name: &HeaderName) -> Option<u64> {
 }
 
 pub fn offset(text: &str) -> Option<u64> {
-    text.strip_suffix(OFFSET_SUFFIX).filter(|digits| digits.len() == 16)?.parse().ok()
+    Offset::parse(text).map(Offset::record)
 }

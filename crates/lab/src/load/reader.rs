@@ -7,8 +7,9 @@ use std::time::Instant;
 use http::Uri;
 use tokio::time::sleep;
 
+use super::Manners;
 use super::check::{self, Known, Position, Wrong};
-use super::protocol::{self, Failure, Mode};
+use super::protocol::{self, Failure, Mode, Offset};
 use super::sse::Events;
 use super::stream::{CROWDED, Stream};
 use super::worker::Worker;
@@ -22,13 +23,22 @@ pub struct Reader {
     /// Whether the stream's ledger is waiting for this reader to get each record.
     is_tailer: bool,
     position: Position,
+    offset: Offset,
 }
 
 impl Reader {
     fn new(worker: &Rc<Worker>, stream: &Arc<Stream>, is_tailer: bool) -> Self {
         let position = Position { next: 0, up_to_date: false, closed: false };
         let (worker, stream, uri) = (worker.clone(), stream.clone(), worker.uri(stream));
-        Self { worker, stream, uri, choice: rand::random::<u16>().into(), is_tailer, position }
+        Self {
+            worker,
+            stream,
+            uri,
+            choice: rand::random::<u16>().into(),
+            is_tailer,
+            position,
+            offset: Offset::default(),
+        }
     }
 
     /// Reads all that a stream holds. The checks fail if that is less than was acknowledged.
@@ -50,13 +60,27 @@ impl Reader {
     pub async fn tail(mut self) {
         let sse = rand::random_bool(self.worker.plan().sse_fraction);
         let mode = if sse { Mode::Sse } else { Mode::LongPoll };
+        let (manners, first_choice) = (self.worker.plan().manners, self.choice);
+        let mut streak = 0;
         while !self.position.closed {
-            let Err(failure) = self.read(self.node(), mode).await else { continue };
-            match self.worker.absorb(failure) {
+            let from = self.position.next;
+            let outcome = self.read(self.node(), mode).await;
+            if outcome.is_ok() || self.position.next > from {
+                streak = 0;
+            }
+            let Err(failure) = outcome else {
+                // A balancer sends a node that has come back its share of the new requests.
+                if manners != Manners::Patient {
+                    self.choice = first_choice;
+                }
+                continue;
+            };
+            match self.worker.absorb(failure, streak) {
                 Ok(pause) => sleep(pause).await,
                 Err(wrong) => return self.worker.judge(&self.stream, Err(wrong)),
             }
-            self.choice += 1;
+            self.choice = manners.another(self.choice, self.worker.nodes.count() - 1);
+            streak += 1;
         }
     }
 
@@ -82,7 +106,7 @@ impl Reader {
 
     async fn read(&mut self, node: usize, mode: Mode) -> Result<(), Failure> {
         let before = self.stream.known();
-        let request = protocol::read(&self.uri, self.position.next, mode);
+        let request = protocol::read_at(&self.uri, self.offset, mode);
         let mut reply = self.worker.send(node, request).await?;
         if mode != Mode::Sse {
             let body = reply.whole_body().await?;
@@ -100,11 +124,16 @@ impl Reader {
         Ok(())
     }
 
-    fn advance(&mut self, body: &[u8], to: Position, before: Known) -> Result<(), Wrong> {
+    fn advance(
+        &mut self,
+        body: &[u8],
+        (to, offset): (Position, Offset),
+        before: Known,
+    ) -> Result<(), Wrong> {
         let (from, now) = (self.position.next, Instant::now());
         check::records(self.stream.content, from, to.next, body)?;
         to.check(before, self.stream.known())?;
-        self.position = to;
+        (self.position, self.offset) = (to, offset);
         if self.is_tailer {
             (from..to.next).for_each(|record| self.note_delivery(record, now));
         }

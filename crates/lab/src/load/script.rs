@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, sleep_until, timeout};
@@ -19,11 +20,10 @@ use super::arrivals::Arrivals;
 use super::check::Wrong;
 use super::reader::Reader;
 use super::stream::Stream;
-use super::worker::{PATIENCE, Worker};
+use super::surge::Surge;
+use super::worker::Worker;
 use super::{Crowd, Share, Workload, producer};
 
-/// How many streams one worker opens or reads back at a time.
-const AT_ONCE: usize = 512;
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 const CONVERSATION_RECORDS: RangeInclusive<u64> = 1..=96;
 
@@ -64,7 +64,7 @@ impl Script {
                         Share::WHOLE,
                     )
                 });
-                script.seats.replace(seats.buffered(AT_ONCE).collect().await);
+                script.seats.replace(seats.buffered(plan.setup_concurrency).collect().await);
                 Arrivals::zipf(plan, share)
             }
             Part::Crowd(crowd, stream, share) => {
@@ -78,6 +78,9 @@ impl Script {
         shared.stopped.cancelled().await;
         // The crowd's readers must not leave while its writer may still make a record due.
         shared.all_stopped.wait().await;
+        if plan.workload == Workload::Surge {
+            script.resend_failed().await;
+        }
         script.settle().await;
         if plan.workload != Workload::Bare {
             script.read_back().await;
@@ -95,7 +98,7 @@ impl Script {
             let ordinals = share.of(stream.tailers.into());
             let mut attaching = stream::iter(ordinals)
                 .map(|_| Reader::attach(worker, &stream))
-                .buffer_unordered(AT_ONCE);
+                .buffer_unordered(worker.plan().setup_concurrency);
             while let Some(reader) = attaching.next().await {
                 tailers.push(spawn_local(reader?.tail()));
             }
@@ -109,8 +112,17 @@ impl Script {
 
     async fn write(self: &Rc<Self>, arrivals: Arrivals, start: Instant) {
         let (worker, plan) = (&self.worker, self.worker.plan());
+        let is_surge = plan.workload == Workload::Surge;
+        let surge = is_surge.then(|| Surge::new(worker.clone(), self.streams()));
+        let (mut due, mut planned) = (start, Duration::ZERO);
         for burst in arrivals {
-            let due = start + burst.after_start;
+            let mut speed = worker.shared.speed();
+            while speed == 0.0 {
+                sleep(LOOK_AGAIN).await;
+                (due, speed) = (Instant::now(), worker.shared.speed());
+            }
+            due += (burst.after_start - planned).div_f64(speed);
+            planned = burst.after_start;
             if due > Instant::now() {
                 sleep_until(due.into()).await;
             } else {
@@ -118,6 +130,13 @@ impl Script {
             }
             if worker.shared.measures(due) {
                 worker.tally().lag.record(due.elapsed());
+            }
+            if plan.workload != Workload::Creates {
+                worker.note_second(due, |second| second.due += u64::from(burst.records));
+            }
+            if let Some(surge) = &surge {
+                surge.offer(due);
+                continue;
             }
             let seat = &mut self.seats.borrow_mut()[burst.seat];
             if plan.workload == Workload::Creates {
@@ -153,7 +172,7 @@ impl Script {
             }
             producer::close(worker, &old).await?;
             let unaware = |_| Wrong::Stuck("a tailer was never told of the close".into());
-            timeout(PATIENCE, futures::future::join_all(tailers)).await.map_err(unaware)?;
+            timeout(plan.manners.stuck_after(), join_all(tailers)).await.map_err(unaware)?;
             Reader::replay(worker, &old).await
         };
         worker.judge(&old, ending.await);
@@ -166,11 +185,24 @@ impl Script {
         seats.iter().map(|seat| &seat.stream).chain(ended.iter()).cloned().collect()
     }
 
+    /// Ends a surge by seeing its failed appends through, so that each stream has a known length.
+    async fn resend_failed(&self) {
+        let resend = async |stream: Arc<Stream>| {
+            while stream.ledger().has_producer {
+                sleep(LOOK_AGAIN).await;
+            }
+            self.worker.judge(&stream, producer::produce(&self.worker, &stream).await);
+        };
+        let at_once = self.worker.plan().setup_concurrency;
+        stream::iter(self.streams()).for_each_concurrent(at_once, resend).await;
+    }
+
     /// Waits until every append is acknowledged and delivered, for as long as there is progress.
     async fn settle(&self) {
         let mut owing = self.streams();
         let (mut least_owed, mut last_progress) = (usize::MAX, Instant::now());
-        while !owing.is_empty() && last_progress.elapsed() < PATIENCE {
+        let stuck_after = self.worker.plan().manners.stuck_after();
+        while !owing.is_empty() && last_progress.elapsed() < stuck_after {
             sleep(LOOK_AGAIN).await;
             owing.retain(|stream| stream.ledger().unsettled() > 0);
             let owed = owing.iter().map(|stream| stream.ledger().unsettled()).sum();
@@ -191,6 +223,7 @@ impl Script {
         let replay = async |stream: Arc<Stream>| {
             self.worker.judge(&stream, Reader::replay(&self.worker, &stream).await);
         };
-        stream::iter(self.streams()).for_each_concurrent(AT_ONCE, replay).await;
+        let at_once = self.worker.plan().setup_concurrency;
+        stream::iter(self.streams()).for_each_concurrent(at_once, replay).await;
     }
 }

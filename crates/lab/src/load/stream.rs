@@ -59,9 +59,16 @@ pub struct Ledger {
 
 struct Entry {
     due: Instant,
+    first_sent: Option<Instant>,
     first_delivered: Option<Instant>,
     tailers_waiting: u32,
     acknowledged: bool,
+}
+
+/// When a record was due, and when it was first sent.
+pub struct Sent {
+    pub due: Instant,
+    pub first_sent: Instant,
 }
 
 /// One record's arrival at one tailer.
@@ -83,25 +90,45 @@ impl Ledger {
     }
 
     pub fn schedule(&mut self, due: Instant, tailers_waiting: u32) {
-        let entry = Entry { due, first_delivered: None, tailers_waiting, acknowledged: false };
+        let entry = Entry {
+            due,
+            first_sent: None,
+            first_delivered: None,
+            tailers_waiting,
+            acknowledged: false,
+        };
         self.open.push_back(entry);
     }
 
     /// Takes the next record that is due and has never been sent.
     pub fn next_to_send(&mut self) -> Option<u64> {
-        (self.known.sent < self.scheduled()).then(|| {
-            self.known.sent += 1;
-            self.known.sent - 1
+        let record = self.known.sent;
+        self.open.get_mut((record - self.settled) as usize)?.first_sent = Some(Instant::now());
+        self.known.sent += 1;
+        Some(record)
+    }
+
+    /// The records that have been sent and are not acknowledged.
+    pub fn unacknowledged(&self) -> impl Iterator<Item = u64> {
+        let sent = (self.settled..self.known.sent).zip(&self.open);
+        sent.filter(|(_, entry)| !entry.acknowledged).map(|(record, _)| record)
+    }
+
+    /// Takes the oldest unacknowledged record to send it again, or else makes a new one due.
+    pub fn retake_or_schedule(&mut self, due: Instant) -> u64 {
+        let oldest = self.unacknowledged().next();
+        oldest.unwrap_or_else(|| {
+            self.schedule(due, 0);
+            self.next_to_send().expect("a record has just become due")
         })
     }
 
-    /// Notes a record's acknowledgement, and returns when the record was due.
-    pub fn acknowledge(&mut self, record: u64, stream_epoch: Option<u64>) -> Instant {
+    pub fn acknowledge(&mut self, record: u64, stream_epoch: Option<u64>) -> Sent {
         self.known.acknowledged = self.known.acknowledged.max(record + 1);
         self.known.stream_epoch = self.known.stream_epoch.max(stream_epoch.unwrap_or(0));
         self.update(record, |entry| {
             entry.acknowledged = true;
-            entry.due
+            Sent { due: entry.due, first_sent: entry.first_sent.unwrap_or(entry.due) }
         })
     }
 

@@ -1,10 +1,11 @@
 //! What a load saw. The tallies of workers, and of machines, add up to that of the whole load.
 
 use std::collections::BTreeMap;
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Range};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::{Latencies, Setback};
 
@@ -24,9 +25,13 @@ pub struct Tally {
     pub crowd_spread: Latencies,
     /// How late the generator itself was. This is part of the other latencies.
     pub lag: Latencies,
-    /// By the second of Unix time in which an append was due.
+    /// By the second of Unix time, while the load was measured.
     pub timeline: BTreeMap<u64, Second>,
     /// The longest time from an append's first send to its acknowledgement.
+    pub longest_wait: Duration,
+    /// The longest time for which a stream had appends outstanding and none was acknowledged,
+    /// with the clients' timeouts and pauses. One attempt is left out, if it failed at a node that
+    /// the balancer had by then taken out of service.
     pub longest_unavailable: Duration,
     pub retries: BTreeMap<Setback, u64>,
     pub conversations: u64,
@@ -34,11 +39,44 @@ pub struct Tally {
     pub wrong_answers: Vec<String>,
 }
 
-/// The latencies of the appends that were due in one second.
+/// What happened in one second, or in several that were added up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
+    /// How many appends became due.
+    pub due: u64,
+    /// Of those appends, from then until they were acknowledged, over all their attempts.
     pub ack: Latencies<2>,
+    /// Of those appends, from then until a tailer had them.
     pub delivery: Latencies<2>,
+    /// How many requests to append were sent, retries included.
+    pub attempts: u64,
+    /// The requests to append that were answered with success, each from when it was sent.
+    pub accepted: Latencies<2>,
+    /// The same for those that were answered with 429.
+    pub refused: Latencies<2>,
+    /// The requests of any kind that failed.
+    pub setbacks: BTreeMap<Setback, u64>,
+    /// The longest that a stream had been unavailable, as in [`Tally::longest_unavailable`].
+    pub unavailable: Duration,
+}
+
+impl AddAssign for Second {
+    fn add_assign(&mut self, other: Self) {
+        self.due += other.due;
+        self.ack += other.ack;
+        self.delivery += other.delivery;
+        self.attempts += other.attempts;
+        self.accepted += other.accepted;
+        self.refused += other.refused;
+        add_counts(&mut self.setbacks, other.setbacks);
+        self.unavailable = self.unavailable.max(other.unavailable);
+    }
+}
+
+fn add_counts(sums: &mut BTreeMap<Setback, u64>, counts: BTreeMap<Setback, u64>) {
+    for (setback, count) in counts {
+        *sums.entry(setback).or_default() += count;
+    }
 }
 
 impl Tally {
@@ -47,6 +85,31 @@ impl Tally {
         let wrong = &self.wrong_answers;
         anyhow::ensure!(wrong.is_empty(), "wrong answers:\n  {}", wrong.join("\n  "));
         Ok(())
+    }
+
+    /// The sum of these seconds of Unix time.
+    pub fn during(&self, seconds: Range<u64>) -> Second {
+        let mut sum = Second::default();
+        self.timeline.range(seconds).for_each(|(_, second)| sum += second.clone());
+        sum
+    }
+
+    /// The timeline with its histograms reduced to figures, one object for each second.
+    pub fn timeline_json(&self) -> Vec<Value> {
+        let figures = |(unix_second, second): (&u64, &Second)| {
+            json!({
+                "unix_second": unix_second,
+                "due": second.due,
+                "appends": second.ack.count(),
+                "ack_p99_ms": second.ack.percentile_ms(99.0),
+                "delivery_p99_ms": second.delivery.percentile_ms(99.0),
+                "attempts": second.attempts,
+                "accepted": second.accepted.count(),
+                "setbacks": second.setbacks,
+                "unavailable_ms": second.unavailable.as_millis(),
+            })
+        };
+        self.timeline.iter().map(figures).collect()
     }
 
     pub(super) fn second(&mut self, unix_second: u64) -> &mut Second {
@@ -71,13 +134,11 @@ impl AddAssign for Tally {
         self.crowd_spread += other.crowd_spread;
         self.lag += other.lag;
         for (unix_second, second) in other.timeline {
-            self.second(unix_second).ack += second.ack;
-            self.second(unix_second).delivery += second.delivery;
+            *self.second(unix_second) += second;
         }
+        self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.longest_unavailable = self.longest_unavailable.max(other.longest_unavailable);
-        for (setback, count) in other.retries {
-            *self.retries.entry(setback).or_default() += count;
-        }
+        add_counts(&mut self.retries, other.retries);
         self.conversations += other.conversations;
         self.records_replayed += other.records_replayed;
         other.wrong_answers.into_iter().for_each(|wrong| self.note_wrong(wrong));

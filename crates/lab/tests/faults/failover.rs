@@ -61,7 +61,7 @@ impl Scene {
         self.cluster.wait_balanced().await?;
         self.carry(3 * APPENDS_PER_S).await?;
         let tally = self.load.finish().await?;
-        let unavailable = tally.longest_unavailable;
+        let unavailable = tally.longest_wait;
         println!("unavailable for {unavailable:?} at most, with retries {:?}", tally.retries);
         tally.verdict()?;
         ensure!(unavailable < HANDOFF_LIMIT, "a stream was unavailable for {unavailable:?}");

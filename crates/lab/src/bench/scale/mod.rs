@@ -102,7 +102,7 @@ impl Drill<'_> {
 
         let tally = load.finish().await?;
         wrongful_seals += self.cluster.rejoins(&survivors).await?;
-        let unavailable = tally.longest_unavailable.max(back[back.len() - 1]);
+        let unavailable = tally.longest_wait.max(back[back.len() - 1]);
         self.note(figures([
             ("ack_p50_ms", json!(tally.ack.percentile_ms(50.0))),
             ("wrongful_seals", json!(wrongful_seals)),

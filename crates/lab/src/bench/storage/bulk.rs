@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use clap::Args;
-use freshet_client::{Client, Expiry};
+use freshet_client::{Client, Config, Expiry};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::shelf::{Shelf, Write, write};
@@ -35,8 +35,9 @@ pub struct BulkOptions {
 }
 
 pub async fn run(target: &Target, options: &BulkOptions) -> Result<Figures> {
-    let (client, shelf) =
-        (Client::connect(&target.urls).await?, Shelf::new("bulk", rand::random()));
+    let config = Config { token: target.tokens.first().cloned(), ..Config::default() };
+    let client = Client::connect_with(&target.urls, config).await?;
+    let shelf = Shelf::new("bulk", rand::random());
     let (streams, appends) = (options.first..options.first + options.streams, options.appends);
     let mut figures = Figures::new();
     let create = move |stream, _| shelf.create(stream, 1, Expiry::Never);

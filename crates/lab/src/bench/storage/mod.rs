@@ -16,7 +16,7 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 pub use self::rig::RigOptions;
-pub use self::shelf::Shelf;
+pub use self::shelf::{Shelf, write};
 use super::figures::Figures;
 
 /// Shows a phase of `steps` steps. Off a terminal, it only says that the phase has begun.

@@ -118,7 +118,7 @@ impl Rig {
 
     /// Of each node.
     pub fn resident_bytes(&self) -> Result<Vec<u64>> {
-        Target::from(self.cluster.state()).resident_bytes()
+        Target::try_from(self.cluster.state())?.resident_bytes()
     }
 
     /// Waits until, for a while, no stream has been warm and no checkpoint or merge has been due.

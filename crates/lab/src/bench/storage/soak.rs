@@ -78,7 +78,7 @@ pub async fn run(options: SoakOptions) -> Result<()> {
         let (before, stop) = (rig.stats().await?, CancellationToken::new());
         let loading = async {
             let _stops_the_rest = stop.drop_guard_ref();
-            measure(&rig.cluster.state().into(), plan, timing).await
+            measure(&rig.cluster.state().try_into()?, plan, timing).await
         };
         let churning = Churn { client: rig.client.clone(), shelf, lifetime }.run(churn, &stop);
         let (report, churned, samples) =

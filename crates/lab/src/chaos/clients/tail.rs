@@ -55,7 +55,7 @@ impl Visit<'_> {
     }
 
     fn delivery(&self, update: &Update) -> Option<Reply> {
-        let position = protocol::control_position(&update.control).ok()?;
+        let (position, _) = protocol::control_position(&update.control).ok()?;
         let view = View {
             next: position.up_to_date.then_some(position.next),
             closed: position.up_to_date.then_some(position.closed),

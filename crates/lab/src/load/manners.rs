@@ -1,0 +1,105 @@
+//! How a load's clients behave when a request fails or is slow: how long they wait, and where they
+//! try next.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+
+use super::Setback;
+
+/// A patient client's pause is short because it counts in the time that a stream is unavailable.
+const SHORT_PAUSE: Duration = Duration::from_millis(50);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+
+/// The retry policy of a load's clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manners {
+    /// Clients that show what the cluster itself can do. They wait for any node that is alive,
+    /// and after a failure go on to the next node almost at once.
+    Patient,
+    /// Clients as applications have them. They give up on an append or a create after `timeout`,
+    /// back off exponentially with jitter, honour every `Retry-After`, and retry on another node.
+    Impatient { timeout: Duration },
+}
+
+impl Manners {
+    pub(super) fn timeout(self) -> Option<Duration> {
+        match self {
+            Self::Patient => None,
+            Self::Impatient { timeout } => Some(timeout),
+        }
+    }
+
+    /// Work that makes no progress for this long is stuck, and fails the load.
+    pub(super) fn stuck_after(self) -> Duration {
+        match self {
+            // Three times what a handoff may take.
+            Self::Patient => Duration::from_secs(30),
+            // These clients are for measuring outages, so they must outlast one.
+            Self::Impatient { .. } => Duration::from_secs(300),
+        }
+    }
+
+    /// How long to pause before a retry. `streak` counts the pauses since the last success.
+    pub(super) fn pause(
+        self,
+        setback: Setback,
+        retry_after: Option<Duration>,
+        streak: u32,
+    ) -> Duration {
+        match (self, retry_after) {
+            (Self::Patient, Some(asked)) if setback == Setback::Throttled => asked,
+            // After a 503, another node may well be able to serve at once.
+            (Self::Patient, _) => SHORT_PAUSE,
+            (Self::Impatient { .. }, _) => {
+                let backoff = (FIRST_BACKOFF * 2u32.pow(streak.min(8))).min(LONGEST_BACKOFF);
+                retry_after.unwrap_or_default() + backoff.mul_f64(rand::random())
+            }
+        }
+    }
+
+    /// The node to try after a failure at `node`. Both count modulo the number of `nodes`.
+    pub(super) fn another(self, node: usize, nodes: usize) -> usize {
+        match self {
+            Self::Patient => node + 1,
+            Self::Impatient { .. } => node + rand::random_range(1..nodes.max(2)),
+        }
+    }
+
+    /// Which of the `serving` nodes stands in for `preferred`, counting round from that one.
+    pub(super) fn substitute(self, preferred: usize, serving: usize) -> usize {
+        match self {
+            Self::Patient => 0,
+            // A hash spreads a lost node's clients over all the others, and keeps each in one place.
+            Self::Impatient { .. } => {
+                let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(preferred);
+                hash as usize % serving.max(1)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const IMPATIENT: Manners = Manners::Impatient { timeout: Duration::from_secs(3) };
+
+    #[test]
+    fn an_impatient_client_never_retries_sooner_than_it_was_asked_to() {
+        let asked = Duration::from_secs(2);
+        for streak in 0..100 {
+            let pause = IMPATIENT.pause(Setback::Unavailable, Some(asked), streak);
+            assert!((asked..=asked + LONGEST_BACKOFF).contains(&pause), "{pause:?}");
+        }
+    }
+
+    #[test]
+    fn a_lost_nodes_clients_are_spread_over_all_the_survivors() {
+        let mut shares = [0; 5];
+        for client in (2..60_000).step_by(6) {
+            shares[IMPATIENT.substitute(client, shares.len())] += 1;
+        }
+        assert!(shares.iter().all(|share| (1_800..2_200).contains(share)), "{shares:?}");
+    }
+}
