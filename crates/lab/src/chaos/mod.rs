@@ -1,10 +1,12 @@
 //! `freshet-lab chaos`: real faults, done to real processes under load, with every answer checked.
 //!
 //! A scenario hurts the cluster of a `trial`, which keeps the `story` of that. The `clients` keep
-//! the history, and the `judge` makes a `report` of the two.
+//! the history, and the `judge` makes a `report` of the two. The scenarios at `peak` load have a
+//! harness of their own.
 
 mod clients;
 mod judge;
+mod peak;
 mod report;
 mod scenarios;
 mod story;
@@ -12,13 +14,16 @@ mod trial;
 mod waits;
 mod watch;
 
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use serde::Serialize;
 
 use self::clients::Mix;
+pub use self::peak::{FailureVariant, PeakOptions, PeakReport, PeakScenario};
 pub use self::report::{Phase, Report};
 pub use self::scenarios::Scenario;
 
@@ -40,6 +45,8 @@ pub struct Chaos {
 enum What {
     #[command(flatten)]
     One(Scenario),
+    #[command(flatten)]
+    Peak(PeakScenario),
     /// Every scenario, one after another.
     All,
     /// Only the clients and the checks, against a cluster that is hurt from outside.
@@ -78,23 +85,48 @@ impl Size {
 impl Chaos {
     pub async fn run(self) -> Result<()> {
         let Self { what, size, json, logs } = self;
-        let mut failed = Vec::new();
-        let mut tell = |report: Report| {
-            let text = if json { serde_json::to_string(&report)? } else { report.to_string() };
-            println!("{text}");
-            failed.extend((!report.has_passed()).then_some(report.scenario));
-            anyhow::Ok(())
-        };
-        match what {
-            What::One(scenario) => tell(scenario.run(size, logs.as_deref()).await?)?,
-            What::Watch(watch) => tell(watch.run(size).await?)?,
-            What::All => {
-                for scenario in Scenario::all() {
-                    tell(scenario.run(size, logs.as_deref()).await?)?;
-                }
+        let logs = logs.as_deref();
+        let mut verdicts = Verdicts { json, failed: Vec::new() };
+        let (scenarios, peak_scenarios) = match what {
+            What::One(scenario) => (vec![scenario], Vec::new()),
+            What::Peak(scenario) => (Vec::new(), vec![scenario]),
+            What::All => (Scenario::all().to_vec(), PeakScenario::all()),
+            What::Watch(watch) => {
+                let report = watch.run(size).await?;
+                verdicts.tell(&report, &report.scenario, report.has_passed())?;
+                (Vec::new(), Vec::new())
             }
+        };
+        for scenario in scenarios {
+            let report = scenario.run(size, logs).await?;
+            verdicts.tell(&report, &report.scenario, report.has_passed())?;
         }
-        ensure!(failed.is_empty(), "failed: {}", failed.join(", "));
+        for scenario in peak_scenarios {
+            let tell =
+                |report: PeakReport| verdicts.tell(&report, &report.scenario, report.has_passed());
+            scenario.run(size, logs, tell).await?;
+        }
+        ensure!(verdicts.failed.is_empty(), "failed: {}", verdicts.failed.join(", "));
+        Ok(())
+    }
+}
+
+/// Prints reports, and remembers which scenarios have failed.
+struct Verdicts {
+    json: bool,
+    failed: Vec<String>,
+}
+
+impl Verdicts {
+    fn tell(
+        &mut self,
+        report: &(impl Serialize + Display),
+        name: &str,
+        has_passed: bool,
+    ) -> Result<()> {
+        let text = if self.json { serde_json::to_string(report)? } else { report.to_string() };
+        println!("{text}");
+        self.failed.extend((!has_passed).then(|| name.to_owned()));
         Ok(())
     }
 }

@@ -1,0 +1,203 @@
+//! What a trial at peak load measured, and which of its targets it missed.
+
+mod phase;
+mod text;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+
+pub use self::phase::{PeakPhase, PhaseKind};
+use super::seals::{Injury, Seal};
+use crate::chaos::Size;
+use crate::load::Tally;
+
+/// P4's limit, which holds at every size and load.
+const UNAVAILABLE_LIMIT_S: f64 = 10.0;
+const RECOVERY_LIMIT_S: f64 = 10.0;
+/// How far below the wanted part of their CPU the nodes may be. A lighter load would prove less.
+const CPU_TOLERANCE: f64 = 0.05;
+
+/// What a trial writes down as it goes.
+pub struct Record {
+    scenario: String,
+    size: Size,
+    began: SystemTime,
+    /// Each begins at this second of Unix time, and lasts until the next.
+    pub phases: Vec<(String, PhaseKind, u64)>,
+    pub injuries: Vec<Injury>,
+    /// The part of their CPU that the nodes used while all was quiet, and the part that was wanted.
+    pub cpu: Option<(f64, Option<f64>)>,
+    pub figures: BTreeMap<&'static str, f64>,
+    pub failures: Vec<String>,
+}
+
+impl Record {
+    pub fn new(scenario: String, size: Size) -> Self {
+        let (phases, injuries, cpu, figures, failures) = Default::default();
+        Self { scenario, size, began: SystemTime::now(), phases, injuries, cpu, figures, failures }
+    }
+
+    /// Tells whoever is watching what happens next.
+    pub fn announce(&self, step: &str) {
+        eprintln!("{}: {:>3.0} s  {step}", self.scenario, self.seconds_to(SystemTime::now()));
+    }
+
+    fn seconds_to(&self, moment: SystemTime) -> f64 {
+        moment.duration_since(self.began).unwrap_or_default().as_secs_f64()
+    }
+}
+
+/// The outcome of one scenario at peak load, for people and for programs.
+#[derive(Clone, Debug, Serialize)]
+pub struct PeakReport {
+    pub scenario: String,
+    pub records_read_back: u64,
+    pub healthy_nodes_sealed: usize,
+    /// As [`Tally::longest_unavailable`] defines it, from the quiet phase on.
+    pub longest_unavailable_s: f64,
+    /// From an append's first send to its acknowledgement, with nothing left out.
+    pub longest_wait_s: f64,
+    pub phases: Vec<PeakPhase>,
+    pub seals: Vec<SealLine>,
+    pub figures: BTreeMap<&'static str, f64>,
+    pub targets: Vec<Target>,
+    /// Empty if the scenario passed.
+    pub failures: Vec<String>,
+    /// The ordinary clients' seconds, with Unix time as the nodes' logs have it.
+    pub timeline: Vec<serde_json::Value>,
+    #[serde(skip)]
+    pub tally: Tally,
+    #[serde(skip)]
+    size: Size,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SealLine {
+    /// Since the trial began.
+    pub at_s: f64,
+    /// None if the node was still joining.
+    pub node: Option<usize>,
+    pub cause: Option<String>,
+    /// For how long the node had been hurt. None if it was healthy.
+    pub hurt_for_s: Option<f64>,
+}
+
+/// A figure and its limit.
+#[derive(Clone, Debug, Serialize)]
+pub struct Target {
+    pub name: String,
+    /// None if there was nothing to measure, which is a miss.
+    pub measured: Option<f64>,
+    pub limit: Limit,
+    pub is_met: bool,
+    /// Whether a miss fails the scenario at this size.
+    pub is_judged: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limit {
+    AtMost(f64),
+    AtLeast(f64),
+}
+
+impl PeakReport {
+    pub(super) fn new(record: Record, tally: Tally, seals: &[Seal]) -> Self {
+        let phases = phase::measure(&record, &tally);
+        let seal_lines = Vec::from_iter(seals.iter().map(|seal| SealLine::new(seal, &record)));
+        let from_quiet = phases.iter().skip_while(|phase| phase.kind != PhaseKind::Quiet);
+        let mut report = Self {
+            scenario: record.scenario,
+            records_read_back: tally.records_replayed,
+            healthy_nodes_sealed: seal_lines.iter().filter(|it| it.hurt_for_s.is_none()).count(),
+            longest_unavailable_s: from_quiet.map(|phase| phase.unavailable_s).fold(0.0, f64::max),
+            longest_wait_s: tally.longest_wait.as_secs_f64(),
+            phases,
+            seals: seal_lines,
+            figures: record.figures,
+            targets: Vec::new(),
+            failures: [record.failures, tally.wrong_answers.clone()].concat(),
+            timeline: tally.timeline_json(),
+            tally,
+            size: record.size,
+        };
+        // Besides a failure detector that sleeps, this catches a log whose words have changed.
+        for injury in record.injuries {
+            if !seals.iter().any(|seal| injury.explains(seal)) {
+                report
+                    .failures
+                    .push(format!("node {} was hurt, and no log tells of its seal", injury.node));
+            }
+        }
+        report.judge(record.cpu);
+        report
+    }
+
+    fn judge(&mut self, cpu: Option<(f64, Option<f64>)>) {
+        use Limit::{AtLeast, AtMost};
+        self.require("healthy nodes sealed", self.healthy_nodes_sealed as f64, AtMost(0.0));
+        let unavailable_s = self.longest_unavailable_s;
+        self.require("longest unavailable (P4), s", unavailable_s, AtMost(UNAVAILABLE_LIMIT_S));
+        let recoveries = self.phases.iter().filter(|phase| phase.kind == PhaseKind::Recovery);
+        let slowest =
+            recoveries.map(|phase| phase.back_after_s).reduce(|one, other| Some(one?.max(other?)));
+        if let Some(slowest) = slowest {
+            self.target("latency back to normal after, s", slowest, AtMost(RECOVERY_LIMIT_S));
+        }
+        match cpu {
+            Some((used, Some(wanted))) => {
+                self.target("nodes' CPU when quiet", used, AtLeast(wanted - CPU_TOLERANCE));
+            }
+            Some((used, None)) => drop(self.figures.insert("nodes_cpu_when_quiet", used)),
+            None => {}
+        }
+        let lag_ms = self.tally.lag.percentile_ms(99.0);
+        self.figures.extend(lag_ms.map(|ms| ("generator_lag_p99_ms", ms)));
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.failures.is_empty()
+    }
+
+    /// The first phase with this name. None if the run ended before it.
+    pub fn phase(&self, name: &str) -> Option<&PeakPhase> {
+        self.phases.iter().find(|phase| phase.name == name)
+    }
+
+    /// Holds a figure to a limit at every size.
+    pub fn require(&mut self, name: &str, measured: impl Into<Option<f64>>, limit: Limit) {
+        self.add_target(name, measured.into(), limit, true);
+    }
+
+    /// Holds a figure to a limit at the full size. The small one runs on busy machines, and only
+    /// reports it.
+    pub fn target(&mut self, name: &str, measured: impl Into<Option<f64>>, limit: Limit) {
+        self.add_target(name, measured.into(), limit, self.size == Size::Full);
+    }
+
+    fn add_target(&mut self, name: &str, measured: Option<f64>, limit: Limit, is_judged: bool) {
+        let is_met = measured.is_some_and(|measured| match limit {
+            Limit::AtMost(most) => measured <= most,
+            Limit::AtLeast(least) => measured >= least,
+        });
+        if is_judged && !is_met {
+            self.failures.push(format!("missed a target: {name}"));
+        }
+        self.targets.push(Target { name: name.to_owned(), measured, limit, is_met, is_judged });
+    }
+}
+
+impl SealLine {
+    fn new(seal: &Seal, record: &Record) -> Self {
+        let injury = record.injuries.iter().find(|injury| injury.explains(seal));
+        let hurt_for = injury.and_then(|injury| seal.sealed.duration_since(injury.time.start).ok());
+        Self {
+            at_s: record.seconds_to(seal.sealed),
+            node: seal.joined.map(|(node, _)| node),
+            cause: seal.cause.clone(),
+            hurt_for_s: hurt_for.as_ref().map(Duration::as_secs_f64),
+        }
+    }
+}

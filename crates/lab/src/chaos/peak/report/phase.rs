@@ -1,0 +1,118 @@
+//! What the ordinary clients saw in each phase of a trial, and how soon their latency recovered.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+
+use super::Record;
+use crate::load::{Second, Setback, Tally};
+
+/// Latency is normal while its p99 is within this factor of the quiet phase's.
+const NORMAL_RATIO: f64 = 1.25;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PhaseKind {
+    Quiet,
+    /// It begins when some trouble ends.
+    Recovery,
+    Other,
+}
+
+/// Latencies are those of the appends that became due in the phase, however late they got through.
+#[derive(Clone, Debug, Serialize)]
+pub struct PeakPhase {
+    pub name: String,
+    pub kind: PhaseKind,
+    /// Since the trial began.
+    pub start_s: f64,
+    pub unix_seconds: Range<u64>,
+    pub accepted_per_s: f64,
+    pub ack_p99_ms: Option<f64>,
+    pub delivery_p99_ms: Option<f64>,
+    /// The worse of the two over the quiet phase's. None if some append was never acknowledged.
+    pub p99_over_quiet: Option<f64>,
+    pub unavailable_s: f64,
+    pub setbacks: BTreeMap<Setback, u64>,
+    /// Of a recovery: the first second whose latency was normal, and from which that of the rest of
+    /// the phase, taken together, was too. None if there was no such second.
+    pub back_after_s: Option<f64>,
+}
+
+pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
+    let last = tally.timeline.last_key_value().map_or(0, |(second, _)| second + 1);
+    let ends = record.phases.iter().skip(1).map(|&(_, _, start)| start).chain([last]);
+    let spans = record.phases.iter().zip(ends);
+    let spans = Vec::from_iter(
+        spans.map(|((name, kind, start), end)| (name, *kind, *start..end.max(start + 1))),
+    );
+    let quiet = spans.iter().find(|(_, kind, _)| *kind == PhaseKind::Quiet);
+    let quiet = quiet.map(|(_, _, seconds)| tally.during(seconds.clone())).unwrap_or_default();
+
+    let phase = |(name, kind, seconds): (&String, PhaseKind, Range<u64>)| {
+        let all = tally.during(seconds.clone());
+        let is_recovery = kind == PhaseKind::Recovery;
+        PeakPhase {
+            name: name.clone(),
+            kind,
+            start_s: record.seconds_to(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.start)),
+            accepted_per_s: all.accepted.count() as f64 / (seconds.end - seconds.start) as f64,
+            ack_p99_ms: all.ack.percentile_ms(99.0),
+            delivery_p99_ms: all.delivery.percentile_ms(99.0),
+            p99_over_quiet: p99_ratio(&all, &quiet),
+            unavailable_s: all.unavailable.as_secs_f64(),
+            setbacks: all.setbacks,
+            back_after_s: is_recovery.then(|| back_after_s(tally, &seconds, &quiet)).flatten(),
+            unix_seconds: seconds,
+        }
+    };
+    spans.into_iter().map(phase).collect()
+}
+
+fn p99_ratio(time: &Second, quiet: &Second) -> Option<f64> {
+    let ack = time.ack.percentile_ms(99.0)? / quiet.ack.percentile_ms(99.0)?;
+    let delivery = match quiet.delivery.percentile_ms(99.0) {
+        Some(quiet_ms) => time.delivery.percentile_ms(99.0)? / quiet_ms,
+        None => 0.0,
+    };
+    (time.ack.count() >= time.due).then_some(ack.max(delivery))
+}
+
+fn back_after_s(tally: &Tally, seconds: &Range<u64>, quiet: &Second) -> Option<f64> {
+    let is_normal = |seconds| {
+        p99_ratio(&tally.during(seconds), quiet).is_some_and(|ratio| ratio <= NORMAL_RATIO)
+    };
+    let back =
+        seconds.clone().find(|&from| is_normal(from..from + 1) && is_normal(from..seconds.end))?;
+    Some((back - seconds.start) as f64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A second in which 100 appends became due, and `acknowledged` of them took `ms`.
+    fn second(ms: u64, acknowledged: u64) -> Second {
+        let mut second = Second { due: 100, ..Second::default() };
+        (0..acknowledged).for_each(|_| second.ack.record(Duration::from_millis(ms)));
+        second
+    }
+
+    fn back_after(seconds: &[(u64, u64)]) -> Option<f64> {
+        let timeline = (0..).zip(seconds).map(|(at, &(ms, count))| (at, second(ms, count)));
+        let tally = Tally { timeline: timeline.collect(), ..Tally::default() };
+        back_after_s(&tally, &(0..seconds.len() as u64), &second(100, 100))
+    }
+
+    #[test]
+    fn latency_is_back_only_after_its_last_relapse() {
+        assert_eq!(back_after(&[(900, 100), (110, 100), (400, 100), (120, 100)]), Some(3.0));
+    }
+
+    #[test]
+    fn latency_is_not_back_while_appends_go_unacknowledged() {
+        assert_eq!(back_after(&[(100, 100), (100, 99)]), None);
+    }
+}

@@ -1,0 +1,71 @@
+//! The scenarios at peak load, and the nodes that each of them needs.
+
+mod bursts;
+mod failure;
+mod resize;
+
+use std::path::Path;
+
+use anyhow::Result;
+
+pub use self::failure::FailureVariant;
+use super::stage::{Nodes, Stage};
+use super::{PeakOptions, PeakReport};
+use crate::chaos::Size;
+use crate::cluster::Cores;
+
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum PeakScenario {
+    /// Nodes fail while the others are busy. No healthy node may be sealed.
+    FailureAtPeak {
+        /// [default: each in turn]
+        #[arg(long, value_enum)]
+        variant: Option<FailureVariant>,
+        #[command(flatten)]
+        options: PeakOptions,
+    },
+    /// Two and three times the appends that the nodes can take. The excess is refused promptly.
+    Bursts(PeakOptions),
+    /// From 8 nodes to 80 and back, under load.
+    Resize(PeakOptions),
+}
+
+impl PeakScenario {
+    pub fn all() -> Vec<Self> {
+        let options = PeakOptions::default;
+        vec![
+            Self::FailureAtPeak { variant: None, options: options() },
+            Self::Bursts(options()),
+            Self::Resize(options()),
+        ]
+    }
+
+    /// Runs each of the scenario's variants, and hands its report to `tell`. Fails only if one
+    /// could not be set up.
+    pub async fn run(
+        self,
+        size: Size,
+        logs: Option<&Path>,
+        mut tell: impl FnMut(PeakReport) -> Result<()>,
+    ) -> Result<()> {
+        let cores = Cores::allowed()?.count();
+        match self {
+            Self::FailureAtPeak { variant, options } => {
+                for variant in variant.map_or(FailureVariant::ALL.to_vec(), |one| vec![one]) {
+                    let nodes = Nodes::Pinned(variant.nodes(size, cores));
+                    let stage = Stage::new(variant.name(), size, nodes, &options, logs)?;
+                    tell(stage.run(async move |stage| variant.run(stage).await).await?)?;
+                }
+                Ok(())
+            }
+            Self::Bursts(options) => {
+                let nodes = Nodes::Pinned(bursts::nodes(size, cores));
+                tell(Stage::new("bursts", size, nodes, &options, logs)?.run(bursts::run).await?)
+            }
+            Self::Resize(options) => {
+                let nodes = Nodes::Unpinned(resize::nodes(size));
+                tell(Stage::new("resize", size, nodes, &options, logs)?.run(resize::run).await?)
+            }
+        }
+    }
+}

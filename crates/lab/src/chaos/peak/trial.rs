@@ -1,0 +1,241 @@
+//! An aged cluster under a load of impatient clients, and the record of what was done to it when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
+
+use super::ageing::IdleStreams;
+use super::report::{PeakReport, PhaseKind, Record};
+use super::seals::{self, Injury};
+use super::stage::Stage;
+use crate::chaos::Size;
+use crate::cluster::{Cluster, Direction, Link, State};
+use crate::load::{Load, Plan, Tally};
+
+/// A cluster that has not answered everything by this time after the end has collapsed.
+const FINISH_WITHIN: Duration = Duration::from_secs(45);
+
+pub struct Trial {
+    pub size: Size,
+    pub cluster: Cluster,
+    /// The ordinary clients. The report's latencies and unavailability are theirs.
+    pub load: Load,
+    pub(super) cores_per_node: f64,
+    /// What the load was calibrated to, if it was.
+    pub(super) wanted_cpu: Option<f64>,
+    idle: IdleStreams,
+    /// The nodes that are hurt just now, and since when.
+    harms: BTreeMap<usize, (Harm, SystemTime)>,
+    /// The nodes that have left for good.
+    retired: BTreeSet<usize>,
+    record: Record,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    Kill,
+    Pause,
+    /// From its peers, the database and the store. Clients still reach it. The stage's cluster
+    /// must be `cuttable`.
+    Cut,
+}
+
+impl Trial {
+    /// Starts and ages the cluster, and begins the load.
+    pub async fn start(stage: Stage) -> Result<Self> {
+        let Stage { name, size, cluster, load, idle_streams, cores_per_node, .. } = stage;
+        let mut record = Record::new(name, size);
+        record.figures.extend([
+            ("nodes", cluster.nodes as f64),
+            ("pinned_nodes", cluster.pinning.as_ref().map_or(0, |_| cluster.nodes) as f64),
+            ("idle_streams", idle_streams as f64),
+            ("active_streams", load.streams as f64),
+            ("tailers", load.tailers as f64),
+        ]);
+        let mut cluster = Cluster::start(cluster).await?;
+        cluster.wait_balanced().await?;
+        record.announce("ageing");
+        let idle = IdleStreams::create(&cluster, idle_streams).await?;
+        record.announce("opening streams");
+        let load = open(load, &cluster.state()).await?;
+        load.begin();
+        let (harms, retired, wanted_cpu) = Default::default();
+        Ok(Self { size, cluster, load, cores_per_node, wanted_cpu, idle, harms, retired, record })
+    }
+
+    /// Prepares a further load on the same nodes, which the scenario begins and finishes itself.
+    /// If its plan has no tokens, it gets the ordinary clients'.
+    pub async fn open_load(&self, plan: Plan) -> Result<Load> {
+        open(plan, &self.serving()).await
+    }
+
+    /// The cluster without the nodes that have retired.
+    pub fn serving(&self) -> State {
+        let state = self.cluster.state();
+        let nodes = state.nodes.iter().enumerate().filter(|(node, _)| !self.retired.contains(node));
+        State { nodes: nodes.map(|(_, node)| node.clone()).collect(), ..state }
+    }
+
+    /// Lets the load run. Fails at once if an answer is wrong.
+    pub async fn run_for(&self, time: Duration) -> Result<()> {
+        self.load.run_for(time).await;
+        ensure!(!self.load.has_failed(), "the load has stopped at a wrong answer");
+        Ok(())
+    }
+
+    /// Lets the load run until the next phase, if begun at once, will be `length` after this one.
+    pub async fn run_phase_for(&self, length: Duration) -> Result<()> {
+        let start = self.record.phases.last().map_or(0, |&(_, _, start)| start);
+        let in_last_second = Duration::from_secs(start) + length - Duration::from_millis(900);
+        self.run_for(in_last_second.saturating_sub(unix_time())).await
+    }
+
+    pub fn note(&mut self, figure: &'static str, value: f64) {
+        self.record.figures.insert(figure, value);
+    }
+
+    /// Begins a phase at the next whole second, since the load's timeline is kept by the second.
+    pub async fn phase(&mut self, name: &str) {
+        self.begin_phase(name, PhaseKind::Other).await;
+    }
+
+    /// Runs the phase against whose latency the others are measured.
+    pub async fn be_quiet(&mut self) -> Result<()> {
+        self.begin_phase("quiet", PhaseKind::Quiet).await;
+        let cpu = self.cpu_during(self.size.seconds(2, 10) - Duration::from_millis(200)).await?;
+        self.record.cpu = Some((cpu, self.wanted_cpu));
+        self.note("appends_per_s", self.load.rate());
+        let (mut runs, shards) = (0, self.cluster.view(0).await?.shards.len());
+        for node in 0..self.cluster.state().nodes.len() {
+            runs += self.cluster.gauges(node).await?.runs;
+        }
+        self.note("runs_per_shard", runs as f64 / shards as f64);
+        Ok(())
+    }
+
+    /// Runs a phase that begins with `end_trouble`, and in which latency must return to normal.
+    pub async fn recover(
+        &mut self,
+        end_trouble: impl AsyncFnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        self.begin_phase("  afterwards", PhaseKind::Recovery).await;
+        end_trouble(self).await?;
+        // Longer than a recovery may take, to see that it lasts.
+        self.run_phase_for(self.size.seconds(3, 15)).await
+    }
+
+    async fn begin_phase(&mut self, name: &str, kind: PhaseKind) {
+        let now = unix_time();
+        let next_second = now.as_secs() + 1;
+        sleep(Duration::from_secs(next_second) - now).await;
+        self.record.announce(name.trim());
+        self.record.phases.push((name.to_owned(), kind, next_second));
+    }
+
+    pub async fn hurt(&mut self, nodes: &[usize], harm: Harm) -> Result<()> {
+        self.harms.extend(nodes.iter().map(|&node| (node, (harm, SystemTime::now()))));
+        match harm {
+            Harm::Kill => self.cluster.kill_together(nodes).await,
+            Harm::Pause => nodes.iter().try_for_each(|&node| self.cluster.pause(node)),
+            Harm::Cut => nodes.iter().try_for_each(|&node| {
+                let cut = |link| self.cluster.cut(node, link, Direction::Both);
+                [Link::Peers, Link::Sql, Link::Store].into_iter().try_for_each(cut)
+            }),
+        }
+    }
+
+    /// Restarts, resumes or reconnects every node that is hurt, and does not wait for it.
+    pub async fn mend(&mut self) -> Result<()> {
+        while let Some((node, (harm, since))) = self.harms.pop_first() {
+            self.record.injuries.push(Injury { node, time: since..SystemTime::now() });
+            match harm {
+                Harm::Kill => self.cluster.spawn(node).await?,
+                Harm::Pause => self.cluster.resume(node)?,
+                Harm::Cut => self.cluster.heal(node),
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts more nodes together, and puts them behind the load balancer.
+    pub async fn grow(&mut self, count: usize) -> Result<()> {
+        self.cluster.add_nodes(count).await?;
+        self.route()
+    }
+
+    /// Takes nodes from behind the load balancer, and stops them together with SIGTERM.
+    pub async fn retire(&mut self, nodes: &[usize]) -> Result<()> {
+        self.retired.extend(nodes);
+        self.route()?;
+        self.cluster.terminate_together(nodes).await
+    }
+
+    fn route(&mut self) -> Result<()> {
+        let state = self.serving();
+        self.load.route_to_checked(&state.urls(), &state.admin_urls())
+    }
+
+    /// Ends the load, reads everything back, and judges what all scenarios have in common.
+    ///
+    /// `outcome` is how the scenario's own steps went. `judge` adds the scenario's own targets. A
+    /// run that fails keeps its logs.
+    pub async fn finish(
+        mut self,
+        outcome: Result<()>,
+        judge: impl AsyncFnOnce(&mut PeakReport) -> Result<()>,
+    ) -> Result<PeakReport> {
+        self.phase("reading back").await;
+        let mut outcomes = vec![outcome, self.mend().await];
+        let state = self.serving();
+        let Self { mut cluster, load, idle, mut record, .. } = self;
+        let tally = finish(load).await?;
+        if tally.wrong_answers.is_empty() {
+            let (sample, bucket) = tokio::join!(idle.read_back(&state), verify(&cluster));
+            outcomes.extend([sample, bucket]);
+        }
+        outcomes.push(cluster.ensure_no_crash());
+        let errors = outcomes.into_iter().filter_map(Result::err);
+        record.failures.extend(errors.map(|error| format!("{error:#}")));
+        record.announce("done");
+
+        let logs = (0..cluster.state().nodes.len()).map(|node| cluster.log_of(node));
+        let seals = seals::read(&logs.collect::<Result<Vec<_>>>()?)?;
+        let mut report = PeakReport::new(record, tally, &seals);
+        if let Err(error) = judge(&mut report).await {
+            report.failures.push(format!("{error:#}"));
+        }
+        if report.has_passed() {
+            cluster.stop().await?;
+        } else {
+            eprintln!("The logs are in {}.", cluster.abandon().display());
+        }
+        Ok(report)
+    }
+}
+
+/// Stops a load and reads it back. Wrong answers are in the tally.
+pub async fn finish(load: Load) -> Result<Tally> {
+    load.finish_within(FINISH_WITHIN).await
+}
+
+async fn open(mut plan: Plan, state: &State) -> Result<Load> {
+    if plan.tokens.is_empty() {
+        plan.tokens = state.tokens()?;
+    }
+    let mut load = Load::prepare(plan, &state.urls()).await?;
+    load.route_to_checked(&state.urls(), &state.admin_urls())?;
+    load.measure();
+    Ok(load)
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+async fn verify(cluster: &Cluster) -> Result<()> {
+    let found = cluster.verify().await?;
+    ensure!(found.clean, "`freshet verify` found {:?}", found.problems);
+    Ok(())
+}

@@ -1,0 +1,26 @@
+//! The scenarios at peak load, at their small size. Every answer must be right, no healthy node may
+//! be sealed, and no stream may be unavailable for 10 s. Latency is judged only at the full size.
+
+use freshet_lab::chaos::{FailureVariant, PeakOptions, PeakReport, PeakScenario, Size};
+
+async fn passes(scenario: PeakScenario) {
+    let check = |report: PeakReport| {
+        anyhow::ensure!(report.has_passed(), "{report}");
+        Ok(())
+    };
+    scenario.run(Size::Small, None, check).await.unwrap();
+}
+
+fn failure(variant: FailureVariant) -> PeakScenario {
+    PeakScenario::FailureAtPeak { variant: Some(variant), options: PeakOptions::default() }
+}
+
+#[tokio::test]
+async fn the_loss_of_a_third_of_the_nodes_gets_no_survivor_sealed() {
+    passes(failure(FailureVariant::ThirdLost)).await;
+}
+
+#[tokio::test]
+async fn a_cluster_grows_and_shrinks_under_load_and_seals_nobody() {
+    passes(PeakScenario::Resize(PeakOptions::default())).await;
+}
