@@ -8,6 +8,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: A dead node's log has lost a batch, and its shards are stopped until an operator resumes them.
+      - alert: FreshetWorkQuarantined
+        expr: max(freshet_cluster_quarantined_jobs) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Nodes keep dying during a recovery, adoption or compaction. See `freshet cluster status`.
       - alert: FreshetDataDamaged
         expr: sum(increase(freshet_refusals_total{reason="damaged"}[10m])) > 0
         labels: {severity: page}

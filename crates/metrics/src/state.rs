@@ -59,15 +59,18 @@ impl Page {
         let live = map.live().count();
         let nodes = [("live", live), ("sealed", map.members.len() - live)];
         self.gauges("cluster_nodes", "Nodes in this node's map.", "state", &nodes);
-        let mut shards = [("served", 0), ("ownerless", 0), ("stopped", 0)];
+        let mut shards = [("served", 0), ("ownerless", 0), ("stopped", 0), ("quarantined", 0)];
         for shard in map.shards() {
             match shard.tenure {
                 Tenure::Owned(node) if map.is_live(node) => shards[0].1 += 1,
-                Tenure::Owned(_) | Tenure::Free => shards[1].1 += 1,
                 Tenure::Stopped { .. } => shards[2].1 += 1,
+                _ if map.outage(shard).is_some() => shards[3].1 += 1,
+                _ => shards[1].1 += 1,
             }
         }
         self.gauges("cluster_shards", "Shards in this node's map.", "state", &shards);
+        let help = "Recoveries, adoptions and compactions that are held back for crashing nodes.";
+        self.gauge("cluster_quarantined_jobs", help, map.quarantined().count() as f64);
     }
 
     fn events(&self, host: &Host) {

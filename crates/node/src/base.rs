@@ -19,6 +19,7 @@ use crate::catalog::Catalog;
 use crate::follower::Follower;
 use crate::pairing::Pairing;
 use crate::pulse::Pulse;
+use crate::quarantine::Quarantine;
 use crate::relay::Reviews;
 
 /// Everything outside the node.
@@ -69,6 +70,7 @@ pub(crate) struct Base {
     pub brake: Brake,
     pub reviews: Reviews,
     pub pulse: Pulse,
+    pub quarantine: Quarantine,
 }
 
 impl Base {
@@ -98,6 +100,7 @@ impl Base {
             identity,
             brake,
             reviews,
+            quarantine: Quarantine::default(),
         }))
     }
 

@@ -21,6 +21,7 @@ mod owner;
 mod pairing;
 mod peer;
 mod pulse;
+mod quarantine;
 mod relay;
 mod stripes;
 mod verify;

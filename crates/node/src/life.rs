@@ -66,6 +66,9 @@ impl Life {
             self.base.host.spawn(Lane::Vital, async move { vital.pulse.vital.run().await }),
             self.base.host.spawn(Lane::Live, async move { live.pulse.live.run().await }),
         ];
+        let base = self.base.clone();
+        let _jobs =
+            self.base.host.spawn(Lane::Live, async move { base.quarantine.run(&base).await });
         let life = async {
             tokio::select! {
                 biased;
@@ -112,6 +115,7 @@ impl Life {
         let epoch = base.catalog.join(member.clone()).await;
         self.relay.links.set_own_epoch(epoch);
         self.relay.drop_links(|node| node == epoch);
+        base.quarantine.set_epoch(epoch);
         let owner = Owner::new(base.clone(), epoch);
         let watch = Watch::new(self.relay.clone(), owner.clone());
         let _beats = base.host.spawn(Lane::Vital, watch.clone().keep_beating(probation));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Survey};
+use freshet_core::cluster::{ClusterMap, Command, JobEvent, Survey};
 use freshet_core::listing::{Names, Page};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
@@ -162,12 +162,16 @@ impl Node {
         gauges
     }
 
-    /// Appends an operator's command to the log: an order, a pin, a weight, or a resumption.
+    /// Appends an operator's command to the log: an order, a pin, a weight, a resumption or a retry.
     pub async fn propose(&self, command: Command) -> Result<(), Unavailable> {
         let base = &self.life.base;
         let allowed = matches!(
             command,
-            Command::Order(_) | Command::Pin { .. } | Command::Reweigh { .. } | Command::Resume(_)
+            Command::Order(_)
+                | Command::Pin { .. }
+                | Command::Reweigh { .. }
+                | Command::Resume(_)
+                | Command::Jobs(JobEvent::Retried, _)
         );
         assert!(allowed, "any other command needs a guard, or is the steward's");
         let proposed = base.brake.guard(base.catalog.propose(&command)).await;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_core::HashRange;
-use freshet_core::cluster::{ClusterMap, Tenure};
+use freshet_core::cluster::ClusterMap;
 use freshet_host::{Host, Lane};
 use freshet_meta::{Database, Ledger, Wanted};
 use freshet_storage::collect::{Inventory, list_stream_objects};
@@ -67,7 +67,7 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
         progress(share);
     }
     for shard in map.shards() {
-        if let Tenure::Stopped { reason, .. } = &shard.tenure {
+        if let Some(reason) = map.outage(shard) {
             findings.problems.push(format!("shard {} is stopped: {reason}", shard.id()));
         }
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, FinishedLog, Member, Plan, Shard, Tenure};
+use super::{ClusterMap, DeferredLog, FinishedLog, Job, JobEvent, Member, Plan, Shard, Tenure};
 use crate::codec::Versioned;
 use crate::{BatchNo, NameHash, NodeEpoch, StreamEpoch};
 
@@ -53,10 +53,19 @@ pub enum Command {
         shard: NameHash,
         node: Option<NodeEpoch>,
     },
+    /// Keeps the books of the [quarantine](super::Job).
+    Jobs(JobEvent, Vec<Job>),
+    /// The owner has committed the shard's part of its deferred log. With `damage`, the log has
+    /// lost something, and the shard stops.
+    Replayed {
+        node: NodeEpoch,
+        shard: NameHash,
+        damage: Option<String>,
+    },
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 /// What became of a sealed node's log.
@@ -68,6 +77,9 @@ pub enum Verdict {
     Ends(BatchNo),
     /// Something that may have been acknowledged is lost.
     Damaged(String),
+    /// The log is fenced, but no checkpoint was made of it: each shard's next owner replays these
+    /// batches for that shard alone.
+    Deferred { trim: BatchNo, end: BatchNo },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +129,7 @@ impl ClusterMap {
                 for id in shards {
                     if let Some(at) = self.held_by(node, id) {
                         (self.shards[at].tenure, self.shards[at].plan) = (Tenure::Free, None);
+                        self.shards[at].inherited = false;
                     }
                 }
                 self.assign(&heirs);
@@ -137,6 +150,8 @@ impl ClusterMap {
                     self.shards[at].pin = node;
                 }
             }
+            Command::Jobs(event, jobs) => self.record(event, &jobs),
+            Command::Replayed { node, shard, damage } => self.replayed(node, shard, damage),
         }
     }
 
@@ -161,14 +176,33 @@ impl ClusterMap {
             self.finished.truncate(REMEMBERED_LOGS - 1);
             self.finished.push_front(FinishedLog { node, window: member.window, end });
         }
-        let tenure = match verdict {
-            Verdict::Unread | Verdict::Ends(_) => Tenure::Free,
-            Verdict::Damaged(reason) => Tenure::Stopped { node, reason },
-        };
-        for shard in self.shards.iter_mut().filter(|shard| shard.owner() == Some(node)) {
-            (shard.tenure, shard.plan) = (tenure.clone(), None);
+        self.attempts.remove(&Job::Recovery(node));
+        for at in 0..self.shards.len() {
+            if self.shards[at].owner() != Some(node) {
+                continue;
+            }
+            let tenure = match &verdict {
+                Verdict::Damaged(reason) => Tenure::Stopped { node, reason: reason.clone() },
+                _ => self.vacancy(self.shards[at].id()),
+            };
+            let shard = &mut self.shards[at];
+            (shard.tenure, shard.plan, shard.inherited) = (tenure, None, true);
+            // A shard that still awaits an earlier log was never served, so is not in this one.
+            if let (&Verdict::Deferred { trim, end }, None) = (&verdict, &shard.deferred) {
+                let log =
+                    DeferredLog { node, window: member.window, trim, end, epoch: shard.epoch };
+                shard.deferred = Some(log.into());
+            }
         }
         self.assign(heirs);
+    }
+
+    fn replayed(&mut self, node: NodeEpoch, id: NameHash, damage: Option<String>) {
+        let Some(at) = self.held_by(node, id) else { return };
+        let shard = &mut self.shards[at];
+        if let (Some(log), Some(reason)) = (shard.deferred.take(), damage) {
+            (shard.tenure, shard.plan) = (Tenure::Stopped { node: log.node, reason }, None);
+        }
     }
 
     fn assign(&mut self, heirs: &[Heir]) {

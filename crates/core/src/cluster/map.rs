@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::fingerprint::Fingerprints;
+use super::quarantine::{Attempts, DeferredLog, Job};
 use crate::codec::Versioned;
 use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
 
@@ -25,6 +26,8 @@ pub struct ClusterMap {
     pub(super) fingerprints: Fingerprints,
     /// The latest few, newest first.
     pub(super) finished: VecDeque<FinishedLog>,
+    /// The jobs that are running, or that nodes have died during.
+    pub(super) attempts: BTreeMap<Job, Attempts>,
 }
 
 /// Every look-up relies on this, so a map from the database or a peer is held to it.
@@ -38,7 +41,7 @@ fn covering<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D:
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +75,10 @@ pub struct Shard {
     pub plan: Option<Plan>,
     /// Where an operator wants it, whatever the load. Always a live node that has weight.
     pub pin: Option<NodeEpoch>,
+    /// Its last owner was sealed while holding it, so its data may be what killed that node.
+    pub inherited: bool,
+    /// A log that must be replayed into its runs before it is served.
+    pub deferred: Option<Box<DeferredLog>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +90,8 @@ pub enum Tenure {
         node: NodeEpoch,
         reason: String,
     },
+    /// Nodes keep dying while they adopt it, so it is given to none until that is retried.
+    Suspended,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,7 +102,7 @@ pub enum Plan {
 
 impl Shard {
     pub fn new(range: HashRange, epoch: StreamEpoch, tenure: Tenure) -> Self {
-        Self { range, epoch, tenure, plan: None, pin: None }
+        Self { range, epoch, tenure, plan: None, pin: None, inherited: false, deferred: None }
     }
 
     pub fn id(&self) -> NameHash {
@@ -103,7 +112,7 @@ impl Shard {
     pub fn owner(&self) -> Option<NodeEpoch> {
         match self.tenure {
             Tenure::Owned(node) => Some(node),
-            Tenure::Free | Tenure::Stopped { .. } => None,
+            Tenure::Free | Tenure::Stopped { .. } | Tenure::Suspended => None,
         }
     }
 
@@ -125,6 +134,7 @@ impl Default for ClusterMap {
             shards,
             fingerprints: Fingerprints::default(),
             finished: VecDeque::new(),
+            attempts: BTreeMap::new(),
         }
     }
 }
@@ -170,6 +180,12 @@ impl ClusterMap {
 
     pub fn finished_log(&self, node: NodeEpoch) -> Option<FinishedLog> {
         self.finished.iter().find(|log| log.node == node).copied()
+    }
+
+    /// Whether the log of `node` must be kept, although the node is finished.
+    pub fn needs_log(&self, node: NodeEpoch) -> bool {
+        let mut deferred = self.shards.iter().filter_map(|shard| shard.deferred.as_ref());
+        self.has_stopped(node) || deferred.any(|log| log.node == node)
     }
 
     /// Whether the log of `node` is kept as evidence for an operator.

@@ -3,4 +3,5 @@
 mod commands;
 mod fleet;
 mod placement;
+mod quarantine;
 mod suspicion;

@@ -48,7 +48,10 @@ pub async fn cluster(State(admin): State<Admin>) -> Result<Json<Value>, Problem>
             "shards": shares.get(&Some(epoch)).unwrap_or(&0),
         })
     });
+    let quarantined =
+        map.quarantined().map(|job| json!({ "job": job.to_string(), "crashes": map.crashes(job) }));
     Ok(Json(json!({
+        "quarantined": Value::from_iter(quarantined),
         "position": map.position,
         "node_epoch": node.epoch(),
         "balanced": node.is_balanced(),

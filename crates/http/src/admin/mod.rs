@@ -43,6 +43,7 @@ impl Admin {
             .route("/stats", get(facts::stats))
             .route("/metrics", get(facts::metrics))
             .route("/resume/{node_epoch}", post(orders::resume))
+            .route("/retry", post(orders::retry))
             .route("/weigh/{node_epoch}/{weight}", post(orders::weigh))
             .route("/pin/{shard}/{node_epoch}", post(orders::pin))
             .route("/unpin/{shard}", post(orders::unpin))

@@ -1,7 +1,7 @@
 //! An operator's orders. Each is checked against the map, and becomes a command in the log.
 
 use axum::extract::{Path, State};
-use freshet_core::cluster::Command;
+use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::{NameHash, NodeEpoch};
 use http::StatusCode;
 
@@ -18,6 +18,17 @@ pub async fn resume(
         return Err(Problem::not_found(advice));
     }
     node.propose(Command::Resume(epoch)).await.map_err(unavailable)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Gives every quarantined job one more attempt.
+pub async fn retry(State(admin): State<Admin>) -> Result<StatusCode, Problem> {
+    let node = admin.node()?;
+    let jobs = Vec::from_iter(node.map().quarantined());
+    if jobs.is_empty() {
+        return Err(Problem::not_found("nothing is quarantined"));
+    }
+    node.propose(Command::Jobs(JobEvent::Retried, jobs)).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_core::cluster::{ClusterMap, Plan, Shard};
+use freshet_core::cluster::{ClusterMap, Job, Plan, Shard};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_meta::Wanted;
 use freshet_storage::run::Manifest;
-use futures::future::{join_all, join3};
+use futures::future::{join, join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
@@ -23,6 +23,11 @@ impl Owner {
         loop {
             let map = maps.borrow_and_update().clone();
             let planned = map.shards().iter().filter(|s| s.plan == Some(Plan::Move(self.epoch)));
+            // This loading is not declared, so it is left out where nodes have died already.
+            let planned = planned.filter(|shard| {
+                let jobs = shard.owner().map(Job::Recovery).into_iter();
+                jobs.chain([Job::Adoption(shard.id())]).all(|job| map.crashes(job) == 0)
+            });
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
             let news: Vec<_> = expected.iter().filter(|s| !known.contains(s)).cloned().collect();
             if !news.is_empty() {
@@ -42,8 +47,12 @@ impl Owner {
             let is_new =
                 |shard: &&Shard| holdings.find(shard.id()).is_none() && begun.insert(shard.id());
             let arrived: Vec<_> = map.shards_of(self.epoch).filter(is_new).cloned().collect();
-            if !arrived.is_empty() {
-                adoptions.push(self.adopt(arrived, map));
+            let (suspects, others): (Vec<_>, Vec<_>) = arrived.into_iter().partition(|shard| {
+                shard.deferred.is_some() || map.is_suspect(Job::Adoption(shard.id()))
+            });
+            let groups = suspects.into_iter().map(|shard| vec![shard]).chain([others]);
+            for shards in groups.filter(|shards| !shards.is_empty()) {
+                adoptions.push(self.adopt(shards, map.clone()));
             }
             tokio::select! {
                 biased;
@@ -58,7 +67,24 @@ impl Owner {
 
     /// Returns the shards, each of which is now held or else may be tried again.
     async fn adopt(self: &Arc<Self>, shards: Vec<Shard>, given_by: Arc<ClusterMap>) -> Vec<Shard> {
-        let manifests = self.manifests(&shards).await;
+        let inherited = shards.iter().filter(|shard| shard.inherited);
+        let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
+        let declared = self.base.quarantine.declare(&self.base, jobs);
+        let (Some(attempt), mut manifests) = join(declared, self.manifests(&shards)).await else {
+            // This epoch is sealed, or must be for the shard to be suspended.
+            return self.end().await;
+        };
+        if let [shard] = &shards[..]
+            && let Some(log) = &shard.deferred
+        {
+            if !self.replay_deferred(shard, log).await {
+                attempt.complete();
+                // This turns back the calls that are parked for the shard, which has stopped.
+                self.change_holdings(|_| {});
+                return shards;
+            }
+            manifests = self.manifests(&shards).await;
+        }
         // If the database forgot this handoff, the last owner's heirs would never see what is
         // written here. So the mark comes first, in the time that filters and heads take anyway.
         // The others' marks show whether it has forgotten an earlier one, and the log whether it had
@@ -85,6 +111,7 @@ impl Owner {
                 holdings.shards.sort_by_key(Holding::id);
             }
         });
+        attempt.complete();
         if is_sound {
             tracing::info!(shards = shards.len(), "adopted shards");
         }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_core::cluster::Job;
 use freshet_core::stream::fork::Review;
-use freshet_core::{HashRange, Moment, StreamName};
+use freshet_core::{BatchNo, HashRange, Moment, StreamName};
 use freshet_host::{Event, Instant, Lane};
 use freshet_meta::Commit;
 use freshet_storage::ReadError;
@@ -18,6 +19,7 @@ use futures::stream::FuturesUnordered;
 
 use super::Owner;
 use super::holdings::Holding;
+use crate::quarantine::Attempt;
 
 const PARALLEL_MERGES: usize = 6;
 /// Those whose size follows the shard's, and not the load. Each holds up to a table in memory.
@@ -51,11 +53,16 @@ impl Owner {
         loop {
             let holdings = changes.borrow_and_update().clone();
             damaged.retain(|(until, _)| host.now() < *until);
+            let map = self.base.map();
             let due = |holding: &Holding| {
+                // Whatever has crashed nodes was written before this owner's time.
+                let tenure = Moment { epoch: holding.epoch, batch: BatchNo(0) };
+                let suspended = map.has_suspended_compaction(holding.id()).then_some(tenure);
                 let taken = claims.iter().chain(damaged.iter().map(|(_, claim)| claim));
                 let busy = taken
                     .filter(|claim| claim.range == holding.range())
                     .map(|claim| claim.through)
+                    .chain(suspended)
                     .max();
                 let first_idle =
                     holding.manifest.runs.partition_point(|run| Some(run.rank()) <= busy);
@@ -109,6 +116,10 @@ impl Owner {
     ) -> Result<(), ReadError> {
         let (base, lease) = (&self.base, self.mint.lease());
         let inputs = holding.manifest.runs[runs.clone()].to_vec();
+        let Some(attempt) = self.declare_merge(&holding, inputs[0].rank()).await else {
+            // The map shows why, so the next round of planning will not come here again.
+            return Ok(());
+        };
         let merge = Merge {
             archive: base.archive.clone(),
             lease: lease.clone(),
@@ -127,6 +138,7 @@ impl Owner {
             Err(error) => return Err(error),
         };
         base.check_bucket().await;
+        attempt.complete();
         if self.commit_merge(&holding, &inputs, Run::new(tables)).await {
             base.host.note(Event::Merged);
             self.litter.add_keys(retired);
@@ -138,6 +150,15 @@ impl Owner {
             self.litter.add_keys(created);
         }
         Ok(())
+    }
+
+    /// Declaring every compaction would flood the command log. One that has crashed a node is due
+    /// again at the shard's next owner, so it is enough to declare those of inherited runs.
+    async fn declare_merge(&self, holding: &Holding, from: Moment) -> Option<Attempt> {
+        let (map, job) = (self.base.map(), Job::Compaction { shard: holding.id(), from });
+        let is_inherited = map.shard_of(holding.id()).inherited && from.epoch < holding.epoch;
+        let is_risky = is_inherited || map.crashes(job) > 0;
+        self.base.quarantine.declare(&self.base, Vec::from_iter(is_risky.then_some(job))).await
     }
 
     async fn commit_merge(

@@ -12,6 +12,7 @@ mod anchors;
 mod checkpoint;
 mod commit;
 mod confirm;
+mod deferred;
 mod early;
 mod handoff;
 mod holdings;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_core::cluster::Tenure;
 use freshet_core::stream::fork::Word;
 use freshet_core::stream::{Answer, Op, Outcome, Refusal};
 use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
@@ -160,19 +159,17 @@ impl Relay {
     }
 
     pub(super) fn route(self: &Arc<Self>, hash: NameHash) -> Route {
-        let (tenure, epoch) = self.base.follower.peek(|map| match map.shard_of(hash) {
-            shard if shard.owner().is_some_and(|owner| !map.is_live(owner)) => {
-                (Tenure::Free, shard.epoch)
-            }
-            shard => (shard.tenure.clone(), shard.epoch),
+        let (owner, epoch) = self.base.follower.peek(|map| {
+            let shard = map.shard_of(hash);
+            let live = shard.owner().filter(|&owner| map.is_live(owner));
+            (live.ok_or_else(|| map.outage(shard)), shard.epoch)
         });
-        match tenure {
-            Tenure::Owned(owner) => match self.link(owner) {
+        match owner {
+            Ok(owner) => match self.link(owner) {
                 Some(link) if link.is_lively() => Route::Open(link, epoch),
                 _ => Route::Blocked,
             },
-            Tenure::Free => Route::Blocked,
-            Tenure::Stopped { reason, .. } => Route::Stopped(reason),
+            Err(outage) => outage.map_or(Route::Blocked, Route::Stopped),
         }
     }
 

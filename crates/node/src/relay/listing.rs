@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Tenure};
+use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{Listed, MAX_LIMIT, Names, Page};
 use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{HashRange, NodeEpoch, StreamName};
@@ -137,8 +137,8 @@ fn by_owner(
         let mut rest = Some(range);
         while let Some(range) = rest {
             let shard = map.shard_of(range.start);
-            if let Tenure::Stopped { reason, .. } = &shard.tenure {
-                return Err(Refusal::Damaged(reason.clone()));
+            if let Some(reason) = map.outage(shard) {
+                return Err(Refusal::Damaged(reason));
             }
             let part;
             (part, rest) = range.cut_after(shard.range.last);

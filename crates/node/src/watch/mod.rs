@@ -20,7 +20,7 @@ use futures::future::join;
 use parking_lot::Mutex;
 
 pub(crate) use self::calendar::Calendar;
-pub(crate) use self::recovery::recover;
+pub(crate) use self::recovery::{Scope, checkpoint_log, recover};
 use self::store_probe::StoreProbe;
 use crate::base::Base;
 use crate::owner::Owner;

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use freshet_core::NodeEpoch;
 use freshet_core::cluster::{Command, Shard, Verdict};
 use freshet_core::codec::DecodeError;
+use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Event, Lane};
 use freshet_meta::{TableRow, Wanted};
 use freshet_storage::checkpoint::Checkpoint;
@@ -20,6 +20,7 @@ use crate::base::Base;
 use crate::catalog::insist;
 
 pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
+    let Some(attempt) = base.quarantine.declare_recovery(&base, node).await else { return };
     // Both are final only once the seal is committed: the trim point, and the node's shards.
     let ledger = base.catalog.ledger(&Wanted::Objects(node, Vec::new())).await;
     let map = base.map_of(&ledger).await;
@@ -43,8 +44,17 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
             reported: beat.map_or(row.trim, |beat| beat.report.durable),
             report_age: beat.map(|beat| beat.age).unwrap_or_default(),
         };
-        let checkpoint = last_checkpoints(&base, sealed, &shards);
-        join(checkpoint, base.name_heirs(node, &survey)).await.0
+        let lease = Mint::on_behalf_of(node, base.host.random()).lease();
+        if map.must_defer(node) {
+            // This only fences. If the log is damaged, each shard's replay finds that again.
+            let (_, fenced) = checkpoint_log(&base, sealed, lease, Scope::Nothing).await;
+            let end = fenced.unwrap_or(sealed.reported);
+            (Vec::new(), Verdict::Deferred { trim: row.trim, end })
+        } else {
+            let checkpoint = checkpoint_log(&base, sealed, lease, Scope::All(shards.clone()));
+            let ((tables, end), ()) = join(checkpoint, base.name_heirs(node, &survey)).await;
+            (tables, end.map_or_else(Verdict::Damaged, Verdict::Ends))
+        }
     };
 
     let survey = base.catalog.survey().await.unwrap_or_default();
@@ -56,21 +66,36 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
         (Some(_), Verdict::Damaged(damage)) => {
             tracing::error!(%node, damage, "stopped a sealed node's shards");
         }
+        (Some(_), Verdict::Deferred { .. }) => {
+            tracing::warn!(%node, "nodes died recovering this one; going on shard by shard");
+        }
         (Some(_), Verdict::Unread | Verdict::Ends(_)) => {
             base.host.note(Event::RecoveryFinished);
             tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
         }
     }
+    attempt.forget();
     base.follower.hurry();
 }
 
-/// The tables that hold the whole log, and where it ends. Never returns if this release cannot read it.
-async fn last_checkpoints(
+/// Which of a log's entries go into checkpoints.
+#[derive(Clone)]
+pub(crate) enum Scope {
+    /// All of them, for these shards, which are all that the node had.
+    All(Arc<[Shard]>),
+    Only(Shard),
+    Nothing,
+}
+
+/// Fences the log. Returns the tables that hold its entries, and its end or else what is wrong with
+/// it. Never returns if this release cannot read it.
+pub(crate) async fn checkpoint_log(
     base: &Arc<Base>,
     sealed: SealedLog,
-    shards: &Arc<[Shard]>,
-) -> (Vec<TableRow>, Verdict) {
-    let recovered = base.in_own_bucket(checkpoint_log(base, sealed, shards));
+    lease: Arc<Lease>,
+    scope: Scope,
+) -> (Vec<TableRow>, Result<BatchNo, String>) {
+    let recovered = base.in_own_bucket(checkpoint_stretches(base, sealed, lease, scope));
     match join(recovered, base.check_marks()).await.0 {
         Ok(recovered) => recovered,
         Err(error) => {
@@ -83,16 +108,16 @@ async fn last_checkpoints(
 
 /// Writes one checkpoint for each stretch of the log, so that memory does not grow with its length.
 /// Each is ranked by where its stretch ends, and they are all committed together.
-async fn checkpoint_log(
+async fn checkpoint_stretches(
     base: &Arc<Base>,
     sealed: SealedLog,
-    shards: &Arc<[Shard]>,
-) -> Result<(Vec<TableRow>, Verdict), DecodeError> {
+    lease: Arc<Lease>,
+    scope: Scope,
+) -> Result<(Vec<TableRow>, Result<BatchNo, String>), DecodeError> {
     let mut inquest = Inquest::open(&base.bucket, &base.recovery_budget, sealed).await;
-    let lease = Mint::on_behalf_of(sealed.log.node, base.host.random()).lease();
     let mut tables = Vec::new();
     while let Some(stretch) = inquest.next_stretch(base.config.stretch_bytes()).await? {
-        let write = write_checkpoint(base.clone(), lease.clone(), shards.clone(), stretch);
+        let write = write_checkpoint(base.clone(), lease.clone(), scope.clone(), stretch);
         // Meanwhile more of the log is read, or in an ordinary failover, the fences go in.
         let both = join(base.host.spawn(Lane::Bulk, write), inquest.advance());
         tables.extend(base.in_own_bucket(both).await.0);
@@ -101,15 +126,25 @@ async fn checkpoint_log(
     if tables.is_empty() {
         base.check_bucket().await;
     }
-    Ok((tables, inquest.verdict().map_or_else(Verdict::Damaged, Verdict::Ends)))
+    Ok((tables, inquest.verdict()))
 }
 
 async fn write_checkpoint(
     base: Arc<Base>,
     lease: Arc<Lease>,
-    shards: Arc<[Shard]>,
-    Stretch { batches, end }: Stretch,
+    scope: Scope,
+    Stretch { mut batches, end }: Stretch,
 ) -> Vec<TableRow> {
+    let shards = match scope {
+        Scope::All(shards) => shards,
+        Scope::Only(shard) => {
+            for batch in &mut batches {
+                batch.retain(|entry| shard.range.contains(base.hash(&entry.name)));
+            }
+            [shard].into()
+        }
+        Scope::Nothing => return Vec::new(),
+    };
     let (seed, sizes) = (base.identity.seed, base.config.sizes());
     let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
     let written = base.brake.unless(checkpoint.write(&base.bucket, &lease, &batches).await).await;

@@ -13,6 +13,7 @@ mod liveness;
 mod marks;
 mod objects;
 mod pairing;
+mod quarantine;
 mod recovery;
 mod repeats;
 mod retention;

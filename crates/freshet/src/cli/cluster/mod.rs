@@ -60,6 +60,8 @@ enum Order {
         /// The dead node's number
         node: u64,
     },
+    /// Give quarantined work one more attempt. This loses no data, but may crash one more node
+    Retry,
 }
 
 #[derive(Args)]
@@ -98,6 +100,7 @@ pub async fn run(Cluster { order, format, admin }: Cluster) -> Result<()> {
         }
         Order::Unpin { which, .. } => unpin(admin, format, which.hash(admin).await?).await,
         Order::Resume { node } => resume(admin, format, node).await,
+        Order::Retry => retry(admin, format).await,
     }
 }
 
@@ -165,4 +168,12 @@ async fn resume(admin: &Admin, format: Format, node: u64) -> Result<()> {
     };
     admin.see_through(&format!("resuming the shards of node {node}"), left).await?;
     format.print(json!({ "resumed": node }), format_args!("the shards of node {node} are resumed"))
+}
+
+/// Returns once the order is in the log: whether an attempt survives shows only later.
+async fn retry(admin: &Admin, format: Format) -> Result<()> {
+    let jobs = Vec::from_iter(admin.view().await?.quarantined.into_iter().map(|it| it.job));
+    admin.post(&["retry"]).await?;
+    let text = format!("retrying {}; see `freshet cluster status`", jobs.join(", "));
+    format.print(json!({ "retried": jobs }), text)
 }

@@ -14,6 +14,13 @@ pub struct View {
     pub nodes: Vec<Node>,
     /// In the order of their hashes.
     pub shards: Vec<Shard>,
+    pub quarantined: Vec<QuarantinedJob>,
+}
+
+#[derive(Deserialize)]
+pub struct QuarantinedJob {
+    pub job: String,
+    crashes: u64,
 }
 
 #[derive(Deserialize)]
@@ -91,6 +98,10 @@ impl fmt::Display for View {
         {
             write!(f, "\nthe shards of node {node_epoch} are stopped: {reason}")?;
             write!(f, "\n  `freshet cluster resume {node_epoch}` accepts the loss")?;
+        }
+        for QuarantinedJob { job, crashes } in &self.quarantined {
+            write!(f, "\n{job} is quarantined: {crashes} nodes died during it")?;
+            write!(f, "\n  `freshet cluster retry` tries again, and loses nothing")?;
         }
         Ok(())
     }

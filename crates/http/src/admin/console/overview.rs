@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use freshet_core::cluster::Tenure;
 use serde_json::{Value, json};
 
 use crate::admin::Admin;
@@ -34,14 +33,10 @@ pub async fn overview(State(admin): State<Admin>) -> Result<Json<Value>, Problem
         .collect();
     let shards = map.shards().iter().map(|shard| {
         let load = loads.get(&(shard.owner(), shard.id())).copied().unwrap_or_default();
-        let stopped = match &shard.tenure {
-            Tenure::Stopped { reason, .. } => Some(reason),
-            Tenure::Free | Tenure::Owned(_) => None,
-        };
         json!({
             "start": shard.id().to_string(),
             "owner": shard.owner(),
-            "stopped": stopped,
+            "stopped": map.outage(shard),
             "ops_per_s": load.ops_per_s,
             "run_bytes": load.run_bytes,
         })

@@ -1,0 +1,75 @@
+//! Which deaths count against a job, and which do not.
+
+use freshet_core::cluster::{ClusterMap, Command, Heir, Job, JobEvent, Tenure, Verdict};
+use freshet_core::{BatchNo, NameHash, NodeEpoch};
+
+use crate::fleet::member;
+
+const SHARD: NameHash = NameHash(0);
+const ADOPTION: Job = Job::Adoption(SHARD);
+
+fn join(map: &mut ClusterMap) -> NodeEpoch {
+    map.apply(Command::Join(member(1)));
+    NodeEpoch(map.position.0)
+}
+
+/// A new node is given the shard and begins to adopt it, says `last_words`, and is sealed.
+fn adopt_and_die(map: &mut ClusterMap, last_words: Option<JobEvent>) -> NodeEpoch {
+    let node = join(map);
+    map.apply(Command::Assign(vec![Heir { shard: SHARD, node }]));
+    for event in [JobEvent::Begun(node)].into_iter().chain(last_words) {
+        map.apply(Command::Jobs(event, vec![ADOPTION]));
+    }
+    map.apply(Command::Seal(node));
+    map.apply(Command::Finish {
+        node,
+        heirs: vec![],
+        verdict: Verdict::Ends(BatchNo(0)),
+        nonce: 0,
+    });
+    node
+}
+
+#[test]
+fn a_job_that_completes_between_deaths_is_never_quarantined() {
+    let mut map = ClusterMap::default();
+    for last_words in [None, None, Some(JobEvent::Completed)].repeat(5) {
+        adopt_and_die(&mut map, last_words);
+        assert_eq!(map.shard_of(SHARD).tenure, Tenure::Free);
+    }
+}
+
+#[test]
+fn a_node_that_was_sealed_alive_takes_its_crash_back() {
+    let mut map = ClusterMap::default();
+    let [paused, ..] = [(); 3].map(|()| adopt_and_die(&mut map, None));
+    assert_eq!(map.shard_of(SHARD).tenure, Tenure::Suspended);
+    map.apply(Command::Jobs(JobEvent::Abandoned(paused), vec![ADOPTION]));
+    assert_eq!(map.shard_of(SHARD).tenure, Tenure::Free);
+}
+
+#[test]
+fn retries_that_are_ordered_twice_allow_one_attempt() {
+    let mut map = ClusterMap::default();
+    (0..3).for_each(|_| _ = adopt_and_die(&mut map, None));
+    (0..2).for_each(|_| map.apply(Command::Jobs(JobEvent::Retried, vec![ADOPTION])));
+    adopt_and_die(&mut map, None);
+    assert_eq!((map.crashes(ADOPTION), map.is_suspended(ADOPTION)), (4, true));
+}
+
+#[test]
+fn the_last_attempt_at_a_recovery_goes_to_one_node() {
+    let mut map = ClusterMap::default();
+    let sealed = join(&mut map);
+    map.apply(Command::Seal(sealed));
+    let job = Job::Recovery(sealed);
+    let begin = |map: &mut ClusterMap| {
+        let node = join(map);
+        map.apply(Command::Jobs(JobEvent::Begun(node), vec![job]));
+        map.is_attempting(node, job).then_some(node)
+    };
+    for node in [(); 3].map(|()| begin(&mut map).unwrap()) {
+        map.apply(Command::Seal(node));
+    }
+    assert_eq!([(); 2].map(|()| begin(&mut map).is_some()), [true, false]);
+}

@@ -1,0 +1,288 @@
+//! Data that crashes every node that handles it. A node dies without a word, as of an abort or an
+//! out-of-memory kill, and is started again as a supervisor would.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::StreamName;
+use freshet_core::cluster::{ClusterMap, Command, Job, JobEvent};
+use freshet_core::stream::Refusal;
+use freshet_node::Node;
+use freshet_storage::{Listed, Put, Store, StoreError};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::rig::{Rig, append, create, name, read_all, soon};
+
+/// It does not compress, so it can be seen in the objects that hold it.
+const POISON: &str = "kQ7#xZ2!mW9@";
+
+/// What crashes a node.
+#[derive(Clone, Default)]
+enum Trigger {
+    #[default]
+    Nothing,
+    WritingPoisonToARun,
+    Reading(String),
+}
+
+/// One node's way to the store.
+struct Tripwire {
+    store: Arc<dyn Store>,
+    trigger: Arc<Mutex<Trigger>>,
+    tripped: AtomicBool,
+}
+
+impl Tripwire {
+    async fn crash_if(&self, is_fatal: impl FnOnce(&Trigger) -> bool) {
+        let is_fatal = is_fatal(&self.trigger.lock());
+        if self.tripped.fetch_or(is_fatal, Relaxed) || is_fatal {
+            std::future::pending().await
+        }
+    }
+}
+
+#[async_trait]
+impl Store for Tripwire {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        let has_poison = key.starts_with("runs/")
+            && body.concat().windows(POISON.len()).any(|bytes| bytes == POISON.as_bytes());
+        self.crash_if(|it| has_poison && matches!(it, Trigger::WritingPoisonToARun)).await;
+        self.store.put(key, body, mode).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.crash_if(|it| matches!(it, Trigger::Reading(fatal) if key.starts_with(fatal))).await;
+        self.store.get(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        self.store.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.store.delete(keys).await
+    }
+}
+
+struct Supervisor {
+    rig: Rig,
+    trigger: Arc<Mutex<Trigger>>,
+    nodes: Vec<(Node, Arc<Tripwire>)>,
+    crashes: usize,
+    /// The first is the one to be poisoned. No other is in its shard.
+    names: Vec<StreamName>,
+}
+
+impl Supervisor {
+    /// Starts a cluster with a stream in nearly every shard, each checkpointed with one record.
+    async fn start(rig: Rig, nodes: usize) -> Self {
+        let trigger = Arc::default();
+        let mut this = Self { rig, trigger, nodes: Vec::new(), crashes: 0, names: Vec::new() };
+        for _ in 0..nodes {
+            this.add_node().await;
+        }
+        this.rig.until("balance", async || this.nodes.iter().all(|it| it.0.is_balanced())).await;
+        let node = this.node();
+        let shard = |name: &_| node.map().shard_of(node.seed().hash(name)).id();
+        let others = (1..100).map(name).filter(|other| shard(other) != shard(&name(0)));
+        this.names = [name(0)].into_iter().chain(others).collect();
+        join_all(this.names.iter().map(|name| create(&node, name))).await;
+        this.append_to_bystanders(0).await;
+        this.rig.until_trimmed().await;
+        this
+    }
+
+    async fn add_node(&mut self) {
+        let (store, trigger) = (self.rig.store.clone(), self.trigger.clone());
+        let wire = Arc::new(Tripwire { store, trigger, tripped: false.into() });
+        let node = self.rig.try_start_with(wire.clone(), self.rig.database.clone()).await;
+        self.nodes.push((node.unwrap(), wire));
+    }
+
+    fn node(&self) -> Node {
+        self.nodes[0].0.clone()
+    }
+
+    fn set(&self, trigger: Trigger) {
+        *self.trigger.lock() = trigger;
+    }
+
+    async fn restart_all(&mut self) {
+        for _ in 0..std::mem::take(&mut self.nodes).len() {
+            self.add_node().await;
+        }
+    }
+
+    async fn append_to_bystanders(&self, counter: u64) {
+        let node = self.node();
+        join_all(self.names[1..].iter().map(|name| append(&node, name, counter, "well"))).await;
+    }
+
+    async fn supervise_until(&mut self, is_over: impl Fn(&Self) -> bool) {
+        soon(async {
+            while !is_over(self) {
+                self.rig.host.sleep(Duration::from_millis(5)).await;
+                let crashed = self.nodes.extract_if(.., |it| it.1.tripped.load(Relaxed)).count();
+                self.crashes += crashed;
+                for _ in 0..crashed {
+                    self.add_node().await;
+                }
+            }
+        })
+        .await
+    }
+
+    /// Returns the one job that is quarantined, once every other has settled.
+    async fn supervise_until_quarantine(&mut self) -> Job {
+        let is_quiet = |map: &ClusterMap| {
+            let mut shards = map.shards().iter();
+            map.quarantined().next().is_some()
+                && shards.all(|it| map.outage(it).is_some() || it.deferred.is_none())
+        };
+        self.supervise_until(|this| this.nodes.iter().all(|it| is_quiet(&it.0.map()))).await;
+        let calm_until = self.rig.host.now() + Duration::from_secs(10);
+        self.supervise_until(|this| this.rig.host.now() > calm_until).await;
+        let [job] = Vec::from_iter(self.node().map().quarantined())[..] else { panic!("not one") };
+        job
+    }
+
+    async fn assert_only_the_first_stream_is_refused(&self) {
+        let read = read_all(&self.node(), &name(0)).await;
+        let says_why = |why: &String| why.contains("quarantined") && why.contains("cluster retry");
+        assert!(matches!(&read, Err(Refusal::Damaged(why)) if says_why(why)), "{read:?}");
+        self.append_to_bystanders(2).await;
+        for name in &self.names[1..] {
+            assert_eq!(read_all(&self.node(), name).await.unwrap(), ["well"; 3]);
+        }
+    }
+
+    async fn retry(&mut self, job: Job) {
+        let retries = self.node().map().retries(job);
+        self.node().propose(Command::Jobs(JobEvent::Retried, vec![job])).await.unwrap();
+        self.supervise_until(|this| this.node().map().retries(job) != retries).await;
+    }
+
+    /// Acknowledges the poison, and a record of every other stream in the same batch.
+    async fn poison_the_log(&self) {
+        self.set(Trigger::WritingPoisonToARun);
+        let (node, name) = (self.node(), name(0));
+        futures::join!(append(&node, &name, 0, POISON), self.append_to_bystanders(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing() {
+    for nodes in [1, 3] {
+        let mut cluster = Supervisor::start(Rig::new(), nodes).await;
+        cluster.poison_the_log().await;
+        let job = cluster.supervise_until_quarantine().await;
+        assert!(matches!(job, Job::Adoption(_)), "{job}");
+        assert_eq!(cluster.crashes, 7, "the owner, two recoveries, a replay and three retries");
+        cluster.assert_only_the_first_stream_is_refused().await;
+
+        cluster.retry(job).await;
+        assert_eq!(cluster.supervise_until_quarantine().await, job);
+        assert_eq!(cluster.crashes, 8, "a retry is one attempt");
+
+        cluster.set(Trigger::Nothing);
+        cluster.retry(job).await;
+        assert_eq!(read_all(&cluster.node(), &name(0)).await.unwrap(), [POISON]);
+        assert_eq!(cluster.rig.verify().await.problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_damaged_during_its_quarantine_stops_the_shard_and_is_not_cut_short() {
+    let mut cluster = Supervisor::start(Rig::new(), 1).await;
+    cluster.poison_the_log().await;
+    let job = cluster.supervise_until_quarantine().await;
+    let node = cluster.node();
+    let log = node.map().shard_of(node.seed().hash(&name(0))).deferred.clone().unwrap();
+    let slots = cluster.rig.keys(&format!("log/{}-{}/", log.node, log.window)).await;
+    cluster.rig.store.delete(&slots).await.unwrap();
+
+    cluster.retry(job).await;
+    let read = read_all(&node, &name(0)).await;
+    assert!(matches!(&read, Err(Refusal::Damaged(why)) if why.contains("log/")), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_cannot_even_be_fenced_is_quarantined_and_retried_without_an_operator() {
+    let mut cluster = Supervisor::start(Rig::new(), 3).await;
+    let node = cluster.node();
+    let owner = node.map().shard_of(node.seed().hash(&name(0))).owner().unwrap();
+    drop(node);
+    cluster.poison_the_log().await;
+    cluster.set(Trigger::Reading(format!("log/{owner}-")));
+    cluster.nodes.retain(|(node, _)| node.epoch() != Some(owner));
+    assert_eq!(cluster.supervise_until_quarantine().await, Job::Recovery(owner));
+    assert_eq!(cluster.crashes, 7);
+    assert!(matches!(read_all(&cluster.node(), &name(0)).await, Err(Refusal::Damaged(_))));
+
+    cluster.set(Trigger::Nothing);
+    // Two of the nodes only make the wait slow to simulate.
+    cluster.nodes.truncate(1);
+    cluster.rig.host.sleep(Duration::from_secs(15 * 60)).await;
+    assert_eq!(read_all(&cluster.node(), &name(0)).await.unwrap(), [POISON]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_crashes_its_adopters_is_quarantined_without_those_adopted_beside_it() {
+    let mut cluster = Supervisor::start(Rig::new(), 1).await;
+    let before = cluster.rig.keys("runs/").await;
+    append(&cluster.node(), &name(0), 0, POISON).await;
+    cluster.rig.until_trimmed().await;
+    let run = cluster.rig.keys("runs/").await.into_iter().find(|key| !before.contains(key));
+    cluster.append_to_bystanders(1).await;
+    cluster.set(Trigger::Reading(run.unwrap()));
+    cluster.restart_all().await;
+
+    let job = cluster.supervise_until_quarantine().await;
+    assert!(cluster.crashes <= 7, "{} crashes", cluster.crashes);
+    cluster.assert_only_the_first_stream_is_refused().await;
+    cluster.set(Trigger::Nothing);
+    cluster.retry(job).await;
+    assert_eq!(read_all(&cluster.node(), &name(0)).await.unwrap(), [POISON]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_that_crashes_nodes_is_quarantined_while_its_shard_serves_and_compacts() {
+    let mut rig = Rig::new();
+    rig.config.tuning.merge_fan_in = 3;
+    let mut cluster = Supervisor::start(rig, 1).await;
+    append(&cluster.node(), &name(0), 0, POISON).await;
+    cluster.rig.until_trimmed().await;
+    cluster.set(Trigger::WritingPoisonToARun);
+    append(&cluster.node(), &name(0), 1, "one run too many").await;
+
+    let job = cluster.supervise_until_quarantine().await;
+    assert!(matches!(job, Job::Compaction { .. }), "{job}");
+    let (node, runs) = (cluster.node(), cluster.node().gauges().runs);
+    for counter in 2..30 {
+        append(&node, &name(0), counter, "more").await;
+        cluster.rig.host.sleep(Duration::from_millis(400)).await;
+    }
+    assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), 30);
+    assert!(node.gauges().runs <= runs + 3);
+    assert_eq!((cluster.crashes, cluster.nodes[0].1.tripped.load(Relaxed)), (6, false));
+
+    cluster.set(Trigger::Nothing);
+    cluster.retry(job).await;
+    cluster.supervise_until(|this| this.node().map().crashes(job) == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_die_again_and_again_between_jobs_get_nothing_quarantined() {
+    let mut cluster = Supervisor::start(Rig::new(), 2).await;
+    for counter in 1..10 {
+        cluster.restart_all().await;
+        cluster.append_to_bystanders(counter).await;
+        let map = cluster.node().map();
+        assert!(map.shards().iter().all(|it| !map.is_suspect(Job::Adoption(it.id()))));
+    }
+}
