@@ -59,7 +59,7 @@ groups:
         expr: freshet_database_silence_seconds > 30
         labels: {severity: page}
         annotations:
-          summary: '{{ $labels.instance }} gets no answer from the database. No failover can happen without it.'
+          summary: '{{ $labels.instance }} gets no answer from the database to its reads, heartbeats or commits. No failover can happen without it.'
       - alert: FreshetLogStalled
         expr: freshet_log_lag_seconds > 10 or freshet_store_silence_seconds > 10
         labels: {severity: page}

@@ -39,7 +39,8 @@ impl Page {
         self.gauge("checkpoint_lag_seconds", help, now.checkpoint_lag_s);
         let help = "For how long the store has answered none of the node's requests.";
         self.gauge("store_silence_seconds", help, now.store_silence_s);
-        let help = "For how long the database has not answered a read of the command log.";
+        let help =
+            "For how long the database has not answered the node's reads, heartbeats or commits.";
         self.gauge("database_silence_seconds", help, now.database_silence_s);
     }
 

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Member, Report, Survey};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Event, Host, Lane};
+use freshet_host::{Backoff, Event, Host, Instant, Lane};
 use freshet_meta::{
     Answered, Commit, Database, EpochRow, Ledger, Snapshot, TableRow, Unavailable, Wanted, Written,
 };
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::brake::{Brake, Fatal};
@@ -20,6 +21,10 @@ pub(crate) struct Catalog {
     database: Arc<dyn Database>,
     maps: watch::Receiver<Arc<ClusterMap>>,
     brake: Brake,
+    /// When the first heartbeat since the last one that landed was sent.
+    beating_since: Mutex<Option<Instant>>,
+    /// When a commit was first sent, if no durable write has been answered since.
+    committing_since: Mutex<Option<Instant>>,
 }
 
 /// Attempts at one call. Each that times out buys the next more time, so that a slow database is
@@ -74,7 +79,15 @@ impl Catalog {
         maps: watch::Receiver<Arc<ClusterMap>>,
         brake: Brake,
     ) -> Self {
-        Self { host, database, maps, brake }
+        let (beating_since, committing_since) = Default::default();
+        Self { host, database, maps, brake, beating_since, committing_since }
+    }
+
+    /// For how long this node's heartbeats or commits have gone unanswered. A database can answer
+    /// reads while it takes neither, as when its synchronous standby is down.
+    pub fn write_silence(&self) -> Duration {
+        let since = [*self.beating_since.lock(), *self.committing_since.lock()];
+        since.into_iter().flatten().min().map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
     fn seen(&self) -> LogPosition {
@@ -83,6 +96,7 @@ impl Catalog {
 
     /// The position that a write has reached, or `None` if it was refused.
     async fn settle(&self, written: Written) -> Option<LogPosition> {
+        *self.committing_since.lock() = None;
         match written {
             Written::Done(position) => Some(position),
             Written::Refused => None,
@@ -114,6 +128,7 @@ impl Catalog {
             if std::mem::replace(&mut again, true) {
                 self.host.note(Event::CommitSentAgain);
             }
+            self.committing_since.lock().get_or_insert(self.host.now());
             self.database.commit(self.seen(), commit)
         };
         self.settle(insist(&self.host, send).await).await
@@ -159,7 +174,10 @@ impl Catalog {
     }
 
     pub async fn beat(&self, node: NodeEpoch, report: &Report) -> Answered<()> {
-        attempt(&self.host, 0, self.database.beat(node, report.to_bytes())).await
+        self.beating_since.lock().get_or_insert(self.host.now());
+        attempt(&self.host, 0, self.database.beat(node, report.to_bytes())).await?;
+        *self.beating_since.lock() = None;
+        Ok(())
     }
 
     /// Surveys share the heartbeats' connection, so whoever asks, they run on the heartbeats' lane.

@@ -133,6 +133,13 @@ impl Node {
         state.epoch.is_some() && !state.draining && self.life.base.pulse.is_steady()
     }
 
+    /// For how long the database has not answered this node's reads, heartbeats or commits. It does
+    /// not affect readiness: appends go on without the database, and an outage affects every node.
+    pub fn database_silence(&self) -> Duration {
+        let base = &self.life.base;
+        base.follower.silence().max(base.catalog.write_silence())
+    }
+
     /// Whether every node is well and no shard is waiting to be placed, moved or split.
     pub fn is_balanced(&self) -> bool {
         let epoch = self.life.state.borrow().epoch.clone();
@@ -148,7 +155,7 @@ impl Node {
             unchecked_limit_bytes: base.config.log_bytes(),
             waiting_limit_bytes: base.config.waiting_bytes(),
             store_silence_s: base.bucket.stalled().as_secs_f64(),
-            database_silence_s: base.follower.silence().as_secs_f64(),
+            database_silence_s: self.database_silence().as_secs_f64(),
             ..Gauges::default()
         };
         if let Some(owner) = self.life.owner() {

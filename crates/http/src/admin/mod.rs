@@ -79,11 +79,14 @@ impl IntoResponse for Problem {
     }
 }
 
-async fn ready(State(admin): State<Admin>) -> Result<&'static str, Problem> {
+async fn ready(State(admin): State<Admin>) -> Result<String, Problem> {
     if admin.leaving.load(Relaxed) {
         Err(unavailable("the node is leaving"))
     } else if admin.node()?.is_ready() {
-        Ok("ready\n")
+        Ok(match admin.node()?.database_silence().as_secs() {
+            0 => "ready\n".to_owned(),
+            seconds => format!("ready, but the database has not answered for {seconds} s\n"),
+        })
     } else {
         Err(unavailable("the node is not routing requests just now"))
     }

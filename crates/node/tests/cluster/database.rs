@@ -92,3 +92,17 @@ async fn a_beat_that_lands_after_a_hang_does_not_make_the_hang_count_against_oth
     rig.host.sleep(Duration::from_secs(1)).await;
     assert!(first.map().is_live(second.epoch().unwrap()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_stays_ready_but_says_so_when_any_kind_of_call_to_the_database_goes_unanswered() {
+    for calls in ["sql beat", "sql commit", "sql catch up"] {
+        let rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        let outage = faults.hold(calls);
+        create(&node, &name(0)).await;
+        rig.until("the silence", async || node.gauges().database_silence_s > 30.0).await;
+        assert!(node.is_ready());
+        drop(outage);
+        rig.until("its end", async || node.gauges().database_silence_s < 1.0).await;
+    }
+}
