@@ -13,7 +13,7 @@ is hexadecimal: twice the bytes. Reads lock nobody out, so they keep bound param
 
 **Three connections,** one call at a time on each: heartbeats and catching up; durable writes; large
 reads and snapshots. A call takes its connection and puts it back only on success, so dropping a call
-closes the socket, and a black hole costs one timeout.
+closes the socket, and a black hole costs one timeout. [Failovers](database-failover.md) have a page of their own.
 
 Measured on loopback with PostgreSQL 15 and 1,000 epochs, in the test profile on a busy machine:
 

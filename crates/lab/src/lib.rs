@@ -7,6 +7,6 @@ pub mod bench;
 pub mod chaos;
 pub mod cluster;
 pub mod load;
-mod procfs;
+pub mod procfs;
 pub mod store;
 pub mod up;

@@ -13,6 +13,7 @@ mod port;
 mod process;
 mod programs;
 mod proxy;
+mod silence;
 mod sql;
 mod state;
 mod store_server;
@@ -35,6 +36,7 @@ use network::Network;
 pub use network::{Direction, Link};
 use nix::sys::signal::Signal;
 use node::{Node, Recipe};
+pub use silence::{Silence, SilentHost};
 pub use sql::{Backup, Postgres};
 pub use state::{NodeState, State};
 pub use store_server::StoreChoice;
@@ -46,7 +48,7 @@ use crate::store::StoreControl;
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     pub nodes: usize,
-    /// Added to every `freshet serve`.
+    /// Added to every `freshet serve`. A `--sql` among them takes the place of the cluster's database.
     pub node_flags: Vec<String>,
     /// The `freshet` program. By default, `$FRESHET_BIN` or the one that was built with the lab.
     pub server: Option<PathBuf>,

@@ -93,9 +93,12 @@ impl Node {
         let dir = TempDir::with_prefix("freshet-node-")?;
         let peer_proxy = self.proxies.as_ref().map(Proxies::open_to_peers).transpose()?;
         let launch = if recipe.nice { Launch::nice } else { Launch::new };
+        let has_sql = recipe.flags.iter().any(|flag| flag.starts_with("--sql"));
+        let own_sql = (!has_sql).then(|| ["--sql".to_owned(), sql::url(self.sql)]);
         let process = launch(&recipe.server)
             .on(cores)
-            .args(["serve", "--sql", &sql::url(self.sql)])
+            .args(["serve"])
+            .args(own_sql.into_iter().flatten())
             .args(["--store", &format!("s3://{}", store::BUCKET)])
             .args(["--listen", &self.client_port.address().to_string()])
             .args(["--admin-listen", &self.admin_port.address().to_string()])

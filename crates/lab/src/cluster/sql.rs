@@ -1,4 +1,4 @@
-//! A private PostgreSQL that can be killed, backed up, rolled back and wiped.
+//! A private PostgreSQL that can be killed, backed up, rolled back, wiped and failed over.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use super::port::Port;
 use super::process::{Launch, Process};
 use super::programs;
-use super::wait::Patience;
+use super::wait::{Patience, wait_for};
 
 const DATA_DIR: &str = "data";
 
@@ -42,6 +42,38 @@ pub(super) fn url(address: SocketAddr) -> String {
 impl Postgres {
     /// Starts an empty database, behind PgBouncer in transaction mode if asked.
     pub async fn start(log: &Path, pgbouncer: bool) -> Result<Self> {
+        let mut postgres = Self::without_data(log)?;
+        postgres.wipe().await?;
+        postgres.behind_bouncer_if(pgbouncer).await
+    }
+
+    /// Starts a standby, and returns once this server's commits wait for it.
+    pub async fn start_standby(&self, pgbouncer: bool) -> Result<Self> {
+        let mut standby = Self::without_data(&self.log)?;
+        let direct = url(self.port.address());
+        let args = ["--dbname", &direct, "--pgdata", DATA_DIR, "--checkpoint=fast", "--no-sync"];
+        standby.run("pg_basebackup", &[&args[..], &["--write-recovery-conf"]].concat()).await?;
+        standby.restart().await?;
+        self.query("alter system set synchronous_standby_names = '*'").await?;
+        self.query("select pg_reload_conf()").await?;
+        self.wait_until("exists (select from pg_stat_replication where sync_state = 'sync')")
+            .await?;
+        standby.behind_bouncer_if(pgbouncer).await
+    }
+
+    /// Makes a standby the primary.
+    pub async fn promote(&self) -> Result<()> {
+        ensure!(self.query("select pg_promote()").await? == "t", "the promotion did not finish");
+        Ok(())
+    }
+
+    /// Waits for a condition in SQL to hold.
+    pub async fn wait_until(&self, condition: &str) -> Result<()> {
+        let query = format!("select {condition}");
+        wait_for(condition, async || Ok((self.query(&query).await? == "t").then_some(()))).await
+    }
+
+    fn without_data(log: &Path) -> Result<Self> {
         let dir = TempDir::with_prefix("freshet-sql-")?;
         let mut user = None;
         if Uid::effective().is_root() {
@@ -49,7 +81,7 @@ impl Postgres {
             std::os::unix::fs::chown(&dir, Some(nobody.uid.as_raw()), Some(nobody.gid.as_raw()))?;
             user = Some(nobody);
         }
-        let mut postgres = Self {
+        Ok(Self {
             bouncer: None,
             server: None,
             pid: 0,
@@ -59,12 +91,14 @@ impl Postgres {
             log: log.to_owned(),
             backups: 0,
             dir,
-        };
-        postgres.wipe().await?;
+        })
+    }
+
+    async fn behind_bouncer_if(mut self, pgbouncer: bool) -> Result<Self> {
         if pgbouncer {
-            postgres.bouncer = Some(postgres.start_bouncer().await?);
+            self.bouncer = Some(self.start_bouncer().await?);
         }
-        Ok(postgres)
+        Ok(self)
     }
 
     /// Where clients connect: PgBouncer if there is one.

@@ -1,6 +1,7 @@
 //! One contract, kept by every kind of database. It is tested here, where PostgreSQL can be started.
 
 mod contract;
+mod failover;
 mod postgres;
 mod races;
 mod rig;

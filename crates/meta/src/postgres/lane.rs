@@ -1,8 +1,9 @@
-//! One connection, used by one call at a time and kept only if that call ends well.
+//! A connection to the primary, used by one call at a time and kept only if that call ends well.
 
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
@@ -11,35 +12,54 @@ use tokio::sync::Mutex;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row, SimpleQueryMessage};
 
-use super::server::Server;
+use super::connection::Connection;
+use super::hosts::Hosts;
 use crate::{Answered, Unavailable};
 
 pub struct Lane {
-    server: Arc<Server>,
+    hosts: Arc<Hosts>,
     /// Sockets belong to this runtime whoever opens them. A caller's own may have no I/O, or be
     /// too busy to look after a connection that others will use.
     runtime: Option<Handle>,
-    /// A call takes the connection out. If the call fails or is dropped, so is the socket.
-    idle: Mutex<Option<Connection>>,
+    state: Mutex<State>,
 }
 
-struct Connection {
-    client: Client,
-    /// Does the I/O. The call itself polls it, so no task outlives a connection.
-    driver: BoxFuture<'static, Result<(), Error>>,
+#[derive(Default)]
+enum State {
+    #[default]
+    Closed,
+    /// The handshake outlives a caller that gives up, and the next caller carries it on.
+    Opening { host: usize, deadline: Instant, handshake: BoxFuture<'static, Answered<Connection>> },
+    /// A call takes the connection out. If the call fails or is dropped, so is the socket.
+    Idle { host: usize, connection: Connection },
+}
+
+/// Reports its host when it is dropped, unless the call was answered.
+struct Attempt<'a> {
+    hosts: &'a Hosts,
+    host: usize,
+    is_answered: bool,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        if !self.is_answered {
+            self.hosts.suspect(self.host);
+        }
+    }
 }
 
 impl Lane {
-    pub fn new(server: Arc<Server>) -> Self {
-        Self { server, runtime: Some(Handle::current()), idle: Mutex::default() }
+    pub fn new(hosts: Arc<Hosts>) -> Self {
+        Self { hosts, runtime: Some(Handle::current()), state: Mutex::default() }
     }
 
     /// For callers whose runtime has I/O, and who must not depend on any other.
-    pub fn on_callers_runtime(server: Arc<Server>) -> Self {
-        Self { server, runtime: None, idle: Mutex::default() }
+    pub fn on_callers_runtime(hosts: Arc<Hosts>) -> Self {
+        Self { hosts, runtime: None, state: Mutex::default() }
     }
 
-    /// Runs a statement that takes no lock but a reader's.
+    /// Runs a statement that takes no lock that another waits for.
     pub async fn read(
         &self,
         sql: &str,
@@ -63,34 +83,50 @@ impl Lane {
     }
 
     async fn call<T>(&self, ask: impl AsyncFnOnce(&Client) -> Result<T, Error>) -> Answered<T> {
-        let mut idle = self.idle.lock().await;
-        let mut connection = match idle.take().and_then(Connection::unless_closed) {
-            Some(connection) => connection,
-            None => self.connect().await.map_err(Unavailable::because)?,
+        let mut state = self.state.lock().await;
+        let host = self.hosts.primary();
+        let mut attempt = Attempt { hosts: &self.hosts, host, is_answered: false };
+        let exchange = async {
+            let mut connection = self.take_connection(&mut state, host).await?;
+            let answer = connection.ask(ask).await?;
+            *state = State::Idle { host, connection };
+            attempt.is_answered = true;
+            Ok(answer)
         };
-        let answer = match select(pin!(ask(&connection.client)), &mut connection.driver).await {
-            Either::Left((answer, _)) => answer.map_err(Unavailable::because)?,
-            Either::Right((Err(error), _)) => return Err(Unavailable::because(error)),
-            Either::Right((Ok(()), _)) => return Err(Unavailable("connection closed".into())),
-        };
-        *idle = Some(connection);
-        Ok(answer)
+        match select(pin!(exchange), pin!(self.hosts.replaced(host))).await {
+            Either::Left((answer, _)) => answer,
+            Either::Right(_) => Err(Unavailable("another host has become the primary".into())),
+        }
     }
 
-    async fn connect(&self) -> Result<Connection, Error> {
-        let mut connecting = pin!(self.server.config.connect(self.server.tls.clone()));
-        let connected = poll_fn(|context| {
+    async fn take_connection(&self, state: &mut State, primary: usize) -> Answered<Connection> {
+        *state = match std::mem::take(state) {
+            State::Idle { host, connection } if host == primary => match connection.unless_closed()
+            {
+                Some(connection) => return Ok(connection),
+                None => self.open(primary),
+            },
+            opening @ State::Opening { host, deadline, .. }
+                if host == primary && Instant::now() < deadline =>
+            {
+                opening
+            }
+            _ => self.open(primary),
+        };
+        let State::Opening { handshake, .. } = state else { unreachable!("it was just set") };
+        let opened = poll_fn(|context| {
             let _runtime = self.runtime.as_ref().map(Handle::enter);
-            connecting.as_mut().poll(context)
+            handshake.poll_unpin(context)
         });
-        let (client, driver) = connected.await?;
-        Ok(Connection { client, driver: driver.boxed() })
+        let opened = opened.await;
+        *state = State::Closed;
+        opened
     }
-}
 
-impl Connection {
-    /// The server may have hung up while nobody was listening.
-    fn unless_closed(mut self) -> Option<Self> {
-        (&mut self.driver).now_or_never().is_none().then_some(self)
+    fn open(&self, host: usize) -> State {
+        let server = self.hosts.server(host);
+        let deadline = Instant::now() + server.connect_timeout;
+        let handshake = async move { Connection::open(&server).await }.boxed();
+        State::Opening { host, deadline, handshake }
     }
 }

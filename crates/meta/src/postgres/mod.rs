@@ -1,5 +1,7 @@
 //! The database on PostgreSQL: each method calls one function of the `.sql` files beside this one.
 
+mod connection;
+mod hosts;
 mod lane;
 mod literal;
 mod server;
@@ -14,6 +16,7 @@ use freshet_core::{LogPosition, NodeEpoch};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
+use self::hosts::Hosts;
 use self::lane::Lane;
 use self::literal::Literal;
 use self::server::Server;
@@ -22,7 +25,7 @@ use crate::columns::count;
 use crate::database::*;
 
 /// Of the tables and of the functions.
-const SCHEMA_VERSION: u32 = 4;
+const SCHEMA_VERSION: u32 = 5;
 
 /// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
 pub struct Postgres {
@@ -34,18 +37,20 @@ pub struct Postgres {
     durable: Lane,
     /// For what may be large.
     bulk: Lane,
+    hosts: Arc<Hosts>,
 }
 
 impl Postgres {
     /// Connects only when it is first asked something.
     pub fn new(url: &str) -> Result<Self, OpenError> {
-        let server = Arc::new(Server::parse(url)?);
-        let lane = || Lane::new(server.clone());
+        let hosts = Arc::new(Hosts::new(Server::parse(url)?));
+        let lane = || Lane::new(hosts.clone());
         Ok(Self {
-            vital: Lane::on_callers_runtime(server.clone()),
+            vital: Lane::on_callers_runtime(hosts.clone()),
             urgent: lane(),
             durable: lane(),
             bulk: lane(),
+            hosts,
         })
     }
 
@@ -61,11 +66,20 @@ impl Postgres {
 #[async_trait]
 impl Database for Postgres {
     async fn identity(&self) -> Answered<Option<Bytes>> {
-        let sql = "select from pg_tables where schemaname = 'freshet' and tablename = 'cluster'";
-        if self.bulk.read(sql, &[]).await?.is_empty() {
+        // The functions that guard every other statement may not be installed yet.
+        let sql = "select current_setting('transaction_read_only')::boolean, exists (
+            select from pg_tables where schemaname = 'freshet' and tablename = 'cluster')";
+        let rows = self.bulk.read(sql, &[]).await?;
+        let row = rows.first().ok_or_else(malformed)?;
+        let (is_read_only, has_schema): (bool, bool) = (get(row, 0)?, get(row, 1)?);
+        if is_read_only {
+            self.hosts.suspect(self.hosts.primary());
+            return Err(Unavailable("this server is read-only, so it is not the primary".into()));
+        } else if !has_schema {
             return Ok(None);
         }
-        let sql = "select version || ' ' || encode(identity, 'hex') from freshet.cluster";
+        let sql = "select version || ' ' || encode(identity, 'hex'), freshet.make_durable()
+            from freshet.cluster";
         let rows = self.bulk.read(sql, &[]).await?;
         parse_identity(get(rows.first().ok_or_else(malformed)?, 0)?).map(Some)
     }
@@ -74,6 +88,7 @@ impl Database for Postgres {
         let sql = format!(
             include_str!("identify.sql"),
             schema = include_str!("schema.sql"),
+            guards = include_str!("guards.sql"),
             reads = include_str!("reads.sql"),
             writes = include_str!("writes.sql"),
             version = SCHEMA_VERSION,

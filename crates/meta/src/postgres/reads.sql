@@ -7,6 +7,8 @@ create function freshet.catch_up(
 begin
     select last, fingerprint into strict _end, _fingerprint from freshet.log;
     _commands := '{}';
+    -- Most calls find no news, and those write nothing.
+    if _end = _after then perform freshet.require_primary(); else perform freshet.make_durable(); end if;
     if _end <= _after then return; end if;
 
     if _after < (select dropped from freshet.snapshot) then
@@ -24,6 +26,7 @@ create function freshet.ledger(
 ) returns table (kind text, numbers bigint[], is_sealed boolean, bytes bytea)
 stable language plpgsql as $$
 begin
+    perform freshet.make_durable();
     return query select 'end', array[last, fingerprint], null::boolean, null::bytea from freshet.log;
     return query
         select 'epoch', array[node, commits, trim, floor, seal_fingerprint], sealed, null::bytea
@@ -44,6 +47,7 @@ end $$;
 create function freshet.survey() returns table (_node bigint, _age_us bigint, _report bytea)
 stable language plpgsql as $$
 begin
+    perform freshet.require_primary();
     return query
         select node, abs(extract(epoch from clock_timestamp() - at) * 1e6)::bigint, report
         from freshet.heartbeats order by node;

@@ -77,4 +77,10 @@ create table freshet.tables (
 );
 create index on freshet.tables (node, serial);
 
+-- Always empty: see `make_durable`.
+create table freshet.barriers () with (
+    vacuum_truncate = false,
+    autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 500
+);
+
 create type freshet.table_key as (shard bigint, node bigint, serial bigint);

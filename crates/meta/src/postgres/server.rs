@@ -1,4 +1,4 @@
-//! Where the server is and how far it is trusted, from a URL in libpq's form.
+//! Where the servers are and how far they are trusted, from a URL in libpq's form.
 //!
 //! As in libpq, `sslmode=prefer` (the default) and `require` encrypt without asking who answers,
 //! unless there is an `sslrootcert`. `verify-ca` is as strict as `verify-full`, and naming roots
@@ -15,37 +15,90 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio_postgres::Config;
-use tokio_postgres::config::SslMode;
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::OpenError;
 
-/// With several hosts in the URL, a silent one must not use up the whole of a caller's patience.
+/// For a whole handshake, unless the URL has a `connect_timeout`.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The root certificates of the operating system, as libpq names them.
 const SYSTEM: &str = "system";
+const DEFAULT_PORT: u16 = 5432;
 
+/// One of the hosts in a URL.
 pub struct Server {
+    /// Its address, for messages.
+    pub name: String,
+    pub connect_timeout: Duration,
     pub config: Config,
     pub tls: MakeRustlsConnect,
 }
 
 impl Server {
-    pub fn parse(url: &str) -> Result<Self, OpenError> {
+    pub fn parse(url: &str) -> Result<Vec<Self>, OpenError> {
         let (url, roots) = take_roots(url);
         // The parser's complaint may quote a piece of a badly escaped password.
         let mut config: Config = url.parse().map_err(|_| OpenError::Url)?;
         if config.get_application_name().is_none() {
             config.application_name("freshet");
         }
-        if config.get_connect_timeout().is_none() {
-            config.connect_timeout(CONNECT_TIMEOUT);
-        }
         if roots.is_some() && config.get_ssl_mode() == SslMode::Prefer {
             config.ssl_mode(SslMode::Require);
         }
-        Ok(Self { config, tls: MakeRustlsConnect::new(tls(roots.as_deref())?) })
+        let tls = MakeRustlsConnect::new(tls(roots.as_deref())?);
+        let connect_timeout = config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
+
+        let (hosts, addresses, ports) =
+            (config.get_hosts(), config.get_hostaddrs(), config.get_ports());
+        let count = hosts.len().max(addresses.len());
+        let is_one_each = |given: usize| given == 0 || given == count;
+        let has_ports = ports.len() == 1 || is_one_each(ports.len());
+        if count == 0 || !is_one_each(hosts.len()) || !is_one_each(addresses.len()) || !has_ports {
+            return Err(OpenError::Url);
+        }
+        let server = |index: usize| {
+            let (mut own, mut name) = (without_hosts(&config), String::new());
+            if let Some(&address) = addresses.get(index) {
+                own.hostaddr(address);
+                name = address.to_string();
+            }
+            if let Some(host) = hosts.get(index) {
+                name = match host {
+                    Host::Tcp(host) => host.clone(),
+                    Host::Unix(directory) => directory.display().to_string(),
+                };
+                own.host(&name);
+            }
+            let port = *ports.get(index).or(ports.first()).unwrap_or(&DEFAULT_PORT);
+            own.port(port);
+            Self { name: format!("{name}:{port}"), connect_timeout, config: own, tls: tls.clone() }
+        };
+        Ok((0..count).map(server).collect())
     }
+}
+
+/// The settings that all hosts share. `target_session_attrs` is left out, since every statement
+/// checks for itself that it runs on the primary.
+fn without_hosts(all: &Config) -> Config {
+    let mut config = Config::new();
+    all.get_user().map(|user| config.user(user));
+    all.get_password().map(|password| config.password(password));
+    all.get_dbname().map(|name| config.dbname(name));
+    all.get_options().map(|options| config.options(options));
+    all.get_application_name().map(|name| config.application_name(name));
+    all.get_tcp_user_timeout().map(|&limit| config.tcp_user_timeout(limit));
+    all.get_keepalives_interval().map(|interval| config.keepalives_interval(interval));
+    all.get_keepalives_retries().map(|retries| config.keepalives_retries(retries));
+    config
+        .keepalives(all.get_keepalives())
+        .keepalives_idle(all.get_keepalives_idle())
+        .ssl_mode(all.get_ssl_mode())
+        .ssl_negotiation(all.get_ssl_negotiation())
+        .channel_binding(all.get_channel_binding())
+        // If a name has several addresses, a silent one must not come first every time.
+        .load_balance_hosts(LoadBalanceHosts::Random);
+    config
 }
 
 /// Takes out the options that the driver does not know, and says which roots they ask for.
@@ -139,8 +192,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn each_host_of_a_url_is_a_server_with_all_of_its_settings() {
+        let servers = Server::parse("postgres://me:pw@a,b:6432/db?connect_timeout=7").unwrap();
+        assert_eq!(servers.iter().map(|it| &it.name).collect::<Vec<_>>(), ["a:5432", "b:6432"]);
+        for Server { config, connect_timeout, .. } in servers {
+            assert_eq!((config.get_user(), config.get_dbname()), (Some("me"), Some("db")));
+            assert_eq!((config.get_password(), connect_timeout.as_secs()), (Some(&b"pw"[..]), 7));
+        }
+    }
+
+    #[test]
     fn whoever_names_roots_does_not_fall_back_to_the_clear() {
-        let mode = |url| Server::parse(url).unwrap().config.get_ssl_mode();
+        let mode = |url| Server::parse(url).unwrap()[0].config.get_ssl_mode();
         assert_eq!(mode("postgres://db/freshet?sslrootcert=system"), SslMode::Require);
         assert_eq!(mode("postgres://db/freshet"), SslMode::Prefer);
     }

@@ -4,14 +4,6 @@
 -- includes all that its last holder did. Locks are taken in one order: an epoch, its tables, its
 -- heartbeat, the log.
 
--- Leaves a setting that also waits for standbys as it is.
-create function freshet.make_durable() returns void language plpgsql as $$
-begin
-    if current_setting('synchronous_commit') = 'off' then
-        perform set_config('synchronous_commit', 'on', true);
-    end if;
-end $$;
-
 -- The log only grows, so this needs no lock.
 create function freshet.log_end() returns bigint language plpgsql as $$
 begin
@@ -28,7 +20,6 @@ create function freshet.append(_command bytea) returns bigint language plpgsql a
 declare
     _log freshet.log;
 begin
-    perform freshet.make_durable();
     update freshet.log set last = last + 1, fingerprint = freshet.fingerprint(fingerprint, _command)
     returning * into strict _log;
     insert into freshet.commands values (_log.last, _log.fingerprint, _command);
@@ -61,6 +52,7 @@ end $$;
 create function freshet.propose(_seen bigint, _command bytea)
 returns text language plpgsql as $$
 begin
+    perform freshet.make_durable();
     if freshet.log_end() < _seen then return 'behind'; end if;
     return freshet.append(_command);
 end $$;
@@ -70,6 +62,7 @@ returns text language plpgsql as $$
 declare
     _node bigint;
 begin
+    perform freshet.make_durable();
     if freshet.log_end() < _seen then return 'behind'; end if;
     -- Two attempts with one nonce take turns here. This keeps to the order of locks, since only
     -- new rows are written afterwards.
@@ -91,13 +84,13 @@ declare
     _epoch freshet.epochs;
     _key   freshet.table_key;
 begin
+    perform freshet.make_durable();
     if freshet.log_end() < _seen then return 'behind'; end if;
     select * into _epoch from freshet.epochs where node = _node for update;
     if not found or _epoch.sealed or _epoch.commits > _number then return 'refused'; end if;
     if _epoch.commits = _number then return freshet.log_end(); end if;
     if _epoch.commits < _number - 1 then return 'behind'; end if;
 
-    perform freshet.make_durable();
     update freshet.epochs set commits = _number, trim = _trim, floor = _floor where node = _node;
     foreach _key in array _remove loop
         delete from freshet.tables
@@ -113,6 +106,7 @@ returns text language plpgsql as $$
 declare
     _position bigint;
 begin
+    perform freshet.make_durable();
     if freshet.log_end() < _seen then return 'behind'; end if;
     perform from freshet.epochs where node = _node and not sealed for update;
     if not found then return 'refused'; end if;
@@ -130,6 +124,7 @@ create function freshet.finish(
 declare
     _epoch freshet.epochs;
 begin
+    perform freshet.make_durable();
     if freshet.log_end() < _seen then return 'behind'; end if;
     select * into _epoch from freshet.epochs where node = _node and sealed for update;
     if not found then return 'refused'; end if;

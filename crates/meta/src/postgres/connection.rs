@@ -1,0 +1,63 @@
+//! One connection to one host. Whoever uses it also does its I/O, so no task outlives it.
+
+use std::future::poll_fn;
+use std::pin::pin;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select};
+use tokio::time::timeout;
+use tokio_postgres::{AsyncMessage, Client, Error};
+
+use super::server::Server;
+use crate::{Answered, Unavailable};
+
+/// The function of PostgreSQL's in which a commit waits for the synchronous standby. If that wait is
+/// cancelled the commit still succeeds, with nothing but a warning from here.
+const STANDBY_WAIT: &str = "SyncRepWaitForLSN";
+
+pub struct Connection {
+    client: Client,
+    /// Does the I/O, and resolves to the reason why the connection is of no more use.
+    driver: BoxFuture<'static, Unavailable>,
+}
+
+impl Connection {
+    /// The server's timeout covers the whole handshake, since a host may accept and then say nothing.
+    pub async fn open(server: &Server) -> Answered<Self> {
+        let connecting = timeout(server.connect_timeout, server.config.connect(server.tls.clone()));
+        let timed_out = |_| Unavailable(format!("connecting to {} timed out", server.name));
+        let (client, mut socket) =
+            connecting.await.map_err(timed_out)?.map_err(Unavailable::because)?;
+        let driver = async move {
+            loop {
+                match poll_fn(|context| socket.poll_message(context)).await {
+                    Some(Ok(AsyncMessage::Notice(notice)))
+                        if notice.routine() == Some(STANDBY_WAIT) =>
+                    {
+                        return Unavailable("the commit may not have reached the standby".into());
+                    }
+                    Some(Ok(_)) => {}
+                    Some(Err(error)) => return Unavailable::because(error),
+                    None => return Unavailable("connection closed".into()),
+                }
+            }
+        };
+        Ok(Self { client, driver: driver.boxed() })
+    }
+
+    /// After an error the connection must be dropped.
+    pub async fn ask<T>(
+        &mut self,
+        ask: impl AsyncFnOnce(&Client) -> Result<T, Error>,
+    ) -> Answered<T> {
+        match select(pin!(ask(&self.client)), &mut self.driver).await {
+            Either::Left((answer, _)) => answer.map_err(Unavailable::because),
+            Either::Right((failure, _)) => Err(failure),
+        }
+    }
+
+    /// The server may have hung up while nobody was listening.
+    pub fn unless_closed(mut self) -> Option<Self> {
+        (&mut self.driver).now_or_never().is_none().then_some(self)
+    }
+}
