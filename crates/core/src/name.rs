@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use crate::stream::ProducerId;
+
 /// A valid stream name. Cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline, with = "String"))]
@@ -90,6 +92,13 @@ impl HashSeed {
 /// Where a name falls among the shards. A shard is known by the first hash in its range.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NameHash(pub u64);
+
+impl NameHash {
+    /// The hash of one of the stream's producers. It is as hard to predict as the name's own.
+    pub fn of_producer(self, producer: &ProducerId) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64_with_seed(producer.as_str().as_bytes(), self.0))
+    }
+}
 
 impl fmt::Display for NameHash {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -6,7 +6,7 @@ use freshet_storage::run::Index;
 pub fn run(input: &[u8]) -> Option<()> {
     let (index, name) = (Index::decode(input).ok()?, StreamName::new("m").ok()?);
     for seed in 0..256 {
-        index.block_of(&name, HashSeed(seed).hash(&name));
+        index.block_of(name.as_str(), HashSeed(seed).hash(&name));
     }
     Some(())
 }

@@ -2,7 +2,7 @@
 
 use freshet_core::stream::fork::{self, decide_step};
 use freshet_core::stream::{Context, Decision, Entry, Head, Op, age, decide, lapse};
-use freshet_core::{Moment, StreamId, StreamName, Timestamp};
+use freshet_core::{Moment, StreamName, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{assert_travels, sequence};
@@ -23,16 +23,14 @@ pub fn run(input: &[u8]) -> Option<()> {
             Step::Head(newer) => head.absorb(newer),
             Step::Entry(entry) => head.apply(&entry),
             Step::Fork(step) => {
-                let (now, after, forgotten, call) = Default::default();
-                let context = Context { now, after, forgotten, call, first_sent: None };
+                let context = Context::default();
                 if let Decision::Log(stream, change, _) = decide_step(&head, step, &context) {
                     head.apply(&Entry { name: name.clone(), stream, change });
                 }
             }
             Step::Op(op, now, first_sent) => {
-                let (after, forgotten, call) =
-                    (Moment::default(), Moment::default(), StreamId::default());
-                let context = Context { now, after, forgotten, call, first_sent };
+                let context =
+                    Context { now, first_sent, inline_producers: 1, ..Context::default() };
                 if let Some(change) = lapse(&head, true, false, &context) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }

@@ -64,6 +64,10 @@ events! {
     StreamLoaded,
     StreamEvicted,
     StreamExpired,
+    /// A producer's row was read from the runs, for an append that had to wait for it.
+    ProducerLoaded,
+    /// A generation of one stream's producer rows left memory.
+    ProducersEvicted,
     /// A read began before a fork point.
     InheritedRead,
     /// A source was told that a fork of it is gone, or will never be born.

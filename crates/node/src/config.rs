@@ -36,6 +36,10 @@ pub struct Tuning {
     pub checkpoint_bytes: usize,
     /// About the most that one read returns.
     pub chunk_bytes: usize,
+    /// The most producers in a stream's head. The rest have rows of their own.
+    pub inline_producers: usize,
+    /// The most of those rows that a stream keeps in memory once a checkpoint holds them.
+    pub cached_producers: usize,
     pub sizes: Sizes,
     pub merge_fan_in: usize,
     pub lowest_tier_bytes: u64,
@@ -71,6 +75,8 @@ impl Default for Tuning {
             carry_bytes: 2 << 20,
             checkpoint_bytes: 32 << 20,
             chunk_bytes: 4 << 20,
+            inline_producers: 8,
+            cached_producers: 256,
             sizes: Sizes::default(),
             merge_fan_in: 6,
             lowest_tier_bytes: 256 << 10,

@@ -63,6 +63,8 @@ pub struct Plan {
     pub retention_percent: u64,
     /// How many of the dabblers' requests are listings.
     pub listings_percent: u64,
+    /// How many of them are from producers that write seldom, and so have to be read from the runs.
+    pub occasional_percent: u64,
     pub dabblers: usize,
     pub producers: usize,
     pub tailers: usize,
@@ -116,6 +118,7 @@ impl Plan {
             record_words: dice::pick(&[2, 16, 256]),
             retention_percent: dice::pick(&[0, 0, 20, 60]),
             pins_percent: dice::pick(&[0, 20, 60]),
+            occasional_percent: dice::pick(&[0, 10, 50]),
         }
     }
 
@@ -130,6 +133,7 @@ impl Plan {
             // The late joiner is a stranger: it may only relay, and its log has a window of its own.
             config.weight = dice::pick(&[0, 1, 3]);
             config.tuning.window = window();
+            config.tuning.inline_producers = dice::pick(&[0, 1, 8]);
         }
         config
     }
@@ -169,6 +173,8 @@ fn config() -> Config {
             carry_bytes: dice::pick(&[0, 200, 2000, 2 << 20]),
             checkpoint_bytes: dice::pick(&[4 << 10, 32 << 20]),
             chunk_bytes: dice::pick(&[256, 4096, 4 << 20]),
+            inline_producers: dice::pick(&[0, 1, 8]),
+            cached_producers: dice::pick(&[0, 0, 2, 256]),
             sizes: Sizes {
                 directory_block_bytes: bytes(4096),
                 record_block_bytes: bytes(16 << 10),

@@ -28,6 +28,7 @@ pub async fn play(plan: Plan) -> Verdict {
         cluster: cluster.clone(),
         streams: Stream::draw_all(plan),
         rest_ms: plan.rest_ms,
+        occasional: Default::default(),
         over: false.into(),
     });
     (0..plan.machines).for_each(|index| cluster.start(index));

@@ -11,7 +11,7 @@ use freshet_core::cluster::Shard;
 use freshet_core::stream::{Entry, Head};
 use freshet_core::{BatchNo, HashSeed, Moment, NameHash, StreamName};
 
-use crate::run::{Piece, Sizes, Table, TableWriter, Written};
+use crate::run::{Piece, Sizes, StreamRef, Table, TableWriter, Written};
 use crate::{Bucket, Lease, keys};
 
 #[derive(Debug, thiserror::Error)]
@@ -82,15 +82,29 @@ impl Checkpoint<'_> {
         let (mut writer, mut scratch) = (TableWriter::new(self.sizes), Vec::new());
         for entries in streams {
             let fresh_start = entries.iter().rposition(|(_, entry)| entry.change.is_fresh_start());
-            let mut head = Head::default();
+            let (mut head, mut producers) = (Head::default(), Vec::new());
             for (_, entry) in &entries[fresh_start.unwrap_or(0)..] {
                 head.apply(entry);
+                producers.extend(entry.change.producer_row());
                 if let Some(span) = entry.change.records() {
                     writer.records.add(Piece::of_span(span, &mut scratch));
                 }
             }
             let (hash, entry) = entries[0];
             writer.end_stream(entry.name.as_str(), hash, &head);
+
+            // The sort is stable, so each producer's states stay in the order of the log.
+            producers.sort_by_key(|(id, _)| *id);
+            let (stream, mut producers) = (
+                StreamRef { name: &entry.name, hash, id: head.id },
+                producers.into_iter().peekable(),
+            );
+            while let Some((id, mut sum)) = producers.next() {
+                while let Some((_, newer)) = producers.next_if(|(next, _)| *next == id) {
+                    sum.absorb(newer);
+                }
+                writer.add_producer(stream, id, &sum);
+            }
         }
         writer
     }

@@ -17,6 +17,7 @@ use freshet_storage::checkpoint::Checkpoint;
 use freshet_storage::merge::Merge;
 use freshet_storage::run::{Archive, CacheSizes, Manifest, Run, Sizes, Table};
 use freshet_storage::{Bucket, Cloud, Listed, Mint, Put, Store, StoreError, verify};
+use futures::future::try_join_all;
 
 const SEED: HashSeed = HashSeed(1);
 const STREAMS: u64 = 1000;
@@ -34,6 +35,7 @@ struct Watched {
     cloud: Cloud,
     held_bytes: Arc<AtomicUsize>,
     most_held_bytes: AtomicUsize,
+    gets: AtomicUsize,
     /// A bit flips in every answer that is a whole window.
     garbles: AtomicBool,
 }
@@ -59,6 +61,7 @@ impl Store for Watched {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.gets.fetch_add(1, Relaxed);
         let mut bytes = self.cloud.get(key, range).await?.to_vec();
         if self.garbles.load(Relaxed) && bytes.len() == WINDOW_BYTES {
             bytes[0] ^= 1;
@@ -91,6 +94,7 @@ fn entry(stream: u64, record: u64) -> Entry {
         birth: (record == 0).then(|| birth.into()),
         span: Span { first: Seq(record), timestamp: Timestamp(0), bodies },
         stamp: None,
+        overflow: false,
         writer_seq: None,
         close: false,
         call: StreamId::default(),
@@ -108,9 +112,9 @@ struct Fixture {
 impl Fixture {
     /// Two checkpoints of a hundred windows each, of which nothing is cached.
     async fn new() -> Self {
-        let (cloud, (held_bytes, most_held_bytes, garbles)) =
+        let (cloud, (held_bytes, most_held_bytes, gets, garbles)) =
             (Cloud::in_memory(), Default::default());
-        let store = Arc::new(Watched { cloud, held_bytes, most_held_bytes, garbles });
+        let store = Arc::new(Watched { cloud, held_bytes, most_held_bytes, gets, garbles });
         let bucket = Bucket::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
         let (range, mint) = (HashRange::ALL, Mint::new(NodeEpoch(1)));
         let shards = &[Shard::new(range, StreamEpoch(1), Tenure::Free)];
@@ -200,4 +204,16 @@ async fn of_records_that_are_merged_again_only_the_directory_stays_at_hand() {
         .await
         .unwrap();
     shard.load_heads().await;
+}
+
+#[tokio::test]
+async fn a_block_is_fetched_once_for_all_who_wait_even_if_the_cache_has_no_room_for_it() {
+    let shard = Fixture::new().await;
+    let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1; 5];
+    let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
+    let (archive, name) = (Archive::new(shard.archive.bucket().clone(), sizes), name(7));
+    let heads = (0..100).map(|_| archive.head(&shard.manifest, &name, SEED.hash(&name)));
+    try_join_all(heads).await.unwrap();
+    // An index and a directory block from each of the two runs.
+    assert_eq!(shard.store.gets.load(Relaxed), 4);
 }

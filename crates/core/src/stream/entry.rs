@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{Anchor, Lineage};
-use super::{Retention, Settings, Stamp};
+use super::{Producer, ProducerId, Retention, Settings, Stamp};
 use crate::{Moment, Seq, Span, StreamId, StreamName, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub struct Write {
     pub birth: Option<Box<Birth>>,
     pub span: Span,
     pub stamp: Option<Stamp>,
+    /// The stamp's producer has a row of its own, and is not inline in the head.
+    pub overflow: bool,
     pub writer_seq: Option<Bytes>,
     pub close: bool,
     /// The stream's retention, if these records begin a new one of its [cohorts](super::Cohorts).
@@ -69,11 +71,29 @@ pub struct Birth {
     pub lineage: Option<Lineage>,
 }
 
+impl Write {
+    /// A write that adds these records and does nothing else.
+    pub fn of(span: Span, call: StreamId) -> Self {
+        let (birth, stamp, overflow, writer_seq, close, cohort) = Default::default();
+        Self { birth, span, stamp, overflow, writer_seq, close, cohort, call }
+    }
+}
+
 impl Change {
     /// The records that this change adds.
     pub fn records(&self) -> Option<&Span> {
         match self {
             Self::Write(write) if !write.span.bodies.is_empty() => Some(&write.span),
+            _ => None,
+        }
+    }
+
+    /// The producer whose row this change updates, with the state to add to that row.
+    pub fn producer_row(&self) -> Option<(&ProducerId, Producer)> {
+        match self {
+            Self::Write(Write { stamp: Some(stamp), overflow: true, span, .. }) => {
+                Some((&stamp.producer, Producer::after(stamp, span)))
+            }
             _ => None,
         }
     }
@@ -92,6 +112,12 @@ impl Change {
 impl Entry {
     /// Roughly the memory that the entry takes, with all that it points to.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.name.as_str().len() + self.change.records().map_or(0, Span::bytes)
+        let fixed = size_of::<Self>() + self.name.as_str().len();
+        let Change::Write(write) = &self.change else { return fixed };
+        let producer = write.stamp.as_ref().map_or(0, |stamp| stamp.producer.as_str().len());
+        // The owner keeps the producer's row in memory for as long as the entry.
+        let row = if write.overflow { 2 * size_of::<(ProducerId, Producer)>() } else { 0 };
+        let writer_seq = write.writer_seq.as_ref().map_or(0, Bytes::len);
+        fixed + producer + row + writer_seq + self.change.records().map_or(0, Span::bytes)
     }
 }

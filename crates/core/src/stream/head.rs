@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Anchor, Kin};
 use super::producer::Standing;
-use super::{Change, Cohorts, Entry, Expiry, Info, Producers, Settings, Stamp};
+use super::{
+    Change, Cohorts, Entry, Expiry, Info, Producer, ProducerId, Producers, Settings, Stamp,
+};
 use crate::{Moment, Seq, StreamEpoch, StreamId, Timestamp};
 
 /// What a stretch of a name's entries adds up to.
@@ -26,7 +28,10 @@ pub struct Head {
     /// The time of the latest entry. It never goes back, and so neither do records' timestamps.
     pub touched: Timestamp,
     pub writer_seq: Option<Bytes>,
+    /// The stream's first few producers.
     pub producers: Producers,
+    /// The stream has further producers, each in a row of its own.
+    pub overflowed: bool,
     pub cohorts: Cohorts,
     pub kin: Option<Box<Kin>>,
 }
@@ -68,8 +73,9 @@ impl Head {
                 if write.writer_seq.is_some() {
                     self.writer_seq.clone_from(&write.writer_seq);
                 }
-                if let Some(stamp) = &write.stamp {
-                    self.producers.record(stamp, write.span.first..self.next);
+                self.overflowed |= write.overflow;
+                if let Some(stamp) = write.stamp.as_ref().filter(|_| !write.overflow) {
+                    self.producers.update(&stamp.producer, Producer::after(stamp, &write.span));
                 }
                 if let Some(retention) = write.cohort {
                     self.cohorts.open(write.span.first, write.span.timestamp, retention);
@@ -92,16 +98,13 @@ impl Head {
                 return self.kin.get_or_insert_default().retired = Some(cleared);
             }
             Change::Anchor { fork, anchor } => {
-                return self.set_anchor(*fork, Some(Anchor::clone(anchor)));
+                return self.kin.get_or_insert_default().add_anchor(*fork, Anchor::clone(anchor));
             }
-            Change::Unanchor { fork } => return self.set_anchor(*fork, None),
+            Change::Unanchor { fork } => {
+                return self.kin.get_or_insert_default().drop_anchor(*fork);
+            }
         };
         self.touched = self.touched.max(at);
-    }
-
-    fn set_anchor(&mut self, fork: StreamId, anchor: Option<Anchor>) {
-        let whole = self.is_fresh_start();
-        self.kin.get_or_insert_default().set_anchor(fork, anchor, whole);
     }
 
     /// Adds the head of the stretch that follows this one.
@@ -117,17 +120,22 @@ impl Head {
         self.touched = self.touched.max(newer.touched);
         self.writer_seq = newer.writer_seq.or(self.writer_seq.take());
         self.producers.absorb(newer.producers);
+        self.overflowed |= newer.overflowed;
         self.cohorts.absorb(newer.cohorts);
         self.cohorts.trim(self.first);
         if let Some(kin) = newer.kin {
-            let whole = self.is_fresh_start();
-            self.kin.get_or_insert_default().absorb(*kin, whole);
+            self.kin.get_or_insert_default().absorb(*kin);
         }
     }
 
     /// Whether nothing that came before this stretch matters.
     pub fn is_fresh_start(&self) -> bool {
         self.origin != Origin::Earlier
+    }
+
+    /// Whether the stretch ends with the stream deleted, if only for clients and not for its forks.
+    pub fn is_deleted(&self) -> bool {
+        matches!(self.origin, Origin::Deleted { .. }) || self.is_retired()
     }
 
     /// Whether the stream with this ID is stored under the name, if only for its forks.
@@ -184,9 +192,16 @@ impl Head {
         self.cohorts.due().filter(|_| self.first < self.next && !self.is_retired())
     }
 
-    /// Whether an append with this stamp has overtaken its predecessor.
-    pub fn awaits_predecessor_of(&self, stamp: &Stamp) -> bool {
-        let standing = self.producers.standing(stamp);
+    /// Whether the producer may have a row of its own, which must be known before an append of its
+    /// is decided.
+    pub fn may_have_row_for(&self, producer: &ProducerId) -> bool {
+        self.overflowed && self.settings().is_some() && self.producers.get(producer).is_none()
+    }
+
+    /// Whether an append with this stamp has overtaken its predecessor. `row` is the producer's
+    /// own, if it has one.
+    pub fn awaits_predecessor_of(&self, stamp: &Stamp, row: Option<&Producer>) -> bool {
+        let standing = Standing::of(stamp, self.producers.get(&stamp.producer).or(row));
         !self.closed && matches!(standing, Standing::Early { .. } | Standing::EarlyInNewEpoch)
     }
 

@@ -17,7 +17,7 @@ pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal};
 pub use entry::{Birth, Change, Entry, Write};
 pub use head::{Head, Origin};
 pub use op::{Append, Create, Op, Read, Start};
-pub use producer::{BadProducerId, ProducerId, Producers, Stamp};
+pub use producer::{BadProducerId, Producer, ProducerId, Producers, Stamp};
 pub use retention::{BadRetention, Cohorts, Retention};
 pub use rules::{Context, Decision, age, decide, lapse};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ContentType, Expiry, Retention, Settings, Stamp};
+use super::{ContentType, Expiry, ProducerId, Retention, Settings, Stamp};
 use crate::{Bodies, Seq, StreamId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +89,14 @@ impl Op {
             _ => None,
         };
         bodies.into_iter().flat_map(Bodies::iter)
+    }
+
+    /// The producer that the op names, if it is an append with a stamp.
+    pub fn producer(&self) -> Option<&ProducerId> {
+        match self {
+            Self::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
+            _ => None,
+        }
     }
 
     /// The size of the records that the op brings.

@@ -1,4 +1,8 @@
 //! What a stream remembers of its producers, so that a retry is never stored twice.
+//!
+//! A stream's first few producers are *inline*: they live in its head. All later ones *overflow*
+//! into rows of their own in the runs. A producer never changes sides, so there is one place to look
+//! for it, and each log entry says which.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Seq;
+use crate::{Seq, Span};
 
 /// How many of a producer's latest appends can be answered again with their own numbers.
 const REMEMBERED_APPENDS: u32 = 32;
@@ -49,6 +53,28 @@ pub(super) enum Standing {
     Stale { epoch: u64 },
 }
 
+impl Standing {
+    /// `known` is the state of the stamp's producer, unless it has never written to the stream.
+    pub(super) fn of(stamp: &Stamp, known: Option<&Producer>) -> Self {
+        match known {
+            Some(known) if stamp.epoch < known.epoch => Self::Stale { epoch: known.epoch },
+            Some(known) if stamp.epoch == known.epoch => {
+                match stamp.counter.checked_sub(known.counter) {
+                    None | Some(0) => Self::Duplicate {
+                        records: known.records_of(stamp.counter),
+                        highest: known.counter,
+                    },
+                    Some(1) => Self::Next,
+                    Some(_) => Self::Early { expected: known.counter + 1 },
+                }
+            }
+            _ if stamp.counter == 0 => Self::Next,
+            Some(_) => Self::EarlyInNewEpoch,
+            None => Self::Early { expected: 0 },
+        }
+    }
+}
+
 /// `appends` appends in a row, of `records` records each, with no other writer's between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Streak {
@@ -63,8 +89,10 @@ impl Streak {
     }
 }
 
+/// One producer's state in one stream, as a stretch of the log leaves it. Like heads, the states of
+/// consecutive stretches [`absorb`](Self::absorb) each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Producer {
+pub struct Producer {
     epoch: u64,
     counter: u64,
     /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak.
@@ -72,6 +100,13 @@ struct Producer {
 }
 
 impl Producer {
+    /// The state that a single append leaves.
+    pub(super) fn after(stamp: &Stamp, span: &Span) -> Self {
+        let records = (span.end() - span.first) as u32;
+        let latest = [Streak { first: span.first, records, appends: 1 }].into();
+        Self { epoch: stamp.epoch, counter: stamp.counter, latest }
+    }
+
     fn records_of(&self, counter: u64) -> Option<Range<Seq>> {
         let mut back = u32::try_from(self.counter - counter).ok()?;
         for streak in self.latest.iter().rev() {
@@ -88,7 +123,8 @@ impl Producer {
         self.latest.iter().fold(0, |sum, streak| sum.saturating_add(streak.appends))
     }
 
-    fn absorb(&mut self, newer: Self) {
+    /// Adds the state from the stretch that follows this one.
+    pub fn absorb(&mut self, newer: Self) {
         let follows = newer.counter.checked_sub(newer.remembered().into()) == Some(self.counter);
         if newer.epoch != self.epoch || !follows {
             *self = newer;
@@ -117,7 +153,7 @@ impl Producer {
     }
 }
 
-/// Every producer that has written to a stream.
+/// The producers that are inline in a head.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producers {
     /// Most streams only ever have one, and a tree's first node is ten times its size.
@@ -130,36 +166,11 @@ impl Producers {
         usize::from(self.first.is_some()) + self.others.len()
     }
 
-    pub(super) fn standing(&self, stamp: &Stamp) -> Standing {
-        let known = match &self.first {
-            Some((id, producer)) if *id == stamp.producer => Some(producer),
-            _ => self.others.get(&stamp.producer),
-        };
-        match known {
-            Some(known) if stamp.epoch < known.epoch => Standing::Stale { epoch: known.epoch },
-            Some(known) if stamp.epoch == known.epoch => {
-                match stamp.counter.checked_sub(known.counter) {
-                    None | Some(0) => Standing::Duplicate {
-                        records: known.records_of(stamp.counter),
-                        highest: known.counter,
-                    },
-                    Some(1) => Standing::Next,
-                    Some(_) => Standing::Early { expected: known.counter + 1 },
-                }
-            }
-            _ if stamp.counter == 0 => Standing::Next,
-            Some(_) => Standing::EarlyInNewEpoch,
-            None => Standing::Early { expected: 0 },
+    pub fn get(&self, id: &ProducerId) -> Option<&Producer> {
+        match &self.first {
+            Some((first, producer)) if first == id => Some(producer),
+            _ => self.others.get(id),
         }
-    }
-
-    pub(super) fn record(&mut self, stamp: &Stamp, records: Range<Seq>) {
-        let count = (records.end - records.start) as u32;
-        let latest = [Streak { first: records.start, records: count, appends: 1 }].into();
-        self.update(
-            &stamp.producer,
-            Producer { epoch: stamp.epoch, counter: stamp.counter, latest },
-        );
     }
 
     pub(super) fn absorb(&mut self, newer: Self) {
@@ -168,7 +179,7 @@ impl Producers {
         }
     }
 
-    fn update(&mut self, id: &ProducerId, newer: Producer) {
+    pub(super) fn update(&mut self, id: &ProducerId, newer: Producer) {
         match &mut self.first {
             None => self.first = Some((id.clone(), newer)),
             Some((first, known)) if first == id => known.absorb(newer),

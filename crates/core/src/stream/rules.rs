@@ -5,14 +5,14 @@
 
 use super::producer::Standing;
 use super::{
-    Ack, Answer, Append, Birth, Change, Create, Expiry, Head, Info, Op, Outcome, Read, Refusal,
-    Settings, Write,
+    Ack, Answer, Append, Birth, Change, Create, Expiry, Head, Info, Op, Outcome, Producer, Read,
+    Refusal, Settings, Write,
 };
 use crate::{Moment, Seq, Span, StreamId, Timestamp};
 
 /// What the rules need to know of the world.
-#[derive(Clone, Copy, Debug)]
-pub struct Context {
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Context<'a> {
     pub now: Timestamp,
     /// The first moment after any change that is decided now.
     pub after: Moment,
@@ -23,6 +23,11 @@ pub struct Context {
     pub call: StreamId,
     /// For a change that is sent again: a moment no later than its first sending.
     pub first_sent: Option<Moment>,
+    /// The most producers that a head takes inline. Owners need not agree on it.
+    pub inline_producers: usize,
+    /// The row of the append's producer, if it has one. The caller must have looked for it wherever
+    /// [`Head::may_have_row_for`] says so.
+    pub producer_row: Option<&'a Producer>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -118,8 +123,7 @@ fn create(head: &Head, create: Create, context: &Context) -> Decision {
     let (id, epoch) = (context.call, context.after.epoch);
     let info = Info { id, settings, first: Seq(0), next: span.end(), closed, epoch };
     let birth = Some(Box::new(birth));
-    let write =
-        Write { birth, span, stamp: None, writer_seq: None, close: closed, cohort, call: id };
+    let write = Write { birth, close: closed, cohort, ..Write::of(span, id) };
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 
@@ -144,7 +148,9 @@ fn append(head: &Head, settings: &Settings, append: Append, context: &Context) -
         Decision::Answer(Ok(Answer::Appended(ack)))
     };
     let received = append.stamp.as_ref().map(|stamp| stamp.counter);
-    let standing = append.stamp.as_ref().map(|stamp| head.producers.standing(stamp));
+    let inline = append.stamp.as_ref().and_then(|stamp| head.producers.get(&stamp.producer));
+    let known = inline.or(context.producer_row);
+    let standing = append.stamp.as_ref().map(|stamp| Standing::of(stamp, known));
     match standing {
         Some(Standing::Stale { epoch }) => return refuse(Refusal::StaleProducer { epoch }),
         // Before the check for closing: an append that was stored must never be told otherwise.
@@ -182,8 +188,11 @@ fn append(head: &Head, settings: &Settings, append: Append, context: &Context) -
     };
     // With no record left, the runs have forgotten when the latest cohort is due.
     let joins = |retention| head.first < next && head.cohorts.admits(span.timestamp, retention);
-    let cohort = settings.retention.filter(|&retention| !joins(retention));
-    let write = Write { birth: None, span, stamp, writer_seq, close, cohort, call: context.call };
+    let cohort = settings.retention.filter(|&it| !span.bodies.is_empty() && !joins(it));
+    let head_is_full = head.overflowed || head.producers.count() >= context.inline_producers;
+    let overflow = stamp.is_some() && inline.is_none() && head_is_full;
+    let write =
+        Write { stamp, overflow, writer_seq, close, cohort, ..Write::of(span, context.call) };
     Decision::Log(head.id, Change::Write(write), Answer::Appended(ack))
 }
 

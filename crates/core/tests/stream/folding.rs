@@ -5,9 +5,10 @@ use freshet_core::{Seq, Timestamp, codec};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use serde::Serialize;
 
 use crate::forks::{anchor, unanchor};
-use crate::owner::{Owner, create, records, stamped};
+use crate::owner::{INLINE_PRODUCERS, Owner, Rows, create, records, stamped};
 
 const IDLE: Expiry = Expiry::Idle { seconds: 16 };
 
@@ -72,10 +73,19 @@ fn history(deeds: Vec<Deed>) -> Owner {
     owner
 }
 
-fn stored_and_loaded(head: &Head) -> Head {
+fn encoded(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
-    codec::encode(head, &mut bytes);
-    codec::decode(&bytes).unwrap()
+    codec::encode(value, &mut bytes);
+    bytes
+}
+
+/// As a run stores it, with its anchors in pages if it has more than one.
+fn stored_and_loaded(head: &Head) -> Head {
+    let load = |head: &Head| codec::decode::<Head>(&encoded(head)).unwrap();
+    let (bare, pages) = head.page_anchors(1).unwrap_or((head.clone(), Vec::new()));
+    let mut loaded = load(&bare);
+    pages.iter().for_each(|page| loaded.absorb(load(page)));
+    loaded
 }
 
 proptest! {
@@ -86,21 +96,39 @@ proptest! {
         deeds in vec(deed(), 0..40),
         cuts_and_joins in vec(any::<(Index, Index)>(), 0..30),
     ) {
-        let Owner { head, log, .. } = history(deeds);
+        let Owner { head, rows, log, .. } = history(deeds);
         let cuts: Vec<_> = cuts_and_joins.iter().map(|(cut, _)| cut.index(log.len())).collect();
         let mut stretches = Vec::new();
         for (at, entry) in log.iter().enumerate() {
             if at == 0 || cuts.contains(&at) {
-                stretches.push(Head::default());
+                stretches.push((Head::default(), Rows::default()));
             }
-            stretches.last_mut().unwrap().apply(entry);
+            let (head, rows) = stretches.last_mut().unwrap();
+            head.apply(entry);
+            rows.apply(entry);
         }
         for (_, join) in cuts_and_joins.iter().take(stretches.len() - 1) {
             let older = join.index(stretches.len() - 1);
-            let newer = stored_and_loaded(&stretches.remove(older + 1));
-            stretches[older].absorb(newer);
+            let (head, rows) = stretches.remove(older + 1);
+            stretches[older].1.absorb(rows, head.is_fresh_start());
+            stretches[older].0.absorb(stored_and_loaded(&head));
         }
-        prop_assert_eq!(stretches, [head]);
+        prop_assert_eq!(stretches, [(head, rows)]);
+    }
+
+    #[test]
+    fn no_stretch_has_more_than_a_few_producers_and_cohorts(
+        deeds in vec(deed(), 0..200),
+        start in any::<Index>(),
+    ) {
+        let log = history(deeds).log;
+        let mut head = Head::default();
+        for entry in &log[start.index(log.len())..] {
+            head.apply(entry);
+            prop_assert!(head.producers.count() <= INLINE_PRODUCERS);
+            // A list's encoding begins with its length.
+            prop_assert!(encoded(&head.cohorts)[0] <= 18);
+        }
     }
 
     #[test]
@@ -117,4 +145,15 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn anchors_that_come_and_go_within_a_stretch_leave_nothing_in_its_head() {
+    let forks = |count| (0..count).flat_map(|fork| [Deed::Anchor(fork), Deed::Unanchor(fork)]);
+    let stretch_after_creation = |count| {
+        let mut head = Head::default();
+        history(forks(count).collect()).log[1..].iter().for_each(|entry| head.apply(entry));
+        head
+    };
+    assert_eq!(stretch_after_creation(100), stretch_after_creation(1));
 }

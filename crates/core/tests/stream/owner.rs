@@ -1,12 +1,38 @@
 //! The least that an owner does for one name: let time pass, decide, log and apply.
 
+use std::collections::BTreeMap;
+
 use freshet_core::stream::fork::{Step, decide_step};
 use freshet_core::stream::*;
 use freshet_core::{BatchNo, Bodies, Moment, NodeEpoch, StreamId, StreamName, Timestamp};
 
+/// So few that of the three producers in most tests, some overflow.
+pub const INLINE_PRODUCERS: usize = 1;
+
+/// The producers that have rows of their own.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Rows(BTreeMap<ProducerId, Producer>);
+
+impl Rows {
+    pub fn apply(&mut self, entry: &Entry) {
+        let row = entry.change.producer_row().map(|(id, row)| (id.clone(), row));
+        self.absorb(Self(row.into_iter().collect()), entry.change.is_fresh_start());
+    }
+
+    pub fn absorb(&mut self, newer: Self, is_fresh_start: bool) {
+        if is_fresh_start {
+            self.0.clear();
+        }
+        for (id, newer) in newer.0 {
+            self.0.entry(id).and_modify(|row| row.absorb(newer.clone())).or_insert(newer);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Owner {
     pub head: Head,
+    pub rows: Rows,
     pub log: Vec<Entry>,
     pub now_ms: u64,
     pub tailed: bool,
@@ -37,7 +63,11 @@ impl Owner {
         if let Some(trim) = age(&self.head, Timestamp(self.now_ms)) {
             self.log(self.head.id, trim);
         }
-        self.carry_out(decide(&self.head, op, &self.context(first_sent)))
+        let overflowed = op.producer().filter(|id| self.head.may_have_row_for(id));
+        let producer_row = overflowed.and_then(|id| self.rows.0.get(id));
+        let decision =
+            decide(&self.head, op, &Context { producer_row, ..self.context(first_sent) });
+        self.carry_out(decision)
     }
 
     pub fn take(&mut self, step: Step) -> Outcome {
@@ -68,7 +98,7 @@ impl Owner {
         self.ask(Op::Inspect).is_ok()
     }
 
-    fn context(&self, first_sent: Option<Moment>) -> Context {
+    fn context(&self, first_sent: Option<Moment>) -> Context<'static> {
         let moment = self.moment();
         Context {
             now: Timestamp(self.now_ms),
@@ -76,12 +106,15 @@ impl Owner {
             forgotten: self.forgotten,
             call: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
             first_sent,
+            inline_producers: INLINE_PRODUCERS,
+            producer_row: None,
         }
     }
 
     fn log(&mut self, stream: StreamId, change: Change) {
         let entry = Entry { name: StreamName::new("s").unwrap(), stream, change };
         self.head.apply(&entry);
+        self.rows.apply(&entry);
         self.log.push(entry);
     }
 }

@@ -4,9 +4,12 @@
 use std::sync::Arc;
 
 use freshet_core::stream::fork::{Step, decide_step};
-use freshet_core::stream::{self, Answer, Change, Context, Decision, Entry, Op, Outcome, Refusal};
+use freshet_core::stream::{
+    self, Answer, Change, Context, Decision, Entry, Op, Outcome, ProducerId, Refusal,
+};
 use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::Event;
+use freshet_storage::run::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
 
 use super::holdings::Holding;
@@ -25,6 +28,14 @@ pub(super) struct Job {
 }
 
 impl Job {
+    /// The producer that the call names, if it is an append with a stamp.
+    pub fn producer(&self) -> Option<&ProducerId> {
+        match &self.call.errand {
+            Errand::Do(op) => op.producer(),
+            _ => None,
+        }
+    }
+
     pub fn turn_back(self) {
         if !matches!(self.call.errand, Errand::Unfollow) {
             self.reply.send_elsewhere();
@@ -80,7 +91,7 @@ impl Owner {
                     stream.name.clone(),
                     hash,
                 ));
-                stream.loading = Some(vec![job]);
+                stream.loading = Some(Box::new([job].into()));
                 *bytes += stream.bytes();
                 entry.insert(Resident { hash, used: now, stream });
                 return;
@@ -93,6 +104,7 @@ impl Owner {
         }
         *bytes -= stream.bytes();
         self.decide_in_turn(holding, stream, job);
+        self.load_producers(holding, stream, hash);
         if stream.head.is_fresh_start() || !stream.early.is_empty() {
             *bytes += stream.bytes();
         } else {
@@ -124,7 +136,8 @@ impl Owner {
         reply.send(Err(Refusal::Overloaded));
     }
 
-    /// Decides the job, and then the early appends that it lets through.
+    /// Decides the job, and then the early appends that it lets through. If one of them needs a
+    /// producer from the runs, that one is left as the first of the calls that wait on the stream.
     pub(super) fn decide_in_turn(
         self: &Arc<Self>,
         holding: &Holding,
@@ -133,8 +146,19 @@ impl Owner {
     ) {
         let mut next = Some(job);
         while let Some(job) = next {
-            self.decide(holding, stream, job);
-            next = stream.early.take_ready(&stream.head);
+            let (name, hash, id) = (&stream.name, job.reply.ticket.hash, stream.head.id);
+            let (archive, stored) = (&self.base.archive, StreamRef { name, hash, id });
+            let is_in_runs = |producer: &ProducerId| {
+                stream.lacks_producer(producer)
+                    && !archive.rules_out_producer(&holding.manifest, stored, producer)
+            };
+            if !job.producer().is_some_and(is_in_runs) {
+                self.decide(holding, stream, job);
+            } else if let Some(job) = self.let_wait(job) {
+                stream.loading = Some(Box::new([job].into()));
+                return;
+            }
+            next = stream.take_ready_append();
         }
     }
 
@@ -151,8 +175,15 @@ impl Owner {
             return self.overloaded(reply);
         }
         let after = Moment { epoch, batch: batch.number() + 1 };
-        let context =
-            Context { now, after, forgotten: holding.manifest.forgotten(), call: id, first_sent };
+        let context = Context {
+            now,
+            after,
+            forgotten: holding.manifest.forgotten(),
+            call: id,
+            first_sent,
+            inline_producers: self.base.config.tuning.inline_producers,
+            producer_row: None,
+        };
         let inspects = matches!(errand, Errand::Do(Op::Inspect));
         let in_use = !inspects && !matches!(errand, Errand::Fork(_));
         let hash = reply.ticket.hash;
@@ -160,7 +191,10 @@ impl Owner {
 
         let mut loan = None;
         let decision = match errand {
-            Errand::Do(op) => stream::decide(&stream.head, op, &context),
+            Errand::Do(op) => {
+                let producer_row = op.producer().and_then(|id| stream.producer_row(id));
+                stream::decide(&stream.head, op, &Context { producer_row, ..context })
+            }
             Errand::Follow(read) => stream::decide(&stream.head, Op::Read(read), &context),
             Errand::Fork(step) => {
                 loan = matches!(*step, Step::Lend(_)).then(|| step.clone());

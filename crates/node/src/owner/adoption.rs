@@ -136,7 +136,9 @@ impl Owner {
         if let Some(manifest) = holdings.arriving.iter().find(|m| m.range.contains(hash)) {
             let (archive, manifest, name) =
                 (self.base.archive.clone(), manifest.clone(), name.clone());
-            self.base.host.detach(async move { drop(archive.head(&manifest, &name, hash).await) });
+            self.base
+                .host
+                .detach(async move { archive.prefetch_head(&manifest, &name, hash).await });
         }
     }
 }

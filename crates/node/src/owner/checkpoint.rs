@@ -92,9 +92,11 @@ impl Owner {
     }
 
     fn forget_records(&self, hashes: &mut [NameHash], end: BatchNo) {
+        let cached_producers = self.base.config.tuning.cached_producers;
         hashes.sort_unstable();
         for hash in hashes.chunk_by(NameHash::eq).map(|alike| alike[0]) {
-            self.streams.lock(hash).with_hash(hash).for_each(|stream| stream.forget_before(end));
+            let evicted = self.streams.lock(hash).forget_before(hash, end, cached_producers);
+            evicted.into_iter().for_each(|_| self.base.host.note(Event::ProducersEvicted));
         }
     }
 }

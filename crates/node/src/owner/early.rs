@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 
 use super::Owner;
 use super::accept::Job;
+use super::producers::ProducerCache;
 use super::streams::Stream;
 
 /// Long enough for a predecessor that was refused to be sent again, a second later.
@@ -55,9 +56,15 @@ impl EarlyAppends {
     }
 
     /// One that has nothing to wait for any more. Only each producer's first can be such.
-    pub fn take_ready(&mut self, head: &Head) -> Option<Job> {
+    ///
+    /// A producer whose row has been evicted counts as unknown, so its appends go on waiting. That is
+    /// right, since the append that ends their wait brings the row back.
+    pub fn take_ready(&mut self, head: &Head, rows: Option<&ProducerCache>) -> Option<Job> {
+        let waits = |stamp: &Stamp| {
+            head.awaits_predecessor_of(stamp, rows.and_then(|rows| rows.get(&stamp.producer)))
+        };
         let (mut place, mut early) = self.0.first_key_value()?;
-        while early.stream == existing(head) && head.awaits_predecessor_of(&place.0) {
+        while early.stream == existing(head) && waits(&place.0) {
             let last = Stamp { epoch: u64::MAX, counter: u64::MAX, ..place.0.clone() };
             (place, early) = self.0.range((last, u64::MAX)..).next()?;
         }

@@ -133,7 +133,12 @@ impl Owner {
             for stream in gone.into_iter().map(|resident| resident.stream) {
                 stream.tell_followers(&Update::Ended);
                 let early = stream.early.into_jobs();
-                stream.loading.into_iter().flatten().chain(early).for_each(Job::turn_back);
+                stream
+                    .loading
+                    .into_iter()
+                    .flat_map(|jobs| *jobs)
+                    .chain(early)
+                    .for_each(Job::turn_back);
             }
         }
     }

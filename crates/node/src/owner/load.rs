@@ -1,17 +1,36 @@
-//! Waking a cold stream. Its calls wait in order, and no other stream's do.
+//! Loading a cold stream's head, or some of a stream's producers, from the runs. The stream's calls
+//! wait in order meanwhile, and no other stream's do. So nothing that is being loaded can change.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_core::stream::{Head, Refusal};
+use freshet_core::stream::{Head, Producer, ProducerId, Refusal};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_storage::ReadError;
+use freshet_storage::run::StreamRef;
+use futures::future::join_all;
 
 use super::Owner;
 use super::accept::Job;
 use super::holdings::Holding;
-use super::streams::Resident;
+use super::streams::{Resident, Stream};
 use crate::stripes::table_hash;
+
+/// The number of waiting calls that are decided in one round, with their producers fetched in
+/// parallel. It bounds both a stream's GETs in flight and the time for which its stripe is locked.
+const CALLS_PER_ROUND: usize = 128;
+
+/// What a stream's calls have been waiting for.
+enum Loaded {
+    Head(Box<Head>),
+    /// The head cannot be read.
+    Failed(Refusal),
+    Producers {
+        rows: BTreeMap<ProducerId, Option<Producer>>,
+        failed: BTreeMap<ProducerId, Refusal>,
+    },
+}
 
 impl Owner {
     pub(super) async fn load(
@@ -23,8 +42,8 @@ impl Owner {
         self.base.host.note(Event::StreamLoaded);
         loop {
             let loaded = match self.base.archive.head(&holding.manifest, &name, hash).await {
-                Ok(head) => Some(Ok(head)),
-                Err(error) => self.diagnose(&holding, hash, error).await.map(Err),
+                Ok(head) => Some(Loaded::Head(Box::new(head))),
+                Err(error) => self.diagnose(&holding, hash, error).await.map(Loaded::Failed),
             };
             if let Some(loaded) = loaded {
                 return self.wake(&holding, &name, hash, loaded);
@@ -35,6 +54,41 @@ impl Owner {
                 _ => return,
             }
         }
+    }
+
+    /// Starts the next round of the calls that wait on the stream, if any do. No round may be under
+    /// way.
+    pub(super) fn load_producers(
+        self: &Arc<Self>,
+        holding: &Holding,
+        stream: &Stream,
+        hash: NameHash,
+    ) {
+        let Some(waiting) = &stream.loading else { return };
+        let wanted = waiting.iter().take(CALLS_PER_ROUND).filter_map(Job::producer);
+        let wanted = BTreeSet::from_iter(wanted.filter(|it| stream.lacks_producer(it)).cloned());
+        let (this, holding) = (self.clone(), holding.clone());
+        let (name, id) = (stream.name.clone(), stream.head.id);
+        self.base.host.detach(async move {
+            let (archive, stream) = (&this.base.archive, StreamRef { name: &name, hash, id });
+            let results = wanted.iter().map(|it| archive.producer(&holding.manifest, stream, it));
+            let results = join_all(results).await;
+            let (mut rows, mut failed) = (BTreeMap::new(), BTreeMap::new());
+            for (producer, result) in wanted.into_iter().zip(results) {
+                match result {
+                    Ok(row) => {
+                        row.iter().for_each(|_| this.base.host.note(Event::ProducerLoaded));
+                        rows.insert(producer, row);
+                    }
+                    // If the runs were merely out of date, the next round asks again.
+                    Err(error) => {
+                        let refusal = this.diagnose(&holding, hash, error).await;
+                        failed.extend(refusal.map(|refusal| (producer, refusal)));
+                    }
+                }
+            }
+            this.wake(&holding, &name, hash, Loaded::Producers { rows, failed });
+        });
     }
 
     /// What to answer when the runs of `holding` cannot be read, or `None` if they are merely out
@@ -68,7 +122,7 @@ impl Owner {
         loaded_from: &Holding,
         name: &StreamName,
         hash: NameHash,
-        loaded: Result<Head, Refusal>,
+        loaded: Loaded,
     ) {
         let stripe = &mut *self.streams.lock(hash);
         // If the shard has been away meanwhile, a stream that is loading now is not this one.
@@ -82,20 +136,41 @@ impl Owner {
             unreachable!("a stream that is loading leaves only with its shard");
         };
         let stream = &mut entry.get_mut().stream;
-        let jobs = stream.loading.take().unwrap_or_default();
+        let mut jobs = stream.loading.take().unwrap_or_default();
         stripe.bytes -= stream.bytes();
+        let mut unreadable = BTreeMap::new();
         match loaded {
-            Ok(head) => {
-                stream.head = head;
-                jobs.into_iter().for_each(|job| self.decide_in_turn(holding, stream, job));
-                stripe.bytes += stream.bytes();
-            }
-            Err(refusal) => {
+            Loaded::Head(head) => stream.head = *head,
+            Loaded::Failed(refusal) => {
                 entry.remove();
-                jobs.into_iter().for_each(|Job { reply, .. }| {
-                    self.unconfirmed.push(reply, Err(refusal.clone()))
-                });
+                let refuse = |job: Job| self.unconfirmed.push(job.reply, Err(refusal.clone()));
+                return jobs.into_iter().for_each(refuse);
+            }
+            Loaded::Producers { rows, failed } => {
+                unreadable = failed;
+                if !rows.is_empty() {
+                    stream.producers.get_or_insert_default().set_fetched(rows);
+                }
             }
         }
+
+        for _ in 0..CALLS_PER_ROUND {
+            let Some(job) = jobs.pop_front() else { break };
+            let lacking = job.producer().filter(|producer| stream.lacks_producer(producer));
+            match lacking.and_then(|producer| unreadable.get(producer)) {
+                Some(refusal) => self.unconfirmed.push(job.reply, Err(refusal.clone())),
+                None => self.decide_in_turn(holding, stream, job),
+            }
+            if let Some(stuck) = stream.loading.take() {
+                stuck.into_iter().rev().for_each(|job| jobs.push_front(job));
+                break;
+            }
+        }
+        if let Some(cache) = &mut stream.producers {
+            cache.set_fetched(BTreeMap::new());
+        }
+        stream.loading = Some(jobs).filter(|jobs| !jobs.is_empty());
+        stripe.bytes += stream.bytes();
+        self.load_producers(holding, stream, hash);
     }
 }

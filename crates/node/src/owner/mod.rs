@@ -22,6 +22,7 @@ mod load;
 mod log;
 mod marks;
 mod merges;
+mod producers;
 mod read;
 mod streams;
 mod writer;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::stream::{Change, Entry, Head};
+use freshet_core::stream::{Change, Entry, Head, Producer, ProducerId};
 use freshet_core::{BatchNo, NameHash, Span, StreamName};
 use freshet_host::{Event, Instant};
 use hashbrown::HashTable;
@@ -14,6 +14,7 @@ use super::Owner;
 use super::accept::Job;
 use super::early::EarlyAppends;
 use super::holdings::Holdings;
+use super::producers::{Generation, ProducerCache};
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Update};
 use crate::stripes::{Stripes, table_hash};
@@ -48,15 +49,29 @@ pub(super) struct Stream {
     /// The same, for the last entry that did more than add records.
     pub reshaped: BatchNo,
     pub followers: SmallVec<[Caller; 1]>,
-    /// The calls that wait for the head, if that is still being loaded.
-    pub loading: Option<Vec<Job>>,
+    /// The producers that are not in the head, as far as they are in memory.
+    pub producers: Option<Box<ProducerCache>>,
+    /// The calls that wait, in order, while the head or some producers are being loaded.
+    #[expect(clippy::box_collection, reason = "few streams have one, and there are millions")]
+    pub loading: Option<Box<VecDeque<Job>>>,
     pub early: EarlyAppends,
 }
 
 impl Stream {
     pub fn new(name: StreamName) -> Box<Self> {
         let (head, recent, changed, reshaped, followers, early) = Default::default();
-        Box::new(Self { name, head, recent, changed, reshaped, followers, loading: None, early })
+        let (producers, loading) = (None, None);
+        Box::new(Self {
+            name,
+            head,
+            recent,
+            changed,
+            reshaped,
+            followers,
+            producers,
+            loading,
+            early,
+        })
     }
 
     /// Roughly its memory, but for the records, which the log counts.
@@ -70,6 +85,22 @@ impl Stream {
             + kin
             + self.name.as_str().len()
             + 160 * self.head.producers.count().saturating_sub(1)
+            + self.producers.as_ref().map_or(0, |cache| cache.bytes())
+    }
+
+    /// The producer's row, if it has one and that is in memory.
+    pub fn producer_row(&self, id: &ProducerId) -> Option<&Producer> {
+        self.producers.as_ref()?.get(id)
+    }
+
+    /// Whether the runs may have a row for the producer that is not in memory.
+    pub fn lacks_producer(&self, id: &ProducerId) -> bool {
+        self.head.may_have_row_for(id) && !self.producers.as_ref().is_some_and(|it| it.knows(id))
+    }
+
+    /// An early append that has nothing to wait for any more.
+    pub fn take_ready_append(&mut self) -> Option<Job> {
+        self.early.take_ready(&self.head, self.producers.as_deref())
     }
 
     pub fn apply(&mut self, entry: &Entry, batch: BatchNo) {
@@ -80,12 +111,16 @@ impl Stream {
         }
         if entry.change.is_fresh_start() {
             self.recent.clear();
+            self.producers = None;
+        }
+        if let Some((id, newer)) = entry.change.producer_row() {
+            self.producers.get_or_insert_default().update(id, newer, batch);
         }
         self.recent.extend(entry.change.records().map(|span| (batch, span.clone())));
     }
 
     /// Lets go of the records that a checkpoint holds.
-    pub fn forget_before(&mut self, end: BatchNo) {
+    fn forget_before(&mut self, end: BatchNo) {
         while self.recent.pop_front_if(|(batch, _)| *batch < end).is_some() {}
         if self.recent.is_empty() {
             self.recent.shrink_to_fit();
@@ -123,6 +158,27 @@ impl Stripe {
     pub fn with_hash(&mut self, hash: NameHash) -> impl Iterator<Item = &mut Stream> {
         let near = self.table.iter_hash_mut(table_hash(hash));
         near.filter(move |resident| resident.hash == hash).map(|resident| &mut *resident.stream)
+    }
+
+    /// Lets go of the records, and all but `cached_producers` of the producer rows, that a checkpoint
+    /// holds of the streams with this hash. Returns those rows, to be freed outside the lock.
+    pub fn forget_before(
+        &mut self,
+        hash: NameHash,
+        end: BatchNo,
+        cached_producers: usize,
+    ) -> Vec<Generation> {
+        let (mut evicted, mut bytes) = (Vec::new(), self.bytes);
+        for stream in self.with_hash(hash) {
+            stream.forget_before(end);
+            if let Some(cache) = &mut stream.producers {
+                bytes -= cache.bytes();
+                evicted.extend(cache.evict(end, cached_producers));
+                bytes += cache.bytes();
+            }
+        }
+        self.bytes = bytes;
+        evicted
     }
 
     /// Takes out the streams that `leaves` picks.

@@ -13,11 +13,13 @@ mod liveness;
 mod marks;
 mod objects;
 mod pairing;
+mod producers;
 mod quarantine;
 mod recovery;
 mod repeats;
 mod retention;
 mod rig;
+mod rows;
 mod stress;
 mod wiretap;
 

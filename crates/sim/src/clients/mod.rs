@@ -1,6 +1,7 @@
 //! Clients that reach the cluster through any node, and keep a transcript.
 
 mod listing;
+mod occasional;
 mod records;
 mod stream;
 mod timestamps;

@@ -12,6 +12,7 @@ use freshet_core::{StreamName, Timestamp};
 use futures::future::join_all;
 
 use super::Clients;
+use super::occasional::OccasionalProducers;
 use super::stream::{Habit, Stream};
 use crate::cluster::{Cluster, Server};
 use crate::world::executor::{self, sleep, timeout};
@@ -23,6 +24,7 @@ pub struct Workload {
     pub streams: Vec<Stream>,
     /// The longest rest between a client's requests.
     pub rest_ms: u64,
+    pub occasional: OccasionalProducers,
     pub over: AtomicBool,
 }
 
@@ -116,6 +118,12 @@ impl Workload {
             return self.list().await;
         }
         let stream = self.stream();
+        if dice::percent(self.cluster.plan.occasional_percent) {
+            let fresh = self.clients.fresh();
+            let appends = self.occasional.draw(&stream.name, fresh, || self.append(stream));
+            join_all(appends.into_iter().map(|append| self.call(stream, Op::Append(append)))).await;
+            return;
+        }
         let churned = stream.habit == Habit::Churned;
         // Only where numbers never start again do they show the order.
         if matches!(stream.habit, Habit::Kept | Habit::Trimmed)

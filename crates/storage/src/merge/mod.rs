@@ -11,7 +11,7 @@ use freshet_core::{HashRange, HashSeed, StreamName};
 
 use self::output::Output;
 pub use self::tiers::{Due, Tiers};
-use crate::run::{Archive, Run, Scan, Sizes, Table};
+use crate::run::{Archive, Run, Scan, Sizes, StreamRef, Table};
 use crate::{Lease, ReadError};
 
 pub struct Merge {
@@ -48,7 +48,11 @@ impl Merge {
         let mut scan = Scan::open(&self.archive, self.seed, self.range, &self.inputs, true).await?;
         let mut output = Output::new(self);
         while let Some(stream) = scan.next().await? {
+            let (name, hash, id) = (stream.name.clone(), stream.hash, stream.head.id);
             output.add(stream).await?;
+            while let Some((producer, state)) = scan.next_producer().await? {
+                output.add_producer(StreamRef { name: &name, hash, id }, &producer, &state).await?;
+            }
         }
         output.finish().await
     }

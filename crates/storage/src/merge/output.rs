@@ -5,13 +5,13 @@ use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::Origin;
+use freshet_core::stream::{Origin, Producer, ProducerId};
 use freshet_core::{Moment, Timestamp};
 use freshet_host::{Lane, Task};
 
 use super::spill::{self, Spill, Spilled};
 use super::{Merge, Merged};
-use crate::run::{Run, Stream, Table, TableWriter, Written};
+use crate::run::{Run, Stream, StreamRef, Table, TableWriter, Written};
 use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.
@@ -68,6 +68,20 @@ impl<'a> Output<'a> {
                 self.start(row, Spill::new(self.merge, stream, rewritten)).await?;
             }
         }
+        if self.writer.is_full() {
+            self.end_table().await?;
+        }
+        Ok(())
+    }
+
+    /// Adds a producer of the last stream. Its producers may fill any number of tables.
+    pub async fn add_producer(
+        &mut self,
+        stream: StreamRef<'_>,
+        id: &ProducerId,
+        producer: &Producer,
+    ) -> Result<(), ReadError> {
+        self.writer.add_producer(stream, id, producer);
         if self.writer.is_full() {
             self.end_table().await?;
         }

@@ -2,19 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use freshet_core::codec::{self, DecodeError};
+use freshet_core::codec::DecodeError;
 use freshet_core::listing::Names;
 use freshet_core::stream::{Entry, Head};
 use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
-use super::{Archive, Manifest, Row, Run};
+use super::{Archive, Key, Manifest, Part, Row, Run};
 use crate::ReadError;
 
 /// About a directory block's worth, which has to be fetched anyway.
 const SPARE_ROWS: usize = 128;
+/// The most of the quota that one block's rows other than heads use up. Streams that fill a block
+/// each then end a page after a few GETs, and a single one does not.
+const MOST_CHARGED_PER_BLOCK: usize = 16;
 
-/// What some stretch of the log says of the first of some names.
+/// What some stretch of the log says of the first of some names. A head here may lack its anchors,
+/// which no listing shows.
 #[derive(Default)]
 pub struct Census {
     pub heads: BTreeMap<StreamName, Head>,
@@ -84,35 +88,51 @@ impl Count<'_> {
         let (names, tables) = (self.names, run.tables());
         let mut rows_left = quota(self.limit, tables[0].hashes.share());
         let (mut heads, mut last) = (BTreeMap::new(), None);
-        for table in from(tables, names, |table| &table.first_name) {
+        for table in with_heads(tables, names, |table| &table.first_name) {
             let index = archive.index(table).await?;
-            for (_, block) in from(&index.blocks, names, |(first, _)| first) {
+            for (_, block) in with_heads(&index.blocks, names, |(first, _)| first) {
                 let block = archive.block_in(table, *block).await?;
-                let mut rest = &block[..];
-                while !rest.is_empty() {
-                    let row: Row = codec::take(&mut rest)?;
-                    if !names.contains(row.name) {
+                let mut other_rows = 0;
+                for row in Row::all(&block) {
+                    let row = row?;
+                    let key = Key::parse(row.key)?;
+                    if !names.contains(key.name) {
+                        continue;
+                    }
+                    if key.part != Part::Head {
+                        other_rows += usize::from(last.is_some());
                         continue;
                     }
                     if rows_left == 0 {
                         return Ok(Census { heads, through: last });
                     }
                     rows_left -= 1;
-                    let name = StreamName::new(row.name).map_err(|_| DecodeError::Malformed)?;
+                    let name = StreamName::new(key.name).map_err(|_| DecodeError::Malformed)?;
                     if self.hashes.contains(self.seed.hash(&name)) {
                         heads.insert(name.clone(), row.head()?);
                     }
                     last = Some(name);
                 }
+                rows_left = rows_left.saturating_sub(other_rows.min(MOST_CHARGED_PER_BLOCK));
             }
         }
         Ok(Census { heads, through: None })
     }
 }
 
-/// Those of some sorted parts that may hold any of `names`, going by the first name in each.
-fn from<'a, T>(parts: &'a [T], names: &Names, first: impl Fn(&T) -> &str) -> &'a [T] {
+/// Those of some sorted tables or blocks that may hold the head of any of `names`, going by the
+/// first key in each. One that lies wholly among a stream's other rows is left out.
+fn with_heads<'a, T>(
+    parts: &'a [T],
+    names: &Names,
+    first: fn(&T) -> &str,
+) -> impl Iterator<Item = &'a T> + use<'a, T> {
     let start = parts.partition_point(|part| first(part) <= names.start()).saturating_sub(1);
-    let parts = &parts[start..];
-    &parts[..parts.partition_point(|part| !names.end_before(first(part)))]
+    let end = parts.partition_point(|part| !names.end_before(Key::name_in(first(part))));
+    let has_heads = move |&at: &usize| {
+        let key = first(&parts[at]);
+        let name = Key::name_in(key);
+        key == name || parts.get(at + 1).is_none_or(|next| Key::name_in(first(next)) != name)
+    };
+    (start..end).filter(has_heads).map(|at| &parts[at])
 }

@@ -1,13 +1,14 @@
-//! The rows of a table's directory, one for each name.
+//! The rows of a table's directory. Each is of a bounded size, and so is each directory block.
 
 use std::ops::Range;
 
 use freshet_core::codec::{self, DecodeError};
-use freshet_core::stream::Head;
+use freshet_core::stream::{Head, Producer};
 use freshet_core::{ObjectId, Seq, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::BlockRef;
+use super::key::separator;
 
 /// Consecutive records of one stream, within one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,18 +24,23 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// About the most that one takes in a row.
+    pub(super) const MOST_BYTES: usize = 64;
+
     pub(crate) fn bytes(&self) -> usize {
         self.within.len()
     }
 }
 
-/// The head and the extents stay encoded, since most who pass a row want at most one of them.
+/// A row, of the kind that its [key](super::Key) says. The state and the extents stay encoded,
+/// since most who pass a row want at most one of them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Row<'a> {
-    pub name: &'a str,
+    pub key: &'a str,
     pub stream: StreamId,
+    /// A [`Head`], a page of its anchors in the same form, or a [`Producer`].
     #[serde(serialize_with = "as_bytes")]
-    pub(super) head: &'a [u8],
+    pub(super) state: &'a [u8],
     #[serde(serialize_with = "as_bytes")]
     pub(super) extents: &'a [u8],
 }
@@ -44,22 +50,77 @@ fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok,
 }
 
 impl<'a> Row<'a> {
-    /// Looks for `name` in a directory block.
-    pub fn find(mut block: &'a [u8], name: &str) -> Result<Option<Self>, DecodeError> {
-        while !block.is_empty() {
-            let row: Self = codec::take(&mut block)?;
-            if row.name >= name {
-                return Ok((row.name == name).then_some(row));
+    /// The rows of a directory block. Stop at the first error.
+    pub fn all(mut block: &'a [u8]) -> impl Iterator<Item = Result<Self, DecodeError>> {
+        std::iter::from_fn(move || (!block.is_empty()).then(|| codec::take(&mut block)))
+    }
+
+    /// Looks for `key` in a directory block.
+    pub fn find(block: &'a [u8], key: &str) -> Result<Option<Self>, DecodeError> {
+        for row in Self::all(block) {
+            let row = row?;
+            if row.key >= key {
+                return Ok((row.key == key).then_some(row));
             }
         }
         Ok(None)
     }
 
     pub fn head(&self) -> Result<Head, DecodeError> {
-        codec::decode(self.head)
+        codec::decode(self.state)
+    }
+
+    pub fn producer(&self) -> Result<Producer, DecodeError> {
+        codec::decode(self.state)
     }
 
     pub fn extents(&self) -> Result<Vec<Extent>, DecodeError> {
         codec::decode(self.extents)
+    }
+}
+
+/// Packs rows into directory blocks, onto the end of a table.
+pub(super) struct DirectoryBlocks<'a> {
+    block_bytes: usize,
+    table: &'a mut Vec<u8>,
+    /// The index's entry for each block. That of the open block has no place yet.
+    blocks: Vec<(Box<str>, BlockRef)>,
+    open: Vec<u8>,
+    /// The last key of the last block that was closed.
+    previous_key: String,
+    scratch: Vec<u8>,
+}
+
+impl<'a> DirectoryBlocks<'a> {
+    pub fn new(block_bytes: usize, table: &'a mut Vec<u8>) -> Self {
+        let (blocks, open, previous_key, scratch) = Default::default();
+        Self { block_bytes, table, blocks, open, previous_key, scratch }
+    }
+
+    pub fn add(&mut self, key: &str, stream: StreamId, state: &[u8], extents: &[Extent]) {
+        if self.open.is_empty() {
+            self.blocks.push((separator(&self.previous_key, key).into(), BlockRef::default()));
+        }
+        self.scratch.clear();
+        codec::encode(extents, &mut self.scratch);
+        codec::encode(&Row { key, stream, state, extents: &self.scratch }, &mut self.open);
+        if self.open.len() >= self.block_bytes {
+            key.clone_into(&mut self.previous_key);
+            self.close_block();
+        }
+    }
+
+    /// The entries for the table's index.
+    pub fn finish(mut self) -> Vec<(Box<str>, BlockRef)> {
+        if !self.open.is_empty() {
+            self.close_block();
+        }
+        self.blocks
+    }
+
+    fn close_block(&mut self) {
+        let (_, block) = self.blocks.last_mut().expect("the block's first row added its entry");
+        *block = BlockRef::write(&self.open, self.table);
+        self.open.clear();
     }
 }

@@ -1,7 +1,7 @@
 //! A table's index: all of it that stays in memory, at under three bytes for each stream.
 
+use freshet_core::NameHash;
 use freshet_core::codec::{self, DecodeError};
-use freshet_core::{NameHash, StreamName};
 use serde::{Deserialize, Serialize};
 
 use super::BlockRef;
@@ -9,7 +9,7 @@ use super::filter::{Filter, StoredFilter};
 
 pub struct Index {
     pub(super) filter: Filter,
-    /// Each directory block, with its first name.
+    /// Each directory block, with its first key or a separator that stands for it.
     pub(super) blocks: Vec<(Box<str>, BlockRef)>,
 }
 
@@ -25,12 +25,13 @@ impl Index {
         Self { filter: Filter::new(hashes), blocks }
     }
 
-    /// The only directory block that can have a row for `name`.
-    pub fn block_of(&self, name: &StreamName, hash: NameHash) -> Option<BlockRef> {
+    /// The only directory block that can have a row with this key, whose hash in the filter is
+    /// `hash`.
+    pub fn block_of(&self, key: &str, hash: NameHash) -> Option<BlockRef> {
         if !self.filter.may_contain(hash) {
             return None;
         }
-        let after = self.blocks.partition_point(|(first, _)| **first <= *name.as_str());
+        let after = self.blocks.partition_point(|(first, _)| **first <= *key);
         Some(self.blocks[after.checked_sub(1)?].1)
     }
 

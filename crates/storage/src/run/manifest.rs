@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::{HashRange, Moment, StreamName};
+use freshet_core::{HashRange, Moment};
 use freshet_meta::TableRow;
 
 use super::Table;
@@ -15,7 +15,7 @@ pub struct Manifest {
     pub runs: Vec<Run>,
 }
 
-/// At least one table, in the order of their names. Cheap to clone.
+/// At least one table, in the order of their keys. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run(Arc<[Table]>);
 
@@ -39,8 +39,8 @@ impl Run {
         (bytes as f64 * (range.share() / self.0[0].hashes.share()).min(1.0)) as u64
     }
 
-    fn table_of(&self, name: &StreamName) -> Option<&Table> {
-        let after = self.0.partition_point(|table| *table.first_name <= *name.as_str());
+    fn table_of(&self, key: &str) -> Option<&Table> {
+        let after = self.0.partition_point(|table| *table.first_name <= *key);
         Some(&self.0[after.checked_sub(1)?])
     }
 }
@@ -60,9 +60,9 @@ impl Manifest {
         self.runs.iter().flat_map(Run::tables)
     }
 
-    /// The one table of each run that could hold `name`, oldest first.
-    pub(super) fn tables_of(&self, name: &StreamName) -> impl DoubleEndedIterator<Item = &Table> {
-        self.runs.iter().filter_map(move |run| run.table_of(name))
+    /// The one table of each run that could hold the row with this key, oldest first.
+    pub(super) fn tables_of(&self, key: &str) -> impl DoubleEndedIterator<Item = &Table> {
+        self.runs.iter().filter_map(move |run| run.table_of(key))
     }
 
     pub fn bytes(&self) -> u64 {

@@ -1,14 +1,15 @@
 //! Runs: immutable, sorted by name, each the sum of one stretch of a shard's log.
 //!
-//! A run is one or more *tables*, each for a range of names. A table is a part of an object:
+//! A run is one or more *tables*, each for a range of keys. A table is a part of an object:
 //!
 //! ```text
 //! record blocks | directory blocks | index
 //! ```
 //!
-//! The index holds a filter and the first name of each directory block. A directory row holds a
-//! stream's head and its *extents*, which say where its records are: in this table's record blocks,
-//! or in stream objects. Whatever points to a block also holds its checksum, from SQL downwards.
+//! The index holds a filter and the first key of each directory block. A stream's first row holds
+//! its head and its *extents*, which say where its records are: in this table's record blocks, or in
+//! stream objects. Extents, anchors and producers beyond a few are in further rows (see [`Key`]).
+//! Whatever points to a block also holds its checksum, from SQL downwards.
 
 mod archive;
 mod block;
@@ -16,6 +17,7 @@ mod census;
 mod directory;
 mod filter;
 mod index;
+mod key;
 mod manifest;
 mod records;
 mod reel;
@@ -30,6 +32,7 @@ pub use block::BlockRef;
 pub use census::{Census, Count};
 pub use directory::{Extent, Row};
 pub use index::Index;
+pub use key::{Key, Part, StreamRef};
 pub use manifest::{Manifest, Run};
 pub(crate) use records::{Piece, RecordBlocks, decode_spans};
 pub use replay::Replay;

@@ -6,8 +6,8 @@ use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 
-use super::archive::Address;
-use super::{Archive, Extent, Manifest, Table, decode_spans};
+use super::archive::{Address, ExtentQuery, FoundExtents};
+use super::{Archive, Extent, Manifest, StreamRef, Table, decode_spans};
 use crate::{ReadError, keys};
 
 /// Enough in flight to keep 400 MB/s coming from a store that takes 150 ms to answer.
@@ -62,17 +62,37 @@ impl<'a> Replay<'a> {
         Ok(spans)
     }
 
-    /// Where the records are, in order, with none missing and none twice.
+    /// Where the first of the records are, in order, with none missing and none twice. It finds
+    /// enough for one read and its read-ahead, however long the stream is.
     async fn locate(&self, archive: &Archive) -> Result<Vec<Located<'a>>, ReadError> {
         // A reader that is a little behind needs only the newest runs, which are still in memory.
-        let tables: Vec<_> = self.manifest.tables_of(self.name).collect();
+        let tables: Vec<_> = self.manifest.tables_of(self.name.as_str()).collect();
         let cold = tables.iter().rposition(|table| archive.fresh(table.object, 0..0).is_none());
         let (older, newer) = tables.split_at(cold.map_or(0, |newest| newest + 1));
-        let mut extents = self.extents(archive, newer).await?;
-        if extents.first().is_none_or(|(_, oldest)| oldest.records.start > self.records.start) {
-            extents.splice(..0, self.extents(archive, older).await?);
+        let mut found = self.extents(archive, newer).await?;
+        let oldest = found.iter().flat_map(|found| &found.extents).next();
+        if oldest.is_none_or(|oldest| oldest.records.start > self.records.start) {
+            found.splice(..0, self.extents(archive, older).await?);
         }
-        let mut next = self.records.start;
+
+        let Range { mut start, mut end } = self.records;
+        start = found.iter().map(|found| found.skipped_to).fold(start, Seq::max);
+        let mut extents = Vec::new();
+        for (&table, found) in tables[tables.len() - found.len()..].iter().zip(found) {
+            let cut_at = found.extents.last().filter(|_| found.truncated).map(|it| it.records.end);
+            let own = found.extents.into_iter().filter(|extent| extent.records.end > start);
+            extents.extend(own.map(|extent| (table, extent)));
+            if let Some(cut_at) = cut_at {
+                end = end.min(cut_at);
+                break;
+            }
+        }
+        self.check_coverage(&extents, start..end)?;
+        Ok(extents)
+    }
+
+    fn check_coverage(&self, extents: &[Located], wanted: Range<Seq>) -> Result<(), ReadError> {
+        let mut next = wanted.start;
         for (at, (_, Extent { records, .. })) in extents.iter().enumerate() {
             if at > 0 && records.start < next {
                 let twice = format!("two runs hold record {} of {}", records.start, self.name);
@@ -83,27 +103,25 @@ impl<'a> Replay<'a> {
             }
             next = records.end;
         }
-        if next < self.records.end {
+        if next < wanted.end {
             return Err(ReadError::Damaged(format!("no run holds record {next} of {}", self.name)));
         }
-        Ok(extents)
+        Ok(())
     }
 
+    /// What each of the tables has.
     async fn extents(
         &self,
         archive: &Archive,
-        tables: &[&'a Table],
-    ) -> Result<Vec<Located<'a>>, ReadError> {
-        let rows = tables.iter().map(|table| {
-            archive.row(table, self.name, self.hash, |row| {
-                if row.stream == self.stream { row.extents() } else { Ok(Vec::new()) }
-            })
-        });
-        let rows = tables.iter().zip(try_join_all(rows).await?);
-        let extents =
-            rows.flat_map(|(&table, row)| row.into_iter().flatten().map(move |e| (table, e)));
-        let Range { start, end } = self.records;
-        Ok(extents.filter(|(_, e)| start < e.records.end && e.records.start < end).collect())
+        tables: &[&Table],
+    ) -> Result<Vec<FoundExtents>, ReadError> {
+        let query = ExtentQuery {
+            stream: StreamRef { name: self.name, hash: self.hash, id: self.stream },
+            records: self.records.clone(),
+            since: self.since,
+            limit: 2 * MOST_BLOCKS,
+        };
+        try_join_all(tables.iter().map(|table| archive.extents(table, &query))).await
     }
 
     fn addresses(&self, extents: &[Located]) -> Vec<Address> {

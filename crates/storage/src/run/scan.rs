@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use freshet_core::codec::{self, DecodeError};
-use freshet_core::stream::Head;
-use freshet_core::{HashRange, HashSeed, NameHash, StreamName};
+use freshet_core::codec::DecodeError;
+use freshet_core::stream::{Head, Producer, ProducerId};
+use freshet_core::{HashRange, HashSeed, NameHash, StreamId, StreamName};
 use futures::future::try_join_all;
 
 use super::reel::Reel;
-use super::{Archive, Block, BlockRef, Row, Run, Source, Table};
+use super::{Archive, Block, BlockRef, Key, Part, Row, Run, Source, Table};
 use crate::{ReadError, keys};
 
-/// What some runs add up to for one name.
+/// What some runs add up to for one name, but for the producers that have rows of their own.
 pub(crate) struct Stream {
     pub name: StreamName,
     pub hash: NameHash,
@@ -46,6 +46,8 @@ impl Stream {
 pub(crate) struct Scan<'a> {
     /// Oldest first.
     cursors: Vec<Cursor<'a>>,
+    /// The stream that was returned last, unless it has been deleted.
+    current: Option<(StreamName, StreamId)>,
 }
 
 impl<'a> Scan<'a> {
@@ -65,32 +67,53 @@ impl<'a> Scan<'a> {
             with_records,
             tables: run.tables(),
             open: None,
-            streams: VecDeque::new(),
+            rows: VecDeque::new(),
         };
         let mut cursors: Vec<_> = runs.iter().map(cursor).collect();
         try_join_all(cursors.iter_mut().map(Cursor::refill)).await?;
-        Ok(Self { cursors })
+        Ok(Self { cursors, current: None })
     }
 
+    /// The next stream. Producers of the last one that have not been taken are skipped.
     pub async fn next(&mut self) -> Result<Option<Stream>, ReadError> {
-        let fronts = self
-            .cursors
-            .iter()
-            .enumerate()
-            .filter_map(|(at, c)| Some((&c.streams.front()?.name, at)));
-        let Some((_, oldest)) = fronts.min() else { return Ok(None) };
-        let mut sum: Option<Stream> = None;
+        for cursor in &mut self.cursors {
+            cursor.skip_to_head().await?;
+        }
+        let fronts = self.cursors.iter().enumerate();
+        let fronts = fronts.filter_map(|(at, cursor)| Some((&cursor.rows.front()?.0, at)));
+        let Some((name, oldest)) = fronts.min() else { return Ok(None) };
+        let (name, mut sum) = (name.clone(), None::<Stream>);
         for cursor in &mut self.cursors[oldest..] {
-            let same = |stream: &mut Stream| sum.as_ref().is_none_or(|sum| sum.name == stream.name);
-            let Some(mut stream) = cursor.streams.pop_front_if(same) else { continue };
-            cursor.add_blocks(&mut stream.sources).await?;
-            cursor.refill().await?;
+            let Some(stream) = cursor.take_stream(&name).await? else { continue };
             match &mut sum {
                 Some(sum) => sum.absorb(stream),
                 None => sum = Some(stream),
             }
         }
+        let head = sum.as_ref().map(|sum| &sum.head).filter(|head| !head.is_deleted());
+        self.current = head.map(|head| (name, head.id));
         Ok(sum)
+    }
+
+    /// The next producer row of the last stream, in the order of IDs, summed over the runs. Those
+    /// of deleted streams are left out, and that is how they leave the bucket.
+    pub async fn next_producer(&mut self) -> Result<Option<(ProducerId, Producer)>, ReadError> {
+        let Some(stream) = &self.current else { return Ok(None) };
+        let fronts = self.cursors.iter().filter_map(|cursor| cursor.peek_producer(stream));
+        let Some(id) = fronts.min().cloned() else { return Ok(None) };
+        let mut sum: Option<Producer> = None;
+        for cursor in &mut self.cursors {
+            if cursor.peek_producer(stream) == Some(&id)
+                && let Some((_, Decoded::Producer(.., newer))) = cursor.rows.pop_front()
+            {
+                match &mut sum {
+                    Some(sum) => sum.absorb(newer),
+                    None => sum = Some(newer),
+                }
+                cursor.refill().await?;
+            }
+        }
+        Ok(sum.map(|sum| (id, sum)))
     }
 }
 
@@ -103,7 +126,34 @@ struct Cursor<'a> {
     tables: &'a [Table],
     open: Option<OpenTable<'a>>,
     /// The rest of the current directory block, as yet without record blocks.
-    streams: VecDeque<Stream>,
+    rows: VecDeque<(StreamName, Decoded)>,
+}
+
+/// A row, by its kind.
+enum Decoded {
+    Head(Box<Stream>),
+    Extents(Vec<Source>),
+    Forks(Box<Head>),
+    Producer(StreamId, ProducerId, Producer),
+}
+
+impl Decoded {
+    fn new(name: &StreamName, hash: NameHash, part: Part, row: Row) -> Result<Self, DecodeError> {
+        let source = |extent| Source { extent, block: None };
+        let sources = || Ok(row.extents()?.into_iter().map(source).collect());
+        Ok(match part {
+            Part::Head => {
+                let (name, head, sources) = (name.clone(), row.head()?, sources()?);
+                Self::Head(Box::new(Stream { name, hash, head, sources, superseded: Vec::new() }))
+            }
+            Part::Extents { .. } => Self::Extents(sources()?),
+            Part::Forks(_) => Self::Forks(Box::new(row.head()?)),
+            Part::Producer(id) => {
+                let id = ProducerId::new(id).map_err(|_| DecodeError::Malformed)?;
+                Self::Producer(row.stream, id, row.producer()?)
+            }
+        })
+    }
 }
 
 struct OpenTable<'a> {
@@ -115,8 +165,49 @@ struct OpenTable<'a> {
 }
 
 impl<'a> Cursor<'a> {
+    /// Takes the head row of `name` and its pages, if they come next.
+    async fn take_stream(&mut self, name: &StreamName) -> Result<Option<Stream>, ReadError> {
+        let mut stream: Option<Stream> = None;
+        loop {
+            let belongs = |(own, row): &mut (StreamName, Decoded)| match row {
+                Decoded::Head(_) => stream.is_none() && own == name,
+                Decoded::Extents(_) | Decoded::Forks(_) => own == name,
+                Decoded::Producer(..) => false,
+            };
+            let Some((_, row)) = self.rows.pop_front_if(belongs) else { return Ok(stream) };
+            match (row, &mut stream) {
+                (Decoded::Head(mut first), _) => {
+                    self.add_blocks(&mut first.sources).await?;
+                    stream = Some(*first);
+                }
+                (Decoded::Extents(mut page), Some(stream)) => {
+                    self.add_blocks(&mut page).await?;
+                    stream.sources.extend(page);
+                }
+                (Decoded::Forks(page), Some(stream)) => stream.head.absorb(*page),
+                _ => return Err(DecodeError::Malformed.into()),
+            }
+            self.refill().await?;
+        }
+    }
+
+    async fn skip_to_head(&mut self) -> Result<(), ReadError> {
+        while self.rows.pop_front_if(|(_, row)| !matches!(row, Decoded::Head(_))).is_some() {
+            self.refill().await?;
+        }
+        Ok(())
+    }
+
+    /// The ID in the next row, if that is of a producer of this stream.
+    fn peek_producer(&self, (name, stream): &(StreamName, StreamId)) -> Option<&ProducerId> {
+        match self.rows.front()? {
+            (own, Decoded::Producer(of, id, _)) if of == stream && own == name => Some(id),
+            _ => None,
+        }
+    }
+
     async fn refill(&mut self) -> Result<(), ReadError> {
-        while self.streams.is_empty() {
+        while self.rows.is_empty() {
             if let Some(open) = &mut self.open
                 && let Some(at) = open.blocks.pop_front()
             {
@@ -146,16 +237,21 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    fn decode(&mut self, mut block: &[u8]) -> Result<(), DecodeError> {
-        while !block.is_empty() {
-            let row: Row = codec::take(&mut block)?;
-            let name = StreamName::new(row.name).map_err(|_| DecodeError::Malformed)?;
-            let hash = self.seed.hash(&name);
-            if self.range.contains(hash) {
-                let source = |extent| Source { extent, block: None };
-                let sources = row.extents()?.into_iter().map(source).collect();
-                let (head, superseded) = (row.head()?, Vec::new());
-                self.streams.push_back(Stream { name, hash, head, sources, superseded });
+    fn decode(&mut self, block: &[u8]) -> Result<(), DecodeError> {
+        let mut last: Option<(StreamName, NameHash)> = None;
+        for row in Row::all(block) {
+            let row = row?;
+            let key = Key::parse(row.key)?;
+            let (name, hash) = match &last {
+                Some(same) if same.0.as_str() == key.name => same,
+                _ => {
+                    let name = StreamName::new(key.name).map_err(|_| DecodeError::Malformed)?;
+                    let hash = self.seed.hash(&name);
+                    last.insert((name, hash))
+                }
+            };
+            if self.range.contains(*hash) {
+                self.rows.push_back((name.clone(), Decoded::new(name, *hash, key.part, row)?));
             }
         }
         Ok(())

@@ -21,7 +21,7 @@ pub struct Table {
     pub index: BlockRef,
     /// Where its run's stretch of the log ends. This tells runs apart, and orders them.
     pub rank: Moment,
-    /// No name in it sorts before this one, and every name in the run's earlier tables does.
+    /// Its first row's key. Every key in the run's earlier tables sorts before it.
     pub first_name: Box<str>,
     /// The shard that it was written for, which may since have split.
     pub hashes: HashRange,
@@ -38,7 +38,7 @@ pub struct Table {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
 }
 
 impl Table {

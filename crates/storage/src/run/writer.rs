@@ -1,13 +1,16 @@
-//! Writing a table, one stream after another in the order of their names.
+//! Writing a table, one row after another in the order of their keys.
 
+use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::Head;
+use freshet_core::stream::{Head, Producer, ProducerId};
 use freshet_core::{HashRange, Moment, NameHash, ObjectId, StreamId, Timestamp, codec};
+use serde::Serialize;
 
-use super::{BlockRef, Extent, Index, RecordBlocks, Row, Table};
+use super::directory::DirectoryBlocks;
+use super::{BlockRef, Extent, Index, Key, Part, RecordBlocks, StreamRef, Table};
 
 /// The sizes that blocks and objects are filled to.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +35,18 @@ impl Default for Sizes {
     }
 }
 
+impl Sizes {
+    /// A page of extents is at most half a directory block.
+    fn extents_per_row(self) -> usize {
+        (self.directory_block_bytes / 2 / Extent::MOST_BYTES).max(1)
+    }
+
+    /// An anchor holds a name of up to 512 bytes, so a page of them is at most half a block too.
+    fn anchors_per_row(self) -> usize {
+        (self.directory_block_bytes / 1200).max(1)
+    }
+}
+
 /// A table that has been uploaded, with what its writer can spare the first readers from fetching.
 pub struct Written {
     pub table: Table,
@@ -46,24 +61,25 @@ pub(crate) struct TableWriter {
     pub records: RecordBlocks,
     /// A row cannot be finished before its last record block is, so its parts wait here.
     rows: Vec<OpenRow>,
-    names: String,
-    heads: Vec<u8>,
+    keys: String,
+    states: Vec<u8>,
     hashes: Vec<u64>,
     expires: Option<Timestamp>,
 }
 
 struct OpenRow {
     stream: StreamId,
-    name: Range<usize>,
-    head: Range<usize>,
+    key: Range<usize>,
+    state: Range<usize>,
+    /// Only a head row has any. They are cut into pages when the table is finished.
     extents: Range<usize>,
 }
 
 impl TableWriter {
     pub fn new(sizes: Sizes) -> Self {
         let records = RecordBlocks::new(sizes.record_block_bytes);
-        let (rows, names, heads, hashes) = Default::default();
-        Self { sizes, records, rows, names, heads, hashes, expires: None }
+        let (rows, keys, states, hashes) = Default::default();
+        Self { sizes, records, rows, keys, states, hashes, expires: None }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -71,24 +87,43 @@ impl TableWriter {
     }
 
     pub fn is_full(&self) -> bool {
-        self.records.bytes() + self.names.len() + self.heads.len() >= self.sizes.object_bytes
+        self.records.bytes() + self.keys.len() + self.states.len() >= self.sizes.object_bytes
     }
 
-    /// Returns the number of its row.
+    /// Adds the stream's head and its anchors. Returns the number of its head row.
     pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &Head) -> usize {
-        let (name_start, head_start) = (self.names.len(), self.heads.len());
-        self.names.push_str(name);
-        codec::encode(head, &mut self.heads);
-        self.rows.push(OpenRow {
-            stream: head.id,
-            name: name_start..self.names.len(),
-            head: head_start..self.heads.len(),
-            extents: self.records.end_stream(),
-        });
+        let paged = head.page_anchors(self.sizes.anchors_per_row());
+        let inline = paged.as_ref().map_or(head, |(bare, _)| bare);
+        let row = self.add_row(Key { name, part: Part::Head }, head.id, inline);
+        self.rows[row].extents = self.records.end_stream();
         self.hashes.push(hash.0);
+        for (page, number) in paged.iter().flat_map(|(_, pages)| pages).zip(0..) {
+            self.add_row(Key { name, part: Part::Forks(number) }, head.id, page);
+        }
         // A fork may have gone unannounced at any time.
         let doubted = head.costly_anchors().next().map(|_| Timestamp(0));
         self.expires = self.expires.into_iter().chain(head.lapses()).chain(doubted).min();
+        row
+    }
+
+    /// Adds a producer of the stream that was ended last, in this table or the one before. Add them
+    /// in the order of their IDs.
+    pub fn add_producer(&mut self, stream: StreamRef, id: &ProducerId, producer: &Producer) {
+        let (key, hash) = stream.producer_key(id);
+        self.add_row(key, stream.id, producer);
+        self.hashes.push(hash.0);
+    }
+
+    fn add_row(&mut self, key: Key, stream: StreamId, state: &impl Serialize) -> usize {
+        let (key_start, state_start) = (self.keys.len(), self.states.len());
+        write!(self.keys, "{key}").expect("a string takes any text");
+        codec::encode(state, &mut self.states);
+        self.rows.push(OpenRow {
+            stream,
+            key: key_start..self.keys.len(),
+            state: state_start..self.states.len(),
+            extents: 0..0,
+        });
         self.rows.len() - 1
     }
 
@@ -108,20 +143,20 @@ impl TableWriter {
     ) -> (Vec<u8>, Table, Index) {
         let (mut bytes, extents) = self.records.finish();
         let directory = bytes.len() as u32;
-        let (mut blocks, mut open, mut encoded) = (Vec::new(), Vec::new(), Vec::new());
-        let mut first_in_block = None;
-        for (at, row) in self.rows.iter().enumerate() {
-            let (name, head) = (&self.names[row.name.clone()], &self.heads[row.head.clone()]);
-            encoded.clear();
-            codec::encode(&extents[row.extents.clone()], &mut encoded);
-            codec::encode(&Row { name, stream: row.stream, head, extents: &encoded }, &mut open);
-            let first = *first_in_block.get_or_insert(name);
-            if open.len() >= self.sizes.directory_block_bytes || at + 1 == self.rows.len() {
-                blocks.push((Box::from(first), BlockRef::write(&open, &mut bytes)));
-                first_in_block = None;
-                open.clear();
+        let mut packer = DirectoryBlocks::new(self.sizes.directory_block_bytes, &mut bytes);
+        for row in &self.rows {
+            let (key, state) = (&self.keys[row.key.clone()], &self.states[row.state.clone()]);
+            let mut pages = extents[row.extents.clone()].chunks(self.sizes.extents_per_row());
+            let mut previous = pages.next().unwrap_or_default();
+            packer.add(key, row.stream, state, previous);
+            for page in pages {
+                let Extent { records, latest, .. } = &previous[previous.len() - 1];
+                let part = Part::Extents { after: records.end, latest: *latest };
+                packer.add(&Key { name: key, part }.to_string(), row.stream, &[], page);
+                previous = page;
             }
         }
+        let blocks = packer.finish();
         let first_name = blocks.first().map(|(first, _)| Box::clone(first)).unwrap_or_default();
         let index = Index::new(self.hashes, blocks);
         let table = Table {

@@ -1,6 +1,6 @@
 //! What a head knows of its source and of its forks, and which records that obliges it to keep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,11 @@ use crate::{Moment, Seq, Span, StreamId, StreamName};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kin {
     pub(in crate::stream) lineage: Option<Lineage>,
-    /// By the forks' IDs. `None` drops an anchor that an earlier stretch of the log may hold.
-    pub(in crate::stream) anchors: BTreeMap<StreamId, Option<Anchor>>,
+    /// The anchors that this stretch of the log added and did not drop, by their forks' IDs.
+    pub(in crate::stream) anchors: BTreeMap<StreamId, Anchor>,
+    /// The anchors of earlier stretches that this one dropped. An anchor that came and went within
+    /// the stretch leaves no trace, so neither collection outgrows the limit on a source's forks.
+    dropped: BTreeSet<StreamId>,
     /// The first moment after the stream was deleted for all but its forks.
     pub(in crate::stream) retired: Option<Moment>,
 }
@@ -59,23 +62,20 @@ impl Anchor {
 }
 
 impl Kin {
-    /// `whole` says that no earlier stretch matters.
-    pub(in crate::stream) fn set_anchor(
-        &mut self,
-        fork: StreamId,
-        anchor: Option<Anchor>,
-        whole: bool,
-    ) {
-        if whole && anchor.is_none() {
-            self.anchors.remove(&fork);
-        } else {
-            self.anchors.insert(fork, anchor);
+    pub(in crate::stream) fn add_anchor(&mut self, fork: StreamId, anchor: Anchor) {
+        self.anchors.insert(fork, anchor);
+    }
+
+    pub(in crate::stream) fn drop_anchor(&mut self, fork: StreamId) {
+        if self.anchors.remove(&fork).is_none() {
+            self.dropped.insert(fork);
         }
     }
 
-    pub(in crate::stream) fn absorb(&mut self, newer: Self, whole: bool) {
+    pub(in crate::stream) fn absorb(&mut self, newer: Self) {
         self.retired = self.retired.or(newer.retired);
-        newer.anchors.into_iter().for_each(|(fork, anchor)| self.set_anchor(fork, anchor, whole));
+        newer.dropped.into_iter().for_each(|fork| self.drop_anchor(fork));
+        self.anchors.extend(newer.anchors);
     }
 
     /// Roughly its memory.
@@ -105,7 +105,26 @@ impl Head {
 
     pub fn anchors(&self) -> impl Iterator<Item = (StreamId, &Anchor)> {
         let anchors = self.kin.iter().flat_map(|kin| &kin.anchors);
-        anchors.filter_map(|(&fork, anchor)| Some((fork, anchor.as_ref()?)))
+        anchors.map(|(&fork, anchor)| (fork, anchor))
+    }
+
+    /// Cuts the head into a head without anchors, and pages of up to `per_page` anchors for that
+    /// to [absorb](Self::absorb). Returns `None` if it has no more than one page of them.
+    pub fn page_anchors(&self, per_page: usize) -> Option<(Self, Vec<Self>)> {
+        let kin = self.kin.as_ref().filter(|it| it.anchors.len() + it.dropped.len() > per_page)?;
+        let page = |kin| Self { id: self.id, kin: Some(Box::new(kin)), ..Self::default() };
+        // The drops come first, since a fork's anchor may have been dropped and added again.
+        let dropped = Vec::from_iter(kin.dropped.iter().copied());
+        let dropped = dropped
+            .chunks(per_page)
+            .map(|forks| Kin { dropped: forks.iter().copied().collect(), ..Kin::default() });
+        let anchors = Vec::from_iter(kin.anchors.clone());
+        let anchors = anchors
+            .chunks(per_page)
+            .map(|anchors| Kin { anchors: anchors.iter().cloned().collect(), ..Kin::default() });
+        let bare = Kin { lineage: kin.lineage.clone(), retired: kin.retired, ..Kin::default() };
+        let bare = Self { kin: Some(Box::new(bare)), ..self.clone() };
+        Some((bare, dropped.chain(anchors).map(page).collect()))
     }
 
     /// The anchors that keep records, or the name, from going.

@@ -50,7 +50,7 @@ fn anchor(
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
     let anchored = |anchor| Word::Anchored { anchor, depth, at: head.touched };
     let point = point.unwrap_or(head.next);
-    if let Some(Some(anchor)) = head.kin.as_ref().and_then(|kin| kin.anchors.get(&id)) {
+    if let Some(anchor) = head.kin.as_ref().and_then(|kin| kin.anchors.get(&id)) {
         say(anchored(anchor.clone()))
     } else if head.is_retired() {
         refuse(Refusal::Gone)
@@ -94,8 +94,7 @@ fn bear(
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention;
         let birth = Some(Box::new(Birth { settings, cleared, lineage }));
-        let write =
-            Write { birth, span, stamp: None, writer_seq: None, close: closed, cohort, call: id };
+        let write = Write { birth, close: closed, cohort, ..Write::of(span, id) };
         Decision::Log(id, Change::Write(write), Answer::Created(info))
     }
 }

@@ -54,12 +54,17 @@ impl Archive {
         self.blocks(&[Address::in_table(table, block)]).remove(0)
     }
 
-    /// Starts fetching those of the blocks that are not cached.
+    /// Starts fetching those of the blocks that are neither cached nor on their way.
     pub(crate) fn blocks(&self, addresses: &[Address]) -> Vec<Fetch<Bytes>> {
         self.in_use.store(true, Relaxed);
-        let mut fetches = Vec::with_capacity(addresses.len());
+        let cached = addresses.iter().map_while(|address| self.blocks.get(address.place()));
+        let mut fetches = Vec::from_iter(cached);
+        if fetches.len() == addresses.len() {
+            return fetches;
+        }
+        let mut loader = self.blocks.loader();
         while let [first, rest @ ..] = &addresses[fetches.len()..] {
-            if let Some(cached) = self.blocks.get(first.place()) {
+            if let Some(cached) = loader.get(first.place()) {
                 fetches.push(cached);
                 continue;
             }
@@ -67,7 +72,8 @@ impl Archive {
             let mut range = first.range();
             for next in rest {
                 let adjacent = next.object == first.object && next.range().start == range.end;
-                if !adjacent || range.end - range.start >= COALESCED_BYTES || self.is_cached(next) {
+                let is_full = range.end - range.start >= COALESCED_BYTES;
+                if !adjacent || is_full || loader.get(next.place()).is_some() {
                     break;
                 }
                 range.end = next.range().end;
@@ -76,7 +82,7 @@ impl Archive {
             let together = self.fetch(group.clone()).shared();
             for (at, address) in group.iter().enumerate() {
                 let block = together.clone().map(move |all| Ok(all?[at].clone()));
-                fetches.push(self.blocks.expect(address.place(), address.block.raw_bytes, block));
+                fetches.push(loader.expect(address.place(), address.block.raw_bytes, block));
             }
         }
         fetches

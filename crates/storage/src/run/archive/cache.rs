@@ -1,9 +1,12 @@
 //! A cache of things that may still be on their way, so that all who want one share its GET.
 
+use std::collections::BTreeMap;
+
 use foldhash::fast::FixedState;
 use freshet_core::ObjectId;
 use futures::FutureExt;
-use futures::future::{self, BoxFuture, Shared};
+use futures::future::{self, BoxFuture, Shared, WeakShared};
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::ReadError;
 
@@ -15,7 +18,24 @@ pub(crate) type Fetch<T> = Shared<BoxFuture<'static, Result<T, ReadError>>>;
 /// An object, and an offset in it.
 pub(super) type Place = (ObjectId, u64);
 
-pub(super) struct Cache<T>(quick_cache::sync::Cache<Place, (u32, Fetch<T>), Weigher, FixedState>);
+pub(super) struct Cache<T> {
+    entries: quick_cache::sync::Cache<Place, (u32, Fetch<T>), Weigher, FixedState>,
+    flights: Mutex<Flights<T>>,
+}
+
+/// The fetches that somebody is waiting for, whether or not the cache had room to admit or keep
+/// them. This is what makes a fetch single-flight.
+struct Flights<T> {
+    fetches: BTreeMap<Place, WeakShared<BoxFuture<'static, Result<T, ReadError>>>>,
+    /// The number of fetches at which those that are over are next cleared out.
+    prune_at: usize,
+}
+
+/// The right to start fetches. While one caller has it, no other can start the same ones.
+pub(super) struct Loader<'a, T> {
+    cache: &'a Cache<T>,
+    flights: MutexGuard<'a, Flights<T>>,
+}
 
 #[derive(Clone)]
 struct Weigher;
@@ -37,45 +57,76 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
             .build()
             .expect("the options are valid");
         let (hasher, lifecycle) = Default::default();
-        Self(quick_cache::sync::Cache::with_options(options, Weigher, hasher, lifecycle))
+        let entries = quick_cache::sync::Cache::with_options(options, Weigher, hasher, lifecycle);
+        Self { entries, flights: Mutex::new(Flights { fetches: BTreeMap::new(), prune_at: 0 }) }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.entries.weight()
     }
 
-    /// A fetch that has failed counts as absent.
+    /// What is cached. Before fetching what is not, ask the [`Loader`].
     pub fn get(&self, place: Place) -> Option<Fetch<T>> {
-        let (_, fetch) = self.0.get(&place)?;
-        (!matches!(fetch.peek(), Some(Err(_)))).then_some(fetch)
+        self.entries.get(&place).map(|(_, fetch)| fetch).filter(has_not_failed)
+    }
+
+    pub fn loader(&self) -> Loader<'_, T> {
+        Loader { cache: self, flights: self.flights.lock() }
+    }
+
+    pub fn insert(&self, place: Place, bytes: u32, value: T) {
+        let fetch = future::ok(value).boxed().shared();
+        // Only what has been polled can be peeked at.
+        fetch.clone().now_or_never();
+        self.entries.insert(place, (bytes, fetch));
+    }
+
+    pub fn remove(&self, place: Place) {
+        self.entries.remove(&place);
+    }
+
+    pub fn retain(&self, stays: impl Fn(&Place) -> bool) {
+        self.entries.retain(|place, _| stays(place));
+    }
+
+    pub fn clear(&self) {
+        self.entries.clear();
+        self.flights.lock().prune();
+    }
+}
+
+impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
+    /// What is cached or on its way.
+    pub fn get(&self, place: Place) -> Option<Fetch<T>> {
+        let in_flight = || self.flights.fetches.get(&place)?.upgrade().filter(has_not_failed);
+        self.cache.get(place).or_else(in_flight)
     }
 
     /// Caches what `fetch` will bring, which is about `bytes`.
     pub fn expect(
-        &self,
+        &mut self,
         place: Place,
         bytes: u32,
         fetch: impl Future<Output = Result<T, ReadError>> + Send + 'static,
     ) -> Fetch<T> {
         let fetch = fetch.boxed().shared();
-        self.0.insert(place, (bytes, fetch.clone()));
+        if self.flights.fetches.len() >= self.flights.prune_at {
+            self.flights.prune();
+        }
+        self.flights.fetches.extend(fetch.downgrade().map(|weak| (place, weak)));
+        self.cache.entries.insert(place, (bytes, fetch.clone()));
         fetch
     }
+}
 
-    pub fn insert(&self, place: Place, bytes: u32, value: T) {
-        // Only what has been polled can be peeked at.
-        self.expect(place, bytes, future::ok(value)).now_or_never();
+impl<T: Clone> Flights<T> {
+    fn prune(&mut self) {
+        self.fetches.retain(|_, weak| weak.upgrade().is_some_and(|fetch| fetch.peek().is_none()));
+        self.prune_at = 2 * self.fetches.len() + 64;
     }
+}
 
-    pub fn remove(&self, place: Place) {
-        self.0.remove(&place);
-    }
-
-    pub fn retain(&self, stays: impl Fn(&Place) -> bool) {
-        self.0.retain(|place, _| stays(place));
-    }
-
-    pub fn clear(&self) {
-        self.0.clear();
-    }
+/// A fetch that has failed counts as absent.
+fn has_not_failed<T: Clone>(fetch: &Fetch<T>) -> bool {
+    !matches!(fetch.peek(), Some(Err(_)))
 }

@@ -1,10 +1,10 @@
-//! Finding a name in a shard's runs: first in each table's index, and then in its directory.
+//! Finding a row in a shard's runs: first in each table's index, and then in its directory.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::Head;
+use freshet_core::stream::{Head, Producer, ProducerId};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Lane;
 use futures::FutureExt;
@@ -13,7 +13,7 @@ use futures::future::{Shared, join_all, try_join_all};
 use super::cache::Fetch;
 use super::{Address, Archive};
 use crate::ReadError;
-use crate::run::{Index, Manifest, Row, Table};
+use crate::run::{Index, Key, Manifest, Part, Row, StreamRef, Table};
 
 /// A directory up to this size takes no longer to fetch than its index alone.
 const SMALL_DIRECTORY_BYTES: u64 = 256 << 10;
@@ -21,9 +21,24 @@ const SMALL_DIRECTORY_BYTES: u64 = 256 << 10;
 impl Archive {
     /// Whether the filters in memory show, with no I/O, that no run knows the name.
     pub fn rules_out(&self, manifest: &Manifest, name: &StreamName, hash: NameHash) -> bool {
-        manifest.tables_of(name).all(|table| {
+        self.rules_out_key(manifest, name.as_str(), hash)
+    }
+
+    /// Whether they show that no run has a row for this producer of the stream.
+    pub fn rules_out_producer(
+        &self,
+        manifest: &Manifest,
+        stream: StreamRef,
+        producer: &ProducerId,
+    ) -> bool {
+        let (key, hash) = stream.producer_key(producer);
+        self.rules_out_key(manifest, &key.to_string(), hash)
+    }
+
+    fn rules_out_key(&self, manifest: &Manifest, key: &str, hash: NameHash) -> bool {
+        manifest.tables_of(key).all(|table| {
             let index = self.indexes.get(table.place());
-            matches!(index.as_ref().and_then(Shared::peek), Some(Ok(i)) if i.block_of(name, hash).is_none())
+            matches!(index.as_ref().and_then(Shared::peek), Some(Ok(i)) if i.block_of(key, hash).is_none())
         })
     }
 
@@ -34,31 +49,90 @@ impl Archive {
         name: &StreamName,
         hash: NameHash,
     ) -> Result<Head, ReadError> {
-        let rows =
-            manifest.tables_of(name).map(|table| self.row(table, name, hash, |row| row.head()));
+        let name = name.as_str();
+        let heads = manifest.tables_of(name).map(|table| self.head_in(table, name, hash));
         let mut head = Head::default();
-        try_join_all(rows).await?.into_iter().flatten().for_each(|newer| head.absorb(newer));
+        try_join_all(heads).await?.into_iter().flatten().for_each(|newer| head.absorb(newer));
         Ok(head)
     }
 
-    /// Some part of the table's row for `name`, if it has one.
-    pub(crate) async fn row<T>(
+    /// Brings the blocks with the name's head rows into the cache, and decodes no head.
+    pub async fn prefetch_head(&self, manifest: &Manifest, name: &StreamName, hash: NameHash) {
+        let name = name.as_str();
+        join_all(manifest.tables_of(name).map(|table| self.row(table, name, hash, |_| Ok(()))))
+            .await;
+    }
+
+    async fn head_in(
         &self,
         table: &Table,
-        name: &StreamName,
+        name: &str,
+        hash: NameHash,
+    ) -> Result<Option<Head>, ReadError> {
+        let mut head = self.row(table, name, hash, |row| row.head()).await?;
+        // A head keeps either all of its anchors or none.
+        let is_bare = |head: &&mut Head| head.kin.is_some() && head.anchors().next().is_none();
+        if let Some(head) = head.as_mut().filter(is_bare) {
+            let [first, last] =
+                [0, u32::MAX].map(|it| Key { name, part: Part::Forks(it) }.to_string());
+            let index = self.index(table).await?;
+            let starts_by = |key: &str| index.blocks.partition_point(|(own, _)| **own <= *key);
+            let blocks = &index.blocks[..starts_by(&last)];
+            let blocks = blocks.iter().skip(starts_by(&first).saturating_sub(1));
+            let addresses = Vec::from_iter(blocks.map(|(_, it)| Address::in_table(table, *it)));
+            for block in try_join_all(self.blocks(&addresses)).await? {
+                for row in Row::all(&block) {
+                    let row = row?;
+                    if (&*first..=&*last).contains(&row.key) {
+                        head.absorb(row.head()?);
+                    }
+                }
+            }
+        }
+        Ok(head)
+    }
+
+    /// The sum of the rows that the shard's runs have for this producer of the stream.
+    pub async fn producer(
+        &self,
+        manifest: &Manifest,
+        stream: StreamRef<'_>,
+        producer: &ProducerId,
+    ) -> Result<Option<Producer>, ReadError> {
+        let (key, hash) = stream.producer_key(producer);
+        let key = key.to_string();
+        // A row may be left over from an earlier stream of the same name.
+        let own = |row: Row| (row.stream == stream.id).then(|| row.producer()).transpose();
+        let rows = manifest.tables_of(&key).map(|table| self.row(table, &key, hash, own));
+        let states = try_join_all(rows).await?.into_iter().flatten().flatten();
+        Ok(states.reduce(|mut sum, newer| {
+            sum.absorb(newer);
+            sum
+        }))
+    }
+
+    /// Some part of the table's row with this key, if it has one.
+    async fn row<T>(
+        &self,
+        table: &Table,
+        key: &str,
         hash: NameHash,
         part: impl FnOnce(Row) -> Result<T, DecodeError>,
     ) -> Result<Option<T>, ReadError> {
-        let Some(block) = self.index(table).await?.block_of(name, hash) else { return Ok(None) };
+        let Some(block) = self.index(table).await?.block_of(key, hash) else { return Ok(None) };
         let block = self.block_in(table, block).await?;
-        Ok(Row::find(&block, name.as_str())?.map(part).transpose()?)
+        Ok(Row::find(&block, key)?.map(part).transpose()?)
     }
 
     pub(crate) fn index(&self, table: &Table) -> Fetch<Arc<Index>> {
-        self.indexes.get(table.place()).unwrap_or_else(|| {
+        if let Some(cached) = self.indexes.get(table.place()) {
+            return cached;
+        }
+        let mut loader = self.indexes.loader();
+        loader.get(table.place()).unwrap_or_else(|| {
             let fetch = self.fetch(vec![Address::in_table(table, table.index)]);
             let index = async move { Ok(Arc::new(Index::decode(&fetch.await?[0])?)) };
-            self.indexes.expect(table.place(), table.index.raw_bytes, index)
+            loader.expect(table.place(), table.index.raw_bytes, index)
         })
     }
 
@@ -81,7 +155,8 @@ impl Archive {
         let (place, origin) = (table.place(), u64::from(table.directory));
         let is_small =
             table.bytes().checked_sub(origin).is_some_and(|b| b <= SMALL_DIRECTORY_BYTES);
-        if !table.in_checkpoint || !is_small || self.indexes.get(place).is_some() {
+        let mut loader = self.indexes.loader();
+        if !table.in_checkpoint || !is_small || loader.get(place).is_some() {
             return;
         }
         let (bucket, blocks, weight) =
@@ -102,6 +177,6 @@ impl Archive {
             }
             Ok(Arc::new(index))
         };
-        drop(self.indexes.expect(place, weight, self.bucket.host().spawn(Lane::Bulk, fetch)));
+        drop(loader.expect(place, weight, self.bucket.host().spawn(Lane::Bulk, fetch)));
     }
 }

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod cache;
+mod extents;
 mod fresh;
 mod lookup;
 mod room;
@@ -18,6 +19,7 @@ use tokio::sync::Semaphore;
 
 pub(super) use self::blocks::Address;
 use self::cache::Cache;
+pub(super) use self::extents::{ExtentQuery, FoundExtents};
 use self::fresh::Fresh;
 use self::room::ReadingRoom;
 use super::{Index, Table, Written};
