@@ -26,6 +26,7 @@ impl LogFormat {
         // Libraries' details include request headers and the parameters of statements, so secrets.
         let discreet = Targets::new()
             .with_target("freshet", LevelFilter::TRACE)
+            .with_target("aws_", LevelFilter::ERROR)
             .with_default(LevelFilter::INFO);
         match self {
             Self::Text => log.with_ansi(stderr().is_terminal()).finish().with(discreet).init(),

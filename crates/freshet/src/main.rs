@@ -1,6 +1,7 @@
 //! The `freshet` command.
 
 mod allocator;
+mod aws;
 mod cli;
 mod flags;
 mod listen;
@@ -8,6 +9,7 @@ mod logging;
 mod memory;
 mod security;
 mod serve;
+mod store;
 mod tokens;
 mod verify;
 

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use freshet_host::{Host, Network, RealMachine};
 use freshet_http::Admin;
-use freshet_metrics::Metered;
 use freshet_node::{Config, Node, World};
-use freshet_storage::Cloud;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -17,6 +15,7 @@ use crate::flags::Serve;
 use crate::listen::{listen, use_all_allowed_files};
 use crate::memory::{Allotment, allot};
 use crate::security::Side;
+use crate::store::{self, Access};
 
 pub fn run(flags: Serve) -> anyhow::Result<()> {
     use_all_allowed_files();
@@ -100,7 +99,7 @@ async fn join(
     let world = World {
         host: Host::new(RealMachine::with_lanes(threads)?),
         network: peers,
-        store: Arc::new(Metered(Cloud::open(store).context("cannot use --store")?)),
+        store: store::open(store, Access::ReadWrite).await?,
         database: freshet_meta::open(sql).await.context("cannot use --sql")?,
     };
     Ok(Node::start(world, config).await?)

@@ -1,16 +1,14 @@
 //! `freshet verify`: reads a whole bucket against its database, and says what it found.
 
-use std::sync::Arc;
-
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use freshet_host::{Host, RealMachine};
 use freshet_node::Verification;
-use freshet_storage::Cloud;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::flags::Homes;
+use crate::store::{self, Access};
 
 const STEPS: u64 = 1 << 20;
 
@@ -26,7 +24,7 @@ pub struct Verify {
 #[tokio::main]
 pub async fn run(flags: Verify) -> anyhow::Result<()> {
     let (sql, store) = flags.homes.resolve()?;
-    let store = Arc::new(Cloud::open(store).context("cannot use --store")?);
+    let store = store::open(store, Access::ReadOnly).await?;
     let database = freshet_meta::open_existing(sql).await.context("cannot use --sql")?;
     let host = Host::new(RealMachine::with_lanes(std::thread::available_parallelism()?.get())?);
 

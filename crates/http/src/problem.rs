@@ -110,6 +110,7 @@ fn explain(refusal: &Refusal) -> Reply {
         }
         Refusal::Overloaded => retry(StatusCode::TOO_MANY_REQUESTS, "refused"),
         Refusal::Unavailable => retry(StatusCode::SERVICE_UNAVAILABLE, "refused"),
+        Refusal::StoreFull => retry(StatusCode::INSUFFICIENT_STORAGE, "refused"),
         Refusal::Unknown => retry(StatusCode::SERVICE_UNAVAILABLE, "unknown"),
         Refusal::Damaged(_) => Reply::new(StatusCode::INTERNAL_SERVER_ERROR),
     }

@@ -56,7 +56,7 @@ impl Stopwatch {
 pub fn count_refusal(refusal: &Refusal) {
     let reason = match refusal {
         Refusal::Overloaded => 0,
-        Refusal::Unavailable => 1,
+        Refusal::Unavailable | Refusal::StoreFull => 1,
         Refusal::Unknown => 2,
         Refusal::Damaged(_) => 3,
         _ => return,

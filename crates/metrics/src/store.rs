@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_storage::{Listed, Put, Store, StoreError, keys};
+use freshet_storage::{Listed, Put, Space, Store, StoreError, keys};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 use crate::{LATENCY_BUCKETS, SOUND};
@@ -34,6 +34,10 @@ impl<S: Store> Store for Metered<S> {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         attempt("delete", keys.first().map_or("", String::as_str), self.0.delete(keys)).await
+    }
+
+    fn space(&self) -> Space {
+        self.0.space()
     }
 }
 

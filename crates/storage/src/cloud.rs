@@ -1,4 +1,4 @@
-//! Real stores, through the `object_store` crate: an S3 bucket, or a directory that stands in.
+//! Real stores, through the `object_store` crate: an S3 bucket, or memory for tests.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,7 +8,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
-use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -23,37 +22,17 @@ const LONGEST_REQUEST: Duration = Duration::from_secs(600);
 
 pub struct Cloud {
     objects: Arc<dyn ObjectStore>,
-    lists_in_order: bool,
     /// Requests run here whoever makes them, since they share one pool of connections.
     runtime: Handle,
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    #[error("give the store as s3://bucket/prefix or as a directory, not as {0}")]
-    Scheme(String),
-    #[error("cannot make the store's directory: {0}")]
-    Directory(#[from] std::io::Error),
-    #[error("cannot open the store: {0}")]
-    Store(#[from] object_store::Error),
-}
-
 impl Cloud {
-    /// Opens `s3://bucket/prefix`, with settings from the `AWS_` variables, or a directory.
-    pub fn open(location: &str) -> Result<Self, OpenError> {
-        match location.split_once("://") {
-            Some(("s3", path)) => Self::s3(AmazonS3Builder::from_env(), path),
-            Some(("file", path)) => Self::directory(path),
-            None => Self::directory(location),
-            Some(_) => Err(OpenError::Scheme(location.to_owned())),
-        }
-    }
-
     pub fn in_memory() -> Self {
-        Self::new(InMemory::new(), true)
+        Self::new(InMemory::new())
     }
 
-    fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<Self, OpenError> {
+    /// Opens `path`, which is `bucket` or `bucket/prefix`. `builder` has the endpoint and credentials.
+    pub fn s3(mut builder: AmazonS3Builder, path: &str) -> object_store::Result<Self> {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
             // This guards an upload as well as signing it would, at a tenth of the cost.
@@ -69,16 +48,11 @@ impl Cloud {
             .with_retry(once)
             .with_config(client(ClientConfigKey::AllowHttp), "true")
             .with_config(client(ClientConfigKey::Timeout), longest);
-        Ok(Self::new(PrefixStore::new(builder.build()?, prefix), true))
+        Ok(Self::new(PrefixStore::new(builder.build()?, prefix)))
     }
 
-    fn directory(path: &str) -> Result<Self, OpenError> {
-        std::fs::create_dir_all(path)?;
-        Ok(Self::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true), false))
-    }
-
-    fn new(objects: impl ObjectStore, lists_in_order: bool) -> Self {
-        Self { objects: Arc::new(objects), lists_in_order, runtime: Handle::current() }
+    fn new(objects: impl ObjectStore) -> Self {
+        Self { objects: Arc::new(objects), runtime: Handle::current() }
     }
 
     async fn run<T: Send + 'static>(
@@ -138,10 +112,10 @@ impl Store for Cloud {
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
         let found = self.objects.list_with_offset(Some(&folder.into()), &keys.start.into());
-        let (end, in_order) = (keys.end.to_owned(), self.lists_in_order);
+        let end = keys.end.to_owned();
         let found = found
             .map_ok(|object| Listed { key: object.location.into(), bytes: object.size })
-            .try_take_while(move |listed| future::ok(!in_order || listed.key < end));
+            .try_take_while(move |listed| future::ok(listed.key < end));
         let mut found: Vec<_> = self.run(found.try_collect()).await?;
         found.retain(|listed| keys.start < listed.key.as_str() && listed.key.as_str() < keys.end);
         found.sort();

@@ -6,6 +6,7 @@ pub mod checkpoint;
 mod cloud;
 pub mod collect;
 mod compression;
+mod directory;
 pub mod frame;
 pub mod identity;
 pub mod keys;
@@ -18,6 +19,7 @@ pub mod verify;
 pub mod wal;
 
 pub use bucket::{Bucket, Priority, ReadError};
-pub use cloud::{Cloud, OpenError};
+pub use cloud::Cloud;
+pub use directory::Directory;
 pub use mint::{Lease, Mint};
-pub use store::{Listed, Put, Store, StoreError};
+pub use store::{Listed, Put, Space, Store, StoreError};

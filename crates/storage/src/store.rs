@@ -18,6 +18,19 @@ pub trait Store: Send + Sync + 'static {
 
     /// Keys that are absent are no error.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+
+    /// As last measured: it makes no request.
+    fn space(&self) -> Space {
+        Space { free_bytes: u64::MAX, is_low: false }
+    }
+}
+
+/// The room that is left in a store. Only a directory's has a limit.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    pub free_bytes: u64,
+    /// What is left must be kept for deleting and recovering, so appends are refused.
+    pub is_low: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -127,4 +127,6 @@ pub enum Refusal {
     ForkTooDeep,
     #[error("delete a fork, or fork one: a stream has at most {} forks", Fork::MAX_PER_SOURCE)]
     TooManyForks,
+    #[error("the disk is nearly full; delete or trim streams, or free some space")]
+    StoreFull,
 }

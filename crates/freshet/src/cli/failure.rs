@@ -95,6 +95,7 @@ impl From<Refusal> for Failure {
             Refusal::Overloaded | Refusal::Unavailable => Code::Unavailable.because(
                 "the stream is not available just now; see `freshet cluster status`, and try again",
             ),
+            Refusal::StoreFull => Code::Unavailable.because(refusal.to_string()),
             Refusal::Unknown => Code::Unknown.because(
                 "the cluster stopped answering, and the change may have been stored; \
                  look with `freshet info` before repeating it",

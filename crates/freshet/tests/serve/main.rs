@@ -2,6 +2,8 @@
 
 mod appends;
 mod bad_input;
+mod credentials;
+mod disk;
 #[path = "../expect/mod.rs"]
 mod expect;
 mod extensions;

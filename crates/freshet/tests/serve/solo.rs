@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::stream::{Stream, Version};
 
 /// Ends a wait that is hopeless. It measures nothing.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Solo {
     child: Child,
@@ -33,16 +33,34 @@ impl Solo {
     }
 
     pub fn spawn(flags: &[&str]) -> Self {
+        Self::spawn_with(flags, &[])
+    }
+
+    pub fn spawn_with(flags: &[&str], env: &[(&str, &str)]) -> Self {
         let host = rand::random_range(0x7f01_0000..0x7fff_0000u32).into();
         let dir = TempDir::new().unwrap();
-        Self { child: launch(&dir, host, flags), dir, host }
+        Self { child: launch(&dir, host, flags, env), dir, host }
     }
 
     /// kill -9, and a new process in the same directory and on the same ports.
     pub async fn crash_and_restart(&mut self) {
+        self.crash().await;
+        self.restart().await;
+    }
+
+    pub async fn crash(&mut self) {
         self.child.kill().await.unwrap();
-        self.child = launch(&self.dir, self.host, &[]);
+    }
+
+    pub async fn restart(&mut self) {
+        self.child = launch(&self.dir, self.host, &[], &[]);
         self.wait_for("/ready").await;
+    }
+
+    /// Runs another command in the same directory, to its end.
+    pub async fn run(&mut self, flags: &[&str]) -> ExitStatus {
+        self.child = launch(&self.dir, self.host, flags, &[]);
+        self.exit().await
     }
 
     pub async fn terminate(&mut self) -> ExitStatus {
@@ -78,10 +96,11 @@ impl Solo {
     }
 }
 
-fn launch(dir: &TempDir, host: Ipv4Addr, flags: &[&str]) -> Child {
+fn launch(dir: &TempDir, host: Ipv4Addr, flags: &[&str], env: &[(&str, &str)]) -> Child {
     Command::new(env!("CARGO_BIN_EXE_freshet"))
         .args(flags)
         .env_clear()
+        .envs(env.iter().copied())
         .env("FRESHET_LISTEN", format!("{host}:4437"))
         .env("FRESHET_ADMIN_LISTEN", format!("{host}:4438"))
         .env("FRESHET_PEER_LISTEN", format!("{host}:4439"))

@@ -203,6 +203,9 @@ impl Owner {
             Errand::Unfollow => unreachable!("it needs no decision"),
         };
         match decision {
+            Decision::Log(_, Change::Write(_), _) if self.base.bucket.space().is_low => {
+                reply.send(Err(Refusal::StoreFull));
+            }
             Decision::Log(id, change, answer) => {
                 self.log_change(stream, hash, &mut batch, id, change);
                 batch.hold(reply, Ok(answer));

@@ -21,6 +21,8 @@ use super::Owner;
 use super::holdings::Holding;
 use crate::quarantine::Attempt;
 
+/// How soon deleted records are dropped while the store is too full to take appends.
+const RECLAIM_WHEN_FULL: Duration = Duration::from_secs(3);
 const PARALLEL_MERGES: usize = 6;
 /// Those whose size follows the shard's, and not the load. Each holds up to a table in memory.
 const PARALLEL_LARGE_MERGES: usize = 2;
@@ -46,12 +48,17 @@ impl Claim {
 
 impl Owner {
     pub(super) async fn keep_merging(self: Arc<Self>) {
-        let (host, tiers) = (&self.base.host, self.base.config.tiers());
+        let host = &self.base.host;
         let mut changes = self.holdings.subscribe();
         let mut running = FuturesUnordered::new();
         let (mut claims, mut damaged) = (Vec::<Claim>::new(), Vec::<(Instant, Claim)>::new());
         loop {
             let holdings = changes.borrow_and_update().clone();
+            let mut tiers = self.base.config.tiers();
+            let space = self.base.bucket.space();
+            if space.is_low {
+                tiers.reclaim_within = tiers.reclaim_within.min(RECLAIM_WHEN_FULL);
+            }
             damaged.retain(|(until, _)| host.now() < *until);
             let map = self.base.map();
             let due = |holding: &Holding| {
@@ -66,7 +73,9 @@ impl Owner {
                     .max();
                 let first_idle =
                     holding.manifest.runs.partition_point(|run| Some(run.rank()) <= busy);
-                tiers.due(&holding.manifest, first_idle, host.wall())
+                let mut due = tiers.due(&holding.manifest, first_idle, host.wall());
+                due.retain(|due| due.fits_in(&holding.manifest, space.free_bytes));
+                due
             };
             let open = holdings.shards.iter().filter(|holding| holding.open);
             let mut due: Vec<_> = open.map(|holding| (holding, due(holding))).collect();

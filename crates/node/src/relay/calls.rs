@@ -243,10 +243,12 @@ impl Relay {
     }
 
     pub(super) fn complete(&self, pending: Pending, outcome: Outcome) {
-        use Refusal::{Damaged, Overloaded, StaleProducer, Unavailable, Unknown};
+        use Refusal::{Damaged, Overloaded, StaleProducer, StoreFull, Unavailable, Unknown};
         // These refusals, unlike the others, do not show that no earlier sending took effect.
-        let inconclusive =
-            matches!(outcome, Err(Overloaded | Unavailable | Damaged(_) | StaleProducer { .. }));
+        let inconclusive = matches!(
+            outcome,
+            Err(Overloaded | Unavailable | StoreFull | Damaged(_) | StaleProducer { .. })
+        );
         let outcome =
             if inconclusive && pending.may_have_applied() { Err(Unknown) } else { outcome };
         if outcome == Err(Unknown) {

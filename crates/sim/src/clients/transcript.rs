@@ -197,7 +197,9 @@ impl Transcript {
             ) => Reply::Conflict(nothing),
             &Err(Refusal::ProducerGap { expected, .. }) => Reply::ProducerGap { expected },
             Err(Refusal::EpochStartsLate) => Reply::Rejected,
-            Err(Refusal::Overloaded | Refusal::Unavailable) => Reply::Unavailable,
+            Err(Refusal::Overloaded | Refusal::Unavailable | Refusal::StoreFull) => {
+                Reply::Unavailable
+            }
             Err(Refusal::Damaged(what)) => {
                 self.damage.get_or_insert_with(|| what.clone());
                 Reply::Unavailable

@@ -18,7 +18,7 @@ pub use self::priority::Priority;
 pub(crate) use self::read::READS_BEFORE_DAMAGE;
 pub use self::read::ReadError;
 use self::throttle::Throttle;
-use crate::{Store, StoreError};
+use crate::{Space, Store, StoreError};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -65,6 +65,10 @@ impl Bucket {
     /// For the few requests that all others must make way for.
     pub(crate) fn unthrottled(&self) -> Self {
         Self { throttle: None, ..self.clone() }
+    }
+
+    pub fn space(&self) -> Space {
+        self.store.space()
     }
 
     pub fn host(&self) -> &Host {

@@ -25,6 +25,19 @@ pub struct Due {
     pub can_wait: bool,
 }
 
+impl Due {
+    /// Whether to start the merge with so much free space. Its output is written before its inputs
+    /// are deleted, and one that runs out of room keeps it from the log too. So it may take only a
+    /// part, unless it drops deleted records, which is how room is made.
+    pub fn fits_in(&self, manifest: &Manifest, free_bytes: u64) -> bool {
+        let inputs = &manifest.runs[self.runs.clone()];
+        let mut tables = inputs.iter().flat_map(Run::tables);
+        let makes_room = self.runs.start == 0 && tables.any(|table| table.obsoletes.is_some());
+        let bytes: u64 = inputs.iter().map(|run| run.bytes_in(manifest.range)).sum();
+        makes_room || bytes <= free_bytes / 4
+    }
+}
+
 impl Tiers {
     /// What is due, given that the runs before `first_idle` are not to be touched. Start the first
     /// that there is room for: a shard that waits to be rewritten must still keep its runs few.

@@ -171,6 +171,7 @@ fn error(refusal: &Refusal) -> Value {
         Refusal::BeyondTail { next } => json!({"code": "beyond_tail", "next": next}),
         Refusal::Overloaded => json!({"code": "overloaded"}),
         Refusal::Unavailable => json!({"code": "unavailable"}),
+        Refusal::StoreFull => json!({"code": "store_full"}),
         Refusal::Unknown => json!({"code": "unknown"}),
         Refusal::Damaged(_) => json!({"code": "damaged"}),
     };

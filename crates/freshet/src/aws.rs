@@ -1,0 +1,122 @@
+//! The region, endpoint and credentials for S3, found where the AWS SDKs look for them.
+//!
+//! Credentials are refreshed in the background. A request to the store only reads the latest ones,
+//! so a provider that is slow or down costs nothing until they expire.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use async_trait::async_trait;
+use aws_config::environment::EnvironmentVariableRegionProvider;
+use aws_config::meta::region::RegionProviderChain;
+use aws_config::profile::ProfileFileRegionProvider;
+use aws_config::{BehaviorVersion, SdkConfig};
+use aws_credential_types::Credentials;
+use aws_credential_types::provider::ProvideCredentials;
+use object_store::CredentialProvider;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+
+/// Between two refreshes, whether or not the first succeeded.
+const SHORTEST_WAIT: Duration = Duration::from_secs(1);
+/// The same. Keys that never expire are read again this often, in case their file has changed.
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
+/// After a failure.
+const LONGEST_RETRY_WAIT: Duration = Duration::from_secs(10);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The settings of the S3 client. Starts the task that refreshes its credentials.
+pub async fn client_settings() -> AmazonS3Builder {
+    let config = load_config().await;
+    let mut settings = AmazonS3Builder::from_env();
+    let from_profile = [
+        (AmazonS3ConfigKey::Region, config.region().map(AsRef::as_ref)),
+        (AmazonS3ConfigKey::Endpoint, config.endpoint_url()),
+    ];
+    for (key, value) in from_profile {
+        if let (None, Some(value)) = (settings.get_config_value(&key), value) {
+            settings = settings.with_config(key, value);
+        }
+    }
+    if settings.get_config_value(&AmazonS3ConfigKey::SkipSignature).as_deref() == Some("true") {
+        return settings;
+    }
+    let (sender, latest) = watch::channel(None);
+    tokio::spawn(keep_refreshing(sender));
+    settings.with_credentials(Arc::new(LatestCredentials(latest)))
+}
+
+/// Reads the variables and `~/.aws` afresh. The region is not asked of the instance metadata
+/// service, which off EC2 would hold up every start.
+async fn load_config() -> SdkConfig {
+    let region = RegionProviderChain::first_try(EnvironmentVariableRegionProvider::new())
+        .or_else(ProfileFileRegionProvider::new())
+        .or_else("us-east-1");
+    aws_config::defaults(BehaviorVersion::latest()).region(region).load().await
+}
+
+/// `None` until the first attempt is over, and an error until one has succeeded.
+type Latest = Option<Result<Arc<AwsCredential>, String>>;
+
+async fn keep_refreshing(latest: watch::Sender<Latest>) {
+    let mut expiry = None;
+    let mut retry_wait = SHORTEST_WAIT;
+    loop {
+        let wait = match fetch().await {
+            Ok(fresh) => {
+                expiry = fresh.expiry();
+                retry_wait = SHORTEST_WAIT;
+                latest.send_replace(Some(Ok(Arc::new(AwsCredential {
+                    key_id: fresh.access_key_id().to_owned(),
+                    secret_key: fresh.secret_access_key().to_owned(),
+                    token: fresh.session_token().map(str::to_owned),
+                }))));
+                LONGEST_WAIT
+            }
+            Err(error) => {
+                let error = format!("{error:#}");
+                let valid_for_s = expiry.map(|expiry| time_left(expiry).as_secs());
+                warn!(error, valid_for_s, "cannot get credentials for the store");
+                // Old ones are kept even past their expiry: the store is the judge of that.
+                if !matches!(*latest.borrow(), Some(Ok(_))) {
+                    latest.send_replace(Some(Err(error)));
+                }
+                retry_wait = LONGEST_RETRY_WAIT.min(retry_wait * 2);
+                retry_wait
+            }
+        };
+        // A provider may return the same credentials until shortly before they expire, so the
+        // attempts come closer together as that time nears.
+        let wait = expiry.map_or(wait, |expiry| wait.min(time_left(expiry) / 3));
+        sleep(wait.max(SHORTEST_WAIT)).await;
+    }
+}
+
+async fn fetch() -> anyhow::Result<Credentials> {
+    let chain = load_config().await.credentials_provider().context("there is no provider")?;
+    Ok(timeout(REFRESH_TIMEOUT, chain.provide_credentials()).await??)
+}
+
+fn time_left(expiry: SystemTime) -> Duration {
+    expiry.duration_since(SystemTime::now()).unwrap_or_default()
+}
+
+#[derive(Debug)]
+struct LatestCredentials(watch::Receiver<Latest>);
+
+#[async_trait]
+impl CredentialProvider for LatestCredentials {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let mut latest = self.0.clone();
+        let found = latest.wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
+        found.unwrap_or_else(|| Err("the process is ending".to_owned())).map_err(|error| {
+            let source = format!("there are no credentials: {error}").into();
+            object_store::Error::Generic { store: "S3", source }
+        })
+    }
+}

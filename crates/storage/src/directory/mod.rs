@@ -1,0 +1,166 @@
+//! A store in a local directory, for a cluster on one machine. Each object is a file.
+//!
+//! What is not an object lives in `.freshet/`: uploads in progress ([`staging`]) and the ballast
+//! for a full disk ([`space`]). Nothing is created before the first PUT, so a directory that turns
+//! out to be the wrong one, or an empty mount point, is left as it was.
+
+mod space;
+mod staging;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tokio::runtime::Handle;
+
+use self::space::DiskSpace;
+use self::staging::Staging;
+use crate::{Listed, Put, Space, Store, StoreError, keys};
+
+/// Cheap to clone. Several processes may share one directory.
+#[derive(Clone)]
+pub struct Directory {
+    files: Arc<Files>,
+    /// Its blocking threads do the I/O, whoever makes the request.
+    runtime: Handle,
+}
+
+struct Files {
+    root: PathBuf,
+    staging: Staging,
+    space: DiskSpace,
+}
+
+impl Directory {
+    /// Needs a tokio runtime.
+    pub fn new(root: impl AsRef<Path>) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        let private = root.join(".freshet");
+        let staging = Staging::new(private.join("staging"));
+        let space = DiskSpace::new(private);
+        Ok(Self { files: Arc::new(Files { root, staging, space }), runtime: Handle::current() })
+    }
+
+    /// Deletes the uploads of processes that have died, and looks at the free space. A node does
+    /// this before it opens its database, and then several times a second.
+    pub async fn maintain(&self) -> Result<(), StoreError> {
+        self.run(|files| {
+            files.staging.delete_abandoned()?;
+            let run_bytes = || Ok(files.list(keys::RUNS)?.iter().map(|run| run.bytes).sum());
+            files.space.update(run_bytes)
+        })
+        .await
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Files) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let files = self.files.clone();
+        let done = self.runtime.spawn_blocking(move || work(&files)).await;
+        done.map_err(io::Error::other)
+            .flatten()
+            .map_err(|error| StoreError::Failed(format!("{}: {error}", self.files.root.display())))
+    }
+}
+
+impl Files {
+    fn get(&self, key: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let Some(file) = unless_missing(File::open(self.root.join(key)))? else { return Ok(None) };
+        let end = range.end.min(file.metadata()?.len());
+        let mut bytes = vec![0; end.saturating_sub(range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start)?;
+        Ok(Some(bytes.into()))
+    }
+
+    /// Every object below `folder`, which ends in a slash, in no order.
+    fn list(&self, folder: &str) -> io::Result<Vec<Listed>> {
+        let mut found = Vec::new();
+        for entry in unless_missing(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
+            let entry = entry?;
+            let key = format!("{folder}{}", entry.file_name().display());
+            match unless_missing(entry.metadata())? {
+                Some(file) if file.is_dir() => found.extend(self.list(&format!("{key}/"))?),
+                Some(file) => found.push(Listed { key, bytes: file.len() }),
+                None => {}
+            }
+        }
+        Ok(found)
+    }
+
+    fn delete(&self, key: &str) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.root.join(key))).map(drop)
+    }
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+#[async_trait]
+impl Store for Directory {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        let path = self.files.root.join(key);
+        let stored = self.run(move |files| files.staging.store(&path, &body, mode)).await?;
+        stored.then_some(()).ok_or(StoreError::Exists)
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        let (key, range) = (key.to_owned(), range.unwrap_or(0..u64::MAX));
+        self.run(move |files| files.get(&key, range)).await?.ok_or(StoreError::NotFound)
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        let folder = folder.to_owned();
+        let mut found = self.run(move |files| files.list(&folder)).await?;
+        found.retain(|listed| keys.start < listed.key.as_str() && listed.key.as_str() < keys.end);
+        found.sort();
+        Ok(found)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let keys = keys.to_vec();
+        self.run(move |files| keys.iter().try_for_each(|key| files.delete(key))).await
+    }
+
+    fn space(&self) -> Space {
+        self.files.space.latest()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_directory_keeps_the_contract_of_a_store_and_is_made_only_by_a_put() {
+        let parent = tempfile::tempdir().unwrap();
+        let store = Directory::new(parent.path().join("bucket")).unwrap();
+        store.maintain().await.unwrap();
+        assert_eq!(store.get("log/1/a", None).await, Err(StoreError::NotFound));
+        assert_eq!(store.list("log/", "".."~").await, Ok(Vec::new()));
+        assert_eq!(fs::read_dir(&parent).unwrap().count(), 0);
+
+        let put = |key, body: &'static str, mode| store.put(key, vec![body.into(); 2], mode);
+        put("log/1/a", "one", Put::IfAbsent).await.unwrap();
+        assert_eq!(put("log/1/a", "two", Put::IfAbsent).await, Err(StoreError::Exists));
+        assert_eq!(store.get("log/1/a", Some(2..99)).await.unwrap(), "eone");
+        assert_eq!(store.get("log/1/a", Some(50..99)).await.unwrap(), "");
+        put("log/1/a", "2", Put::Overwrite).await.unwrap();
+        assert_eq!(store.get("log/1/a", None).await.unwrap(), "22");
+
+        put("log/2/a", "", Put::IfAbsent).await.unwrap();
+        put("log/2/b", "", Put::IfAbsent).await.unwrap();
+        store.delete(&["log/2/a".into(), "log/3/a".into()]).await.unwrap();
+        let listed = store.list("log/", "log/1/a".."~").await.unwrap();
+        assert_eq!(listed, [Listed { key: "log/2/b".into(), bytes: 0 }]);
+    }
+}
