@@ -30,6 +30,14 @@ empty is always checked again, at the price of that round trip. Checkpoints are 
 Appends cannot wait for a GET. A node that is writing its log checks once a second, which at list prices
 is $1 a month. What is acknowledged in that second is in the wrong bucket.
 
+## What is left
+
+An old copy of the bucket passes the check. A recovery there notices a log that ends before its writer's last
+heartbeat, but nothing keeps the node from joining. An object that each epoch writes when it joins would catch
+only copies older than the last restart, and a missing run cannot be told from a lost one, which must not keep
+a cluster from starting. Heartbeats could state each node's latest mark, for a starting node to demand. That is
+not built. Nor does the simulation swap buckets: `crates/node/tests/cluster/pairing.rs` does.
+
 ## What it turned up
 
 The extra requests sent the simulation's seeds other ways, and two of the 400 in
