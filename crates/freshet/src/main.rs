@@ -6,7 +6,6 @@ mod cli;
 mod flags;
 mod listen;
 mod logging;
-mod memory;
 mod security;
 mod serve;
 mod store;

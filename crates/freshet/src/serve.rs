@@ -13,7 +13,6 @@ use tracing::info;
 use crate::allocator::govern_pages;
 use crate::flags::Serve;
 use crate::listen::{listen, use_all_allowed_files};
-use crate::memory::{Allotment, allot};
 use crate::security::Side;
 use crate::store::{self, Access};
 
@@ -41,8 +40,8 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
     let peers = listen(flags.peer_listen, "--peer-listen")?;
     let mut config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
     tokio::spawn(govern_pages(config.memory_bytes));
-    let Allotment { node_bytes, body_bytes, seats } = allot(config.memory_bytes);
-    config.memory_bytes = node_bytes;
+    config.set_process_memory(config.memory_bytes);
+    let client_memory = config.client_memory();
     let url = config.url.clone();
     let admin_url = format!("{}://{}", flags.security.scheme(Side::Admin), operators.local_addr()?);
     let clients = locks.port(Side::Clients, clients, &config);
@@ -57,13 +56,8 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
         () = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
-    let door = tokio::spawn(freshet_http::serve(
-        clients,
-        node.clone(),
-        body_bytes,
-        seats,
-        closing.clone(),
-    ));
+    let door =
+        tokio::spawn(freshet_http::serve(clients, node.clone(), client_memory, closing.clone()));
     admin.joined(node.clone());
     info!("serving streams at {url}/v1/stream/{{name}}, and the console at {admin_url}");
     tokio::select! {

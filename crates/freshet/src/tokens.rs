@@ -62,6 +62,9 @@ pub struct Token {
     /// May fetch /metrics from the admin port, as Prometheus does
     #[arg(long, group = "grant")]
     metrics: bool,
+    /// The tenant. A busy node is shared fairly between subjects; tokens without one are one tenant
+    #[arg(long, value_name = "NAME")]
+    subject: Option<String>,
     /// How long the token lasts
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
     expires_in: Duration,
@@ -97,12 +100,13 @@ impl Key {
 
 impl Token {
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { read, write, admin, metrics, expires_in, signing } = self;
+        let Self { read, write, admin, metrics, subject, expires_in, signing } = self;
         let key = signing.read()?;
         let kid = public_half(&key)?.common.key_id;
         let claims = Claims {
             expires_unix_s: jsonwebtoken::get_current_timestamp()
                 .saturating_add(expires_in.as_secs()),
+            subject,
             grant: Grant { read, write, admin, metrics },
         };
         let header = Header { kid, ..Header::new(Algorithm::EdDSA) };

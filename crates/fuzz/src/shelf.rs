@@ -74,7 +74,16 @@ impl Shelf {
         let hash = SEED.hash(name);
         let head = self.archive.head(manifest, name, hash).await.ok()?;
         let (stream, records, since) = (head.id, head.first..head.next, Timestamp(0));
-        let replay = Replay { manifest, name, hash, stream, records, since, bytes: 64 };
+        let replay = Replay {
+            tenant: Default::default(),
+            manifest,
+            name,
+            hash,
+            stream,
+            records,
+            since,
+            bytes: 64,
+        };
         let mut next = head.first;
         for span in replay.read(&self.archive).await.ok()? {
             assert_eq!(span.first, next, "a read skips or repeats no record");

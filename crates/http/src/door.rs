@@ -2,44 +2,31 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::Refusal;
+use freshet_admission::Tenant;
 use freshet_host::{Duplex, Event};
 use freshet_metrics::{Call, Stopwatch};
-use freshet_node::Node;
-use futures::FutureExt;
+use freshet_node::{ClientMemory, Node};
 use http::request::Parts;
-use http::{Method, Request};
-use hyper::body::Incoming;
+use http::{Method, Response, StatusCode};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
 
-use crate::auth::{Access, Wicket};
+use crate::auth::{Access, Identity, Wicket};
 use crate::origins::preflight;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::{self, Budgets, Content, Handler, Line, Session, Upload};
+use crate::transport::{self, Content, Exchange, Handler, Resources, Session, Upload};
 use crate::{Hosts, Origins, Port, batch, listing, openapi, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
-///
-/// Request bodies on their way in may take `body_bytes` of memory. So may responses, and so may
-/// what is read ahead for batch calls. There are `seats` for connections, of which one with
-/// many open requests takes several.
-pub async fn serve(
-    port: Port,
-    node: Node,
-    body_bytes: usize,
-    seats: usize,
-    closing: CancellationToken,
-) {
+pub async fn serve(port: Port, node: Node, memory: ClientMemory, closing: CancellationToken) {
     let Port { listener, tls, gate, origins, hosts } = port;
     let door =
         Door { node, wicket: Wicket::new(gate), origins, hosts, is_encrypted: tls.is_some() };
-    transport::serve(listener, tls, door, Budgets::with_seats(body_bytes, seats), closing).await;
+    transport::serve(listener, tls, door, Resources::new(memory), closing).await;
 }
 
 /// Serves one connection that has been made in some other way, until it ends.
-pub async fn serve_one(connection: impl Duplex + 'static, node: Node, body_bytes: usize) {
+pub async fn serve_one(connection: impl Duplex + 'static, node: Node, memory: ClientMemory) {
     let door = Door {
         node,
         wicket: Wicket::new(None),
@@ -47,7 +34,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node, body_bytes
         hosts: Hosts::Any,
         is_encrypted: false,
     };
-    transport::serve_one(connection, door, Budgets::new(body_bytes)).await;
+    transport::serve_one(connection, door, Resources::new(memory)).await;
 }
 
 #[derive(Clone)]
@@ -69,11 +56,7 @@ enum Route {
 }
 
 impl Door {
-    fn admit(&self, head: &Parts, line: &Line) -> Result<(Route, Access), Problem> {
-        if line.is_swamped() {
-            self.node.host().note(Event::Overloaded);
-            return Err(Refusal::Overloaded.into());
-        }
+    fn admit(&self, head: &Parts, access: Identity) -> Result<(Route, Access), Problem> {
         self.hosts.admit(head)?;
         self.origins.admit(head)?;
         // Browsers send no token with a preflight, whose answer is the same for every path.
@@ -84,7 +67,7 @@ impl Door {
         if head.method == Method::GET && head.uri.path() == openapi::PATH {
             return Ok((Route::OpenApi, Access::EVERYTHING));
         }
-        let access = self.wicket.admit(head)?;
+        let access = access?;
         Ok((route(head, &access, self.is_encrypted)?, access))
     }
 }
@@ -123,28 +106,53 @@ fn call(head: &Parts) -> Call {
 }
 
 impl Handler for Door {
+    type Identity = Identity;
+
+    fn first_tenant(&self) -> Tenant {
+        self.wicket.first_tenant()
+    }
+
+    fn identify(&self, head: &Parts) -> (Tenant, Identity) {
+        self.wicket.identify(head)
+    }
+
+    fn refuse(&self, identity: Identity, head: &Parts) -> Response<()> {
+        let mut response = if head.method == Method::OPTIONS && self.origins.admit(head).is_ok() {
+            Response::<Content>::from(preflight()).map(drop)
+        } else {
+            Problem::not_admitted(identity.is_ok())
+        };
+        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            self.node.host().note(Event::Overloaded);
+        }
+        freshet_metrics::count_response(call(head), response.status().as_u16());
+        self.origins.audience(head).tell(response.headers_mut());
+        response
+    }
+
     /// The head is parsed and dropped before the future is made, so a reader waits without it.
     fn handle(
         session: Arc<Session<Self>>,
-        request: Request<Incoming>,
-    ) -> impl Future<Output = http::Response<Content>> + Send + 'static {
-        let (head, body) = request.into_parts();
+        exchange: Arc<Exchange>,
+        identity: Identity,
+        head: Parts,
+        upload: Upload,
+    ) -> impl Future<Output = Response<Content>> + Send + 'static {
         let stopwatch = Stopwatch::start(call(&head));
-        let (route, access) = match session.handler().admit(&head, session.line()) {
+        let (route, access) = match session.handler().admit(&head, identity) {
             Ok((route, access)) => (Ok(route), access),
             Err(problem) => (Err(problem), Access::EVERYTHING),
         };
-        let upload = Upload::new(&head, body);
         let audience = session.handler().origins.audience(&head);
         let (is_read, is_head) = (head.method.is_safe(), head.method == Method::HEAD);
         async move {
             let node = &session.handler().node;
             let reply = match route {
-                Ok(Route::Stream(ask)) => ask.answer(upload, &access, node, session.line()).await,
+                Ok(Route::Stream(ask)) => ask.answer(upload, &access, node, &exchange).await,
                 Ok(Route::Batch(ask)) => {
-                    answer_apart(ask, upload, access.clone(), session.clone()).await
+                    Box::pin(ask.answer(upload, &access, node, &exchange)).await
                 }
-                Ok(Route::List(ask)) => Box::pin(ask.answer(node, session.line())).await,
+                Ok(Route::List(ask)) => Box::pin(ask.answer(upload, node, &exchange)).await,
                 Ok(Route::OpenApi) => Ok(openapi::answer()),
                 Ok(Route::Preflight) => Ok(preflight()),
                 Err(problem) => Err(upload.refuse(problem).await),
@@ -158,17 +166,4 @@ impl Handler for Door {
             response
         }
     }
-}
-
-/// A batch is enough work for a task of its own, so that one connection can use many cores.
-fn answer_apart(
-    ask: batch::Ask,
-    upload: Upload,
-    access: Access,
-    session: Arc<Session<Door>>,
-) -> impl Future<Output = Result<Reply, Problem>> {
-    let answer =
-        async move { ask.answer(upload, &access, &session.handler().node, session.line()).await };
-    AbortOnDropHandle::new(tokio::spawn(answer))
-        .map(|answered| answered.unwrap_or(Err(Refusal::Unknown.into())))
 }

@@ -12,7 +12,8 @@ use crate::compression::Coding;
 use crate::notation;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::Line;
+use crate::transport::scheduler::cost;
+use crate::transport::{Exchange, Upload};
 
 pub struct Ask {
     prefix: String,
@@ -47,10 +48,17 @@ impl Ask {
         Ok(ask)
     }
 
-    pub async fn answer(self, node: &Node, line: &Line) -> Result<Reply, Problem> {
-        let page = node.list(&self.prefix, self.after, self.limit).await?;
+    pub async fn answer(
+        self,
+        upload: Upload,
+        node: &Node,
+        exchange: &Exchange,
+    ) -> Result<Reply, Problem> {
+        upload.ignore(cost::LISTING, exchange).await;
+        let page =
+            node.streams(exchange.tenant()).list(&self.prefix, self.after, self.limit).await?;
         let body = serde_json::to_vec(&page).expect("a page is plain data");
-        line.room_for(body.len())?;
+        exchange.room_for(body.len())?;
         let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-store");
         let reply = reply.fixed(CONTENT_TYPE, "application/json");
         Ok(self.coding.fill(reply, body.into(), node.host()).await)

@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use freshet_core::stream::Refusal;
-use http::StatusCode;
 use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, Response, StatusCode};
 
 use crate::header::*;
 use crate::reply::Reply;
@@ -48,6 +48,24 @@ impl Problem {
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal)
+    }
+}
+
+impl Problem {
+    /// The answer to a request that is not admitted: a 401 if it has no valid token, or else a 429.
+    /// It is only headers, and few of those, since an overloaded node sends very many.
+    pub fn not_admitted(is_authenticated: bool) -> Response<()> {
+        let mut response = Response::new(());
+        if is_authenticated {
+            freshet_metrics::count_refusal(&Refusal::Overloaded);
+            *response.status_mut() = StatusCode::TOO_MANY_REQUESTS;
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+            response.headers_mut().insert(FRESHET_OUTCOME, HeaderValue::from_static("refused"));
+        } else {
+            *response.status_mut() = StatusCode::UNAUTHORIZED;
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
     }
 }
 

@@ -11,7 +11,7 @@ use freshet_node::Node;
 use prometheus::TextEncoder;
 
 pub use prometheus::TEXT_FORMAT as MEDIA_TYPE;
-pub use requests::{Call, Stopwatch, count_batch, count_refusal};
+pub use requests::{Call, Stopwatch, count_batch, count_refusal, count_response};
 pub use store::Metered;
 
 /// In seconds. They are closest where a store's answers fall, and end at the promised 2 and 10.

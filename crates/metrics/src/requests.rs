@@ -52,6 +52,11 @@ impl Stopwatch {
     }
 }
 
+/// For a request that was answered without being timed.
+pub fn count_response(call: Call, status: u16) {
+    TOTALS.own_tally().responses(call, status).inc();
+}
+
 /// Only a refusal that is the cluster's doing counts, and not one that answers the question.
 pub fn count_refusal(refusal: &Refusal) {
     let reason = match refusal {

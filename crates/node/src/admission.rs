@@ -1,24 +1,31 @@
-//! Who gets in when there is no room for everybody.
+//! The priority of a call in the pools of memory for calls that wait.
 //!
-//! Room that comes free goes to whoever asks next, which favours those who ask most often, and can
-//! shut a stream out for good. So there is also a reserve, and the longer a stream has been turned
-//! away, the more of that it may use. Its last part is always left for whoever has waited longest.
+//! The pools keep tenants apart. Within one tenant, memory that comes free goes to whoever asks next,
+//! which favours those who ask most often, and could shut a stream out for good. So priorities age:
+//! the longer a stream has been refused, the further it may fill the pool.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::{MemoryPool, Permit, Priority, Tenant};
 use freshet_core::NameHash;
 use freshet_core::stream::Read;
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
-use crate::budget::{Budget, Share};
 use crate::peer::wire::Errand;
 use crate::stripes::Stripes;
 
-/// A wait of this long opens half of the reserve.
+/// For work that nobody waits for, such as expiring streams.
+pub(crate) const BACKGROUND: Priority = Priority::fraction(1, 14);
+/// For a call that may wait long and in vain, and so must leave room for those that will not.
+pub(crate) const SPECULATIVE: Priority = Priority::fraction(2, 7);
+const NORMAL: Priority = Priority::fraction(4, 7);
+/// What the priority of a stream that keeps being refused tends to.
+const STARVED: Priority = Priority::fraction(6, 7);
+
+/// A wait of this long raises a priority half of the way to [`STARVED`].
 const HALF_AFTER: Duration = Duration::from_secs(1);
 /// A tail is owed its records in 2 s, where any other call may take 10.
 const HEAD_START: Duration = Duration::from_secs(8);
@@ -26,37 +33,26 @@ const HEAD_START: Duration = Duration::from_secs(8);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
 const PLACES_PER_STRIPE: usize = 64;
 
-/// The part of a reserve that a call may use, in 256ths. It goes with the call to the owner.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Seniority(u8);
-
-/// The memory for calls that wait.
-pub(crate) struct Room {
-    common: Arc<Budget>,
-    reserve: Arc<Budget>,
+/// Whose a call is, and how far it may fill a pool. It travels with the call to the owner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TrafficClass {
+    pub tenant: Tenant,
+    pub priority: Priority,
 }
 
-impl Room {
-    pub fn new(config: &Config) -> Self {
-        let [common, reserve] = [config.waiting_bytes(), config.reserve_bytes()].map(Budget::new);
-        Self { common, reserve }
+impl TrafficClass {
+    pub(crate) fn normal(tenant: Tenant) -> Self {
+        Self { tenant, priority: NORMAL }
     }
 
-    pub fn take(&self, bytes: usize, seniority: Seniority) -> Option<Share> {
-        self.common.take(bytes).or_else(|| self.reserve.take_within(bytes, seniority.0))
+    pub(crate) fn try_take(self, pool: &Arc<MemoryPool>, bytes: usize) -> Option<Permit> {
+        pool.try_take(self.tenant, bytes, self.priority)
     }
+}
 
-    /// For a call that may wait long and in vain, and so must leave room for those that will not.
-    pub fn take_spare(&self, bytes: usize) -> Option<Share> {
-        self.common.take_within(bytes, 128)
-    }
-
-    pub fn used(&self) -> usize {
-        self.common.used() + self.reserve.used()
-    }
-
-    pub fn is_mostly_free(&self) -> bool {
-        self.common.is_mostly_free()
+impl Default for TrafficClass {
+    fn default() -> Self {
+        Self::normal(Tenant::DEFAULT)
     }
 }
 
@@ -85,9 +81,9 @@ impl Applicant {
         Self { hash, purpose }
     }
 
-    pub fn seniority(self, wait: Duration) -> Seniority {
+    pub fn priority(self, wait: Duration) -> Priority {
         let wait = if self.purpose == Purpose::CatchUp { wait + HEAD_START } else { wait };
-        Seniority((256.0 * wait.div_duration_f32(wait + HALF_AFTER)) as u8)
+        NORMAL.raised_towards(STARVED, wait.div_duration_f32(wait + HALF_AFTER))
     }
 }
 

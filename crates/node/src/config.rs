@@ -1,10 +1,10 @@
-//! What an operator sets, and how the memory budget is divided.
+//! What an operator sets.
 
 use std::time::Duration;
 
 use freshet_core::Bodies;
 use freshet_storage::merge::Tiers;
-use freshet_storage::run::{CacheSizes, Sizes};
+use freshet_storage::run::Sizes;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -13,6 +13,7 @@ pub struct Config {
     /// Where its peers do.
     pub peer_address: String,
     pub weight: u16,
+    /// What the shares in [`crate::memory`] divide: `--memory`, less what the process needs anyway.
     pub memory_bytes: usize,
     /// The largest record that this node accepts from its clients.
     pub max_record_bytes: usize,
@@ -85,68 +86,7 @@ impl Default for Tuning {
     }
 }
 
-/// The shares of the budget, in percent. They come to 74: the rest is for merges, connections and
-/// the allocator.
 impl Config {
-    fn share(&self, percent: usize) -> usize {
-        self.memory_bytes / 100 * percent
-    }
-
-    pub(crate) fn head_bytes(&self) -> usize {
-        self.share(25)
-    }
-
-    /// For entries that are in no checkpoint yet.
-    pub(crate) fn log_bytes(&self) -> usize {
-        self.share(12).min(1 << 30)
-    }
-
-    /// For reading other nodes' logs: all recoveries together, and the relay's looks into finished
-    /// logs. The floor keeps a failover quick on the smallest of budgets.
-    pub(crate) fn recovery_bytes(&self) -> usize {
-        self.share(12).clamp(1 << 20, 1 << 30)
-    }
-
-    /// For requests that wait: in the relay for their answer, and at the owner for their stream.
-    pub(crate) fn waiting_bytes(&self) -> usize {
-        self.share(4)
-    }
-
-    /// On top of that, in both places, for streams that have been turned away.
-    pub(crate) fn reserve_bytes(&self) -> usize {
-        self.share(2)
-    }
-
-    /// For records that wait for slow readers.
-    pub(crate) fn inbox_bytes(&self) -> usize {
-        self.share(2)
-    }
-
-    pub(crate) fn cache_sizes(&self) -> CacheSizes {
-        CacheSizes {
-            index_bytes: self.share(6),
-            block_bytes: self.share(10).min(4 << 30),
-            fresh_bytes: self.share(4).min(1 << 30),
-            reading_bytes: self.share(3).min(1 << 30),
-            window_bytes: (self.sizes().object_bytes / 8).clamp(512, 1 << 20),
-        }
-    }
-
-    /// The most log entries that go into one checkpoint, when a backlog is worked off in parts.
-    pub(crate) fn stretch_bytes(&self) -> usize {
-        4 * self.tuning.checkpoint_bytes
-    }
-
-    /// A chunk is copied several times between the store and its reader.
-    pub(crate) fn chunk_bytes(&self) -> usize {
-        self.tuning.chunk_bytes.min(self.memory_bytes / 256)
-    }
-
-    pub(crate) fn sizes(&self) -> Sizes {
-        let object_bytes = self.tuning.sizes.object_bytes.min(self.memory_bytes / 256);
-        Sizes { object_bytes, ..self.tuning.sizes }
-    }
-
     pub(crate) fn tiers(&self) -> Tiers {
         Tiers {
             fan_in: self.tuning.merge_fan_in,

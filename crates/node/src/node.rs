@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, Command, JobEvent, Survey};
-use freshet_core::listing::{Names, Page};
+use freshet_core::listing::Page;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
@@ -12,13 +13,12 @@ use freshet_host::{Backoff, Host, Lane, Task};
 use freshet_meta::Unavailable;
 use serde::Serialize;
 
-use crate::Config;
 use crate::base::{Base, World, until};
 use crate::brake::Fatal;
 use crate::life::Life;
 use crate::pairing::Pairing;
-use crate::peer::wire::Errand;
 use crate::relay::{Series, Tail};
+use crate::{Config, Streams};
 
 /// Shards that have not left by then are recovered, as if the node had died.
 const DRAIN_LIMIT: Duration = Duration::from_secs(20);
@@ -62,39 +62,38 @@ impl Node {
         Ok(Self { life, _running: Arc::new(running) })
     }
 
-    /// Takes the op to the stream's owner, holding it through a handoff for up to 10 s. It is on
-    /// its way when this returns.
+    pub fn streams(&self, tenant: Tenant) -> Streams<'_> {
+        Streams { relay: &self.life.relay, tenant }
+    }
+
+    /// [`Streams::call`] for the default tenant, as the next four are its other methods.
     pub fn call(
         &self,
         name: StreamName,
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
-        self.life.relay.submit(name, Errand::Do(op))
+        self.streams(Tenant::DEFAULT).call(name, op)
     }
 
-    /// For calls that must keep their order, without each waiting for the last.
     pub fn series(&self) -> Series {
-        Series::new(self.life.relay.clone())
+        self.streams(Tenant::DEFAULT).series()
     }
 
-    /// Creates `name` as a fork, and answers as a create does.
     pub async fn fork(&self, name: StreamName, fork: Fork) -> Outcome {
-        self.life.relay.fork(&name, &fork).await
+        self.streams(Tenant::DEFAULT).fork(name, fork).await
     }
 
     pub fn tail(&self, name: StreamName, from: Start) -> Tail {
-        Tail::new(self.life.relay.clone(), name, from)
+        self.streams(Tenant::DEFAULT).tail(name, from)
     }
 
-    /// A page of the streams whose names begin with `prefix` and sort after `after`. It shows
-    /// every change that was acknowledged before the call, and none that is not durable.
     pub async fn list(
         &self,
         prefix: &str,
         after: Option<StreamName>,
         limit: usize,
     ) -> Result<Page, Refusal> {
-        self.life.relay.list(Names { prefix: prefix.to_owned(), after }, limit).await
+        self.streams(Tenant::DEFAULT).list(prefix, after, limit).await
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -150,7 +149,7 @@ impl Node {
         let Life { base, relay, .. } = &*self.life;
         let mut gauges = Gauges {
             cached_bytes: base.archive.cached_bytes(),
-            waiting_bytes: relay.room.used(),
+            waiting_bytes: relay.memory.used(),
             readers: relay.readers(),
             unchecked_limit_bytes: base.config.log_bytes(),
             waiting_limit_bytes: base.config.waiting_bytes(),

@@ -34,7 +34,7 @@ async fn pace(node: &Node) {
     status_of(node.ask("GET /v1/stream/long")).await;
 }
 
-async fn post(sender: &SendRequest<Bytes>, path: &str, json: Value) -> ResponseFuture {
+pub async fn post(sender: &SendRequest<Bytes>, path: &str, json: Value) -> ResponseFuture {
     let request = http::Request::post(format!("http://localhost{path}"));
     let request = request.header("content-type", "application/json").body(()).unwrap();
     let mut sender = sender.clone().ready().await.unwrap();

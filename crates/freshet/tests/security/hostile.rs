@@ -12,8 +12,8 @@ use crate::expect::Expect;
 use crate::node::{ADMIN, AUTH, CLIENTS, Node, PATIENCE, eventually};
 
 const MEMORY_MIB: usize = 160;
-/// What that memory allows.
-const SEATS: usize = MEMORY_MIB * 4;
+/// More connections than that memory allows.
+const CONNECTIONS: usize = MEMORY_MIB * 4;
 const TAIL: &str = "/v1/stream/s?offset=now&live=sse";
 
 pub async fn small_node() -> Node {
@@ -68,13 +68,13 @@ async fn slow_headers_get_only_so_many_connections_and_keep_neither_operators_no
     let node = small_node().await;
     let unfinished = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(60_000));
     let mut crowd = Vec::new();
-    for _ in 0..4 * SEATS {
+    for _ in 0..4 * CONNECTIONS {
         let mut socket = TcpStream::connect(node.address(CLIENTS)).await.unwrap();
         // Those beyond the bound may have been closed already.
         let _ = socket.write_all(unfinished.as_bytes()).await;
         crowd.push(socket);
     }
-    for refused in &mut crowd[SEATS..] {
+    for refused in &mut crowd[CONNECTIONS..] {
         assert!(timeout(PATIENCE, refused.read_u8()).await.unwrap().is_err());
     }
     node.ask("GET /v1/stream/s").expect(200).await;
@@ -159,14 +159,14 @@ async fn open_far_too_many_tails(stream_window: u32) {
     for sender in senders.iter().cycle().take(100) {
         let ask = async |_| sender.clone().ready().await?.send_request(get(TAIL), true)?.0.await;
         for answer in join_all((0..1000).map(ask)).await {
-            match answer {
-                Ok(tail) => tails.push(tail),
-                Err(error) if error.reason() == Some(Reason::REFUSED_STREAM) => refused += 1,
-                Err(error) => panic!("{error}"),
+            match answer.unwrap() {
+                tail if tail.status() == 200 => tails.push(tail),
+                refusal if refusal.status() == 429 => refused += 1,
+                other => panic!("{other:?}"),
             }
         }
     }
-    assert!(refused > 0 && tails.len() > SEATS, "{refused} refused, {} open", tails.len());
+    assert!(refused > 0 && tails.len() > CONNECTIONS, "{refused} refused, {} open", tails.len());
     println!("{} open", tails.len());
     drop((tails, senders));
     assert_unharmed(&node).await;

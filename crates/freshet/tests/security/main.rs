@@ -7,6 +7,7 @@ mod commands;
 mod expect;
 mod hoarders;
 mod hostile;
+mod memory;
 mod node;
 mod routes;
 mod secrets;

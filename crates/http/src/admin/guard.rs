@@ -5,34 +5,34 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
+use freshet_admission::Tenant;
+use freshet_node::ClientMemory;
 use http::header::{ORIGIN, X_CONTENT_TYPE_OPTIONS};
 use http::request::Parts;
 use http::{HeaderValue, Request, Response, StatusCode};
-use hyper::body::Incoming;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use super::console;
-use crate::auth::{Access, Wicket};
+use crate::auth::{Access, Identity, Wicket};
 use crate::origins::{own_page, unwelcome};
 use crate::problem::Problem;
 use crate::reply::{Reply, sandbox};
-use crate::transport::{self, Budgets, Content, Handler, Line, Session, Upload};
+use crate::transport::{self, Content, Exchange, Handler, Resources, Session, Upload};
 use crate::{Hosts, Origins, Port};
 
 /// Probes cannot carry a token.
 const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// These are apart from the clients', so that a crowd there does not keep the operators out.
-const BODY_BYTES: usize = 8 << 20;
-const SEATS: usize = 512;
+const MEMORY: ClientMemory =
+    ClientMemory { connections: 8 << 20, uploads: 1 << 20, responses: 4 << 20 };
 
 /// Serves `routes` for ever. They find the request's [`Access`] among its extensions.
 pub async fn serve(port: Port, routes: Router) {
     let Port { listener, tls, gate, origins, hosts } = port;
     let guard = Guard { routes, wicket: Wicket::new(gate), origins, hosts };
-    let budgets = Budgets::with_seats(BODY_BYTES, SEATS);
-    transport::serve(listener, tls, guard, budgets, CancellationToken::new()).await;
+    transport::serve(listener, tls, guard, Resources::new(MEMORY), CancellationToken::new()).await;
 }
 
 #[derive(Clone)]
@@ -44,10 +44,28 @@ struct Guard {
 }
 
 impl Handler for Guard {
-    async fn handle(session: Arc<Session<Self>>, request: Request<Incoming>) -> Response<Content> {
-        let (head, body) = request.into_parts();
-        let upload = Upload::new(&head, body);
-        let answer = session.handler().answer(head, upload, session.line()).await;
+    type Identity = Identity;
+
+    fn first_tenant(&self) -> Tenant {
+        self.wicket.first_tenant()
+    }
+
+    fn identify(&self, head: &Parts) -> (Tenant, Identity) {
+        self.wicket.identify(head)
+    }
+
+    fn refuse(&self, identity: Identity, _: &Parts) -> Response<()> {
+        Problem::not_admitted(identity.is_ok())
+    }
+
+    async fn handle(
+        session: Arc<Session<Self>>,
+        exchange: Arc<Exchange>,
+        identity: Identity,
+        head: Parts,
+        upload: Upload,
+    ) -> Response<Content> {
+        let answer = session.handler().answer(identity, head, upload, &exchange).await;
         answer.unwrap_or_else(|problem| Reply::from(problem).into())
     }
 }
@@ -55,15 +73,16 @@ impl Handler for Guard {
 impl Guard {
     async fn answer(
         &self,
+        identity: Identity,
         mut head: Parts,
         upload: Upload,
-        line: &Line,
+        exchange: &Exchange,
     ) -> Result<Response<Content>, Problem> {
-        let access = match self.admit(&head) {
+        let access = match self.admit(&head, identity) {
             Ok(access) => access,
             Err(problem) => return Err(upload.refuse(problem).await),
         };
-        let body = Body::from(upload.read(MAX_REQUEST_BYTES, line).await?);
+        let body = Body::from(upload.read(MAX_REQUEST_BYTES, exchange).await?.bytes);
         access.check_unexpired()?;
         let is_read = head.method.is_safe();
         head.extensions.insert(access.clone());
@@ -82,7 +101,7 @@ impl Guard {
         Ok(access.confine(Response::from_parts(head, Content::Whole(body)), is_read))
     }
 
-    fn admit(&self, head: &Parts) -> Result<Access, Problem> {
+    fn admit(&self, head: &Parts, identity: Identity) -> Result<Access, Problem> {
         let path = head.uri.path();
         if head.method.is_safe() && (OPEN_PATHS.contains(&path) || console::is_file(path)) {
             return Ok(Access::EVERYTHING);
@@ -91,7 +110,7 @@ impl Guard {
         if !head.method.is_safe() && self.is_cross_site(head) {
             return Err(unwelcome());
         }
-        let access = self.wicket.admit(head)?;
+        let access = identity?;
         if path == "/metrics" { access.may_scrape() } else { access.may_administer() }?;
         Ok(access)
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use freshet_admission::Tenant;
 use freshet_core::StreamName;
 use freshet_core::stream::Op;
 use futures::StreamExt;
@@ -23,6 +24,7 @@ const RECHECK_EVERY: Duration = Duration::from_secs(5);
 pub(super) struct Pass {
     pub token: Arc<[u8]>,
     pub claims: Claims,
+    pub tenant: Tenant,
     pub key: Arc<Key>,
 }
 

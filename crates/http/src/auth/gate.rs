@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
+use freshet_admission::Tenant;
 use http::Method;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
@@ -56,11 +57,14 @@ impl Gate {
             return Err(Problem::unauthorized("use a token of at most 4 KiB"));
         }
         let (claims, key) = self.keys.read().verify(token).map_err(Problem::unauthorized)?;
-        let pass = Pass { token: token.into(), claims, key };
+        let pass = Pass { token: token.into(), tenant: claims.tenant(), claims, key };
         self.verified.insert(pass.token.clone(), pass.clone());
         Ok(pass)
     }
 }
+
+/// What a request may do, or why its token is no good.
+pub type Identity = Result<Access, Problem>;
 
 /// One connection's way through the gate, if there is one. It keeps its own copy of the last
 /// pass, so that a run of requests with one token writes to nothing that other cores use.
@@ -84,7 +88,22 @@ impl Wicket {
         self.gate.is_some()
     }
 
-    pub fn admit(&self, head: &Parts) -> Result<Access, Problem> {
+    /// Who pays for a connection before its first request.
+    pub fn first_tenant(&self) -> Tenant {
+        if self.has_gate() { Tenant::UNAUTHENTICATED } else { Tenant::DEFAULT }
+    }
+
+    /// Who pays for the request, and what it may do.
+    pub fn identify(&self, head: &Parts) -> (Tenant, Identity) {
+        let access = self.admit(head);
+        let tenant = match &access {
+            Ok(Access(Some(pass))) => pass.tenant,
+            _ => self.first_tenant(),
+        };
+        (tenant, access)
+    }
+
+    fn admit(&self, head: &Parts) -> Result<Access, Problem> {
         let Some(gate) = &self.gate else { return Ok(Access::EVERYTHING) };
         let in_header = bearer(head);
         let token = in_header.or_else(|| in_query(head)).ok_or_else(|| {

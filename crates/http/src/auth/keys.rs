@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use aws_lc_rs::digest::{SHA256, digest};
+use freshet_admission::Tenant;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, JwkSet};
 use jsonwebtoken::{DecodingKey, Validation};
@@ -19,9 +21,23 @@ const AUDIENCE: &str = "freshet";
 pub struct Claims {
     #[serde(rename = "exp")]
     pub expires_unix_s: u64,
+    /// Names the tenant. Tokens with the same subject share one fair part of a busy node.
+    #[serde(rename = "sub", default, skip_serializing_if = "Option::is_none")]
+    pub subject: Option<String>,
     /// Under a name of its own, so that a token meant for another service allows nothing.
     #[serde(rename = "freshet")]
     pub grant: Grant,
+}
+
+impl Claims {
+    /// The same on every node, since it travels with calls to their owners.
+    pub(super) fn tenant(&self) -> Tenant {
+        self.subject.as_ref().map_or(Tenant::DEFAULT, |subject| {
+            let digest = digest(&SHA256, subject.as_bytes());
+            let start = digest.as_ref().first_chunk().expect("a digest has 32 bytes");
+            Tenant::from_hash(u64::from_le_bytes(*start))
+        })
+    }
 }
 
 /// These never quote the file, which may hold a secret.

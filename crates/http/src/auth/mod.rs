@@ -7,7 +7,7 @@ mod keys;
 
 pub(crate) use access::Access;
 pub use gate::Gate;
-pub(crate) use gate::Wicket;
+pub(crate) use gate::{Identity, Wicket};
 pub(crate) use grant::Right;
 pub use grant::{BadScope, Grant, Scope};
 pub use keys::{BadKeys, Claims};

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Permit;
 use freshet_core::batch::Follow;
 use freshet_core::stream::{Chunk, Refusal};
 use freshet_host::Lane;
@@ -13,7 +14,7 @@ use freshet_node::{Node, Tail};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::records;
-use crate::transport::{Line, ReadAhead, SMALL_BYTES};
+use crate::transport::{Exchange, SMALL_BYTES};
 
 /// A stream that is catching up takes at least one, until its chunk is in a frame. So one response
 /// has only so many reads, and only a small part of the node's room for their chunks.
@@ -27,13 +28,13 @@ pub type Report = (Follower, Result<Chunk, Refusal>);
 /// What the followers of one response share.
 pub struct Party {
     pub node: Node,
-    pub line: Arc<Line>,
+    pub exchange: Arc<Exchange>,
     turns: Arc<Semaphore>,
 }
 
 impl Party {
-    pub fn new(node: Node, line: Arc<Line>) -> Arc<Self> {
-        Arc::new(Self { node, line, turns: Semaphore::new(TURNS).into() })
+    pub fn new(node: Node, exchange: Arc<Exchange>) -> Arc<Self> {
+        Arc::new(Self { node, exchange, turns: Semaphore::new(TURNS).into() })
     }
 }
 
@@ -45,7 +46,7 @@ pub struct Follower {
     /// How many its next read waits for. None if it was up to date, as after a handoff.
     turns: usize,
     /// For the chunk that it reports with.
-    room: Option<Box<(OwnedSemaphorePermit, ReadAhead)>>,
+    room: Option<Box<(OwnedSemaphorePermit, Permit)>>,
     party: Arc<Party>,
 }
 
@@ -67,12 +68,13 @@ impl Follower {
 
     /// It waits out an overload. Giving up would bring the client back with all of its streams.
     async fn read(mut self) -> Report {
-        let Party { node, line, turns } = &*self.party;
+        let Party { node, exchange, turns } = &*self.party;
         let pause = || node.host().sleep_about(OVERLOAD_PAUSE);
         loop {
             let mut taken =
                 turns.clone().acquire_many_owned(self.turns as u32).await.expect("never closed");
-            let open = || node.tail(self.follow.name.clone(), self.follow.from);
+            let open =
+                || node.streams(exchange.tenant()).tail(self.follow.name.clone(), self.follow.from);
             let tail = self.tail.get_or_insert_with(open);
             let chunk = match tail.next().await {
                 Ok(chunk) => chunk,
@@ -87,7 +89,7 @@ impl Follower {
             let lacking = needed.saturating_sub(self.turns);
             self.turns += lacking;
             if let Ok(more) = turns.clone().try_acquire_many_owned(lacking as u32)
-                && let Some(room) = line.read_ahead(bytes)
+                && let Some(room) = exchange.read_ahead(bytes)
             {
                 taken.merge(more);
                 self.room = Some(Box::new((taken, room)));
@@ -95,7 +97,7 @@ impl Follower {
                 return (self, Ok(chunk));
             }
             tail.take_back(chunk);
-            while line.read_ahead(bytes).is_none() {
+            while exchange.read_ahead(bytes).is_none() {
                 pause().await;
             }
         }

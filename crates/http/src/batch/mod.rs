@@ -6,8 +6,9 @@ mod tail;
 
 use std::sync::Arc;
 
+use freshet_admission::Permit;
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item, Routes};
-use freshet_core::stream::{Answer, Op, Outcome, Refusal};
+use freshet_core::stream::{Answer, Chunk, Op, Outcome, Refusal};
 use freshet_node::Node;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -15,16 +16,23 @@ use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Method, StatusCode};
 use serde::Deserialize;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, Right};
 use crate::compression::Coding;
 use crate::problem::Problem;
 use crate::records;
 use crate::reply::Reply;
-use crate::transport::{Content, Line, ReadAhead, Upload};
+use crate::transport::scheduler::cost;
+use crate::transport::{Content, Exchange, Received, Upload};
 
 /// So many items are submitted before other requests get the thread.
 const ITEMS_PER_TURN: usize = 256;
+/// The memory for an item's result, but for its records. It is taken before the batch begins, since
+/// the results of changes cannot be refused afterwards.
+const RESULT_BYTES: usize = 768;
+/// What a timestamp and punctuation add to each record in JSON.
+const JSON_RECORD_BYTES: usize = 20;
 
 pub enum Ask {
     Batch(Encoding, Coding),
@@ -51,9 +59,23 @@ impl Ask {
         upload: Upload,
         access: &Access,
         node: &Node,
-        line: &Arc<Line>,
+        exchange: &Arc<Exchange>,
     ) -> Result<Reply, Problem> {
-        let body = upload.read(batch::MAX_REQUEST_BYTES, line).await?;
+        let body = upload.receive(batch::MAX_REQUEST_BYTES, exchange).await?;
+        let (access, node, exchange) = (access.clone(), node.clone(), exchange.clone());
+        // A batch is enough work for a task of its own, so that one connection can use many cores.
+        let answer = async move { self.answer_to(body, &access, &node, &exchange).await };
+        AbortOnDropHandle::new(tokio::spawn(answer)).await.unwrap_or(Err(Refusal::Unknown.into()))
+    }
+
+    /// `memory` is that of the body, and then of the items that are decoded from it.
+    async fn answer_to(
+        self,
+        Received { bytes: body, memory }: Received,
+        access: &Access,
+        node: &Node,
+        exchange: &Arc<Exchange>,
+    ) -> Result<Reply, Problem> {
         access.check_unexpired()?;
         let reply = |media_type| {
             let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-store");
@@ -67,7 +89,10 @@ impl Ask {
                 each(&items, |item| {
                     records::check_sizes(&item.op, node.config().max_record_bytes)
                 })?;
-                let outcomes = perform(items, node, line).await;
+                let _for_results = exchange.reserve_response(items.len() * RESULT_BYTES)?;
+                let calls = submit(items, node, exchange).await;
+                drop(memory);
+                let (outcomes, _for_records) = collect(calls, encoding, exchange).await;
                 freshet_metrics::count_batch(&outcomes);
                 let results = encoding.results(&outcomes).into();
                 drop(outcomes);
@@ -78,7 +103,9 @@ impl Ask {
             Self::Tail(encoding) => {
                 let follows = encoding.follows(&body)?;
                 each(&follows, |follow| access.may(Right::Read, &follow.name))?;
-                let frames = tail::frames(follows, encoding, node, line)?;
+                exchange.reserve_tails(follows.len())?;
+                exchange.take_turn(cost::BATCH_ITEM * follows.len() as u32).await;
+                let frames = tail::frames(follows, encoding, node, exchange);
                 reply(encoding.media_type(json::LINES_MEDIA_TYPE)).content(Content::Live(frames))
             }
             Self::Map => {
@@ -90,49 +117,63 @@ impl Ask {
     }
 }
 
-async fn perform(items: Vec<Item>, node: &Node, line: &Line) -> Vec<Outcome> {
-    let (mut calls, mut reads) = (Vec::with_capacity(items.len()), Vec::new());
-    let series = node.series();
-    for Item { name, op } in items {
-        let is_read = matches!(op, Op::Read(_));
-        let call = series.call(name, op);
-        if is_read {
-            reads.push(call.map(|outcome| with_room(outcome, line)));
-            calls.push(None);
-        } else {
-            calls.push(Some(call));
-        }
-        if calls.len() % ITEMS_PER_TURN == 0 {
-            tokio::task::yield_now().await;
-        }
+/// A call that is on its way.
+enum Submitted<F> {
+    Read(F),
+    Other(F),
+}
+
+async fn submit(
+    items: Vec<Item>,
+    node: &Node,
+    exchange: &Exchange,
+) -> Vec<Submitted<impl Future<Output = Outcome> + use<>>> {
+    let cost_of = |items: &[Item]| -> u32 {
+        items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
+    };
+    let mut schedule = exchange.schedule(cost_of(&items));
+    let series = node.streams(exchange.tenant()).series();
+    let (mut calls, mut items) = (Vec::with_capacity(items.len()), items.into_iter());
+    while items.len() > 0 {
+        let count = items.len().min(ITEMS_PER_TURN);
+        schedule.take_turn(cost_of(&items.as_slice()[..count])).await;
+        calls.extend(items.by_ref().take(count).map(|Item { name, op }| match op {
+            Op::Read(_) => Submitted::Read(series.call(name, op)),
+            _ => Submitted::Other(series.call(name, op)),
+        }));
     }
+    calls
+}
+
+/// The calls' outcomes in order, and the memory for the records in them.
+async fn collect(
+    mut calls: Vec<Submitted<impl Future<Output = Outcome> + Unpin>>,
+    encoding: Encoding,
+    exchange: &Exchange,
+) -> (Vec<Outcome>, Vec<Option<Permit>>) {
+    // Only a read can still be refused: a change has happened by the time that it is answered.
+    let charge = |read: Outcome| match &read {
+        Ok(Answer::Read(chunk)) => match exchange.read_ahead(encoding.bytes_for(chunk)) {
+            None => (Err(Refusal::Overloaded), None),
+            memory => (read, memory),
+        },
+        _ => (read, None),
+    };
     // Each as it ends, and not in its turn, or chunks would pile up unseen behind an item that waits.
-    let (reads, _room): (Vec<_>, Vec<_>) = join_all(reads).await.into_iter().unzip();
+    let reads = calls.iter_mut().filter_map(|call| match call {
+        Submitted::Read(read) => Some(read.map(charge)),
+        Submitted::Other(_) => None,
+    });
+    let (reads, memory): (Vec<_>, _) =
+        join_all(reads.collect::<Vec<_>>()).await.into_iter().unzip();
     let (mut reads, mut outcomes) = (reads.into_iter(), Vec::with_capacity(calls.len()));
     for call in calls {
         outcomes.extend(match call {
-            Some(call) => Some(call.await),
-            None => reads.next(),
+            Submitted::Read(_) => reads.next(),
+            Submitted::Other(call) => Some(call.await),
         });
     }
-    // Only a read can still be turned away: a change has happened by now.
-    for outcome in &mut outcomes {
-        if let Err(refusal) = line.room_for(size(outcome)) {
-            *outcome = Err(refusal);
-        }
-    }
-    outcomes
-}
-
-fn with_room(read: Outcome, line: &Line) -> (Outcome, Option<ReadAhead>) {
-    match line.read_ahead(size(&read)) {
-        None => (Err(Refusal::Overloaded), None),
-        room => (read, room),
-    }
-}
-
-fn size(outcome: &Outcome) -> usize {
-    if let Ok(Answer::Read(chunk)) = outcome { records::size(chunk) } else { 0 }
+    (outcomes, memory)
 }
 
 #[derive(Clone, Copy)]
@@ -184,7 +225,18 @@ impl Encoding {
             Self::Json => json::write_results(outcomes, &mut bytes),
             Self::Binary => batch::encode(outcomes, &mut bytes),
         }
+        // A slow client is charged for the length, and must not hold on to more.
+        bytes.shrink_to_fit();
         bytes
+    }
+
+    /// About the size of the chunk in a response.
+    fn bytes_for(self, chunk: &Chunk) -> usize {
+        let (bytes, count) = (records::size(chunk), (chunk.end() - chunk.start) as usize);
+        match self {
+            Self::Json => bytes / 3 * 4 + count * JSON_RECORD_BYTES,
+            Self::Binary => bytes,
+        }
     }
 
     fn frame(self, follow: &Follow, delivery: &Delivery, bytes: &mut Vec<u8>) {

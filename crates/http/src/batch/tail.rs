@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::batch::{Delivery, Follow};
-use freshet_core::stream::Refusal;
 use freshet_node::Node;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
@@ -14,33 +13,29 @@ use tokio::time::sleep;
 
 use super::Encoding;
 use super::follower::{Follower, Party, Report};
-use crate::transport::{Line, Ticket};
+use crate::transport::Exchange;
 
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(5);
 /// Deliveries that are ready together go out together, until they reach this size.
 const FRAME_BYTES: usize = 64 << 10;
-/// So many followed streams count as one open request, towards the bound on those.
-const FOLLOWS_PER_REQUEST: usize = 2;
 
 pub fn frames(
     follows: Vec<Follow>,
     encoding: Encoding,
     node: &Node,
-    line: &Arc<Line>,
-) -> Result<BoxStream<'static, Bytes>, Refusal> {
-    let _ticket = Ticket::new(line, follows.len() / FOLLOWS_PER_REQUEST)?;
-    let party = Party::new(node.clone(), line.clone());
+    exchange: &Arc<Exchange>,
+) -> BoxStream<'static, Bytes> {
+    let party = Party::new(node.clone(), exchange.clone());
     let follower = |(index, follow)| Follower::new(index, follow, party.clone()).next().boxed();
     let followers = FuturesUnordered::from_iter(follows.into_iter().enumerate().map(follower));
-    let response = Response { followers, encoding, party, _ticket };
-    Ok(stream::unfold(response, Response::next_frame).boxed())
+    let response = Response { followers, encoding, party };
+    stream::unfold(response, Response::next_frame).boxed()
 }
 
 struct Response {
     followers: FuturesUnordered<BoxFuture<'static, Report>>,
     encoding: Encoding,
     party: Arc<Party>,
-    _ticket: Ticket,
 }
 
 impl Response {
@@ -48,7 +43,7 @@ impl Response {
     async fn next_frame(mut self) -> Option<(Bytes, Self)> {
         let first = tokio::select! {
             biased;
-            () = self.party.line.closing() => return None,
+            () = self.party.exchange.closing() => return None,
             report = self.followers.next() => Some(report?),
             () = sleep(KEEP_ALIVE_AFTER) => None,
         };
@@ -63,7 +58,7 @@ impl Response {
         {
             self.add(report, &mut frame);
         }
-        self.party.line.room_for(frame.len()).ok()?;
+        self.party.exchange.room_for(frame.len()).ok()?;
         Some((frame.into(), self))
     }
 

@@ -14,7 +14,7 @@ use crate::auth::Access;
 use crate::header::*;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::{Line, Upload};
+use crate::transport::{Exchange, Upload};
 use crate::{notation, records};
 
 /// A PUT, but for its body.
@@ -45,19 +45,19 @@ impl Creation {
         upload: Upload,
         access: &Access,
         node: &Node,
-        line: &Line,
+        exchange: &Exchange,
     ) -> Result<Reply, Problem> {
         let Self { settings, closed, location, fork } = self;
-        let is_fork = fork.is_some();
-        let body = receive(upload, access, line).await?;
+        let (is_fork, streams) = (fork.is_some(), node.streams(exchange.tenant()));
+        let body = receive(upload, access, exchange).await?;
         let outcome = match fork {
             // Boxed, so that no other request's future has to make room for it.
-            Some(fork) => Box::pin(fork::create(name, fork, body, node)).await?,
+            Some(fork) => Box::pin(fork::create(name, fork, body, streams, node)).await?,
             None => {
                 let bodies =
                     records::split(&body, &settings.content_type, node.config().max_record_bytes)?;
                 drop(body);
-                node.call(name, Op::Create(Create { settings, bodies, closed })).await
+                streams.call(name, Op::Create(Create { settings, bodies, closed })).await
             }
         };
         match outcome {
@@ -147,12 +147,12 @@ impl Addition {
         upload: Upload,
         access: &Access,
         node: &Node,
-        line: &Line,
+        exchange: &Exchange,
     ) -> Result<Reply, Problem> {
-        let append =
-            self.with_body(&receive(upload, access, line).await?, node.config().max_record_bytes)?;
+        let append = self
+            .with_body(&receive(upload, access, exchange).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
-        match node.call(name, Op::Append(append)).await? {
+        match node.streams(exchange.tenant()).call(name, Op::Append(append)).await? {
             Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
             _ => Err(mismatch()),
         }

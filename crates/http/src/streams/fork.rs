@@ -1,15 +1,15 @@
 //! A PUT that forks another stream.
 
-use bytes::Bytes;
 use freshet_core::StreamName;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Expiry, Op, Outcome, Refusal};
-use freshet_node::Node;
+use freshet_node::{Node, Streams};
 
 use super::fields::Fields;
 use super::mismatch;
 use crate::auth::{Access, Right};
 use crate::problem::Problem;
+use crate::transport::Received;
 use crate::{notation, records};
 
 /// The fork that the headers ask for, if any, as yet without records.
@@ -43,14 +43,15 @@ fn source_name(path: &[u8]) -> Result<StreamName, Problem> {
 pub async fn create(
     name: StreamName,
     mut fork: Box<Fork>,
-    body: Bytes,
+    body: Received,
+    streams: Streams<'_>,
     node: &Node,
 ) -> Result<Outcome, Problem> {
     if !body.is_empty() {
         // Only the source can say how a body without a type is split into records.
         let content_type = match fork.content_type.take() {
             Some(content_type) => content_type,
-            None => match inspect_kin(&name, &fork.source, node).await {
+            None => match inspect_kin(&name, &fork.source, streams).await {
                 Ok(Answer::Found(kin)) => kin.settings.content_type,
                 Ok(_) => return Err(mismatch()),
                 Err(refusal) => return Ok(Err(refusal)),
@@ -60,13 +61,13 @@ pub async fn create(
         fork.content_type = Some(content_type);
     }
     drop(body);
-    Ok(node.fork(name, *fork).await)
+    Ok(streams.fork(name, *fork).await)
 }
 
 /// A request that is sent again may find its source deleted, and then the fork has the same type.
-async fn inspect_kin(fork: &StreamName, source: &StreamName, node: &Node) -> Outcome {
-    match node.call(source.clone(), Op::Inspect).await {
-        Err(Refusal::Gone) => match node.call(fork.clone(), Op::Inspect).await {
+async fn inspect_kin(fork: &StreamName, source: &StreamName, streams: Streams<'_>) -> Outcome {
+    match streams.call(source.clone(), Op::Inspect).await {
+        Err(Refusal::Gone) => match streams.call(fork.clone(), Op::Inspect).await {
             Err(Refusal::NotFound) => Err(Refusal::Gone),
             outcome => outcome,
         },

@@ -12,7 +12,6 @@ mod sse;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_core::stream::{Answer, Op};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
@@ -24,7 +23,8 @@ use crate::auth::{Access, Right};
 use crate::notation;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::{Line, Upload};
+use crate::transport::scheduler::cost;
+use crate::transport::{Exchange, Received, Upload};
 
 pub const METHODS: &str = "GET, HEAD, POST, PUT, DELETE, OPTIONS";
 
@@ -71,26 +71,26 @@ impl Ask {
         upload: Upload,
         access: &Access,
         node: &Node,
-        line: &Arc<Line>,
+        exchange: &Arc<Exchange>,
     ) -> Result<Reply, Problem> {
         let op = match self.verb {
             Verb::Create(creation) => {
-                return creation.answer(self.name, upload, access, node, line).await;
+                return creation.answer(self.name, upload, access, node, exchange).await;
             }
             Verb::Append(addition) => {
-                return addition.answer(self.name, upload, access, node, line).await;
+                return addition.answer(self.name, upload, access, node, exchange).await;
             }
             Verb::Read(reading) => {
-                // Now, and not when a record has come and a crowd is waiting for its turn.
-                drop(upload);
-                return reading.answer(self.name, access, node, line).await;
+                upload.ignore(cost::REQUEST, exchange).await;
+                return reading.answer(self.name, access, node, exchange).await;
             }
             Verb::Inspect => Op::Inspect,
             Verb::Trim { before } => Op::Trim { before },
             Verb::Delete => Op::Delete,
         };
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
-        match node.call(self.name, op).await? {
+        upload.ignore(cost::REQUEST, exchange).await;
+        match node.streams(exchange.tenant()).call(self.name, op).await? {
             Answer::Found(info) => Ok(change::describe(status, &info)),
             Answer::Deleted => Ok(Reply::new(status)),
             _ => Err(mismatch()),
@@ -99,8 +99,12 @@ impl Ask {
 }
 
 /// The body of a create or an append, if its token has lasted until it has all arrived.
-async fn receive(upload: Upload, access: &Access, line: &Line) -> Result<Bytes, Problem> {
-    let body = upload.read(Bodies::MAX_APPEND_BYTES, line).await?;
+async fn receive(
+    upload: Upload,
+    access: &Access,
+    exchange: &Exchange,
+) -> Result<Received, Problem> {
+    let body = upload.read(Bodies::MAX_APPEND_BYTES, exchange).await?;
     access.check_unexpired()?;
     Ok(body)
 }

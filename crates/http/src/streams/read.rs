@@ -20,7 +20,7 @@ use crate::compression::{Coding, WORTHWHILE_BYTES, vary};
 use crate::header::*;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::Line;
+use crate::transport::Exchange;
 
 const LONG_POLL: Duration = Duration::from_secs(15);
 /// A smaller live delivery may be going to thousands of readers at once, and is never compressed.
@@ -54,38 +54,54 @@ impl Reading {
         name: StreamName,
         access: &Access,
         node: &Node,
-        line: &Arc<Line>,
+        exchange: &Arc<Exchange>,
     ) -> Result<Reply, Problem> {
         let Query { from, live, format, cursor } = self.query;
+        let streams = node.streams(exchange.tenant());
+        if live.is_some() {
+            exchange.reserve_tails(1)?;
+        }
         match live {
-            None => match node.call(name, Op::read(from)).await? {
-                Answer::Read(chunk) => self.render(chunk, node.host(), line).await,
+            None => match streams.call(name, Op::read(from)).await? {
+                Answer::Read(chunk) => self.render(chunk, node.host(), exchange).await,
                 _ => Err(mismatch()),
             },
             Some(Live::LongPoll) => {
-                let mut tail = node.tail(name, from);
+                let mut tail = streams.tail(name, from);
                 let chunk = tokio::select! {
                     biased;
                     lapsed = access.lapse() => return Err(lapsed),
-                    chunk = long_poll(&mut tail, line) => chunk?,
+                    chunk = long_poll(&mut tail, exchange) => chunk?,
                 };
                 let reply = if chunk.spans.is_empty() {
                     place(StatusCode::NO_CONTENT, &chunk).fixed(CACHE_CONTROL, "no-store")
                 } else {
-                    self.render(chunk, node.host(), line).await?
+                    self.render(chunk, node.host(), exchange).await?
                 };
                 Ok(reply.number(STREAM_CURSOR, cursor::after(cursor, node.host())))
             }
             Some(Live::Sse) => {
-                sse::answer(node.tail(name, from), self.resumes, format, cursor, node.host(), line)
-                    .await
+                sse::answer(
+                    streams.tail(name, from),
+                    self.resumes,
+                    format,
+                    cursor,
+                    node.host(),
+                    exchange,
+                )
+                .await
             }
         }
     }
 
     /// No cache may answer without asking. A chunk at the tail is outdated by the next append, and
     /// any other by deleting the stream and creating it again.
-    async fn render(&self, mut chunk: Chunk, host: &Host, line: &Line) -> Result<Reply, Problem> {
+    async fn render(
+        &self,
+        mut chunk: Chunk,
+        host: &Host,
+        exchange: &Exchange,
+    ) -> Result<Reply, Problem> {
         let Query { from, live, format, .. } = self.query;
         format.shorten(&mut chunk);
         let size = format.size(&chunk);
@@ -108,7 +124,7 @@ impl Reading {
         if is_cached {
             return Ok(reply);
         }
-        line.room_for(size)?;
+        exchange.room_for(size)?;
         let reply = reply
             .content_type(format.content_type(&chunk))
             .number(FRESHET_FIRST_SEQ, chunk.start.0)
@@ -131,7 +147,7 @@ impl Reading {
 }
 
 /// The first chunk that has news, or else the empty one that says where the tail is.
-async fn long_poll(tail: &mut Tail, line: &Line) -> Result<Chunk, Refusal> {
+async fn long_poll(tail: &mut Tail, exchange: &Exchange) -> Result<Chunk, Refusal> {
     let deadline = Instant::now() + LONG_POLL;
     let first = tail.next().await?;
     if !first.spans.is_empty() || first.is_final() {
@@ -140,15 +156,15 @@ async fn long_poll(tail: &mut Tail, line: &Line) -> Result<Chunk, Refusal> {
     tokio::select! {
         biased;
         next = tail.next() => next,
-        () = patience(deadline, line) => Ok(first),
+        () = patience(deadline, exchange) => Ok(first),
     }
 }
 
 /// Resolves when time is up or the node is shutting down.
-pub async fn patience(deadline: Instant, line: &Line) {
+pub async fn patience(deadline: Instant, exchange: &Exchange) {
     tokio::select! {
         biased;
-        () = line.closing() => {}
+        () = exchange.closing() => {}
         () = sleep_until(deadline) => {}
     }
 }

@@ -22,7 +22,7 @@ use crate::header::STREAM_SSE_DATA_ENCODING;
 use crate::notation::Offset;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::{Content, Line};
+use crate::transport::{Content, Exchange};
 
 /// A response lasts this long and up to `SPREAD_MS` more, so readers that came together part.
 const SHORTEST: Duration = Duration::from_secs(50);
@@ -36,14 +36,14 @@ pub async fn answer(
     format: Format,
     echoed_cursor: Option<u64>,
     host: &Host,
-    line: &Arc<Line>,
+    exchange: &Arc<Exchange>,
 ) -> Result<Reply, Problem> {
     let mut first = tail.next().await?;
     if resumes.is_some_and(|stream| stream != first.info.id) {
         return Err(Refusal::NotFound.into());
     }
     let ended = format.shorten(&mut first) || first.is_final();
-    line.room_for(format.size(&first))?;
+    exchange.room_for(format.size(&first))?;
     let mut reply = Reply::new(StatusCode::OK)
         .fixed(CONTENT_TYPE, "text/event-stream")
         .fixed(CACHE_CONTROL, "no-cache, no-store");
@@ -52,18 +52,18 @@ pub async fn answer(
     }
     let cursor = cursor::after(echoed_cursor, host);
     let deadline = Instant::now() + SHORTEST + Duration::from_millis(host.random() % SPREAD_MS);
-    let reader = Reader { tail, line: line.clone(), format, cursor, ended };
+    let reader = Reader { tail, exchange: exchange.clone(), format, cursor, ended };
     let opening = stream::once(future::ready(events(&first, format, cursor)));
     // One wait for the whole response: setting a timer for each event cost a fifth of a fan-out.
-    let line = line.clone();
-    let end = async move { patience(deadline, &line).await };
+    let exchange = exchange.clone();
+    let end = async move { patience(deadline, &exchange).await };
     let rest = stream::unfold(reader, Reader::next).take_until(end);
     Ok(reply.content(Content::Live(opening.chain(rest).boxed())))
 }
 
 struct Reader {
     tail: Tail,
-    line: Arc<Line>,
+    exchange: Arc<Exchange>,
     format: Format,
     cursor: u64,
     /// The stream has, or a chunk was cut short, and the client must come back for the rest.
@@ -78,7 +78,7 @@ impl Reader {
         }
         let mut chunk = self.tail.next().await.ok()?;
         self.ended = self.format.shorten(&mut chunk) || chunk.is_final();
-        self.line.room_for(self.format.size(&chunk)).ok()?;
+        self.exchange.room_for(self.format.size(&chunk)).ok()?;
         Some((events(&chunk, self.format, self.cursor), self))
     }
 }

@@ -2,14 +2,14 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures::stream::{BoxStream, StreamExt};
 use hyper::body::{Body, Frame, SizeHint};
 
-use super::Ticket;
-use super::line::Parcel;
+use super::exchange::{Exchange, Parcel};
 
 pub enum Content {
     Whole(Bytes),
@@ -23,11 +23,8 @@ impl Default for Content {
     }
 }
 
-/// Content on its way down a line.
-pub struct Outgoing {
-    pub(super) content: Content,
-    pub(super) ticket: Ticket,
-}
+/// Content on its way to a client. The answer to a request that was not admitted has none.
+pub struct Outgoing(pub(super) Option<(Content, Arc<Exchange>)>);
 
 impl Body for Outgoing {
     type Data = Parcel;
@@ -37,21 +34,23 @@ impl Body for Outgoing {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Parcel>, Infallible>>> {
-        let next = match &mut self.content {
+        let Some((content, exchange)) = &mut self.0 else { return Poll::Ready(None) };
+        let next = match content {
             Content::Whole(bytes) => (!bytes.is_empty()).then(|| std::mem::take(bytes)),
             Content::Live(frames) => ready!(frames.poll_next_unpin(context)),
         };
-        Poll::Ready(next.map(|bytes| Ok(Frame::data(self.ticket.line.parcel(bytes)))))
+        Poll::Ready(next.map(|bytes| Ok(Frame::data(exchange.parcel(bytes)))))
     }
 
     fn is_end_stream(&self) -> bool {
-        matches!(&self.content, Content::Whole(bytes) if bytes.is_empty())
+        self.size_hint().exact() == Some(0)
     }
 
     fn size_hint(&self) -> SizeHint {
-        match &self.content {
-            Content::Whole(bytes) => SizeHint::with_exact(bytes.len() as u64),
-            Content::Live(_) => SizeHint::default(),
+        match &self.0 {
+            Some((Content::Whole(bytes), _)) => SizeHint::with_exact(bytes.len() as u64),
+            Some((Content::Live(_), _)) => SizeHint::default(),
+            None => SizeHint::with_exact(0),
         }
     }
 }

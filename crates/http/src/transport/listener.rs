@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshet_host::Duplex;
 use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -13,7 +14,8 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::{Budgets, Handler, Line, connection};
+use super::line::Line;
+use super::{Handler, Resources, connection};
 
 /// Longer than the node holds a request.
 const FINISH_WITHIN: Duration = Duration::from_secs(15);
@@ -26,7 +28,7 @@ pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
     handler: impl Handler,
-    budgets: Arc<Budgets>,
+    resources: Arc<Resources>,
     closing: CancellationToken,
 ) {
     let connections = TaskTracker::new();
@@ -34,16 +36,22 @@ pub async fn serve(
     let mut open = |socket: TcpStream| {
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
-        let line = Line::new(budgets.clone(), closing.child_token());
-        if !line.row.grow(&budgets.hall) {
-            if Instant::now() >= quiet_until {
+        let (hang_up, hung_up) = AbortHandle::new_pair();
+        let (handler, closing) = (handler.clone(), closing.child_token());
+        match (Line::admit(resources.clone(), handler.first_tenant(), closing, hang_up), &tls) {
+            (Some(line), Some(tls)) => {
+                let serving = serve_encrypted(socket, tls.clone().into(), handler, line);
+                connections.spawn(Abortable::new(serving, hung_up));
+            }
+            (Some(line), None) => {
+                connections
+                    .spawn(Abortable::new(connection::serve(socket, handler, line), hung_up));
+            }
+            (None, _) if Instant::now() >= quiet_until => {
                 quiet_until = Instant::now() + COMPLAIN_EVERY;
                 tracing::warn!(open = connections.len(), "refusing connections: there is no room");
             }
-        } else if let Some(tls) = &tls {
-            connections.spawn(serve_encrypted(socket, tls.clone().into(), handler.clone(), line));
-        } else {
-            connections.spawn(connection::serve(socket, handler.clone(), line));
+            (None, _) => {}
         }
     };
     while let Some(socket) = closing.run_until_cancelled(accept(&listener)).await {
@@ -75,9 +83,12 @@ async fn serve_encrypted(
 pub async fn serve_one(
     socket: impl Duplex + 'static,
     handler: impl Handler,
-    budgets: Arc<Budgets>,
+    resources: Arc<Resources>,
 ) {
-    connection::serve(socket, handler, Line::new(budgets, CancellationToken::new())).await;
+    let (closing, (hang_up, hung_up)) = (CancellationToken::new(), AbortHandle::new_pair());
+    if let Some(line) = Line::admit(resources, handler.first_tenant(), closing, hang_up) {
+        let _ = Abortable::new(connection::serve(socket, handler, line), hung_up).await;
+    }
 }
 
 async fn accept(listener: &TcpListener) -> TcpStream {

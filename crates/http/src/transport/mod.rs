@@ -1,21 +1,25 @@
-//! HTTP/1.1 and HTTP/2, plain or in TLS, with bounds on what a client can make the node hold.
+//! HTTP/1.1 and HTTP/2, plain or in TLS, with admission control.
+//!
+//! A request is admitted on its head alone, and becomes an [`Exchange`]. Whatever it then holds or
+//! does is charged to its tenant: memory in the pools of the port's [`Resources`], and processor
+//! time in its [`scheduler`].
 
-mod budget;
 mod connection;
 mod content;
+mod exchange;
 mod line;
 mod listener;
-mod seats;
+mod lobby;
+mod resources;
+pub mod scheduler;
 mod socket;
 mod turns;
-mod turnstile;
 mod upload;
 
-pub use budget::{Budgets, SMALL_BYTES};
 pub use connection::{Handler, Session};
 pub use content::Content;
-pub use line::{Line, ReadAhead};
+pub use exchange::{Exchange, SMALL_BYTES};
 pub use listener::{serve, serve_one};
-pub use seats::Ticket;
+pub use resources::Resources;
 pub use turns::Turns;
-pub use upload::Upload;
+pub use upload::{Received, Upload};

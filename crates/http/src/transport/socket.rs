@@ -1,65 +1,103 @@
-//! A client's socket, whose reads go through the turnstile and whose small writes are gathered.
+//! A client's socket, whose reads are scheduled and accounted for, and whose small writes are gathered.
 
 use std::io::{IoSlice, Result};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::task::coop::has_budget_remaining;
-use tokio::time::Instant;
 
-use super::Line;
+use super::line::Line;
+use super::scheduler::cost;
 
-/// A client that is refused comes back after a second, so it may as well wait that long.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// Refusals end after this, even if the backlog has not. Those who are refused come back, and could
-/// otherwise keep the node from doing anything but refuse.
-const REFUSE_FOR: Duration = Duration::from_millis(250);
+/// How much is read in one poll of a connection. h2 would otherwise parse all that the socket has,
+/// into memory that nothing counts, before the first of those requests could be refused.
+const READ_PER_POLL_BYTES: usize = 16 << 10;
+/// The same while its tenant is short of memory, so that the connection need not grow and be closed.
+const TRICKLE_BYTES: usize = 512;
+/// A connection's buffers stay at their first size until it reads this much without answering.
+const SMALL_BUFFER_BYTES: usize = 8 << 10;
 
-pub struct Socket<S> {
+pub(super) struct Socket<S> {
     socket: S,
     line: Arc<Line>,
-    /// What the last read still owes the turnstile, and since when.
-    debt: Option<(BoxFuture<'static, ()>, Instant)>,
-    /// At the turnstile, since the socket was last found empty or its refusals ended.
-    waited: Duration,
+    activity: Arc<Activity>,
+    /// The wait for the processor time that earlier reads have taken.
+    paying: Option<BoxFuture<'static, ()>>,
+    read_since_write_bytes: usize,
     has_written: bool,
 }
 
+/// What a socket tells the code that polls its connection, from inside hyper.
+#[derive(Default)]
+pub(super) struct Activity {
+    read_bytes: AtomicUsize,
+    is_write_blocked: AtomicBool,
+}
+
+impl Activity {
+    /// To be called after each poll of the connection. Returns whether it wrote all that it had.
+    pub fn end_poll(&self) -> bool {
+        self.read_bytes.store(0, Relaxed);
+        !self.is_write_blocked.load(Relaxed)
+    }
+}
+
 impl<S> Socket<S> {
-    pub fn new(socket: S, line: Arc<Line>) -> Self {
-        Self { socket, line, debt: None, waited: Duration::ZERO, has_written: false }
+    pub fn new(socket: S, line: Arc<Line>, activity: Arc<Activity>) -> Self {
+        Self { socket, line, activity, paying: None, read_since_write_bytes: 0, has_written: false }
+    }
+
+    fn note_read(&mut self, bytes: usize) {
+        self.activity.read_bytes.fetch_add(bytes, Relaxed);
+        self.read_since_write_bytes += bytes;
+        if self.read_since_write_bytes > SMALL_BUFFER_BYTES {
+            self.line.note_grown_buffers();
+        }
+        let cost = self.line.cpu_debt.swap(0, Relaxed) + cost::of_reading(bytes);
+        self.paying = self.line.resources.scheduler.pay_for_reads(self.line.tenant(), cost);
+    }
+
+    fn note_write(&mut self, written: Poll<Result<usize>>) -> Poll<Result<usize>> {
+        (self.has_written, self.read_since_write_bytes) = (true, 0);
+        self.activity.is_write_blocked.store(written.is_pending(), Relaxed);
+        if written.is_pending() {
+            self.line.note_grown_buffers();
+        }
+        written
     }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
-        let Self { socket, line, debt, waited, .. } = self.get_mut();
-        if let Some((paying, since)) = debt {
+        if let Some(paying) = &mut self.paying {
             ready!(paying.poll_unpin(context));
-            let has_refused_enough = *waited > LONGEST_WAIT + REFUSE_FOR;
-            *waited = if has_refused_enough { Duration::ZERO } else { *waited + since.elapsed() };
-            *debt = None;
+            self.paying = None;
+        }
+        let trickles = self.line.is_short_of_memory();
+        let most_bytes = if trickles { TRICKLE_BYTES } else { READ_PER_POLL_BYTES };
+        if self.activity.read_bytes.load(Relaxed) >= most_bytes {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
         }
         let before = buffer.filled().len();
-        let read = Pin::new(socket).poll_read(context, buffer);
-        if read.is_ready() {
-            line.set_swamped(*waited > LONGEST_WAIT);
-            let paying = line.budgets.turnstile.charge(buffer.filled().len() - before);
-            *debt = paying.map(|paying| (paying, Instant::now()));
-        } else if has_budget_remaining() {
-            // Without any, the runtime would have said the same of a socket that is not empty.
-            *waited = Duration::ZERO;
+        if trickles {
+            let mut bytes = [0; TRICKLE_BYTES];
+            let mut little = ReadBuf::new(&mut bytes[..TRICKLE_BYTES.min(buffer.remaining())]);
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut little))?;
+            buffer.put_slice(little.filled());
+        } else {
+            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         }
-        read
+        self.note_read(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -69,8 +107,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<Result<usize>> {
-        self.has_written = true;
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let written = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.note_write(written)
     }
 
     fn poll_write_vectored(
@@ -78,7 +116,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let written = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.note_write(written)
     }
 
     /// h2 copies a frame into its buffer if it is small, and otherwise makes a system call for it
@@ -100,28 +139,28 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::future::poll_fn;
+    use std::pin::pin;
 
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex, repeat};
-    use tokio::time::{advance, timeout};
-    use tokio_util::sync::CancellationToken;
+    use tokio::io::{AsyncReadExt, repeat};
 
     use super::*;
-    use crate::transport::Budgets;
-
-    fn line(budgets: &Arc<Budgets>) -> Arc<Line> {
-        Line::new(budgets.clone(), CancellationToken::new())
-    }
+    use crate::transport::Resources;
+    use crate::transport::resources::PLENTY;
 
     #[tokio::test]
     async fn other_work_waits_for_only_a_little_of_a_flood_however_many_bring_it() {
-        let (budgets, bytes) = (Budgets::new(0), Arc::new(AtomicUsize::new(0)));
+        let (resources, bytes) = (Resources::new(PLENTY), Arc::new(AtomicUsize::new(0)));
         for _ in 0..500 {
-            let (mut socket, bytes) = (Socket::new(repeat(0), line(&budgets)), bytes.clone());
+            let (activity, bytes) = (Arc::<Activity>::default(), bytes.clone());
+            let mut socket = Socket::new(repeat(0), Line::for_test(&resources), activity.clone());
             tokio::spawn(async move {
-                while let Ok(count) = socket.read(&mut [0; 16 << 10]).await {
-                    bytes.fetch_add(count, Relaxed);
-                }
+                let mut flood = pin!(async {
+                    while let Ok(count) = socket.read(&mut [0; 16 << 10]).await {
+                        bytes.fetch_add(count, Relaxed);
+                    }
+                });
+                poll_fn(|context| (flood.poll_unpin(context), activity.end_poll()).0).await;
             });
         }
         let mut turns = Vec::new();
@@ -133,30 +172,5 @@ mod tests {
         let turns = &turns[1..];
         assert!(turns.iter().all(|&bytes| bytes <= 256 << 10), "{turns:?}");
         assert!(turns.iter().sum::<usize>() > 0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_backlog_that_has_waited_long_is_refused_but_never_most_of_it() {
-        let (line, (mut client, server)) = (line(&Budgets::new(0)), duplex(4 << 20));
-        let mut socket = Socket::new(server, line.clone());
-        let busy = tokio::spawn(async {
-            loop {
-                advance(Duration::from_millis(100)).await;
-            }
-        });
-        client.write_all(&vec![0; 4 << 20]).await.unwrap();
-        let mut swamped = Vec::new();
-        for _ in 0..256 {
-            socket.read_exact(&mut [0; 16 << 10]).await.unwrap();
-            swamped.push(line.is_swamped());
-        }
-        let refused = swamped.iter().filter(|&&swamped| swamped).count();
-        assert!(!swamped[0] && (1..128).contains(&refused), "{swamped:?}");
-
-        busy.abort();
-        timeout(LONGEST_WAIT, socket.read_u8()).await.unwrap_err();
-        client.write_u8(0).await.unwrap();
-        socket.read_u8().await.unwrap();
-        assert!(!line.is_swamped());
     }
 }

@@ -1,9 +1,11 @@
 //! Request bodies, read within bounds of size, time and the node's memory.
 
 use std::mem::{replace, take};
+use std::ops::Deref;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_admission::Permit;
 use freshet_core::stream::Refusal;
 use http::StatusCode;
 use http::header::{CONTENT_ENCODING, EXPECT};
@@ -12,8 +14,9 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use super::Line;
-use super::budget::Budget;
+use super::Exchange;
+use super::exchange::{PREPAID_BYTES, priority_of_body};
+use super::scheduler::cost;
 use crate::problem::Problem;
 
 const ARRIVE_WITHIN: Duration = Duration::from_secs(30);
@@ -30,16 +33,47 @@ pub struct Upload {
     compressed: bool,
 }
 
+/// A request body that has arrived in full.
+pub struct Received {
+    pub bytes: Bytes,
+    /// None for a small one, which its exchange has paid for.
+    pub memory: Option<Permit>,
+}
+
+impl Deref for Received {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 impl Upload {
-    pub fn new(head: &Parts, body: Incoming) -> Self {
+    pub(super) fn new(head: &Parts, body: Incoming) -> Self {
         let mut codings = head.headers.get_all(CONTENT_ENCODING).iter();
         let compressed = codings.any(|coding| !coding.as_bytes().eq_ignore_ascii_case(b"identity"));
         Self { body, withheld: head.headers.contains_key(EXPECT), compressed }
     }
 
-    pub async fn read(mut self, limit_bytes: usize, line: &Line) -> Result<Bytes, Problem> {
-        let collecting = self.collect(limit_bytes, &line.budgets.inbound);
-        let problem = match timeout(ARRIVE_WITHIN, collecting).await {
+    /// Receives the body, and then waits for the request's turn.
+    pub async fn read(self, limit_bytes: usize, exchange: &Exchange) -> Result<Received, Problem> {
+        let body = self.receive(limit_bytes, exchange).await?;
+        exchange.take_turn(cost::REQUEST + cost::of_storing(body.len())).await;
+        Ok(body)
+    }
+
+    /// Waits for the turn of a request that has no use for a body.
+    pub fn ignore(self, cost: u32, exchange: &Exchange) -> impl Future<Output = ()> {
+        exchange.take_turn(cost)
+    }
+
+    /// Receives the body of a request that waits for its turns by itself.
+    pub async fn receive(
+        mut self,
+        limit_bytes: usize,
+        exchange: &Exchange,
+    ) -> Result<Received, Problem> {
+        let problem = match timeout(ARRIVE_WITHIN, self.collect(limit_bytes, exchange)).await {
             Ok(Ok(body)) => return Ok(body),
             Ok(Err(problem)) => problem,
             Err(_) => {
@@ -50,9 +84,14 @@ impl Upload {
         Err(self.refuse(problem).await)
     }
 
-    /// Lets the body run out first. Closing on a client that is still sending resets the
-    /// connection, and it would see that in place of the problem.
-    pub async fn refuse(mut self, problem: Problem) -> Problem {
+    pub async fn refuse(self, problem: Problem) -> Problem {
+        self.discard().await;
+        problem
+    }
+
+    /// Lets the body run out. Closing on a client that is still sending resets the connection, and
+    /// it would see that in place of its answer.
+    pub(super) async fn discard(mut self) {
         let discard = async {
             let mut bytes = 0;
             while !self.withheld
@@ -63,10 +102,13 @@ impl Upload {
             }
         };
         let _ = timeout(DISCARD_WITHIN, discard).await;
-        problem
     }
 
-    async fn collect(&mut self, limit_bytes: usize, budget: &Budget) -> Result<Bytes, Problem> {
+    async fn collect(
+        &mut self,
+        limit_bytes: usize,
+        exchange: &Exchange,
+    ) -> Result<Received, Problem> {
         let too_large =
             || Problem::too_large(format_args!("send at most {limit_bytes} bytes in one request"));
         if self.body.size_hint().lower() > limit_bytes as u64 {
@@ -77,7 +119,7 @@ impl Upload {
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice));
         }
         self.withheld = false;
-        let mut arrived = Arrived { full: Vec::new(), last: Vec::new(), charged_bytes: 0, budget };
+        let mut arrived = Arrived { full: Vec::new(), last: Vec::new(), memory: None, exchange };
         while let Some(frame) = self.body.frame().await {
             let frame = frame.map_err(|_| Problem::bad("the body broke off; send it again"))?;
             let Ok(data) = frame.into_data() else { continue };
@@ -85,11 +127,12 @@ impl Upload {
                 return Err(too_large());
             }
             if arrived.len() == 0 && self.body.is_end_stream() {
-                return Ok(data);
+                arrived.charge(data.len())?;
+                return Ok(Received { bytes: data, memory: arrived.memory });
             }
             arrived.push(&data)?;
         }
-        Ok(arrived.join().into())
+        Ok(Received { bytes: arrived.join().into(), memory: arrived.memory })
     }
 }
 
@@ -100,8 +143,8 @@ impl Upload {
 struct Arrived<'a> {
     full: Vec<Vec<u8>>,
     last: Vec<u8>,
-    charged_bytes: usize,
-    budget: &'a Budget,
+    memory: Option<Permit>,
+    exchange: &'a Exchange,
 }
 
 impl Arrived<'_> {
@@ -110,33 +153,29 @@ impl Arrived<'_> {
     }
 
     fn push(&mut self, mut data: &[u8]) -> Result<(), Refusal> {
-        // A body is judged by what the others hold, so that it cannot crowd out itself.
-        self.budget.give_back(take(&mut self.charged_bytes));
-        if !self.budget.admits(self.len() + data.len()) {
-            return Err(Refusal::Overloaded);
-        }
         while let Some(fitting) = data.split_off(..BLOCK_BYTES - self.last.len()) {
             self.last.reserve_exact(fitting.len());
             self.last.extend_from_slice(fitting);
             self.full.push(replace(&mut self.last, Vec::with_capacity(BLOCK_BYTES)));
         }
         self.last.extend_from_slice(data);
-        self.charged_bytes = self.full.len() * BLOCK_BYTES + self.last.capacity();
-        self.budget.take(self.charged_bytes);
-        Ok(())
+        self.charge(self.full.len() * BLOCK_BYTES + self.last.capacity())
     }
 
-    fn join(mut self) -> Vec<u8> {
+    fn charge(&mut self, bytes: usize) -> Result<(), Refusal> {
+        if bytes <= PREPAID_BYTES {
+            return Ok(());
+        }
+        let (pool, tenant) = (&self.exchange.resources().uploads, self.exchange.tenant());
+        let memory = self.memory.get_or_insert_with(|| pool.charge(tenant, 0));
+        memory.try_grow(bytes, priority_of_body(bytes)).then_some(()).ok_or(Refusal::Overloaded)
+    }
+
+    fn join(&mut self) -> Vec<u8> {
         if self.full.is_empty() {
             return take(&mut self.last);
         }
         self.full.push(take(&mut self.last));
         self.full.concat()
-    }
-}
-
-impl Drop for Arrived<'_> {
-    fn drop(&mut self) {
-        self.budget.give_back(self.charged_bytes);
     }
 }

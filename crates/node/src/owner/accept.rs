@@ -46,8 +46,8 @@ impl Job {
 impl Owner {
     pub fn submit(self: &Arc<Self>, call: Call, caller: &Caller) {
         let ticket = Ticket { hash: self.base.hash(&call.name), serial: call.id.serial };
-        let (seniority, is_tail) = (call.seniority, matches!(call.errand, Errand::Follow(_)));
-        let reply = Reply { caller: caller.clone(), ticket, seniority, is_tail, share: None };
+        let (class, is_tail) = (call.class, matches!(call.errand, Errand::Follow(_)));
+        let reply = Reply { caller: caller.clone(), ticket, class, is_tail, share: None };
         let job = Job { call, reply, patient: true };
         self.take_up(&mut self.streams.lock(ticket.hash), job);
     }
@@ -122,8 +122,8 @@ impl Owner {
 
     /// Gives the job back if there is room for it to wait, and refuses it otherwise.
     pub(super) fn let_wait(&self, mut job: Job) -> Option<Job> {
-        let (bytes, seniority) = (job.call.errand.bytes(), job.reply.seniority);
-        job.reply.share = job.reply.share.or_else(|| self.waiting.take(bytes, seniority));
+        let (bytes, class) = (job.call.errand.bytes(), job.reply.class);
+        job.reply.share = job.reply.share.or_else(|| class.try_take(&self.waiting, bytes));
         if job.reply.share.is_some() || matches!(job.call.errand, Errand::Unfollow) {
             return Some(job);
         }
@@ -163,8 +163,7 @@ impl Owner {
     }
 
     fn decide(self: &Arc<Self>, holding: &Holding, stream: &mut Stream, job: Job) {
-        let Job { call: Call { id, name, epoch, first_sent, seniority, errand }, reply, patient } =
-            job;
+        let Job { call: Call { id, name, epoch, first_sent, class, errand }, reply, patient } = job;
         if matches!(errand, Errand::Unfollow) {
             return stream.followers.retain(|other| *other != reply.caller);
         }
@@ -237,7 +236,7 @@ impl Owner {
                 drop(batch);
                 let stamp = append.stamp.clone().expect("only a stamped append can be early");
                 let errand = Errand::Do(Op::Append(append));
-                let call = Call { id, name, epoch, first_sent, seniority, errand };
+                let call = Call { id, name, epoch, first_sent, class, errand };
                 self.set_aside(stream, stamp, Job { call, reply, patient });
             }
         }

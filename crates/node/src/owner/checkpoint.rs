@@ -38,7 +38,7 @@ impl Owner {
 
     /// After an outage of the database, the backlog is worked off in parts.
     fn next_stretch(&self) -> Stretch {
-        self.log.take_stretch(self.base.config.stretch_bytes())
+        self.log.take_stretch(self.base.config.largest_checkpoint_bytes())
     }
 
     /// Returns the stretch that reaches `end`, having committed any that come before it.

@@ -34,8 +34,8 @@ impl Owner {
     /// The same wait, for what is no stream's answer. If the epoch is over, it never ends.
     pub(super) async fn confirmed(&self) -> Result<(), Refusal> {
         let (sender, mut sent) = mpsc::unbounded_channel();
-        let (caller, (ticket, seniority)) = (Caller::Local(sender), Default::default());
-        let reply = Reply { caller, ticket, seniority, is_tail: false, share: None };
+        let (caller, (ticket, class)) = (Caller::Local(sender), Default::default());
+        let reply = Reply { caller, ticket, class, is_tail: false, share: None };
         self.unconfirmed.push(reply, Err(Refusal::NotFound));
         match sent.recv().await {
             Some(Response::Answer(_, Err(Refusal::NotFound))) => Ok(()),

@@ -16,6 +16,7 @@ use super::Owner;
 use super::accept::Job;
 use super::producers::ProducerCache;
 use super::streams::Stream;
+use crate::admission::SPECULATIVE;
 
 /// Long enough for a predecessor that was refused to be sent again, a second later.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -84,7 +85,8 @@ impl EarlyAppends {
 impl Owner {
     pub(super) fn set_aside(&self, stream: &mut Stream, stamp: Stamp, mut job: Job) {
         job.reply.share = None;
-        job.reply.share = self.waiting.take_spare(job.call.errand.bytes());
+        let (tenant, bytes) = (job.reply.class.tenant, job.call.errand.bytes());
+        job.reply.share = self.waiting.try_take(tenant, bytes, SPECULATIVE);
         if job.reply.share.is_none() || stream.early.0.len() >= MOST_PER_STREAM {
             return self.overloaded(job.reply);
         }

@@ -13,12 +13,11 @@ use futures::future::try_join_all;
 
 use super::Owner;
 use super::holdings::{Holding, Holdings};
-use crate::admission::Seniority;
 use crate::peer::Caller;
 use crate::peer::wire::{Findings, Inquiry, Response};
 
 /// So few that listings leave the store and the processors to the streams.
-pub(super) const PARALLEL_LISTINGS: usize = 2;
+pub(super) const PARALLEL_LISTINGS: u32 = 2;
 const PARALLEL_SHARDS: usize = 16;
 /// No relay waits longer.
 const LIMIT: Duration = Duration::from_secs(10);
@@ -28,7 +27,7 @@ const SPARE_STREAMS: usize = 16;
 impl Owner {
     pub fn list(self: &Arc<Self>, inquiry: Inquiry, caller: &Caller) {
         let (this, caller, serial) = (self.clone(), caller.clone(), inquiry.serial);
-        let Some(share) = self.waiting.take(Inquiry::BYTES, Seniority::default()) else {
+        let Some(share) = Inquiry::take_memory(inquiry.tenant, &self.waiting) else {
             return caller.send(Response::Findings(serial, Err(Refusal::Overloaded)));
         };
         self.base.host.detach(async move {
@@ -38,13 +37,12 @@ impl Owner {
                 this.confirmed().await.and(found)
             };
             let found = host.timeout(LIMIT, found).await.unwrap_or(Err(Refusal::Unavailable));
-            caller.send_bulky(Response::Findings(serial, found));
-            drop(share);
+            caller.send_bulky(Response::Findings(serial, found), Some(share));
         });
     }
 
     async fn find(self: Arc<Self>, inquiry: Inquiry) -> Result<Findings, Refusal> {
-        let _turn = self.listings.acquire().await;
+        let _turn = self.listings.acquire(inquiry.tenant.into(), 1).await;
         let (names, limit) = (&inquiry.names, inquiry.limit.clamp(1, MAX_LIMIT));
         // In this order, the two overlap: a batch leaves the log only after it has joined the runs.
         let (batches, holdings) = (self.log.unretired().await, self.holdings());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::cluster::Job;
 use freshet_core::stream::fork::Review;
 use freshet_core::{BatchNo, HashRange, Moment, StreamName};
@@ -19,6 +20,7 @@ use futures::stream::FuturesUnordered;
 
 use super::Owner;
 use super::holdings::Holding;
+use crate::admission::BACKGROUND;
 use crate::quarantine::Attempt;
 
 /// How soon deleted records are dropped while the store is too full to take appends.
@@ -214,7 +216,7 @@ impl Owner {
     /// Each name is loaded to be judged, so this leaves most of the room for that to clients.
     async fn expire_all(self: &Arc<Self>, holding: &Holding, names: Vec<StreamName>) {
         for names in names.chunks(256) {
-            while !self.waiting.is_mostly_free() {
+            while !self.waiting.admits(Tenant::DEFAULT, BACKGROUND) {
                 self.base.host.sleep(Duration::from_millis(20)).await;
             }
             names.iter().for_each(|name| self.expire(name.clone(), holding.epoch));

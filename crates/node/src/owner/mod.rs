@@ -30,6 +30,7 @@ mod writer;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use freshet_admission::{FairQueue, MemoryPool, Permit};
 use freshet_core::stream::{Answer, Outcome, Refusal};
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Lane;
@@ -37,12 +38,11 @@ use freshet_storage::Mint;
 use freshet_storage::keys::Log;
 use futures::FutureExt;
 use futures::future::select_all;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
 
 use self::holdings::Holdings;
-use crate::admission::{Room, Seniority};
+use crate::admission::TrafficClass;
 use crate::base::Base;
-use crate::budget::Share;
 use crate::pairing::keep_checking_bucket;
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Ticket};
@@ -54,7 +54,9 @@ pub(crate) struct Owner {
     pub epoch: NodeEpoch,
     streams: Stripes<streams::Stripe>,
     /// For calls that wait for their shard, their stream, their predecessor or the store.
-    waiting: Room,
+    waiting: Arc<MemoryPool>,
+    /// For what the links from other nodes have yet to send.
+    pub outboxes: Arc<MemoryPool>,
     early: early::Deadlines,
     log: log::WriteAhead,
     unconfirmed: confirm::Unconfirmed,
@@ -63,7 +65,7 @@ pub(crate) struct Owner {
     mint: Arc<Mint>,
     marks: marks::Marks,
     litter: litter::Litter,
-    listings: Semaphore,
+    listings: FairQueue,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
     draining: AtomicBool,
@@ -74,21 +76,23 @@ pub(crate) struct Owner {
 struct Reply {
     caller: Caller,
     ticket: Ticket,
-    seniority: Seniority,
+    class: TrafficClass,
     /// A tail's records go ahead of other reads', in chunks that suit the link.
     is_tail: bool,
     /// Taken when the call has to wait, or its answer is large.
-    share: Option<Share>,
+    share: Option<Permit>,
 }
 
 impl Reply {
     fn send(self, outcome: Outcome) {
         let is_bulky = matches!(&outcome, Ok(Answer::Read(chunk)) if !chunk.spans.is_empty());
-        let outcome =
-            if is_bulky && self.caller.is_congested() { Err(Refusal::Overloaded) } else { outcome };
+        let is_heavy_user = |share: &Permit| share.pool().is_heavy_user(share.tenant());
+        if is_bulky && self.caller.is_congested() && self.share.as_ref().is_none_or(is_heavy_user) {
+            return self.caller.send(Response::Answer(self.ticket, Err(Refusal::Overloaded)));
+        }
         let answer = Response::Answer(self.ticket, outcome);
         if is_bulky && !self.is_tail {
-            self.caller.send_bulky(answer)
+            self.caller.send_bulky(answer, self.share)
         } else {
             self.caller.send(answer)
         }
@@ -104,7 +108,8 @@ impl Owner {
         Arc::new(Self {
             epoch,
             streams: Stripes::default(),
-            waiting: Room::new(&base.config),
+            waiting: MemoryPool::new(base.config.waiting_bytes()),
+            outboxes: MemoryPool::new(base.config.outbox_bytes()),
             early: early::Deadlines::default(),
             log: log::WriteAhead::new(base.config.log_bytes()),
             unconfirmed: confirm::Unconfirmed::default(),
@@ -113,7 +118,7 @@ impl Owner {
             mint: Mint::new(epoch),
             marks: marks::Marks::default(),
             litter: litter::Litter::default(),
-            listings: Semaphore::new(list::PARALLEL_LISTINGS),
+            listings: FairQueue::new(list::PARALLEL_LISTINGS),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),

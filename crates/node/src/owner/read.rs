@@ -79,6 +79,7 @@ impl Owner {
         self.base.host.detach(async move {
             let (manifest, name, hash) = (&holding.manifest, &job.call.name, job.reply.ticket.hash);
             let replay = Replay {
+                tenant: job.reply.class.tenant,
                 manifest,
                 name,
                 hash,
@@ -107,7 +108,7 @@ impl Owner {
             // Its own share goes first, or a budget full of reads would refuse each one when done.
             reply.share = None;
             let bytes = spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum();
-            reply.share = self.waiting.take(bytes, reply.seniority);
+            reply.share = reply.class.try_take(&self.waiting, bytes);
             if reply.share.is_none() {
                 return self.overloaded(reply);
             }

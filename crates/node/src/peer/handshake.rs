@@ -23,7 +23,7 @@ impl Purpose {
     /// The first word of a connection. Its last byte is the version of the peer protocol.
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
-            Self::Link => *b"freshet2",
+            Self::Link => *b"freshet3",
             Self::Probe => *b"fprobe_2",
         })
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
+use freshet_admission::Permit;
 use freshet_core::{BatchNo, NodeEpoch};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -121,10 +122,10 @@ impl Caller {
         }
     }
 
-    /// Whatever is sent later may overtake this.
-    pub fn send_bulky(&self, response: Response) {
+    /// Whatever is sent later may overtake this. Its `memory` is held until it has been sent.
+    pub fn send_bulky(&self, response: Response, memory: Option<Permit>) {
         match self {
-            Self::Remote(outbox) => outbox.send_bulky(&response),
+            Self::Remote(outbox) => outbox.send_bulky(&response, memory),
             Self::Local(_) | Self::Nobody => self.send(response),
         }
     }

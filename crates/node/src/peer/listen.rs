@@ -77,7 +77,7 @@ async fn serve_link(
 ) -> io::Result<()> {
     // The relay will send again what it sent on its last link. If that link's calls could still
     // come in after those, a change could be made twice.
-    let outbox = Arc::new(Outbox::within(owner.base.config.waiting_bytes() / 2));
+    let outbox = Arc::new(Outbox::within(&owner.outboxes, process));
     let turn = Arc::new(Turn { outbox, taking_calls: Mutex::default() });
     // `latest` stays locked, so that a third link cannot start while the second waits for the first.
     if let Some(earlier) = latest.lock().insert(process, turn.clone()) {

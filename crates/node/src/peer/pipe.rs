@@ -5,9 +5,11 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use freshet_admission::{MemoryPool, Permit, Priority, Tenant};
 use freshet_core::codec;
 use freshet_host::Host;
 use freshet_storage::frame;
@@ -34,6 +36,12 @@ const MEASURED_BYTES: usize = 2 << 10;
 const CONGESTED_BYTES: usize = 32 << 20;
 /// With this much, the peer is not reading and the link is given up.
 const BROKEN_BYTES: usize = 96 << 20;
+/// Where outboxes share a pool, each link counts as a tenant of it. These stand in for the two sizes
+/// above when memory is short, so that any number of peers can stall at once.
+const CONGESTED: Priority = Priority::fraction(2, 3);
+const BROKEN: Priority = Priority::fraction(7, 8);
+/// A link is never given up for less than the largest append's update.
+const NEVER_BROKEN_BYTES: usize = 10 << 20;
 const LARGEST_PACKET_BYTES: usize = 2 * BROKEN_BYTES;
 /// A buffer that has grown past this is not kept: a node may have a thousand links.
 const KEPT_BYTES: usize = 256 << 10;
@@ -42,17 +50,17 @@ const KEPT_BYTES: usize = 256 << 10;
 pub(crate) struct Outbox {
     state: Mutex<State>,
     filled: Notify,
-    /// Lowers [`CONGESTED_BYTES`] on a node that has little memory.
-    budget_bytes: Option<usize>,
 }
 
 #[derive(Default)]
 struct State {
     unsent: Vec<u8>,
-    bulky: VecDeque<Bytes>,
+    bulky: VecDeque<(Bytes, Option<Permit>)>,
     bulky_bytes: usize,
     /// What the link carries in a [`TURN`], going by the last packet that was measured.
     turn_bytes: Option<usize>,
+    /// None in a relay's outbox, whose calls are counted until they are answered.
+    memory: Option<Permit>,
     closed: bool,
 }
 
@@ -61,18 +69,31 @@ impl State {
         self.unsent.len() + self.bulky_bytes
     }
 
+    /// Whether the pool has no more for this link at this priority.
+    fn exceeds(&mut self, priority: Priority) -> bool {
+        self.update_memory();
+        self.memory.as_ref().is_some_and(|own| !own.pool().admits(own.tenant(), priority))
+    }
+
+    fn update_memory(&mut self) {
+        let bytes = self.bytes();
+        self.memory.iter_mut().for_each(|memory| memory.resize(bytes));
+    }
+
     /// The next slice, and whether it ends its message.
     fn take_slice(&mut self) -> (Bytes, bool) {
-        let Some(message) = self.bulky.front_mut() else { return (Bytes::new(), false) };
+        let Some((message, _)) = self.bulky.front_mut() else { return (Bytes::new(), false) };
         let slice = message.split_to(message.len().min(SLICE_BYTES));
         self.bulky_bytes -= slice.len();
-        (slice, self.bulky.pop_front_if(|rest| rest.is_empty()).is_some())
+        (slice, self.bulky.pop_front_if(|(rest, _)| rest.is_empty()).is_some())
     }
 }
 
 impl Outbox {
-    pub fn within(budget_bytes: usize) -> Self {
-        Self { budget_bytes: Some(budget_bytes.min(CONGESTED_BYTES)), ..Self::default() }
+    /// An outbox that shares `pool` with those to other processes than `peer`.
+    pub fn within(pool: &Arc<MemoryPool>, peer: u64) -> Self {
+        let memory = Some(pool.charge(Tenant::from_hash(peer), 0));
+        Self { state: Mutex::new(State { memory, ..State::default() }), ..Self::default() }
     }
 
     pub fn send(&self, message: &impl Serialize) {
@@ -80,7 +101,7 @@ impl Outbox {
     }
 
     /// Lets later messages overtake this one, if it is longer than a slice.
-    pub fn send_bulky(&self, message: &impl Serialize) {
+    pub fn send_bulky(&self, message: &impl Serialize, memory: Option<Permit>) {
         let mut bytes = Vec::new();
         codec::encode(message, &mut bytes);
         self.fill(|state| {
@@ -88,7 +109,7 @@ impl Outbox {
                 state.unsent.extend(bytes);
             } else {
                 state.bulky_bytes += bytes.len();
-                state.bulky.push_back(bytes.into());
+                state.bulky.push_back((bytes.into(), memory));
             }
         });
     }
@@ -100,7 +121,8 @@ impl Outbox {
         }
         let was_empty = state.bytes() == 0;
         add(&mut state);
-        let broken = state.bytes() > BROKEN_BYTES;
+        let broken = state.bytes() > NEVER_BROKEN_BYTES
+            && (state.bytes() > BROKEN_BYTES || state.exceeds(BROKEN));
         drop(state);
         if broken {
             self.close();
@@ -110,7 +132,8 @@ impl Outbox {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.state.lock().bytes() > self.budget_bytes.unwrap_or(CONGESTED_BYTES)
+        let mut state = self.state.lock();
+        state.bytes() > CONGESTED_BYTES || state.bytes() > 0 && state.exceeds(CONGESTED)
     }
 
     /// About the most that can be sent at once without holding up what follows.
@@ -145,6 +168,7 @@ impl Outbox {
             let (slice, is_last) = {
                 let mut state = self.state.lock();
                 std::mem::swap(&mut messages, &mut state.unsent);
+                state.update_memory();
                 state.take_slice()
             };
             if messages.is_empty() && slice.is_empty() {

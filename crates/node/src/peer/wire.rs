@@ -1,5 +1,8 @@
 //! What a relay and an owner say to each other.
 
+use std::sync::Arc;
+
+use freshet_admission::{MemoryPool, Permit, Tenant};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{Names, Page};
 use freshet_core::stream::fork::Step;
@@ -9,7 +12,7 @@ use freshet_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::admission::Seniority;
+use crate::admission::TrafficClass;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -24,6 +27,7 @@ pub enum Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Inquiry {
     pub serial: u64,
+    pub tenant: Tenant,
     /// In order. Unless the owner serves them all, it answers that it is unavailable.
     pub hashes: Vec<HashRange>,
     pub names: Names,
@@ -32,8 +36,11 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    /// Roughly the memory that a page takes while it is put together.
-    pub(crate) const BYTES: usize = 512 << 10;
+    /// Takes roughly the memory that a page needs while it is put together. On a very small node that
+    /// is only a part of the pool, or one listing would shut out even the calls that are starving.
+    pub(crate) fn take_memory(tenant: Tenant, pool: &Arc<MemoryPool>) -> Option<Permit> {
+        TrafficClass::normal(tenant).try_take(pool, (pool.limit() / 7).min(512 << 10))
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,15 +59,15 @@ pub struct Call {
     pub epoch: StreamEpoch,
     /// Set if an earlier sending may have taken effect.
     pub first_sent: Option<Moment>,
-    pub seniority: Seniority,
+    pub class: TrafficClass,
     pub errand: Errand,
 }
 
 impl Call {
     /// One that no client has made, and that creates nothing.
     pub(crate) fn internal(name: StreamName, epoch: StreamEpoch, errand: Errand) -> Self {
-        let (id, first_sent, seniority) = Default::default();
-        Self { id, name, epoch, first_sent, seniority, errand }
+        let (id, first_sent, class) = Default::default();
+        Self { id, name, epoch, first_sent, class, errand }
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_admission::{Permit, Tenant};
 use freshet_core::stream::fork::Word;
 use freshet_core::stream::{Answer, Op, Outcome, Refusal};
 use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
@@ -16,8 +17,7 @@ use tokio::sync::oneshot;
 
 use super::Relay;
 use super::series::{Sequel, SeriesId};
-use crate::admission::Applicant;
-use crate::budget::Share;
+use crate::admission::{Applicant, TrafficClass};
 use crate::peer::Link;
 use crate::peer::wire::{Call, Errand, Ticket};
 use crate::stripes::table_hash;
@@ -48,7 +48,7 @@ pub(super) struct Pending {
     since: Instant,
     pub deadline: Instant,
     pub done: oneshot::Sender<Outcome>,
-    _share: Share,
+    _memory: Permit,
 }
 
 /// Where a name's calls can go just now.
@@ -83,13 +83,14 @@ impl Pending {
 }
 
 impl Relay {
-    pub fn submit(self: &Arc<Self>, name: StreamName, errand: Errand) -> Answering {
-        self.enqueue(name, errand, None, None)
+    pub fn submit(self: &Arc<Self>, tenant: Tenant, name: StreamName, errand: Errand) -> Answering {
+        self.enqueue(tenant, name, errand, None, None)
     }
 
     /// A call that another has led to counts as having waited `since` that one has.
     pub(super) fn enqueue(
         self: &Arc<Self>,
+        tenant: Tenant,
         name: StreamName,
         errand: Errand,
         since: Option<Instant>,
@@ -102,8 +103,9 @@ impl Relay {
         let mut queues = self.calls.lock(hash);
         let (now, applicant) = (self.base.host.now(), Applicant::new(hash, &errand));
         let since = self.line.leave(applicant, now).min(since.unwrap_or(now));
-        let seniority = applicant.seniority(now - since);
-        let Some(share) = self.room.take(errand.bytes(), seniority).filter(|_| !queues.shut) else {
+        let class = TrafficClass { tenant, priority: applicant.priority(now - since) };
+        let Some(memory) = class.try_take(&self.memory, errand.bytes()).filter(|_| !queues.shut)
+        else {
             self.line.join(applicant, since, now);
             self.base.host.note(Event::Overloaded);
             let _ = done.send(Err(if queues.shut {
@@ -114,11 +116,11 @@ impl Relay {
             return answer;
         };
         let id = self.mint_id();
-        let call = Call { id, name, epoch: StreamEpoch(0), first_sent: None, seniority, errand };
+        let call = Call { id, name, epoch: StreamEpoch(0), first_sent: None, class, errand };
         let deadline = now + PATIENCE;
         let (sent, sequel) = (None, Sequel::None);
         let mut pending =
-            Pending { call, sent, series, sequel, since, deadline, done, _share: share };
+            Pending { call, sent, series, sequel, since, deadline, done, _memory: memory };
 
         let found =
             queues.by_hash.entry(table_hash(hash), |q| q.hash == hash, |q| table_hash(q.hash));
@@ -218,7 +220,8 @@ impl Relay {
         };
         let this = self.clone();
         self.base.host.detach(async move {
-            let read = this.read_inherited(&pending.call.name, info, source, loan, pending.since);
+            let Call { name, class, .. } = &pending.call;
+            let read = this.read_inherited(class.tenant, name, info, source, loan, pending.since);
             let outcome =
                 this.base.host.timeout(pending.deadline - this.base.host.now(), read).await;
             this.conclude(pending, outcome.unwrap_or(Err(Refusal::Unavailable)));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
+use freshet_admission::{Permit, Priority, Tenant};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use hashbrown::HashTable;
@@ -11,7 +12,6 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Relay;
-use crate::budget::Share;
 use crate::peer::wire::Update;
 use crate::stripes::table_hash;
 
@@ -27,7 +27,7 @@ pub(super) struct Feed {
 }
 
 /// An update, counted against the budget once for all the readers that have yet to take it.
-pub(super) type Letter = Arc<(Update, Share)>;
+pub(super) type Letter = Arc<(Update, Permit)>;
 /// A reader that keeps up has one at a time, and leaving it allocates nothing.
 pub(super) type Letters = SmallVec<[Letter; 2]>;
 
@@ -102,7 +102,8 @@ impl Relay {
 
     pub(super) fn deliver(&self, name: &StreamName, update: Update) {
         let bytes = 128 + if let Update::Written { span, .. } = &update { span.bytes() } else { 0 };
-        let letter = self.inbox_budget.take(bytes).map(|share| Arc::new((update, share)));
+        let permit = self.inbox_memory.try_take(Tenant::DEFAULT, bytes, Priority::MAX);
+        let letter = permit.map(|permit| Arc::new((update, permit)));
         let hash = self.base.hash(name);
         let feeds = self.feeds.lock(hash);
         let readers =
@@ -127,7 +128,7 @@ impl Relay {
 
     /// Takes the budget back from readers that have stalled, whose streams may never stir again.
     pub(super) fn shed_unread(&self) {
-        if self.inbox_budget.has_room() {
+        if self.inbox_memory.admits(Tenant::DEFAULT, Priority::MAX) {
             return;
         }
         for feeds in self.feeds.each() {

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_admission::Tenant;
 use freshet_core::stream::fork::{Fork, Lineage, Review, Step, Word};
 use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start};
 use freshet_core::{Moment, Seq, StreamName};
 
 use super::Relay;
 use super::calls::PATIENCE;
-use crate::admission::Seniority;
+use crate::admission::TrafficClass;
 use crate::peer::wire::Errand;
 
 /// An attempt is lost if the name is taken or deleted between its probe and its birth.
@@ -25,12 +26,12 @@ impl Drop for Doubt<'_> {
 }
 
 impl Relay {
-    pub async fn fork(self: &Arc<Self>, name: &StreamName, fork: &Fork) -> Outcome {
-        let share = self.room.take(fork.bodies.packed().len(), Seniority::default());
+    pub async fn fork(self: &Arc<Self>, tenant: Tenant, name: &StreamName, fork: &Fork) -> Outcome {
+        let share = TrafficClass::normal(tenant).try_take(&self.memory, fork.bodies.packed().len());
         let _share = share.ok_or(Refusal::Overloaded)?;
         let attempts = async {
             for _ in 0..ATTEMPTS {
-                if let Some(answer) = self.attempt(name, fork).await? {
+                if let Some(answer) = self.attempt(tenant, name, fork).await? {
                     return Ok(answer);
                 }
             }
@@ -42,17 +43,22 @@ impl Relay {
     /// Takes a step whose answer is a word.
     pub(super) async fn step(
         self: &Arc<Self>,
+        tenant: Tenant,
         name: &StreamName,
         step: Step,
     ) -> Result<Word, Refusal> {
-        match self.submit(name.clone(), step.into()).await? {
+        match self.submit(tenant, name.clone(), step.into()).await? {
             Answer::Word(word) => Ok(*word),
             _ => Err(Refusal::Unavailable),
         }
     }
 
-    pub(super) async fn inspect(self: &Arc<Self>, name: &StreamName) -> Result<Info, Refusal> {
-        match self.submit(name.clone(), Errand::Do(Op::Inspect)).await? {
+    pub(super) async fn inspect(
+        self: &Arc<Self>,
+        tenant: Tenant,
+        name: &StreamName,
+    ) -> Result<Info, Refusal> {
+        match self.submit(tenant, name.clone(), Errand::Do(Op::Inspect)).await? {
             Answer::Found(info) => Ok(info),
             _ => Err(Refusal::Unavailable),
         }
@@ -61,13 +67,16 @@ impl Relay {
     /// `None` if nothing has been created, and another attempt may do better.
     async fn attempt(
         self: &Arc<Self>,
+        tenant: Tenant,
         name: &StreamName,
         fork: &Fork,
     ) -> Result<Option<Answer>, Refusal> {
-        let (probed, source) =
-            futures::join!(self.step(name, Step::Probe), self.inspect(&fork.source));
+        let (probed, source) = futures::join!(
+            self.step(tenant, name, Step::Probe),
+            self.inspect(tenant, &fork.source)
+        );
         match probed? {
-            Word::Vacant(since) => self.anchor_and_bear(name, fork, source?, since).await,
+            Word::Vacant(since) => self.anchor_and_bear(tenant, name, fork, source?, since).await,
             Word::Taken(info, lineage) if fork.describes(&info, &lineage) => {
                 Ok(Some(Answer::Found(info)))
             }
@@ -77,6 +86,7 @@ impl Relay {
 
     async fn anchor_and_bear(
         self: &Arc<Self>,
+        tenant: Tenant,
         name: &StreamName,
         fork: &Fork,
         source: Info,
@@ -88,13 +98,13 @@ impl Relay {
         }
         settings.expiry = fork.expiry.unwrap_or(settings.expiry);
         settings.retention = fork.retention.or(settings.retention);
-        let (point, part) = self.locate(fork, &source).await?;
+        let (point, part) = self.locate(tenant, fork, &source).await?;
 
         let id = self.mint_id();
         let review = Review { source: fork.source.clone(), fork: name.clone(), id, since };
         let mut doubt = Doubt(self, Some(review));
         let anchor = Step::Anchor { source: source.id, id, fork: name.clone(), since, point };
-        let (anchor, depth, at) = match self.step(&fork.source, anchor).await {
+        let (anchor, depth, at) = match self.step(tenant, &fork.source, anchor).await {
             Ok(Word::Anchored { anchor, depth, at }) => (anchor, depth, at),
             // Whether or not there is an anchor, there is no fork.
             Ok(_) | Err(Refusal::Unknown) => return Err(Refusal::Unavailable),
@@ -109,7 +119,8 @@ impl Relay {
         let lineage = Lineage { source, stream, anchor, depth, offset, sub_offset };
         let bodies = fork.bodies_after(part.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };
-        match self.submit(name.clone(), Step::Bear { id, lineage, create, at }.into()).await {
+        match self.submit(tenant, name.clone(), Step::Bear { id, lineage, create, at }.into()).await
+        {
             Ok(created) => {
                 doubt.1 = None;
                 Ok(Some(created))
@@ -122,6 +133,7 @@ impl Relay {
     /// The fork point, and if the client means one within a record, the part of it that is inherited.
     async fn locate(
         self: &Arc<Self>,
+        tenant: Tenant,
         fork: &Fork,
         source: &Info,
     ) -> Result<(Option<Seq>, Option<Bytes>), Refusal> {
@@ -134,7 +146,9 @@ impl Relay {
             Some(offset) => offset,
         };
         let read = Op::Read(Read { from: Start::At(offset), stream: Some(source.id) });
-        let Answer::Read(chunk) = self.submit(fork.source.clone(), Errand::Do(read)).await? else {
+        let Answer::Read(chunk) =
+            self.submit(tenant, fork.source.clone(), Errand::Do(read)).await?
+        else {
             return Err(Refusal::Unavailable);
         };
         let record = chunk.bodies().next().unwrap_or_default();

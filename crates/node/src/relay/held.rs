@@ -69,7 +69,8 @@ impl Relay {
             }
             match &route {
                 _ if pending.sent.is_some() => {}
-                _ if pending.done.is_closed() && !is_change => continue,
+                // Its client has gone, and so cannot tell this from a refusal.
+                _ if pending.done.is_closed() => continue,
                 Route::Stopped(reason) => {
                     self.complete(pending, Err(Refusal::Damaged(reason.clone())));
                     continue;

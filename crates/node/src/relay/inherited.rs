@@ -5,18 +5,20 @@
 
 use std::sync::Arc;
 
+use freshet_admission::Tenant;
 use freshet_core::stream::fork::{Loan, Step, Word};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal};
 use freshet_core::{Span, StreamName};
 use freshet_host::{Event, Instant};
 
 use super::Relay;
-use crate::admission::Seniority;
+use crate::admission::TrafficClass;
 
 impl Relay {
     /// `info` is the fork's, and `loan` is what its owner said to ask of `source`.
     pub(super) async fn read_inherited(
         self: &Arc<Self>,
+        tenant: Tenant,
         fork: &StreamName,
         info: Info,
         source: StreamName,
@@ -34,7 +36,8 @@ impl Relay {
             }
             let end = loan.records.end;
             let lend = Step::Lend(loan.clone()).into();
-            let lent = match self.enqueue(lender.clone(), lend, Some(waiting_since), None).await {
+            let lending = self.enqueue(tenant, lender.clone(), lend, Some(waiting_since), None);
+            let lent = match lending.await {
                 Ok(Answer::Read(chunk)) => chunk.spans,
                 Ok(Answer::Word(word)) => {
                     let Word::Inherited { source, loan: older, .. } = *word else {
@@ -45,7 +48,9 @@ impl Relay {
                     continue;
                 }
                 _ if !spans.is_empty() => break,
-                Err(Refusal::NotFound) => return Err(self.explain(fork, &info, &lender).await),
+                Err(Refusal::NotFound) => {
+                    return Err(self.explain(tenant, fork, &info, &lender).await);
+                }
                 Err(refusal) => return Err(refusal),
                 Ok(_) => return Err(Refusal::Unavailable),
             };
@@ -53,7 +58,7 @@ impl Relay {
             spans.extend(lent.into_iter().filter_map(|span| span.ending_at(end)));
             bytes += lent_bytes;
             let is_cut_short = spans.last().is_some_and(|last| last.end() < end);
-            match self.room.take(lent_bytes, Seniority::default()) {
+            match TrafficClass::normal(tenant).try_take(&self.memory, lent_bytes) {
                 _ if is_cut_short || bytes >= self.base.config.chunk_bytes() / 2 => break,
                 None if !spans.is_empty() => break,
                 share => shares.extend(share),
@@ -66,11 +71,12 @@ impl Relay {
     /// Why a lender does not have what the fork had a moment ago.
     async fn explain(
         self: &Arc<Self>,
+        tenant: Tenant,
         fork: &StreamName,
         info: &Info,
         lender: &StreamName,
     ) -> Refusal {
-        match self.inspect(fork).await {
+        match self.inspect(tenant, fork).await {
             Ok(now) if now.id != info.id => Refusal::NotFound,
             // It has been trimmed, and only reading again can say where that leaves the reader.
             Ok(_) if lender == fork => Refusal::Unavailable,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{Listed, MAX_LIMIT, Names, Page};
 use freshet_core::stream::{Answer, Op, Refusal};
@@ -19,7 +20,6 @@ use tokio::sync::oneshot;
 
 use super::Relay;
 use super::calls::PATIENCE;
-use crate::admission::Seniority;
 use crate::peer::wire::{Errand, Findings, Inquiry};
 
 const PARALLEL_OWNERS: usize = 64;
@@ -48,12 +48,17 @@ impl Drop for Out<'_> {
 }
 
 impl Relay {
-    pub async fn list(self: &Arc<Self>, names: Names, limit: usize) -> Result<Page, Refusal> {
-        let share = self.room.take(Inquiry::BYTES, Seniority::default());
+    pub async fn list(
+        self: &Arc<Self>,
+        tenant: Tenant,
+        names: Names,
+        limit: usize,
+    ) -> Result<Page, Refusal> {
+        let share = Inquiry::take_memory(tenant, &self.memory);
         let _share = share.ok_or(Refusal::Overloaded)?;
         let page = async {
-            let (page, lapsed) = self.gather(&names, limit.clamp(1, MAX_LIMIT)).await?;
-            let streams = page.streams.into_iter().map(|it| self.settle(it, &lapsed));
+            let (page, lapsed) = self.gather(tenant, &names, limit.clamp(1, MAX_LIMIT)).await?;
+            let streams = page.streams.into_iter().map(|it| self.settle(tenant, it, &lapsed));
             let streams = try_join_all(streams).await?.into_iter().flatten().collect();
             Ok(Page { streams, ..page })
         };
@@ -62,6 +67,7 @@ impl Relay {
 
     async fn gather(
         self: &Arc<Self>,
+        tenant: Tenant,
         names: &Names,
         limit: usize,
     ) -> Result<(Page, BTreeSet<StreamName>), Refusal> {
@@ -72,7 +78,7 @@ impl Relay {
             let inquiries = stream::iter(owners).map(|(owner, hashes)| async move {
                 let serial = self.serial.fetch_add(1, Relaxed);
                 let inquiry =
-                    Inquiry { serial, hashes: hashes.clone(), names: names.clone(), limit };
+                    Inquiry { serial, tenant, hashes: hashes.clone(), names: names.clone(), limit };
                 (hashes, self.inquire(owner, inquiry).await)
             });
             let mut answers = inquiries.buffer_unordered(PARALLEL_OWNERS);
@@ -113,13 +119,14 @@ impl Relay {
     /// What time has done to a stream is shown only once its owner has logged it.
     async fn settle(
         self: &Arc<Self>,
+        tenant: Tenant,
         listed: Listed,
         lapsed: &BTreeSet<StreamName>,
     ) -> Result<Option<Listed>, Refusal> {
         if !lapsed.contains(&listed.name) {
             return Ok(Some(listed));
         }
-        match self.submit(listed.name.clone(), Errand::Do(Op::Inspect)).await {
+        match self.submit(tenant, listed.name.clone(), Errand::Do(Op::Inspect)).await {
             Ok(Answer::Found(info)) => Ok(Some(Listed::new(listed.name, info))),
             Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),
             Err(refusal) => Err(refusal),

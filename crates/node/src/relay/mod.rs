@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use freshet_admission::MemoryPool;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::ClusterMap;
 use freshet_host::Network;
@@ -26,9 +27,8 @@ use self::held::Hindrance;
 pub(crate) use self::reviews::Reviews;
 pub use self::series::Series;
 pub use self::tail::Tail;
-use crate::admission::{Line, Room};
+use crate::admission::Line;
 use crate::base::Base;
-use crate::budget::Budget;
 use crate::peer::wire::Response;
 use crate::peer::{Link, Links};
 use crate::stripes::Stripes;
@@ -45,9 +45,10 @@ pub(crate) struct Relay {
     feeds: Stripes<feeds::Feeds>,
     inquiries: listing::Inquiries,
     serial: AtomicU64,
-    pub room: Room,
+    /// For calls that wait for their answers.
+    pub memory: Arc<MemoryPool>,
     line: Line,
-    inbox_budget: Arc<Budget>,
+    inbox_memory: Arc<MemoryPool>,
     /// The worst that has come up since the calls were last looked over.
     hindrance: Mutex<Hindrance>,
     stirred: Notify,
@@ -61,9 +62,9 @@ impl Relay {
             feeds: Stripes::default(),
             inquiries: listing::Inquiries::default(),
             serial: AtomicU64::new(0),
-            room: Room::new(&base.config),
+            memory: MemoryPool::new(base.config.waiting_bytes()),
             line: Line::default(),
-            inbox_budget: Budget::new(base.config.inbox_bytes()),
+            inbox_memory: MemoryPool::new(base.config.inbox_bytes()),
             hindrance: Mutex::default(),
             stirred: Notify::new(),
             base,

@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{Review, Step, Word};
 use freshet_host::Event;
@@ -80,8 +81,10 @@ impl Relay {
 
     async fn review_anchor(self: &Arc<Self>, review: &Review) -> Result<(), Refusal> {
         let &Review { id, since, .. } = review;
-        if self.step(&review.fork, Step::Settle { id, since }).await? == Word::Barred {
-            self.step(&review.source, Step::Unanchor { id }).await?;
+        if self.step(Tenant::DEFAULT, &review.fork, Step::Settle { id, since }).await?
+            == Word::Barred
+        {
+            self.step(Tenant::DEFAULT, &review.source, Step::Unanchor { id }).await?;
             self.base.host.note(Event::AnchorDropped);
         }
         Ok(())

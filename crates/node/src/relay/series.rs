@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use freshet_admission::Tenant;
 use freshet_core::StreamName;
 use freshet_core::stream::{Op, Outcome};
 
@@ -19,6 +20,7 @@ use crate::peer::wire::Errand;
 /// Only an append that waits for its producer's last one can be passed.
 pub struct Series {
     relay: Arc<Relay>,
+    tenant: Tenant,
     id: SeriesId,
 }
 
@@ -36,18 +38,18 @@ pub(super) enum Sequel {
 }
 
 impl Series {
-    pub(crate) fn new(relay: Arc<Relay>) -> Self {
-        Self { id: SeriesId(relay.serial.fetch_add(1, Relaxed)), relay }
+    pub(crate) fn new(relay: Arc<Relay>, tenant: Tenant) -> Self {
+        Self { id: SeriesId(relay.serial.fetch_add(1, Relaxed)), relay, tenant }
     }
 
-    /// As [`Node::call`](crate::Node::call).
+    /// As [`Streams::call`](crate::Streams::call).
     pub fn call(
         &self,
         name: StreamName,
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
         let series = op.is_change().then_some(self.id);
-        self.relay.enqueue(name, Errand::Do(op), None, series)
+        self.relay.enqueue(self.tenant, name, Errand::Do(op), None, series)
     }
 }
 

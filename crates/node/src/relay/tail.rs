@@ -7,6 +7,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::stream::{Answer, Chunk, Info, Read, Refusal, Start};
 use freshet_core::{NameHash, Seq, StreamName};
 
@@ -19,6 +20,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Tail {
     relay: Arc<Relay>,
+    tenant: Tenant,
     name: StreamName,
     hash: NameHash,
     inbox: Arc<Inbox>,
@@ -32,10 +34,11 @@ pub struct Tail {
 }
 
 impl Tail {
-    pub(crate) fn new(relay: Arc<Relay>, name: StreamName, from: Start) -> Self {
+    pub(crate) fn new(relay: Arc<Relay>, tenant: Tenant, name: StreamName, from: Start) -> Self {
         let (hash, inbox) = (relay.base.hash(&name), Arc::<Inbox>::default());
         let place = relay.join_feed(&name, hash, inbox.clone());
-        Self { relay, name, hash, inbox, place, from, reached: None, live: false, reading: None }
+        let (reached, live, reading) = (None, false, None);
+        Self { relay, tenant, name, hash, inbox, place, from, reached, live, reading }
     }
 
     /// The first call answers at once, like a read. Later ones wait for more records or for the
@@ -82,7 +85,7 @@ impl Tail {
                 Some((info, end)) => Read { from: Start::At(*end), stream: Some(info.id) },
                 None => Read { from: self.from, stream: None },
             };
-            self.relay.submit(self.name.clone(), Errand::Follow(read))
+            self.relay.submit(self.tenant, self.name.clone(), Errand::Follow(read))
         });
         let outcome = reading.await;
         self.reading = None;

@@ -1,7 +1,9 @@
 //! Reading a stream's records out of runs and stream objects.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use freshet_admission::{Flow, Tenant, Turn};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -14,8 +16,13 @@ use crate::{ReadError, keys};
 const READ_AHEAD_BYTES: usize = 64 << 20;
 /// A stream that was written a little at a time has a block in many runs.
 const MOST_BLOCKS: usize = 64;
+/// Reads that return no more than this are a flow of their own, or they would wait behind replays.
+const SHORT_BYTES: usize = 256 << 10;
+/// A reader is refused while it still listens, so that no queue is worked off for nobody.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Replay<'a> {
+    pub tenant: Tenant,
     pub manifest: &'a Manifest,
     pub name: &'a StreamName,
     pub hash: NameHash,
@@ -37,9 +44,7 @@ impl<'a> Replay<'a> {
         extents.retain(|(_, extent)| extent.latest >= self.since);
         let (now, later) = extents.split_at(prefix(&extents, self.bytes));
         let addresses = self.addresses(now);
-        let block_bytes = now.iter().map(|(_, extent)| extent.block.raw_bytes as usize).sum();
-        let own_bytes = now.iter().map(|(_, extent)| extent.bytes()).sum();
-        let _seat = archive.reading.enter(archive.bucket().host(), own_bytes, block_bytes).await?;
+        let _turn = self.wait_for_memory(archive, now).await?;
 
         // Finding its first block waiting shows that a reader is working through the stream.
         let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
@@ -60,6 +65,20 @@ impl<'a> Replay<'a> {
             spans.extend(found.filter_map(|span| span.starting_at(self.records.start)));
         }
         Ok(spans)
+    }
+
+    /// Waits until there is memory for the blocks of these extents.
+    async fn wait_for_memory<'b>(
+        &self,
+        archive: &'b Archive,
+        extents: &[Located<'_>],
+    ) -> Result<Turn<'b>, ReadError> {
+        let block_bytes = extents.iter().map(|(_, extent)| extent.block.raw_bytes);
+        let own_bytes: usize = extents.iter().map(|(_, extent)| extent.bytes()).sum();
+        let flow = Flow { tenant: self.tenant, class: (own_bytes > SHORT_BYTES).into() };
+        let turn = archive.reading.acquire(flow, block_bytes.fold(0, u32::saturating_add));
+        let turn = archive.bucket().host().timeout(LONGEST_WAIT, turn).await;
+        turn.ok_or_else(|| ReadError::Unavailable("too many reads are waiting for it".to_owned()))
     }
 
     /// Where the first of the records are, in order, with none missing and none twice. It finds

@@ -5,7 +5,6 @@ mod cache;
 mod extents;
 mod fresh;
 mod lookup;
-mod room;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,6 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use freshet_admission::FairQueue;
 use freshet_core::ObjectId;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -21,7 +21,6 @@ pub(super) use self::blocks::Address;
 use self::cache::Cache;
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 use self::fresh::Fresh;
-use self::room::ReadingRoom;
 use super::{Index, Table, Written};
 use crate::Bucket;
 
@@ -49,7 +48,8 @@ pub struct Archive {
     /// A block has been asked for, or an object written, since the last rest.
     in_use: AtomicBool,
     gets: Arc<Semaphore>,
-    pub(super) reading: ReadingRoom,
+    /// Has a permit for each byte of the blocks that readers may be waiting for.
+    pub(super) reading: FairQueue,
 }
 
 impl Archive {
@@ -57,7 +57,7 @@ impl Archive {
         let (indexes, blocks) =
             (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
         let gets = Arc::new(Semaphore::new(PARALLEL_GETS));
-        let reading = ReadingRoom::new(sizes.reading_bytes);
+        let reading = FairQueue::new(sizes.reading_bytes.try_into().unwrap_or(u32::MAX));
         let (fresh, in_use) = Default::default();
         Self { bucket, sizes, indexes, blocks, fresh, in_use, gets, reading }
     }

@@ -1,0 +1,28 @@
+//! The unit of fairness.
+
+use serde::{Deserialize, Serialize};
+
+/// The party on whose behalf work is done: all tokens with the same subject.
+///
+/// Subjects are hashed into a fixed number of slots, as in stochastic fair queueing, so that state
+/// for each tenant is bounded however many there are. Two subjects in one slot share one allowance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tenant(u16);
+
+impl Tenant {
+    /// Every client of a node without authentication, tokens without a subject, and the node itself.
+    pub const DEFAULT: Self = Self(0);
+    /// Connections and requests that have shown no valid token.
+    pub const UNAUTHENTICATED: Self = Self(1);
+    const RESERVED: u64 = 2;
+    pub(crate) const SLOTS: usize = 4096;
+
+    pub fn from_hash(hash: u64) -> Self {
+        Self((Self::RESERVED + hash % (Self::SLOTS as u64 - Self::RESERVED)) as u16)
+    }
+
+    /// An index below [`Self::SLOTS`], whatever number a peer has sent.
+    pub(crate) fn slot(self) -> usize {
+        usize::from(self.0) % Self::SLOTS
+    }
+}

@@ -1,0 +1,110 @@
+//! `--memory` bounds the whole process, even when every pool is attacked at once.
+
+use futures::future::join_all;
+use h2::RecvStream;
+use http::Response;
+use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::expect::Expect;
+use crate::hoarders::post;
+use crate::hostile::{assert_unharmed, get, http2, small_node};
+use crate::node::{CLIENTS, Node, eventually, status_of};
+
+const MEMORY_MIB: usize = 256;
+
+/// Sends `bytes` on a connection that is never read. The node may hang up at any point.
+async fn send_and_stall(node: &Node, bytes: &[u8]) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4 << 10).unwrap();
+    let mut socket = socket.connect(node.address(CLIENTS)).await.unwrap();
+    let _ = socket.write_all(bytes).await;
+    socket
+}
+
+/// Asks for answers of some megabytes each, and lets none of their bodies be sent.
+async fn leave_batches_unread(node: &Node, count: usize) -> Vec<Response<RecvStream>> {
+    let wordy = format!("text/{}", "x".repeat(240));
+    let create = || node.ask("PUT /v1/stream/w").header("content-type", &wordy);
+    eventually(async || status_of(create()).await < 300).await;
+    let inspects = Value::from_iter(vec![json!({ "inspect": { "stream": "w" } }); 10_000]);
+    let (sender, mut responses) = (http2(node, 0).await, Vec::new());
+    for _ in 0..count {
+        responses.push(post(&sender, "/v1/batch", inspects.clone()).await.await.unwrap());
+    }
+    responses
+}
+
+#[tokio::test]
+async fn the_answers_to_batches_do_not_pile_up() {
+    let node = small_node().await;
+    drop(leave_batches_unread(&node, 100).await);
+    assert_unharmed(&node).await;
+}
+
+/// Fills the log, the heads and the caches, and keeps checkpoints and compactions running.
+async fn write_and_read_back(node: &Node, rounds: std::ops::Range<usize>) {
+    for round in rounds {
+        let noise = || Vec::from_iter((0..64).map(|_| rand::random::<u64>()));
+        let records = Value::from_iter((0..700).map(|_| noise()));
+        let create = |number| json!({ "create": { "stream": format!("{round}/{number:0>200}") } });
+        let creates = Value::from_iter((0..1000).map(create));
+        let lines = [
+            format!("POST /v1/stream/long {records}"),
+            format!("POST /v1/batch {creates}"),
+            format!("GET /v1/stream/long?last={}", round * 400 + 1),
+            "GET /v1/streams".to_owned(),
+        ];
+        // Any of these may be refused, and its connection too.
+        join_all(lines.map(|line| node.ask(&line).send())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_stays_within_its_memory_when_every_pool_is_attacked_at_once() {
+    let node = Node::start(&format!("--memory {MEMORY_MIB}MiB")).await;
+    node.ask("PUT /v1/stream/long []").expect(201).await;
+    write_and_read_back(&node, 0..60).await;
+
+    let tails = async {
+        let (sender, mut tails) = (http2(&node, 0).await, Vec::new());
+        for _ in 0..20 {
+            let tail = async |_| {
+                let request = get("/v1/stream/long?offset=now&live=sse");
+                sender.clone().ready().await?.send_request(request, true)?.0.await
+            };
+            tails.extend(join_all((0..1000).map(tail)).await);
+        }
+        (sender, tails)
+    };
+    let crowd = async |count: usize, bytes: Vec<u8>| {
+        let mut sockets = Vec::new();
+        for _ in 0..count {
+            sockets.push(send_and_stall(&node, &bytes).await);
+        }
+        sockets
+    };
+    let upload = format!(
+        "POST /v1/stream/long HTTP/1.1\r\nhost: localhost\r\ncontent-length: 8000000\r\n\r\n{}",
+        " ".repeat(4 << 20)
+    );
+    let read = "GET /v1/stream/long HTTP/1.1\r\nhost: localhost\r\n\r\n";
+    let header = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(60_000));
+    // The pools of bodies first, since they are reached only through connections.
+    let bodies = tokio::join!(
+        leave_batches_unread(&node, 60),
+        crowd(20, upload.into()),
+        crowd(60, read.into()),
+        write_and_read_back(&node, 60..80),
+    );
+    let connections =
+        tokio::join!(tails, crowd(700, header.into()), write_and_read_back(&node, 80..100));
+    write_and_read_back(&node, 100..120).await;
+    drop((bodies, connections));
+
+    eventually(async || node.ask("HEAD /v1/stream/long").send().await.is_ok()).await;
+    let peak_mib = node.peak_memory_mib();
+    println!("the node took {peak_mib} MiB");
+    assert!(peak_mib <= MEMORY_MIB, "the node took {peak_mib} MiB");
+}

@@ -1,0 +1,192 @@
+//! Lets clients' work begin only as fast as the node finishes what it has, and fairly by tenant.
+//!
+//! Requests share their threads with the log's writer and the links to peers, which must never wait
+//! behind a flood. So work costs permits, and a [`QUANTUM`] more of them is handed out only when
+//! every other task that was ready has had its turn. The rest waits in a [`FairQueue`], where its
+//! delay can be foreseen, and where a request whose client has gone leaves without being done.
+//!
+//! Reading from sockets is a flow of its own. It costs a fraction of what the requests do, so it
+//! runs ahead of them, and a flood is met in the queue, not left to grow stale in the sockets. But
+//! it gets no more than its share, so refusals can never take all of the node's time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_admission::{FairQueue, Flow, Reservation, Tenant};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::task::yield_now;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Estimates of processor time in microseconds. Only their proportions need be right.
+pub mod cost {
+    pub const REQUEST: u32 = 25;
+    pub const BATCH_ITEM: u32 = 10;
+    pub const LISTING: u32 = 1000;
+    pub(in crate::transport) const PARSING_A_HEAD: u32 = 2;
+    pub(in crate::transport) const CHECKING_A_SIGNATURE: u32 = 50;
+
+    /// Of reading from a socket.
+    pub(in crate::transport) fn of_reading(bytes: usize) -> u32 {
+        (bytes >> 8) as u32
+    }
+
+    /// Of checking, copying, compressing and uploading a body, and later compacting it.
+    pub fn of_storing(bytes: usize) -> u32 {
+        (bytes >> 6) as u32
+    }
+}
+
+/// The cost of the work that each thread may begin before other tasks get a turn.
+const QUANTUM: u32 = 1000;
+/// The longest wait that a request is admitted to. A burst of a second's work fits, with room for
+/// the error of the forecast.
+const BURST_DELAY: Duration = Duration::from_millis(1250);
+/// A queue that has not been empty for this long holds no burst, but lasting overload.
+const STANDING_AFTER: Duration = Duration::from_secs(3);
+/// A long standing queue adds delay and no throughput, so it is cut to this, as in CoDel.
+const STANDING_DELAY: Duration = Duration::from_millis(250);
+/// About how far back the rate of service is averaged.
+const AVERAGED_OVER: Duration = Duration::from_millis(500);
+
+/// The classes of a tenant's flows.
+const REQUESTS: u8 = 0;
+const SOCKET_READS: u8 = 1;
+
+pub(super) struct Scheduler {
+    shared: Arc<Shared>,
+    _pacer: AbortOnDropHandle<()>,
+}
+
+struct Shared {
+    queue: FairQueue,
+    /// The permits of one round, for all threads.
+    round: u32,
+    running_low: Notify,
+    service: Mutex<Service>,
+}
+
+/// How fast each flow is served while some have to wait.
+struct Service {
+    cost: f32,
+    time: Duration,
+    /// For how long there have been waiters without a break.
+    backlogged: Duration,
+}
+
+impl Service {
+    fn record(&mut self, cost: u64, time: Duration) {
+        // A round that took longer was a pause of the process, and says nothing of the next.
+        let time = time.min(AVERAGED_OVER / 8);
+        let kept = 1.0 - time.div_duration_f32(AVERAGED_OVER);
+        self.cost = self.cost * kept + cost as f32;
+        self.time = self.time.mul_f32(kept) + time;
+        self.backlogged += time;
+    }
+
+    /// The cost of the work that a flow may have waiting.
+    fn allowed_backlog(&self) -> u64 {
+        let delay = if self.backlogged < STANDING_AFTER { BURST_DELAY } else { STANDING_DELAY };
+        (self.cost * delay.div_duration_f32(self.time)) as u64
+    }
+}
+
+impl Scheduler {
+    /// For the threads of the current runtime.
+    pub fn new() -> Self {
+        let threads = Handle::current().metrics().num_workers() as u32;
+        let round = QUANTUM * threads;
+        // Until there is a measurement, the costs are taken at their word.
+        let cost = (AVERAGED_OVER * threads).as_micros() as f32;
+        let service = Service { cost, time: AVERAGED_OVER, backlogged: Duration::ZERO }.into();
+        let (queue, running_low) = (FairQueue::new(round), Notify::new());
+        let shared = Arc::new(Shared { queue, round, running_low, service });
+        Self { _pacer: AbortOnDropHandle::new(tokio::spawn(shared.clone().pace())), shared }
+    }
+
+    /// Whether a new request of the tenant's would wait too long, and should be refused.
+    pub fn is_overloaded(&self, tenant: Tenant) -> bool {
+        let Shared { queue, service, .. } = &*self.shared;
+        queue.available() <= 0
+            && queue.backlog(Flow { tenant, class: REQUESTS }) > service.lock().allowed_backlog()
+    }
+
+    pub async fn take_turn(&self, tenant: Tenant, cost: u32) {
+        if !self.shared.try_spend(cost) {
+            self.shared.queue.acquire(Flow { tenant, class: REQUESTS }, cost).await.spend();
+            self.shared.refill_if_low();
+        }
+    }
+
+    pub fn schedule(&self, tenant: Tenant, total_cost: u32) -> Schedule<'_> {
+        let flow = Flow { tenant, class: REQUESTS };
+        let place = self.shared.queue.reserve(flow, total_cost.into());
+        Schedule { shared: &self.shared, place }
+    }
+
+    /// Pays for what a connection has done. If that cannot be done yet, returns the wait for it.
+    pub fn pay_for_reads(&self, tenant: Tenant, cost: u32) -> Option<BoxFuture<'static, ()>> {
+        if self.shared.try_spend(cost) {
+            return None;
+        }
+        let shared = self.shared.clone();
+        let paying = async move {
+            shared.queue.acquire(Flow { tenant, class: SOCKET_READS }, cost).await.spend();
+            shared.refill_if_low();
+        };
+        Some(paying.boxed())
+    }
+}
+
+/// One place in the queue for long work, which is done in parts so that other tasks can run.
+pub struct Schedule<'a> {
+    shared: &'a Shared,
+    place: Reservation<'a>,
+}
+
+impl Schedule<'_> {
+    pub async fn take_turn(&mut self, cost: u32) {
+        self.place.acquire(cost).await.spend();
+        self.shared.refill_if_low();
+    }
+}
+
+impl Shared {
+    fn try_spend(&self, cost: u32) -> bool {
+        let spent = self.queue.try_spend(cost);
+        if spent {
+            self.refill_if_low();
+        }
+        spent
+    }
+
+    /// The next round begins early, so that a node with time to spare keeps nobody waiting.
+    fn is_low(&self) -> bool {
+        self.queue.available() < i64::from(self.round / 2)
+    }
+
+    fn refill_if_low(&self) {
+        if self.is_low() {
+            self.running_low.notify_one();
+        }
+    }
+
+    /// Hands out a round of permits each time that the runtime has been through its other tasks.
+    async fn pace(self: Arc<Self>) {
+        loop {
+            while !self.is_low() {
+                self.running_low.notified().await;
+            }
+            let begun = Instant::now();
+            yield_now().await;
+            match self.queue.refill(self.round) {
+                Some(served) => self.service.lock().record(served, begun.elapsed()),
+                None => self.service.lock().backlogged = Duration::ZERO,
+            }
+        }
+    }
+}
