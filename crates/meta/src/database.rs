@@ -142,6 +142,7 @@ pub enum Wanted {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
+    pub incarnation: Incarnation,
     pub end: LogPosition,
     /// Of the log up to `end`.
     pub fingerprint: Fingerprint,
@@ -150,6 +151,11 @@ pub struct Ledger {
     /// In no particular order.
     pub tables: Vec<TableRow>,
 }
+
+/// Names one unbroken life of the database. It changes with every restore and failover, and may
+/// change at other times, so while it stays the same the database has lost nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Incarnation(pub u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EpochRow {

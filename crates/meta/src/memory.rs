@@ -23,6 +23,7 @@ pub struct Backup(State);
 
 #[derive(Clone, Debug, Default)]
 struct State {
+    incarnation: Incarnation,
     identity: Option<Bytes>,
     snapshot: Option<(LogPosition, Bytes)>,
     /// `commands` starts just after this.
@@ -53,7 +54,8 @@ impl Memory {
     }
 
     pub fn restore(&self, backup: Backup) {
-        *self.state.lock() = backup.0;
+        let mut state = self.state.lock();
+        *state = State { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
     }
 
     fn write(&self, seen: LogPosition, change: impl FnOnce(&mut State) -> Written) -> Written {
@@ -199,7 +201,8 @@ impl Database for Memory {
             Wanted::Epochs => (all(), Vec::new()),
             Wanted::Everything => (all(), state.tables_where(|_| true)),
         };
-        Ok(Ledger { end: state.end(), fingerprint: state.fingerprint, epochs, tables })
+        let State { incarnation, fingerprint, .. } = *state;
+        Ok(Ledger { incarnation, end: state.end(), fingerprint, epochs, tables })
     }
 
     async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {

@@ -17,6 +17,7 @@ use crate::Config;
 use crate::brake::{Brake, Fatal};
 use crate::catalog::Catalog;
 use crate::follower::Follower;
+use crate::marks::CheckedIncarnation;
 use crate::pairing::Pairing;
 use crate::pulse::Pulse;
 use crate::quarantine::Quarantine;
@@ -71,6 +72,7 @@ pub(crate) struct Base {
     pub reviews: Reviews,
     pub pulse: Pulse,
     pub quarantine: Quarantine,
+    pub checked_incarnation: CheckedIncarnation,
 }
 
 impl Base {
@@ -90,6 +92,7 @@ impl Base {
         let reviews = Reviews::default();
         Ok(Arc::new(Self {
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
+            checked_incarnation: CheckedIncarnation::default(),
             pulse: Pulse::new(host.clone()),
             config,
             host,

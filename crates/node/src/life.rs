@@ -104,7 +104,8 @@ impl Life {
 
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let (base, config) = (&self.base, &self.base.config);
-        futures::join!(base.check_bucket(), base.check_marks());
+        let ((), (ledger, _)) =
+            futures::join!(base.check_bucket(), base.trusted_ledger(&Wanted::Epochs));
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
@@ -131,9 +132,10 @@ impl Life {
         let _peers =
             base.host.spawn(Lane::Vital, async move { peer::listen(&*network, &listener).await });
         let mark = owner.save_mark().await;
-        // The second look is for another cluster that has started in this bucket at the same time.
-        let (conditional, ()) =
-            futures::join!(mark.is_safe_from_overwriting(&base.bucket), base.check_marks());
+        let (conditional, ()) = futures::join!(
+            mark.is_safe_from_overwriting(&base.bucket),
+            base.confirm_marks(&ledger)
+        );
         // If this epoch has been finished meanwhile, the mark was not overwritten but swept away.
         if !conditional && base.catalog.ledger(&Wanted::Epochs).await.epoch(epoch).is_some() {
             return base.brake.pull(Fatal::Unconditional).await;

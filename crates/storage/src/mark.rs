@@ -2,8 +2,8 @@
 //!
 //! A database that was lost, or restored from an old backup, would call live objects garbage and
 //! give shards to the wrong nodes. So a node leaves a mark before it uses a new epoch, its own or a
-//! shard's, and before it deletes anything; and whoever starts, seals or sweeps checks all marks.
-//! All that the check needs is in the keys, so it takes one listing.
+//! shard's, and before it deletes anything; and whoever starts, sweeps, or finds that the database
+//! has been restarted checks all marks. All that the check needs is in the keys, so it takes one listing.
 
 use std::fmt;
 

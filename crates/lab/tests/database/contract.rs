@@ -88,8 +88,9 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
         trim: BatchNo(20),
         floor: 200,
     };
-    let sealed =
-        Ledger { end: LogPosition(3), fingerprint, epochs: vec![last], tables: vec![row(1, 2)] };
+    let incarnation = db.ledger(&Wanted::Epochs).await?.incarnation;
+    let (epochs, tables) = (vec![last], vec![row(1, 2)]);
+    let sealed = Ledger { incarnation, end: LogPosition(3), fingerprint, epochs, tables };
     for lost in
         [EpochRow { commits: 3, ..last }, EpochRow { seal_fingerprint: Fingerprint(7), ..last }]
     {

@@ -198,3 +198,32 @@ async fn a_node_that_died_before_the_clock_went_back_does_not_pass_for_alive() -
     assert!(db.survey().await?[0].age > Duration::from_secs(3600));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_incarnation_outlasts_writes_and_vacuums_but_no_kind_of_restore() -> Result<()> {
+    let (mut server, db, _logs) = start().await?;
+    let incarnation = async || {
+        let answered = async {
+            loop {
+                if let Ok(ledger) = db.ledger(&Wanted::Epochs).await {
+                    return ledger.incarnation;
+                }
+            }
+        };
+        timeout(PATIENCE, answered).await
+    };
+    let (first, backup) = (incarnation().await?, server.backup().await?);
+    join(&*db, 1).await?;
+    server.query("vacuum freeze").await?;
+    assert_eq!(incarnation().await?, first);
+
+    server.restore(&backup).await?;
+    let second = incarnation().await?;
+    assert_ne!(second, first);
+
+    let reload = "with dumped as (delete from freshet.cluster returning *) \
+                  insert into freshet.cluster select * from dumped";
+    server.query(reload).await?;
+    assert_ne!(incarnation().await?, second);
+    Ok(())
+}

@@ -167,7 +167,8 @@ impl Database for Postgres {
         let mut ledger = Ledger::default();
         for row in &self.bulk.read(sql, &arguments).await? {
             match (get(row, 0)?, &get::<Vec<i64>>(row, 1)?[..]) {
-                ("end", &[end, fingerprint]) => {
+                ("end", &[end, fingerprint, incarnation]) => {
+                    ledger.incarnation = Incarnation(incarnation.cast_unsigned());
                     ledger.end = LogPosition(end.cast_unsigned());
                     ledger.fingerprint = Fingerprint(fingerprint as u32);
                 }

@@ -27,7 +27,13 @@ create function freshet.ledger(
 stable language plpgsql as $$
 begin
     perform freshet.make_durable();
-    return query select 'end', array[last, fingerprint], null::boolean, null::bytea from freshet.log;
+    -- The incarnation. A physical restore or a failover brings a server that started at another time.
+    -- A logical restore inserts the cluster's row anew, which is otherwise never written again.
+    return query
+        select 'end', array[last, fingerprint, hashtextextended(
+            extract(epoch from pg_postmaster_start_time())::text || '/' || cluster.xmin::text, 0
+        )], null::boolean, null::bytea
+        from freshet.log, freshet.cluster;
     return query
         select 'epoch', array[node, commits, trim, floor, seal_fingerprint], sealed, null::bytea
         from freshet.epochs

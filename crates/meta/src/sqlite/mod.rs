@@ -14,7 +14,7 @@ use rusqlite::Connection;
 
 use self::lane::{Access, Lane};
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
-use self::rows::{fingerprint, select, tables};
+use self::rows::{fingerprint, incarnation, select, tables};
 use crate::OpenError;
 use crate::columns::count;
 use crate::database::*;
@@ -188,7 +188,8 @@ impl Database for Sqlite {
                 Wanted::Everything => found = tables(sql, "true", [])?,
             }
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
-            Ok(Ledger { end, fingerprint, epochs: epochs(sql, only)?, tables: found })
+            let incarnation = incarnation(sql)?;
+            Ok(Ledger { incarnation, end, fingerprint, epochs: epochs(sql, only)?, tables: found })
         };
         self.bulk.run(Access::Read, work).await
     }

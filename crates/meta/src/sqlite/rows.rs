@@ -8,7 +8,7 @@ use freshet_core::{LogPosition, NodeEpoch};
 use rusqlite::{Connection, Params, Result, Row};
 
 use crate::columns::count;
-use crate::{EpochRow, TableKey, TableRow};
+use crate::{EpochRow, Incarnation, TableKey, TableRow};
 
 pub fn select<T>(
     sql: &Connection,
@@ -22,6 +22,12 @@ pub fn select<T>(
 /// Says whether any row changed.
 pub fn change(sql: &Connection, statement: &str, arguments: impl Params) -> Result<bool> {
     Ok(sql.prepare_cached(statement)?.execute(arguments)? > 0)
+}
+
+/// Restoring a backup into an open database raises the version of its schema.
+pub fn incarnation(sql: &Connection) -> Result<Incarnation> {
+    let version: i64 = sql.query_row("pragma schema_version", [], |row| row.get(0))?;
+    Ok(Incarnation(version.cast_unsigned()))
 }
 
 pub fn bytes(row: &Row, column: usize) -> Result<Bytes> {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use freshet_core::cluster::{ClusterMap, Job, Plan, Shard};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
-use freshet_meta::Wanted;
+use freshet_meta::{Ledger, Wanted};
 use freshet_storage::run::Manifest;
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
@@ -31,7 +31,7 @@ impl Owner {
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
             let news: Vec<_> = expected.iter().filter(|s| !known.contains(s)).cloned().collect();
             if !news.is_empty() {
-                self.warm(&self.manifests(&news).await).await;
+                self.warm(&self.manifests(&news).await.0).await;
             }
             let _ = maps.changed().await;
         }
@@ -70,7 +70,9 @@ impl Owner {
         let inherited = shards.iter().filter(|shard| shard.inherited);
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
         let declared = self.base.quarantine.declare(&self.base, jobs);
-        let (Some(attempt), mut manifests) = join(declared, self.manifests(&shards)).await else {
+        let (Some(attempt), (mut manifests, mut ledger)) =
+            join(declared, self.manifests(&shards)).await
+        else {
             // This epoch is sealed, or must be for the shard to be suspended.
             return self.end().await;
         };
@@ -83,15 +85,17 @@ impl Owner {
                 self.change_holdings(|_| {});
                 return shards;
             }
-            manifests = self.manifests(&shards).await;
+            (manifests, ledger) = self.manifests(&shards).await;
         }
         // If the database forgot this handoff, the last owner's heirs would never see what is
         // written here. So the mark comes first, in the time that filters and heads take anyway.
-        // The others' marks show whether it has forgotten an earlier one, and the log whether it had
-        // forgotten this one by the time that the manifests were read.
         let filters = self.warm(&manifests);
         self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
-        join3(self.save_mark(), self.base.check_marks(), filters).await;
+        let mark = async {
+            self.save_mark().await;
+            self.base.confirm_marks(&ledger).await;
+        };
+        join(mark, filters).await;
 
         // That vouches for the map as it is now, which may have leapt so far ahead that nothing
         // shows whether it is of the same log.
@@ -118,12 +122,14 @@ impl Owner {
         shards
     }
 
-    async fn manifests(&self, shards: &[Shard]) -> Vec<Arc<Manifest>> {
+    /// The manifests of these shards, and the ledger that they were read from.
+    async fn manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, Ledger) {
         let ids = shards.iter().map(Shard::id).collect();
         let ledger = self.own_ledger(Wanted::Shards(self.epoch, ids)).await;
         let manifest =
             |shard: &Shard| Manifest::from_rows(shard.range, &ledger.tables).map(Arc::new);
-        self.base.brake.unless(shards.iter().map(manifest).collect::<Result<_, _>>()).await
+        let manifests = shards.iter().map(manifest).collect::<Result<_, _>>();
+        (self.base.brake.unless(manifests).await, ledger)
     }
 
     /// The loads begin with this call, not with the first poll.

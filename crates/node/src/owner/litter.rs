@@ -76,8 +76,8 @@ impl Owner {
             let marks = Mark::list(&base.bucket).await;
             base.vouch(&marks, &base.checked_ledger(&marks, &Wanted::Epochs).await).await;
         }
-        base.map_of(&ledger).await;
         base.in_own_bucket(self.save_mark()).await;
+        base.confirm_marks(&ledger).await;
         keys.extend(objects.into_iter().map(keys::run_object));
         base.bucket.delete(&keys).await;
     }

@@ -43,10 +43,10 @@ impl Owner {
         mark
     }
 
-    /// A ledger in which this epoch is live and has all its commits.
+    /// A trusted ledger in which this epoch is live and has all its commits.
     pub async fn own_ledger(&self, wanted: Wanted) -> Ledger {
         let commits = self.commits();
-        let ledger = self.base.catalog.ledger(&wanted).await;
+        let ledger = self.base.trusted_ledger(&wanted).await.0;
         match ledger.epoch(self.epoch) {
             Some(row) if row.commits < commits => {
                 self.base.brake.pull(Fatal::behind("it has lost commits of this node")).await

@@ -22,8 +22,7 @@ use crate::catalog::insist;
 pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     let Some(attempt) = base.quarantine.declare_recovery(&base, node).await else { return };
     // Both are final only once the seal is committed: the trim point, and the node's shards.
-    let ledger = base.catalog.ledger(&Wanted::Objects(node, Vec::new())).await;
-    let map = base.map_of(&ledger).await;
+    let (ledger, map) = base.trusted_ledger(&Wanted::Objects(node, Vec::new())).await;
     let (Some(row), Some(member)) =
         (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
     else {
@@ -95,8 +94,7 @@ pub(crate) async fn checkpoint_log(
     lease: Arc<Lease>,
     scope: Scope,
 ) -> (Vec<TableRow>, Result<BatchNo, String>) {
-    let recovered = base.in_own_bucket(checkpoint_stretches(base, sealed, lease, scope));
-    match join(recovered, base.check_marks()).await.0 {
+    match base.in_own_bucket(checkpoint_stretches(base, sealed, lease, scope)).await {
         Ok(recovered) => recovered,
         Err(error) => {
             let node = sealed.log.node;

@@ -133,6 +133,7 @@ impl Watch {
         }
         futures::join!(base.vouch(&inventory.marks, &ledger), self.owner.save_mark());
         base.check_bucket().await;
+        base.confirm_marks(&ledger).await;
         orphans.clear(&base.bucket).await;
         (0..orphans.count()).for_each(|_| base.host.note(Event::OrphanCollected));
         tracing::info!(objects = orphans.count(), "swept the bucket");

@@ -1,6 +1,7 @@
 //! A log that was restored and has grown back, and each moment at which a running node must tell it
 //! from the one that it read. Any one check would stop the node in the end, so the others are held up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, Command, Plan};
@@ -188,7 +189,8 @@ async fn an_adoption_that_a_healthy_log_outruns_is_begun_again() {
     let name = name_at(&owner);
     create(&owner, &name).await;
     append(&owner, &name, 0, "acknowledged").await;
-    let marks = faults.hold("list marks/");
+    let saved = faults.calls("put marks/").iter().collect::<BTreeSet<_>>().len();
+    let marks = faults.hold("put marks/");
     order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
     marks.caught(1).await;
     let position = heir.map().position;
@@ -202,7 +204,7 @@ async fn an_adoption_that_a_healthy_log_outruns_is_begun_again() {
     };
     let (parked, ()) = tokio::join!(read_all(&heir, &name), outrun);
     assert_eq!(parked, Ok(vec!["acknowledged".to_owned()]));
-    assert!(faults.calls("list marks/").len() >= 2);
+    assert!(faults.calls("put marks/").iter().collect::<BTreeSet<_>>().len() >= saved + 2);
     soon(heir.drain()).await;
     assert_eq!(read_all(&owner, &name).await, Ok(vec!["acknowledged".to_owned()]));
 }

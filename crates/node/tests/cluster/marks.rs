@@ -11,7 +11,7 @@ use freshet_node::{Fatal, Node};
 use freshet_storage::mark::Manifests;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, create, is_behind, name, name_at, order, owns, soon};
+use crate::rig::{Rig, append, create, is_behind, name, name_at, order, owns, soon};
 
 async fn is_refused(rig: &Rig, backup: Backup) -> bool {
     rig.database.restore(backup);
@@ -165,4 +165,32 @@ async fn an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as
     drop(manifests);
     assert_eq!(heir.call(name, Op::Inspect).await, Err(Refusal::Unavailable));
     assert!(is_behind(soon(heir.stopped()).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_waits_for_no_listing() {
+    let rig = Rig::new();
+    let ((heir, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+    append(&owner, &name, 0, "before").await;
+    let _listings = faults.hold("list");
+    drop(owner);
+    append(&heir, &name, 1, "after").await;
+}
+
+/// Another node may have listed the marks of the restored database before this one landed.
+#[tokio::test(start_paused = true)]
+async fn nothing_is_deleted_on_a_mark_that_lands_after_a_restore() {
+    let rig = Rig::new();
+    let (owner, faults) = rig.start_faulty().await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let (backup, mark) = (rig.database.backup(), faults.hold("put marks/"));
+    create(&owner, &name(0)).await;
+    mark.caught(1).await;
+    let slots = rig.keys("log/").await;
+    rig.database.restore(backup);
+    drop(mark);
+    assert!(is_behind(soon(owner.stopped()).await));
+    assert_eq!(rig.keys("log/").await, slots);
 }
