@@ -11,7 +11,7 @@ use bytes::Bytes;
 use freshet_core::BatchNo;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
-use freshet_host::{Backoff, Event};
+use freshet_host::{Backoff, Event, Lane, Task};
 use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
@@ -38,6 +38,8 @@ pub(super) enum Visit {
 pub(super) struct LogReader {
     slots: Slots,
     memory: Reservation,
+    /// Visits that have been begun, and whose results have not been taken in.
+    begun: FuturesUnordered<Task<Option<Found>>>,
     /// The first batch that has not been handed out. All that lies before it is forgotten.
     next: BatchNo,
     /// The first batch that, by all that has been read, the writer cannot have acknowledged.
@@ -88,6 +90,7 @@ impl LogReader {
         Self {
             slots: Slots { bucket: bucket.urgent(), log },
             memory: budget.reserve().await,
+            begun: FuturesUnordered::new(),
             next: from,
             end: least_end.max(from),
             batches: BTreeMap::new(),
@@ -193,17 +196,36 @@ impl LogReader {
 
     /// Visits all of these slots at once. Returns whether there were any.
     pub async fn visit(&mut self, visits: Vec<(BatchNo, Visit)>) -> bool {
-        let Some(share) = self.room().checked_div(visits.len() as u64) else { return false };
+        self.begin_visits(visits);
+        self.finish_visits().await
+    }
+
+    /// The requests go on in the background, while the caller takes batches.
+    pub fn begin_visits(&mut self, visits: Vec<(BatchNo, Visit)>) {
+        let Some(share) = self.room().checked_div(visits.len() as u64) else { return };
         let limit = share.clamp(PREAMBLE_BYTES as u64, LARGEST_FIRST_READ);
-        let slots = &self.slots.clone();
-        let visit = |(slot, visit)| async move {
-            match visit {
-                Visit::Read => slots.read(slot, limit).await,
-                Visit::Fence => Some(slots.fence(slot, limit).await),
-            }
-        };
-        self.absorb_all(visits.into_iter().map(visit).collect()).await;
-        true
+        for (slot, visit) in visits {
+            let slots = self.slots.clone();
+            let visit = async move {
+                match visit {
+                    Visit::Read => slots.read(slot, limit).await,
+                    Visit::Fence => Some(slots.fence(slot, limit).await),
+                }
+            };
+            self.begun.push(self.slots.bucket.host().spawn(Lane::Bulk, visit));
+        }
+    }
+
+    pub fn has_begun_visits(&self) -> bool {
+        !self.begun.is_empty()
+    }
+
+    /// Waits for the visits that have been begun. Returns whether there were any.
+    pub async fn finish_visits(&mut self) -> bool {
+        let had_begun = self.has_begun_visits();
+        let begun = std::mem::take(&mut self.begun);
+        self.absorb_all(begun).await;
+        had_begun
     }
 
     /// Fetches objects whose lengths are known, in order, as many as there is room for and at least

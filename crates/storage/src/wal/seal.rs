@@ -86,7 +86,7 @@ impl Inquest {
     /// damaged, but in a format that only another release can read.
     ///
     /// Batches that landed objects cover are in the log whatever the fences turn up. So those that
-    /// have been read are handed out before fencing begins, and can be checkpointed meanwhile.
+    /// have been read are decoded, and can be checkpointed, while the first fences go in.
     pub async fn next_stretch(
         &mut self,
         most_bytes: usize,
@@ -94,13 +94,17 @@ impl Inquest {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         loop {
             self.reader.check_format()?;
+            if self.is_about_to_fence() {
+                self.begin_fences();
+            }
             if let Some(entries) = self.reader.take_batch() {
                 bytes += entries.iter().map(Entry::bytes).sum::<usize>();
                 batches.extend(Some(entries).filter(|entries| !entries.is_empty()));
                 if bytes > most_bytes.min(self.reader.entry_allowance()) {
                     break;
                 }
-            } else if !batches.is_empty() && self.is_about_to_fence() || !self.advance().await {
+            } else if !batches.is_empty() && self.reader.has_begun_visits() || !self.advance().await
+            {
                 break;
             }
         }
@@ -110,7 +114,8 @@ impl Inquest {
     /// Makes the next round of requests, which a caller may do while it works on a stretch. Returns
     /// `false` if none is left to make.
     pub async fn advance(&mut self) -> bool {
-        !self.reader.make_room()
+        self.finish_fences().await
+            || !self.reader.make_room()
             || self.reader.fetch_known().await
             || self.read_ahead().await
             || self.fence().await
@@ -152,6 +157,11 @@ impl Inquest {
 
     /// Takes every slot that the writer could still use, if the log ends where it seems to.
     async fn fence(&mut self) -> bool {
+        self.begin_fences();
+        self.finish_fences().await
+    }
+
+    fn begin_fences(&mut self) {
         let end = self.reader.end();
         let window_end = end + u64::from(self.sealed.log.window);
         let free = slots(end..window_end).filter(|&slot| !self.reader.is_occupied(slot));
@@ -162,7 +172,12 @@ impl Inquest {
         if matches!(self.listing, Listing::NotBegun) {
             self.listing = self.begin_listing();
         }
-        let has_visited = self.reader.visit(visits).await;
+        self.reader.begin_visits(visits);
+    }
+
+    async fn finish_fences(&mut self) -> bool {
+        let end = self.reader.end();
+        let has_visited = self.reader.finish_visits().await;
         if self.reader.end() > end {
             self.reader.bucket().host().note(Event::FencedAgain);
         }
@@ -191,7 +206,7 @@ impl Inquest {
         };
         let host = self.reader.bucket().host();
         let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
-        Listing::Running { last_slot: host.spawn(Lane::Live, last_slot), deadline }
+        Listing::Running { last_slot: host.spawn(Lane::Bulk, last_slot), deadline }
     }
 
     /// Moves the horizon past any object that the listing shows beyond the slots visited.
