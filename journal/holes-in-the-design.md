@@ -38,3 +38,4 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | Marks show that a database and a bucket belong together. | An empty prefix has no marks, and passes. A node then recovers an empty log, and commits that. | The bucket holds the cluster's identity: see `bucket-identity.md`. |
 | With a synchronous standby, what a node reads survives a failover. | A commit whose wait was cancelled, or cut short by a restart, is visible and not on the standby. | Whoever reads news waits for the standby too: see `database-failover.md`. |
 | A checkpoint every 5 s bounds the work of a failover. | Without the database there are no checkpoints, and one node may recover every log. | Logs are read in stretches, within one budget: see `recovery-memory.md`. |
+| A stream with a TTL lives while it is tailed. | Only the owner's memory knew of the readers, and only while they were there. A handoff, or the end of an SSE response, left a stream that looked unused since its last entry. | Their arrival and departure are logged: see `ttl-and-tails.md`. |

@@ -1,7 +1,7 @@
 //! Heads and entries folded together, and ops decided against whatever they add up to.
 
 use freshet_core::stream::fork::{self, decide_step};
-use freshet_core::stream::{Context, Decision, Entry, Head, Op, age, decide, lapse};
+use freshet_core::stream::{Context, Decision, Entry, Head, Op, Usage, Use, age, decide, lapse};
 use freshet_core::{Moment, StreamName, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,8 @@ pub fn run(input: &[u8]) -> Option<()> {
             Step::Op(op, now, first_sent) => {
                 let context =
                     Context { now, first_sent, inline_producers: 1, ..Context::default() };
-                if let Some(change) = lapse(&head, true, false, &context) {
+                let usage = Usage { call: Use::Tail, ..Usage::default() };
+                if let Some(change) = lapse(&head, usage, &context) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }
                 if let Some(change) = age(&head, now) {

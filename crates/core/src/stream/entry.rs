@@ -45,6 +45,11 @@ pub enum Change {
     Unanchor {
         fork: StreamId,
     },
+    /// Readers began to tail a stream with a TTL, or the last of them left. It is also a touch.
+    Tailed {
+        at: Timestamp,
+        tailed: bool,
+    },
 }
 
 /// Any of a creation, some records and a closing, which take effect together.
@@ -100,7 +105,10 @@ impl Change {
 
     /// Whether records that are stored may be of no more use after this change.
     pub fn obsoletes(&self) -> bool {
-        !matches!(self, Self::Write(_) | Self::Touch { .. } | Self::Anchor { .. })
+        !matches!(
+            self,
+            Self::Write(_) | Self::Touch { .. } | Self::Tailed { .. } | Self::Anchor { .. }
+        )
     }
 
     /// Whether nothing that came before this change matters after it.

@@ -1,15 +1,11 @@
 //! A stream's state apart from its records.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{Anchor, Kin};
 use super::producer::Standing;
-use super::{
-    Change, Cohorts, Entry, Expiry, Info, Producer, ProducerId, Producers, Settings, Stamp,
-};
+use super::{Change, Cohorts, Entry, Info, Producer, ProducerId, Producers, Settings, Stamp};
 use crate::{Moment, Seq, StreamEpoch, StreamId, Timestamp};
 
 /// What a stretch of a name's entries adds up to.
@@ -34,6 +30,8 @@ pub struct Head {
     pub overflowed: bool,
     pub cohorts: Cohorts,
     pub kin: Option<Box<Kin>>,
+    /// What the stretch's last [`Change::Tailed`] said, if it has one.
+    pub tailed: Option<bool>,
 }
 
 /// The last creation or deletion in a stretch.
@@ -89,6 +87,10 @@ impl Head {
                 at
             }
             &Change::Touch { at } => at,
+            &Change::Tailed { at, tailed } => {
+                self.tailed = Some(tailed);
+                at
+            }
             &Change::Delete { cleared, at } => {
                 self.origin = Origin::Deleted { cleared };
                 at
@@ -118,6 +120,7 @@ impl Head {
         self.next = self.next.max(newer.next);
         self.closed |= newer.closed;
         self.touched = self.touched.max(newer.touched);
+        self.tailed = newer.tailed.or(self.tailed);
         self.writer_seq = newer.writer_seq.or(self.writer_seq.take());
         self.producers.absorb(newer.producers);
         self.overflowed |= newer.overflowed;
@@ -172,17 +175,6 @@ impl Head {
         }
     }
 
-    /// When the stream expires, unless it is touched before.
-    pub fn deadline(&self) -> Option<Timestamp> {
-        match self.settings()?.expiry {
-            Expiry::Never => None,
-            Expiry::At(deadline) => Some(deadline),
-            Expiry::Idle { seconds } => {
-                Some(self.touched + Duration::from_secs(seconds) + touch_slack(seconds))
-            }
-        }
-    }
-
     /// When time will next change the stream: it expires, or its oldest records do.
     pub fn lapses(&self) -> Option<Timestamp> {
         self.deadline().into_iter().chain(self.trim_due()).min()
@@ -204,17 +196,4 @@ impl Head {
         let standing = Standing::of(stamp, self.producers.get(&stamp.producer).or(row));
         !self.closed && matches!(standing, Standing::Early { .. } | Standing::EarlyInNewEpoch)
     }
-
-    /// Whether a use of the stream at `now` must be logged to keep it alive long enough.
-    pub(super) fn needs_touch(&self, now: Timestamp) -> bool {
-        match self.settings().map(|settings| settings.expiry) {
-            Some(Expiry::Idle { seconds }) => now > self.touched + touch_slack(seconds),
-            _ => false,
-        }
-    }
-}
-
-/// Reads this soon after an entry are not logged. The stream lives this much longer to make up.
-fn touch_slack(idle_seconds: u64) -> Duration {
-    (Duration::from_secs(idle_seconds) / 16).min(Duration::from_secs(600))
 }

@@ -5,6 +5,7 @@
 
 mod answer;
 mod entry;
+mod expiry;
 pub mod fork;
 mod head;
 mod op;
@@ -15,9 +16,10 @@ mod settings;
 
 pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal};
 pub use entry::{Birth, Change, Entry, Write};
+pub use expiry::{Tailed, Ttl, Usage, Use, lapse};
 pub use head::{Head, Origin};
 pub use op::{Append, Create, Op, Read, Start};
 pub use producer::{BadProducerId, Producer, ProducerId, Producers, Stamp};
 pub use retention::{BadRetention, Cohorts, Retention};
-pub use rules::{Context, Decision, age, decide, lapse};
+pub use rules::{Context, Decision, age, decide};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};

@@ -5,8 +5,8 @@
 
 use super::producer::Standing;
 use super::{
-    Ack, Answer, Append, Birth, Change, Create, Expiry, Head, Info, Op, Outcome, Producer, Read,
-    Refusal, Settings, Write,
+    Ack, Answer, Append, Birth, Change, Create, Head, Info, Op, Outcome, Producer, Read, Refusal,
+    Settings, Write,
 };
 use crate::{Moment, Seq, Span, StreamId, Timestamp};
 
@@ -42,22 +42,7 @@ pub enum Decision {
     Early(Append, Refusal),
 }
 
-/// What time has done to the stream, to be logged before any op is decided.
-///
-/// Expiry is a deletion like any other, so no clock can bring back a stream that was seen gone.
-/// `in_use` says that the op is a read, and `tailed` that readers are waiting on the stream.
-pub fn lapse(head: &Head, in_use: bool, tailed: bool, context: &Context) -> Option<Change> {
-    let at = context.now;
-    let expired = head.deadline()? <= at;
-    let kept_alive = tailed && matches!(head.settings()?.expiry, Expiry::Idle { seconds: 1.. });
-    if expired && !kept_alive {
-        Some(deletion(head, context))
-    } else {
-        (expired || in_use && head.needs_touch(at)).then_some(Change::Touch { at })
-    }
-}
-
-/// The trim that the stream's retention calls for, to be logged after [`lapse`].
+/// The trim that the stream's retention calls for, to be logged after [`lapse`](super::lapse).
 ///
 /// It is no use of the stream, so it takes the time of the entry before it.
 pub fn age(head: &Head, now: Timestamp) -> Option<Change> {
@@ -96,7 +81,7 @@ pub fn decide(head: &Head, op: Op, context: &Context) -> Decision {
     }
 }
 
-fn deletion(head: &Head, context: &Context) -> Change {
+pub(super) fn deletion(head: &Head, context: &Context) -> Change {
     let (cleared, at) = (context.after, context.now);
     if head.is_anchored() { Change::Retire { cleared } } else { Change::Delete { cleared, at } }
 }

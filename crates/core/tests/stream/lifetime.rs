@@ -1,6 +1,8 @@
 //! How a stream begins, shrinks and ends, and what a change that is sent again may do.
 
-use freshet_core::stream::{Answer, Append, Create, Expiry, Head, Op, Read, Refusal, Start};
+use freshet_core::stream::{
+    Answer, Append, Create, Expiry, Head, Op, Read, Refusal, Start, Tailed,
+};
 use freshet_core::{Seq, Timestamp};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -58,7 +60,7 @@ fn trimming_goes_neither_back_nor_past_the_tail() {
 #[test]
 fn a_deadline_holds_whatever_is_done_and_no_clock_brings_the_stream_back() {
     let mut owner = Owner::with_stream(Expiry::At(Timestamp(1000)));
-    (owner.now_ms, owner.tailed) = (999, true);
+    (owner.now_ms, owner.tailed) = (999, Tailed::Now);
     owner.append(records(1)).unwrap();
     assert!(!owner.exists_at(1000));
     assert!(!owner.exists_at(0));
@@ -67,9 +69,9 @@ fn a_deadline_holds_whatever_is_done_and_no_clock_brings_the_stream_back() {
 #[test]
 fn a_waiting_reader_keeps_an_idle_stream_alive_and_inspecting_does_not() {
     let mut owner = Owner::with_stream(Expiry::Idle { seconds: 16 });
-    owner.tailed = true;
+    owner.tailed = Tailed::Now;
     assert!(owner.exists_at(100_000));
-    owner.tailed = false;
+    owner.tailed = Tailed::Until(Timestamp(100_000));
     assert!(owner.exists_at(115_999));
     assert!(!owner.exists_at(117_000));
 }

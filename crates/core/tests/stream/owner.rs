@@ -35,7 +35,7 @@ pub struct Owner {
     pub rows: Rows,
     pub log: Vec<Entry>,
     pub now_ms: u64,
-    pub tailed: bool,
+    pub tailed: Tailed,
     pub forgotten: Moment,
 }
 
@@ -56,8 +56,9 @@ impl Owner {
     }
 
     pub fn resend(&mut self, op: Op, first_sent: Option<Moment>) -> Outcome {
-        let in_use = matches!(op, Op::Read(_));
-        if let Some(change) = lapse(&self.head, in_use, self.tailed, &self.context(None)) {
+        let call = if matches!(op, Op::Read(_)) { Use::Once } else { Use::None };
+        let usage = Usage { call, tailed: self.tailed };
+        if let Some(change) = lapse(&self.head, usage, &self.context(None)) {
             self.log(self.head.id, change);
         }
         if let Some(trim) = age(&self.head, Timestamp(self.now_ms)) {

@@ -14,6 +14,7 @@ use hashbrown::hash_table::Entry::{Occupied, Vacant};
 
 use super::holdings::Holding;
 use super::log::OpenBatch;
+use super::presence::usage;
 use super::streams::{Resident, Stream, Stripe};
 use super::{Owner, Reply};
 use crate::peer::Caller;
@@ -165,7 +166,7 @@ impl Owner {
     fn decide(self: &Arc<Self>, holding: &Holding, stream: &mut Stream, job: Job) {
         let Job { call: Call { id, name, epoch, first_sent, class, errand }, reply, patient } = job;
         if matches!(errand, Errand::Unfollow) {
-            return stream.followers.retain(|other| *other != reply.caller);
+            return stream.unfollow(&reply.caller, self.base.host.wall());
         }
         holding.meter.count(errand.record_bytes());
         let now = self.base.host.wall();
@@ -184,9 +185,8 @@ impl Owner {
             producer_row: None,
         };
         let inspects = matches!(errand, Errand::Do(Op::Inspect));
-        let in_use = !inspects && !matches!(errand, Errand::Fork(_));
         let hash = reply.ticket.hash;
-        self.let_time_pass(stream, hash, &mut batch, in_use, &context);
+        self.let_time_pass(stream, hash, &mut batch, &errand, &context);
 
         let mut loan = None;
         let decision = match errand {
@@ -247,15 +247,18 @@ impl Owner {
         stream: &mut Stream,
         hash: NameHash,
         batch: &mut OpenBatch,
-        in_use: bool,
+        errand: &Errand,
         context: &Context,
     ) {
-        let tailed = stream.head.deadline().is_some() && stream.is_followed();
-        if let Some(change) = stream::lapse(&stream.head, in_use, tailed, context) {
-            if matches!(change, Change::Delete { .. } | Change::Retire { .. }) {
-                self.base.host.note(Event::StreamExpired);
+        if stream.head.deadline().is_some() {
+            let usage = usage(stream, errand, context.now);
+            if let Some(change) = stream::lapse(&stream.head, usage, context) {
+                if matches!(change, Change::Delete { .. } | Change::Retire { .. }) {
+                    self.base.host.note(Event::StreamExpired);
+                }
+                self.log_change(stream, hash, batch, stream.head.id, change);
+                self.presence_timers.track(stream, context.now, &self.base.host);
             }
-            self.log_change(stream, hash, batch, stream.head.id, change);
         }
         if let Some(trim) = stream::age(&stream.head, context.now) {
             self.log_change(stream, hash, batch, stream.head.id, trim);

@@ -100,7 +100,7 @@ impl Owner {
         // That vouches for the map as it is now, which may have leapt so far ahead that nothing
         // shows whether it is of the same log.
         let then = self.base.map().fingerprint_at(given_by.position);
-        let (is_sound, now) = (then == Some(given_by.fingerprint()), self.base.host.now());
+        let is_sound = then == Some(given_by.fingerprint());
         self.change_holdings(|holdings| {
             holdings.arriving.retain(|arriving| shards.iter().all(|s| s.range != arriving.range));
             if is_sound {
@@ -109,7 +109,7 @@ impl Owner {
                     holdings.shards.push(Holding::new(
                         Arc::unwrap_or_clone(manifest),
                         shard.epoch,
-                        now,
+                        &self.base.host,
                     ));
                 }
                 holdings.shards.sort_by_key(Holding::id);

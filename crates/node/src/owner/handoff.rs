@@ -45,7 +45,6 @@ impl Owner {
         let position =
             turn.commit(Commit { add: add.collect(), command, ..Commit::default() }).await;
 
-        let now = self.base.host.now();
         self.change_holdings(|holdings| {
             let mut highs = Vec::new();
             for halves in halves {
@@ -55,7 +54,7 @@ impl Owner {
                     Holding::new(
                         Manifest { range, runs: parent.manifest.runs.clone() },
                         parent.epoch,
-                        now,
+                        &self.base.host,
                     )
                 };
                 let [low, high] = halves.map(half);

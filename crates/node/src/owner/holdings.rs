@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::cluster::{Shard, ShardLoad, Tenure};
-use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
-use freshet_host::Instant;
+use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch, Timestamp};
+use freshet_host::{Host, Instant};
 use freshet_storage::run::Manifest;
 use parking_lot::Mutex;
 
@@ -33,14 +33,17 @@ pub(super) struct Holding {
     pub epoch: StreamEpoch,
     /// It takes calls. Once it has stopped, the only way on is to release it.
     pub open: bool,
+    /// When the shard came to this owner, or last split.
+    pub since: Timestamp,
     pub meter: Arc<Meter>,
 }
 
 impl Holding {
-    pub fn new(manifest: Manifest, epoch: StreamEpoch, now: Instant) -> Self {
+    pub fn new(manifest: Manifest, epoch: StreamEpoch, host: &Host) -> Self {
+        let now = host.now();
         let average = Mutex::new(Average { begun: now, read: now, ops_per_s: 0.0 });
         let meter = Arc::new(Meter { ops: AtomicU64::new(0), average });
-        Self { manifest: Arc::new(manifest), epoch, open: true, meter }
+        Self { manifest: Arc::new(manifest), epoch, open: true, since: host.wall(), meter }
     }
 
     pub fn range(&self) -> HashRange {

@@ -140,7 +140,10 @@ impl Owner {
         stripe.bytes -= stream.bytes();
         let mut unreadable = BTreeMap::new();
         match loaded {
-            Loaded::Head(head) => stream.head = *head,
+            Loaded::Head(head) => {
+                stream.head = *head;
+                self.presence_timers.track_loaded(stream, holding, &self.base.host);
+            }
             Loaded::Failed(refusal) => {
                 entry.remove();
                 let refuse = |job: Job| self.unconfirmed.push(job.reply, Err(refusal.clone()));

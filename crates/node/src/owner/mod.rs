@@ -22,6 +22,7 @@ mod load;
 mod log;
 mod marks;
 mod merges;
+mod presence;
 mod producers;
 mod read;
 mod streams;
@@ -58,6 +59,7 @@ pub(crate) struct Owner {
     /// For what the links from other nodes have yet to send.
     pub outboxes: Arc<MemoryPool>,
     early: early::Deadlines,
+    presence_timers: presence::PresenceTimers,
     log: log::WriteAhead,
     unconfirmed: confirm::Unconfirmed,
     holdings: watch::Sender<Arc<Holdings>>,
@@ -111,6 +113,7 @@ impl Owner {
             waiting: MemoryPool::new(base.config.waiting_bytes()),
             outboxes: MemoryPool::new(base.config.outbox_bytes()),
             early: early::Deadlines::default(),
+            presence_timers: presence::PresenceTimers::default(),
             log: log::WriteAhead::new(base.config.log_bytes()),
             unconfirmed: confirm::Unconfirmed::default(),
             holdings: watch::Sender::default(),
@@ -150,6 +153,7 @@ impl Owner {
             host.spawn(Lane::Live, keep_checking_bucket(self.clone())),
             host.spawn(Lane::Bulk, self.clone().keep_checkpoints()),
             host.spawn(Lane::Bulk, self.clone().evict_streams()),
+            host.spawn(Lane::Bulk, presence::PresenceTimers::run(self.clone())),
             host.spawn(Lane::Live, self.clone().keep_merging()),
             host.spawn(Lane::Live, self.clone().keep_tidy()),
             host.spawn(Lane::Spare, self.clone().sweep_stream_objects()),

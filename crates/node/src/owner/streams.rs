@@ -14,6 +14,7 @@ use super::Owner;
 use super::accept::Job;
 use super::early::EarlyAppends;
 use super::holdings::Holdings;
+use super::presence::Presence;
 use super::producers::{Generation, ProducerCache};
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Update};
@@ -49,6 +50,8 @@ pub(super) struct Stream {
     /// The same, for the last entry that did more than add records.
     pub reshaped: BatchNo,
     pub followers: SmallVec<[Caller; 1]>,
+    /// Only while the stream has a TTL, and its log says that it is tailed.
+    pub presence: Option<Box<Presence>>,
     /// The producers that are not in the head, as far as they are in memory.
     pub producers: Option<Box<ProducerCache>>,
     /// The calls that wait, in order, while the head or some producers are being loaded.
@@ -60,7 +63,7 @@ pub(super) struct Stream {
 impl Stream {
     pub fn new(name: StreamName) -> Box<Self> {
         let (head, recent, changed, reshaped, followers, early) = Default::default();
-        let (producers, loading) = (None, None);
+        let (presence, producers, loading) = (None, None, None);
         Box::new(Self {
             name,
             head,
@@ -68,6 +71,7 @@ impl Stream {
             changed,
             reshaped,
             followers,
+            presence,
             producers,
             loading,
             early,
@@ -133,7 +137,7 @@ impl Stream {
         }
     }
 
-    pub fn is_followed(&mut self) -> bool {
+    fn is_followed(&mut self) -> bool {
         self.followers.retain(|follower| !follower.is_gone());
         !self.followers.is_empty()
     }
@@ -143,6 +147,7 @@ impl Stream {
         self.changed <= checkpointed
             && self.loading.is_none()
             && self.early.is_empty()
+            && self.presence.is_none()
             && !self.is_followed()
     }
 }

@@ -128,6 +128,7 @@ impl Owner {
             }
             Change::Trim { .. }
             | Change::Touch { .. }
+            | Change::Tailed { .. }
             | Change::Anchor { .. }
             | Change::Unanchor { .. } => {}
         }

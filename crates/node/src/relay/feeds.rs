@@ -41,6 +41,8 @@ struct Unread {
     /// Updates may have been missed since the last read.
     broken: bool,
     waker: Option<Waker>,
+    /// The stream has a TTL, so its owner must always know of this reader.
+    has_ttl: bool,
 }
 
 impl Inbox {
@@ -63,7 +65,16 @@ impl Inbox {
 
     /// To be called before a read, which will cover whatever has been missed.
     pub fn mend(&self) {
-        *self.0.lock() = Unread::default();
+        let mut unread = self.0.lock();
+        *unread = Unread { has_ttl: unread.has_ttl, ..Unread::default() };
+    }
+
+    pub fn note_ttl(&self) {
+        self.0.lock().has_ttl = true;
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.0.lock().broken
     }
 
     /// `None` if updates have been missed.
@@ -118,10 +129,13 @@ impl Relay {
     /// Makes the readers of some streams read again, which also follows those streams anew.
     pub(super) fn reset_readers(&self, affected: impl Fn(NameHash) -> bool) {
         for feeds in self.feeds.each() {
-            for (_, inbox) in
-                feeds.iter().filter(|feed| affected(feed.hash)).flat_map(|feed| &feed.readers)
-            {
-                inbox.leave(None);
+            for feed in feeds.iter().filter(|feed| affected(feed.hash)) {
+                for (_, inbox) in &feed.readers {
+                    inbox.leave(None);
+                    if inbox.0.lock().has_ttl {
+                        self.stand_ins.add(feed.name.clone(), inbox);
+                    }
+                }
             }
         }
     }

@@ -9,6 +9,7 @@ mod inherited;
 mod listing;
 mod reviews;
 mod series;
+mod stand_in;
 mod tail;
 
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub(crate) struct Relay {
     pub links: Links,
     calls: Stripes<calls::Queues>,
     feeds: Stripes<feeds::Feeds>,
+    stand_ins: stand_in::StandIns,
     inquiries: listing::Inquiries,
     serial: AtomicU64,
     /// For calls that wait for their answers.
@@ -60,6 +62,7 @@ impl Relay {
             links: Links::new(base.clone(), network),
             calls: Stripes::default(),
             feeds: Stripes::default(),
+            stand_ins: stand_in::StandIns::default(),
             inquiries: listing::Inquiries::default(),
             serial: AtomicU64::new(0),
             memory: MemoryPool::new(base.config.waiting_bytes()),
@@ -117,6 +120,7 @@ impl Relay {
                 known = map;
             }
             self.shed_unread();
+            self.stand_ins.start(self);
             // A dead owner leaves tens of thousands of calls held, too many to look over in vain.
             let routes = Some((known.position, self.links.lively()));
             if routes != known_routes

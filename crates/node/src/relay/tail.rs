@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Answer, Chunk, Info, Read, Refusal, Start};
+use freshet_core::stream::{Answer, Chunk, Expiry, Info, Read, Refusal, Start};
 use freshet_core::{NameHash, Seq, StreamName};
 
 use super::Relay;
@@ -92,6 +92,9 @@ impl Tail {
         match outcome {
             Ok(Answer::Read(chunk)) => {
                 self.live = chunk.is_up_to_date();
+                if matches!(chunk.info.settings.expiry, Expiry::Idle { .. }) {
+                    self.inbox.note_ttl();
+                }
                 Ok(Some(chunk))
             }
             Ok(other) => unreachable!("a read was answered with {other:?}"),

@@ -21,6 +21,7 @@ mod retention;
 mod rig;
 mod rows;
 mod stress;
+mod ttl;
 mod wiretap;
 
 use std::time::Duration;

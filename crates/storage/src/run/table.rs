@@ -38,7 +38,7 @@ pub struct Table {
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 impl Table {

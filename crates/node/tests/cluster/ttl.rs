@@ -1,0 +1,153 @@
+//! A stream with a TTL lives while it is tailed, and for its TTL after that.
+
+use std::time::Duration;
+
+use freshet_core::StreamName;
+use freshet_core::cluster::Plan;
+use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
+use freshet_host::Event;
+use freshet_node::{Node, Tail};
+
+use crate::rig::{Rig, append, name, name_at, order, owns, soon};
+use crate::wiretap::Wiretap;
+
+const TTL: Duration = Duration::from_secs(4);
+/// Longer than the TTL and every grace together.
+const LONG: Duration = Duration::from_secs(40);
+
+async fn create_and_tail(node: &Node, name: &StreamName) -> Tail {
+    let expiry = Expiry::Idle { seconds: TTL.as_secs() };
+    let create =
+        Create { settings: Settings { expiry, ..Settings::default() }, ..Create::default() };
+    node.call(name.clone(), Op::Create(create)).await.unwrap();
+    tail(node, name).await
+}
+
+async fn tail(node: &Node, name: &StreamName) -> Tail {
+    let mut tail = node.tail(name.clone(), Start::Oldest);
+    tail.next().await.unwrap();
+    tail
+}
+
+/// Inspecting is no use of the stream, and has it deleted if it is due.
+async fn exists(node: &Node, name: &StreamName) -> bool {
+    match node.call(name.clone(), Op::Inspect).await {
+        Ok(Answer::Found(_)) => true,
+        Err(Refusal::NotFound) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+async fn assert_delivers(tail: &mut Tail, node: &Node, name: &StreamName) {
+    append(node, name, 0, "still here").await;
+    assert!(soon(tail.next()).await.unwrap().bodies().eq([b"still here"]));
+}
+
+/// An owner, another node, and a stream that has been tailed through that one for a long time.
+async fn long_tailed(rig: &Rig) -> (Node, Node, StreamName, Tail) {
+    let mut nodes = rig.start(2).await;
+    let (owner, other) = (nodes.remove(0), nodes.remove(0));
+    let name = name_at(&owner);
+    let tail = create_and_tail(&other, &name).await;
+    rig.host.sleep(LONG).await;
+    (owner, other, name, tail)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ttl_starts_when_the_last_reader_leaves() {
+    let mut rig = Rig::new();
+    rig.config.idle_after = Duration::from_millis(100);
+    let (owner, _other, name, tail) = long_tailed(&rig).await;
+    drop(tail);
+    rig.host.sleep(TTL - Duration::from_millis(100)).await;
+    assert!(exists(&owner, &name).await);
+    rig.host.sleep(TTL / 8).await;
+    assert!(!exists(&owner, &name).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_whose_response_was_ended_can_come_back_even_to_a_new_owner() {
+    let rig = Rig::new();
+    let (_owner, other, name, first) = long_tailed(&rig).await;
+    drop(first);
+    order(&other, &name, Plan::Move(other.epoch().unwrap())).await;
+    rig.until("the move", async || owns(&other, &name)).await;
+    assert_delivers(&mut tail(&other, &name).await, &other, &name).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handoff_does_not_expire_a_stream_under_a_reader_that_has_stalled() {
+    let rig = Rig::new();
+    let (owner, other, name, mut tail) = long_tailed(&rig).await;
+    owner.drain().await;
+    assert!(exists(&other, &name).await);
+    rig.host.sleep(LONG).await;
+    assert!(exists(&other, &name).await);
+    assert_delivers(&mut tail, &other, &name).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_that_takes_longer_than_the_ttl_does_not_expire_a_tailed_stream() {
+    let rig = Rig::new();
+    let (owner, (heir, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    let mut tail = create_and_tail(&heir, &name).await;
+    let fences = faults.hold("put log/");
+    drop(owner);
+    rig.host.sleep(LONG).await;
+    drop(fences);
+    rig.until("the failover", async || owns(&heir, &name)).await;
+    assert_eq!(heir.list("", None, 10).await.unwrap().streams.len(), 1);
+    assert_delivers(&mut tail, &heir, &name).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_broken_link_does_not_expire_a_tailed_stream() {
+    let mut rig = Rig::new();
+    let (tap, name) = (Wiretap::new(&mut rig).await, name(0));
+    let mut tail = None;
+    tap.reconnect(async {
+        tail = Some(create_and_tail(&tap.relay, &name).await);
+        rig.host.sleep(LONG).await;
+    })
+    .await;
+    rig.host.sleep(Duration::from_millis(100)).await;
+    assert!(exists(&tap.owner, &name).await);
+    tap.reconnect(assert_delivers(&mut tail.unwrap(), &tap.relay, &name)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_expires_if_its_readers_die_with_their_relay_or_with_the_owner() {
+    for dies_with_owner in [false, true] {
+        let rig = Rig::new();
+        let (owner, other, name, tail) = long_tailed(&rig).await;
+        let (dead, survivor) = if dies_with_owner { (owner, other) } else { (other, owner) };
+        drop(dead);
+        drop(tail);
+        rig.host.sleep(LONG / 2).await;
+        assert!(!exists(&survivor, &name).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn compaction_expires_a_stream_only_once_its_readers_have_left() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(2);
+    let (owner, _other, name, tail) = long_tailed(&rig).await;
+    owner.drain().await;
+    rig.host.sleep(LONG).await;
+    assert_eq!(rig.host.count(Event::StreamExpired), 0, "{name} was being tailed");
+    drop(tail);
+    rig.until("the expiry", async || rig.host.count(Event::StreamExpired) == 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_stays_tailed_costs_no_log_entries() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let _tail = create_and_tail(&node, &name(0)).await;
+    rig.until_trimmed().await;
+    let before = faults.calls("put log/").len();
+    rig.host.sleep(LONG).await;
+    assert_eq!(faults.calls("put log/").len(), before);
+}
