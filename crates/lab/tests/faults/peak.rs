@@ -16,6 +16,11 @@ fn failure(variant: FailureVariant) -> PeakScenario {
 }
 
 #[tokio::test]
+async fn a_kill_a_pause_and_a_cut_on_a_busy_cluster_get_no_healthy_node_sealed() {
+    passes(failure(FailureVariant::Busy)).await;
+}
+
+#[tokio::test]
 async fn the_loss_of_a_third_of_the_nodes_gets_no_survivor_sealed() {
     passes(failure(FailureVariant::ThirdLost)).await;
 }

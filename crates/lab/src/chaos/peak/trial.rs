@@ -104,7 +104,7 @@ impl Trial {
     /// Runs the phase against whose latency the others are measured.
     pub async fn be_quiet(&mut self) -> Result<()> {
         self.begin_phase("quiet", PhaseKind::Quiet).await;
-        let cpu = self.cpu_during(self.size.seconds(2, 10) - Duration::from_millis(200)).await?;
+        let cpu = self.cpu_during(self.size.seconds(2, 11) - Duration::from_millis(200)).await?;
         self.record.cpu = Some((cpu, self.wanted_cpu));
         self.note("appends_per_s", self.load.rate());
         let (mut runs, shards) = (0, self.cluster.view(0).await?.shards.len());
@@ -123,7 +123,7 @@ impl Trial {
         self.begin_phase("  afterwards", PhaseKind::Recovery).await;
         end_trouble(self).await?;
         // Longer than a recovery may take, to see that it lasts.
-        self.run_phase_for(self.size.seconds(3, 15)).await
+        self.run_phase_for(self.size.seconds(3, 16)).await
     }
 
     async fn begin_phase(&mut self, name: &str, kind: PhaseKind) {

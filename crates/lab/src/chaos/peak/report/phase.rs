@@ -49,26 +49,36 @@ pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
         spans.map(|((name, kind, start), end)| (name, *kind, *start..end.max(start + 1))),
     );
     let quiet = spans.iter().find(|(_, kind, _)| *kind == PhaseKind::Quiet);
-    let quiet = quiet.map(|(_, _, seconds)| tally.during(seconds.clone())).unwrap_or_default();
+    let quiet = quiet.map(|(_, _, seconds)| tally.during(undisturbed(seconds))).unwrap_or_default();
 
     let phase = |(name, kind, seconds): (&String, PhaseKind, Range<u64>)| {
         let all = tally.during(seconds.clone());
+        let timed = match kind {
+            PhaseKind::Quiet | PhaseKind::Recovery => undisturbed(&seconds),
+            PhaseKind::Other => seconds.clone(),
+        };
+        let latencies = tally.during(timed.clone());
         let is_recovery = kind == PhaseKind::Recovery;
         PeakPhase {
             name: name.clone(),
             kind,
             start_s: record.seconds_to(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.start)),
             accepted_per_s: all.accepted.count() as f64 / (seconds.end - seconds.start) as f64,
-            ack_p99_ms: all.ack.percentile_ms(99.0),
-            delivery_p99_ms: all.delivery.percentile_ms(99.0),
-            p99_over_quiet: p99_ratio(&all, &quiet),
+            ack_p99_ms: latencies.ack.percentile_ms(99.0),
+            delivery_p99_ms: latencies.delivery.percentile_ms(99.0),
+            p99_over_quiet: p99_ratio(&latencies, &quiet),
             unavailable_s: all.unavailable.as_secs_f64(),
             setbacks: all.setbacks,
-            back_after_s: is_recovery.then(|| back_after_s(tally, &seconds, &quiet)).flatten(),
+            back_after_s: is_recovery.then(|| back_after_s(tally, &timed, &quiet)).flatten(),
             unix_seconds: seconds,
         }
     };
     spans.into_iter().map(phase).collect()
+}
+
+/// A calm phase without its last second, whose last appends are in flight when the next fault comes.
+fn undisturbed(seconds: &Range<u64>) -> Range<u64> {
+    seconds.start..seconds.end - 1
 }
 
 fn p99_ratio(time: &Second, quiet: &Second) -> Option<f64> {

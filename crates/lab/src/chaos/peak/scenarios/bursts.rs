@@ -19,7 +19,8 @@ const ORDINARY_CPU: f64 = 0.5;
 
 /// The search for the capacity raises the rate by this factor at each step.
 const RAMP: f64 = 1.15;
-const MOST_STEPS: usize = 25;
+const LOWEST_FIRST_STEP: f64 = 5_000.0;
+const MOST_STEPS: usize = 40;
 /// The nodes have fallen behind once they accept less than this part of what is offered.
 const KEEPING_UP: f64 = 0.92;
 
@@ -58,7 +59,7 @@ pub fn nodes(size: Size, cores: usize) -> usize {
 
 pub async fn run(stage: Stage) -> Result<PeakReport> {
     // Each request in flight needs a stream, so there must be enough for seconds of queueing.
-    let streams = stage.size.pick(10_000, 150_000) * stage.cluster.nodes as u64;
+    let streams = stage.size.pick(10_000, 100_000) * stage.cluster.nodes as u64;
     let surge = Plan {
         seed: rand::random(),
         workload: Workload::Surge,
@@ -119,7 +120,7 @@ async fn find_capacity(trial: &mut Trial, surge: &Load) -> Result<f64> {
     let ordinary = trial.load.rate();
     let acknowledged = || trial.load.acknowledged() + surge.acknowledged();
     let step = Duration::from_millis(trial.size.pick(400, 1_000));
-    let mut offered = ordinary / ORDINARY_CPU;
+    let mut offered = (ordinary / ORDINARY_CPU).max(LOWEST_FIRST_STEP);
     let (mut capacity, mut previous, mut steps_behind) = (0.0f64, 0.0, 0);
     for _ in 0..MOST_STEPS {
         surge.set_rate(offered - ordinary);
