@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::Context;
+use futures::FutureExt;
 
 use super::options::Timing;
 use super::report::{NodeUse, Report};
@@ -19,11 +20,9 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
          seed {seed}",
         target.urls.len()
     );
+    let unmetered = |error: &_| eprintln!("The store's requests are not counted: {error}");
     let store_meter = match &target.store_url {
-        Some(url) => {
-            let unmetered = |error: &_| eprintln!("The store's requests are not counted: {error}");
-            StoreMeter::connect(url).await.inspect_err(unmetered).ok()
-        }
+        Some(url) => StoreMeter::connect(url).await.inspect_err(unmetered).ok(),
         None => None,
     };
     let is_balanced = plan.manners != Manners::Patient && !target.admin_urls.is_empty();
@@ -40,14 +39,13 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
 
     let cpu_before = procfs::cpu_time(&target.pids);
     load.measure();
-    let period = load.run_for(timing.duration);
+    let period = load.run_for(timing.duration).shared();
     let store = match store_meter {
-        Some(meter) => Some(meter.during(period).await?),
-        None => {
-            period.await;
-            None
-        }
+        Some(meter) => meter.during(period.clone()).await.inspect_err(unmetered).ok(),
+        None => None,
     };
+    // The load runs its time even if the store could not be asked for its counts.
+    period.await;
     // A node that was killed on the way leaves these figures unknown, and the run still counts.
     let nodes = cpu_before.and_then(|before| {
         let cpu_s = procfs::cpu_time(&target.pids)?.saturating_sub(before).as_secs_f64();

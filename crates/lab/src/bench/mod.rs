@@ -24,7 +24,7 @@ use self::cpu::CpuOptions;
 use self::fanout::CrowdOptions;
 use self::figures::{Figures, print_figures};
 use self::options::LoadOptions;
-use self::report::Report;
+use self::report::{Report, Timeline};
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
 use self::storage::{bulk, idle, replay, soak};
@@ -96,6 +96,9 @@ pub struct Output {
     /// End with the figures as one line of JSON
     #[arg(long)]
     json: bool,
+    /// Begin with a line for each second
+    #[arg(long)]
+    timeline: bool,
     /// Keep the whole histograms in this file, for `bench merge`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
@@ -146,6 +149,9 @@ impl Setup {
 impl Output {
     /// Prints a report and some further figures, and then fails if an answer was wrong.
     fn publish(&self, report: &Report, mut further: Figures) -> anyhow::Result<()> {
+        if self.timeline {
+            println!("{}", Timeline(&report.tally));
+        }
         print!("{report}");
         print_figures(&further);
         if let Some(file) = &self.save {

@@ -1,6 +1,7 @@
 //! What was measured of one load, for people and as figures.
 
 use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -149,5 +150,27 @@ impl fmt::Display for Report {
             line("conversations", format!("{} closed and replayed", tally.conversations))?;
         }
         line("read back", format!("{} records (seed {})", tally.records_replayed, self.seed))
+    }
+}
+
+/// Shows a load second by second, with the time of day in UTC, as the nodes' logs have it.
+pub struct Timeline<'a>(pub &'a Tally);
+
+impl fmt::Display for Timeline<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:<20}{:>10}{:>10}", "second", "due", "accepted")?;
+        writeln!(out, "{:>14}{:>10}{:>13}", "p99, ms: ack", "delivery", "unavailable")?;
+        for (&unix_second, second) in &self.0.timeline {
+            let time = humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(unix_second));
+            let [ack, delivery] = [&second.ack, &second.delivery]
+                .map(|it| it.percentile_ms(99.0).map_or("-".into(), |ms| format!("{ms:.0}")));
+            write!(out, "{time}{:>10}{:>10}", second.due, second.accepted.count())?;
+            write!(out, "{ack:>14}{delivery:>10}{:>13}", second.unavailable.as_millis())?;
+            for (setback, count) in &second.setbacks {
+                write!(out, "  {setback:?} {count}")?;
+            }
+            writeln!(out)?;
+        }
+        Ok(())
     }
 }
