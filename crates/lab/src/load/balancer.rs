@@ -112,3 +112,34 @@ fn backends(urls: &[String]) -> Result<Vec<Backend>> {
     };
     urls.iter().map(backend).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use http::StatusCode;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_is_ejected_while_it_is_not_ready_and_then_comes_back() {
+        static IS_READY: AtomicBool = AtomicBool::new(true);
+        let status = async || match IS_READY.load(Relaxed) {
+            true => StatusCode::OK,
+            false => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let urls = [format!("http://{}", listener.local_addr().unwrap())];
+        let admin = axum::Router::new().route("/ready", axum::routing::get(status));
+        tokio::spawn(axum::serve(listener, admin).into_future());
+
+        let mut balancer = Balancer::new(&urls).unwrap();
+        balancer.route_to_checked(&urls, &urls).unwrap();
+        let mut backends = balancer.subscribe();
+        for is_ready in [false, true] {
+            IS_READY.store(is_ready, Relaxed);
+            let followed = backends.wait_for(|backends| backends[0].is_ready == is_ready);
+            tokio::time::timeout(Duration::from_secs(60), followed).await.unwrap().unwrap();
+        }
+    }
+}

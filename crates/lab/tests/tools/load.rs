@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_lab::load::{Crowd, Http, Load, Plan, Setback, Sizes, Tally, Workload};
+use freshet_lab::load::{Crowd, Http, Load, Manners, Plan, Setback, Sizes, Tally, Workload};
 use http::response::Builder;
 use http::{Method, Request, Response};
 use http_body_util::{BodyExt, Full};
@@ -24,6 +24,10 @@ enum Fault {
     None,
     /// Stores it, and answers 503.
     Doubt,
+    /// Stores it, and answers 408.
+    Impatience,
+    /// Stores it, and never answers.
+    Silence,
     Lose,
     Repeat,
     Reorder,
@@ -77,8 +81,13 @@ impl Server {
                     _ => records.push(body),
                 }
             });
-            if (counter, self.fault) == (5, Fault::Doubt) {
-                return Response::builder().status(503).header("retry-after", 1);
+            match (counter, self.fault) {
+                (5, Fault::Doubt) => {
+                    return Response::builder().status(503).header("retry-after", 1);
+                }
+                (5, Fault::Impatience) => return Response::builder().status(408),
+                (5, Fault::Silence) => std::future::pending().await,
+                _ => {}
             }
         }
         reaching(counter + 1)
@@ -184,6 +193,36 @@ async fn an_append_in_doubt_is_sent_again_with_the_same_counter() {
     let tally = run(plan(), &[serve(Fault::Doubt).await]).await;
     tally.verdict().unwrap();
     assert!(tally.retries[&Setback::Unavailable] > 0);
+}
+
+#[tokio::test]
+async fn an_impatient_client_outlasts_a_408_a_503_and_an_answer_that_never_comes() {
+    let timeout = Duration::from_millis(300);
+    for (fault, setback, least_wait) in [
+        (Fault::Impatience, Setback::TimedOut, Duration::ZERO),
+        (Fault::Doubt, Setback::Unavailable, Duration::from_secs(1)),
+        (Fault::Silence, Setback::TimedOut, timeout),
+    ] {
+        for http in [Http::V1, Http::V2] {
+            let plan = Plan { manners: Manners::Impatient { timeout }, http, ..plan() };
+            let tally = run(plan, &[serve(fault).await]).await;
+            tally.verdict().unwrap();
+            assert_eq!(tally.records_replayed, tally.ack.count());
+            assert!(tally.retries[&setback] > 0);
+            assert!(tally.longest_wait >= least_wait, "{:?}", tally.longest_wait);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_surge_sends_no_more_requests_than_are_due_and_is_read_back() {
+    let plan = Plan { workload: Workload::Surge, streams: 100, tailers: 0, ..plan() };
+    let tally = run(plan, &[serve(Fault::Doubt).await]).await;
+    tally.verdict().unwrap();
+    assert_eq!(tally.records_replayed, tally.ack.count());
+    let all = tally.during(0..u64::MAX);
+    assert!(all.setbacks[&Setback::Unavailable] > 0);
+    assert!(all.attempts <= all.due, "{} requests for {} arrivals", all.attempts, all.due);
 }
 
 #[tokio::test]
