@@ -13,6 +13,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Nodes keep dying during a recovery, adoption or compaction. See `freshet cluster status`.
+      - alert: FreshetShardsDamaged
+        expr: max(freshet_cluster_damaged_shards) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Compaction has met a damaged object. `freshet cluster status` names it.
       - alert: FreshetDataDamaged
         expr: sum(increase(freshet_refusals_total{reason="damaged"}[10m])) > 0
         labels: {severity: page}

@@ -39,3 +39,5 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | With a synchronous standby, what a node reads survives a failover. | A commit whose wait was cancelled, or cut short by a restart, is visible and not on the standby. | Whoever reads news waits for the standby too: see `database-failover.md`. |
 | A checkpoint every 5 s bounds the work of a failover. | Without the database there are no checkpoints, and one node may recover every log. | Logs are read in stretches, within one budget: see `recovery-memory.md`. |
 | A stream with a TTL lives while it is tailed. | Only the owner's memory knew of the readers, and only while they were there. A handoff, or the end of an SSE response, left a stream that looked unused since its last entry. | Their arrival and departure are logged: see `ttl-and-tails.md`. |
+| A sealed epoch is every node's job until it is finished. | A log that crashes one node then crashes them all. | Jobs have a budget of crashes: see `quarantine.md`. |
+| Damage stops the affected streams with a clear error. | It also stopped their shard's compaction, for good. | See `damaged-runs.md`. |

@@ -120,7 +120,7 @@ fn explain(refusal: &Refusal) -> Reply {
         Refusal::ProducerGap { expected, received } => conflict()
             .number(PRODUCER_EXPECTED_SEQ, expected)
             .number(PRODUCER_RECEIVED_SEQ, received),
-        Refusal::Trimmed { first } => {
+        Refusal::Trimmed { first } | Refusal::Lost { next: first, .. } => {
             Reply::new(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, first)
         }
         Refusal::BeyondTail { next } => {

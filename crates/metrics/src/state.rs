@@ -70,6 +70,9 @@ impl Page {
             }
         }
         self.gauges("cluster_shards", "Shards in this node's map.", "state", &shards);
+        let damaged = map.shards().iter().filter(|shard| shard.damage.is_some()).count();
+        let help = "Shards whose compaction is working around damage, or salvaging them.";
+        self.gauge("cluster_damaged_shards", help, damaged as f64);
         let help = "Recoveries, adoptions and compactions that are held back for crashing nodes.";
         self.gauge("cluster_quarantined_jobs", help, map.quarantined().count() as f64);
     }

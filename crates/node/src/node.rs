@@ -168,7 +168,8 @@ impl Node {
         gauges
     }
 
-    /// Appends an operator's command to the log: an order, a pin, a weight, a resumption or a retry.
+    /// Appends an operator's command to the log: an order, a pin, a weight, a resumption, a retry or
+    /// the acceptance of a loss.
     pub async fn propose(&self, command: Command) -> Result<(), Unavailable> {
         let base = &self.life.base;
         let allowed = matches!(
@@ -177,6 +178,7 @@ impl Node {
                 | Command::Pin { .. }
                 | Command::Reweigh { .. }
                 | Command::Resume(_)
+                | Command::AcceptLoss(_)
                 | Command::Jobs(JobEvent::Retried, _)
         );
         assert!(allowed, "any other command needs a guard, or is the steward's");

@@ -1,9 +1,10 @@
 //! Reading all of one shard, to see that every checksum holds and no stream has a gap.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use freshet_core::HashSeed;
 use freshet_core::stream::Origin;
+use freshet_core::{HashSeed, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::run::{Archive, Manifest, Scan, Stream, decode_spans, load};
@@ -63,8 +64,16 @@ async fn check(bucket: &Bucket, stream: Stream) -> Result<Findings, ReadError> {
     // A fork's earlier records are its source's to show, and a source may have gaps between
     // anchors.
     let (kept, own) = (head.kept(), head.fork_point()..head.next);
-    let due_from =
+    let kept_from =
         |from| kept.within(&(from..own.end)).next().map_or(own.end.max(from), |it| it.start);
+    // Nor are records missing whose loss has been accepted.
+    let lost = sources.iter().filter(|source| source.extent.is_lost());
+    let lost = Vec::from_iter(lost.map(|source| source.extent.records.clone()));
+    let due_from = |from| {
+        let skip =
+            |due, lost: &Range<Seq>| if lost.contains(&due) { kept_from(lost.end) } else { due };
+        lost.iter().fold(kept_from(from), skip)
+    };
     let (mut next, mut latest) = (due_from(own.start), Default::default());
     let mut loads = load(bucket, hash, head.id, sources);
     while let Some((extent, block)) = loads.try_next().await? {

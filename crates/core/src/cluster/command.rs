@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, DeferredLog, FinishedLog, Job, JobEvent, Member, Plan, Shard, Tenure};
+use super::{
+    ClusterMap, Damage, DeferredLog, FinishedLog, Job, JobEvent, Member, Plan, Shard, Tenure,
+};
 use crate::codec::Versioned;
 use crate::{BatchNo, NameHash, NodeEpoch, StreamEpoch};
 
@@ -62,6 +64,16 @@ pub enum Command {
         shard: NameHash,
         damage: Option<String>,
     },
+    /// The owner's compaction has met this damage, or no longer meets any.
+    ReportDamage {
+        node: NodeEpoch,
+        shard: NameHash,
+        damage: Option<String>,
+    },
+    /// An operator gives up whatever cannot be read in the shard with this hash.
+    AcceptLoss(NameHash),
+    /// The shard's runs have been rewritten without it.
+    Salvaged(NameHash),
 }
 
 impl Versioned for Command {
@@ -149,6 +161,23 @@ impl ClusterMap {
                     let at = self.index_of(shard);
                     self.shards[at].pin = node;
                 }
+            }
+            Command::ReportDamage { node, shard, damage } => {
+                if let Some(at) = self.held_by(node, shard)
+                    && self.shards[at].loss_accepted_in().is_none()
+                {
+                    self.shards[at].damage = damage.map(|reason| Damage::Found(reason).into());
+                }
+            }
+            Command::AcceptLoss(hash) => {
+                let at = self.index_of(hash);
+                let shard = &mut self.shards[at];
+                let epoch = shard.loss_accepted_in().unwrap_or(shard.epoch);
+                shard.damage = Some(Damage::Accepted(epoch).into());
+            }
+            Command::Salvaged(id) => {
+                let at = self.index_of(id);
+                self.shards[at].damage = None;
             }
             Command::Jobs(event, jobs) => self.record(event, &jobs),
             Command::Replayed { node, shard, damage } => self.replayed(node, shard, damage),

@@ -79,6 +79,17 @@ pub struct Shard {
     pub inherited: bool,
     /// A log that must be replayed into its runs before it is served.
     pub deferred: Option<Box<DeferredLog>>,
+    pub damage: Option<Box<Damage>>,
+}
+
+/// The state of a shard of whose runs or stream objects some part cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Damage {
+    /// Compaction has met this, and works around it.
+    Found(String),
+    /// An operator accepted the loss in this epoch. The shard is salvaged in a later one, so that no
+    /// head that was loaded before the loss is still in memory.
+    Accepted(StreamEpoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +113,16 @@ pub enum Plan {
 
 impl Shard {
     pub fn new(range: HashRange, epoch: StreamEpoch, tenure: Tenure) -> Self {
-        Self { range, epoch, tenure, plan: None, pin: None, inherited: false, deferred: None }
+        Self {
+            range,
+            epoch,
+            tenure,
+            plan: None,
+            pin: None,
+            inherited: false,
+            deferred: None,
+            damage: None,
+        }
     }
 
     pub fn id(&self) -> NameHash {
@@ -113,6 +133,14 @@ impl Shard {
         match self.tenure {
             Tenure::Owned(node) => Some(node),
             Tenure::Free | Tenure::Stopped { .. } | Tenure::Suspended => None,
+        }
+    }
+
+    /// The epoch in which an operator accepted a loss that has yet to be salvaged.
+    pub fn loss_accepted_in(&self) -> Option<StreamEpoch> {
+        match self.damage.as_deref()? {
+            Damage::Accepted(epoch) => Some(*epoch),
+            Damage::Found(_) => None,
         }
     }
 

@@ -11,6 +11,6 @@ pub mod suspicion;
 
 pub use command::{Command, Heir, Order, Verdict};
 pub use fingerprint::Fingerprint;
-pub use map::{ClusterMap, FinishedLog, Member, Plan, Shard, Tenure};
+pub use map::{ClusterMap, Damage, FinishedLog, Member, Plan, Shard, Tenure};
 pub use quarantine::{DeferredLog, Job, JobEvent, RETRIES_BEFORE_QUARANTINE};
 pub use report::{Heartbeat, Report, ShardLoad, Survey};

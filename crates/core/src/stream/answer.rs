@@ -129,4 +129,6 @@ pub enum Refusal {
     TooManyForks,
     #[error("the disk is nearly full; delete or trim streams, or free some space")]
     StoreFull,
+    #[error("records from {first} up to {next} were lost to damage in storage; read from {next}")]
+    Lost { first: Seq, next: Seq },
 }

@@ -51,6 +51,7 @@ async fn a_drained_node_only_relays_until_it_is_weighed_again() {
     shell.refuses(&format!("cluster move s --to {drained}"), 4, "takes no shards").await;
     shell.refuses("cluster drain nobody", 3, "`freshet cluster status`").await;
     shell.refuses("cluster resume 1", 3, "no stopped shards").await;
+    assert!(shell.text("cluster accept-loss some/stream").await.contains("being salvaged"));
     shell.refuses("cluster retry", 3, "nothing is quarantined").await;
 
     shell.text(&format!("cluster weigh {drained} 1")).await;

@@ -47,6 +47,7 @@ const ADMIN_ROUTES: &[Route] = &[
     ("GET /stats", "--admin", 200),
     ("GET /owner/a/s", "--admin", 200),
     ("POST /resume/7", "--admin", 404),
+    ("POST /accept-loss/x", "--admin", 400),
     ("POST /retry", "--admin", 404),
     ("POST /weigh/7/1", "--admin", 404),
     ("POST /pin/0000000000000000/7", "--admin", 409),

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use freshet_core::StreamName;
-use freshet_core::cluster::{Shard, Tenure};
+use freshet_core::cluster::{Damage, Shard, Tenure};
 use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
@@ -69,6 +69,11 @@ fn describe(shard: &Shard) -> Value {
     });
     if let Tenure::Stopped { node, reason } = &shard.tenure {
         described["stopped"] = json!({ "node_epoch": node, "reason": reason });
+    }
+    match shard.damage.as_deref() {
+        Some(Damage::Found(reason)) => described["damage"] = json!(reason),
+        Some(Damage::Accepted(_)) => described["salvaging"] = json!(true),
+        None => {}
     }
     described
 }

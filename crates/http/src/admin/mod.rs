@@ -44,6 +44,7 @@ impl Admin {
             .route("/metrics", get(facts::metrics))
             .route("/resume/{node_epoch}", post(orders::resume))
             .route("/retry", post(orders::retry))
+            .route("/accept-loss/{shard}", post(orders::accept_loss))
             .route("/weigh/{node_epoch}/{weight}", post(orders::weigh))
             .route("/pin/{shard}/{node_epoch}", post(orders::pin))
             .route("/unpin/{shard}", post(orders::unpin))

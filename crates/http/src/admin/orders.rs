@@ -32,6 +32,16 @@ pub async fn retry(State(admin): State<Admin>) -> Result<StatusCode, Problem> {
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Needs no report of damage: compaction does not read every stream object, and `verify` does.
+pub async fn accept_loss(
+    State(admin): State<Admin>,
+    Path(shard): Path<String>,
+) -> Result<StatusCode, Problem> {
+    let command = Command::AcceptLoss(shard_at(&shard)?);
+    admin.node()?.propose(command).await.map_err(unavailable)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
 pub async fn weigh(
     State(admin): State<Admin>,
     Path((epoch, weight)): Path<(NodeEpoch, u16)>,

@@ -28,7 +28,11 @@ const PROBLEMS: &[(u16, &str, &str)] = &[
         "The stream is closed or has other settings, or the append is out of order.",
         "Stream-Closed Stream-Next-Offset Producer-Expected-Seq Producer-Received-Seq",
     ),
-    (410, "The offset is trimmed, or the stream is deleted and has forks.", "Freshet-First-Offset"),
+    (
+        410,
+        "The offset is trimmed or lost, or the stream is deleted and has forks.",
+        "Freshet-First-Offset",
+    ),
     (412, "The stream does not end at `Freshet-If-Next`.", "Stream-Next-Offset"),
     (413, "The body, or a record, is too large.", ""),
     (415, "The body is compressed, or of the wrong type.", ""),

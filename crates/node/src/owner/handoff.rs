@@ -84,6 +84,10 @@ impl Owner {
         }
         let heir = |shard: &Shard| match shard.plan {
             Some(Plan::Move(node)) => Some(Heir { shard: shard.id(), node }),
+            // A salvage may change heads, so it needs a new epoch, with none of them in memory.
+            _ if shard.loss_accepted_in() == Some(shard.epoch) => {
+                Some(Heir { shard: shard.id(), node: self.epoch })
+            }
             _ => None,
         };
         let heirs: Vec<_> = held.iter().filter_map(heir).collect();
@@ -116,7 +120,9 @@ impl Owner {
         self.change_holdings(|holdings| {
             for gone in holdings.shards.extract_if(.., |holding| !holding.open) {
                 self.base.host.note(Event::ShardReleased);
-                self.base.archive.forget(gone.manifest.tables(), |_| true);
+                // Nor may a head be loaded from a copy of an object that the salvage will find lost.
+                let is_sound = self.base.map().shard_of(gone.id()).loss_accepted_in().is_none();
+                self.base.archive.forget(gone.manifest.tables(), |_| is_sound);
             }
         });
         tracing::info!(shards = shards.len(), "released shards");

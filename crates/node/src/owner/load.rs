@@ -109,6 +109,7 @@ impl Owner {
         }
         match error {
             ReadError::Unavailable(_) => Some(Refusal::Unavailable),
+            ReadError::Lost(lost) => Some(Refusal::Lost { first: lost.start, next: lost.end }),
             ReadError::Gone(_) if !is_current() => {
                 self.base.host.note(Event::ReadReloaded);
                 None

@@ -2,6 +2,7 @@
 
 mod answers;
 mod cold;
+mod damage;
 mod database;
 mod fates;
 mod faults;

@@ -204,6 +204,7 @@ impl Transcript {
                 self.damage.get_or_insert_with(|| what.clone());
                 Reply::Unavailable
             }
+            Err(Refusal::Lost { .. }) => unreachable!("no simulated operator accepts a loss"),
             Err(Refusal::Unknown) => Reply::Unknown,
         }
     }

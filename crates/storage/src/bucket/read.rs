@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_core::Seq;
 use freshet_core::codec::DecodeError;
 use freshet_host::{Backoff, Event};
 use futures::TryFutureExt;
@@ -31,6 +32,16 @@ pub enum ReadError {
     Damaged(String),
     #[error("the store does not answer: {0}")]
     Unavailable(String),
+    /// An operator has accepted the loss of these records.
+    #[error("records {} to {} are lost", .0.start, .0.end)]
+    Lost(Range<Seq>),
+}
+
+impl ReadError {
+    /// Whether the bytes are wrong or missing at rest, so that asking again would not help.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Gone(_) | Self::Damaged(_))
+    }
 }
 
 impl From<DecodeError> for ReadError {

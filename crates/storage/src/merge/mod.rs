@@ -1,6 +1,8 @@
 //! Compaction: several runs of a shard become one, and large streams get objects of their own.
 
+mod damage;
 mod output;
+mod salvage;
 mod spill;
 mod tiers;
 
@@ -11,7 +13,7 @@ use freshet_core::{HashRange, HashSeed, StreamName};
 
 use self::output::Output;
 pub use self::tiers::{Due, Tiers};
-use crate::run::{Archive, Run, Scan, Sizes, StreamRef, Table};
+use crate::run::{Archive, Run, Scan, Sizes, Table};
 use crate::{Lease, ReadError};
 
 pub struct Merge {
@@ -40,6 +42,8 @@ pub struct Merged {
     pub expired: Vec<StreamName>,
     /// The anchors for which alone something was kept.
     pub reviews: Vec<Review>,
+    /// Why some stream object that was due to be rewritten was left as it is.
+    pub damage: Option<ReadError>,
 }
 
 impl Merge {
@@ -47,13 +51,13 @@ impl Merge {
     pub async fn run(&self) -> Result<Merged, ReadError> {
         let mut scan = Scan::open(&self.archive, self.seed, self.range, &self.inputs, true).await?;
         let mut output = Output::new(self);
-        while let Some(stream) = scan.next().await? {
-            let (name, hash, id) = (stream.name.clone(), stream.hash, stream.head.id);
-            output.add(stream).await?;
-            while let Some((producer, state)) = scan.next_producer().await? {
-                output.add_producer(StreamRef { name: &name, hash, id }, &producer, &state).await?;
+        let added = async {
+            while let Some(stream) = scan.next().await? {
+                output.add_from(&mut scan, stream).await?;
             }
-        }
-        output.finish().await
+            Ok(())
+        };
+        let added = added.await;
+        output.finish(added).await
     }
 }

@@ -11,7 +11,7 @@ use freshet_host::{Lane, Task};
 
 use super::spill::{self, Spill, Spilled};
 use super::{Merge, Merged};
-use crate::run::{Run, Stream, StreamRef, Table, TableWriter, Written};
+use crate::run::{Run, Scan, Stream, StreamRef, Table, TableWriter, Written};
 use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.
@@ -48,7 +48,17 @@ impl<'a> Output<'a> {
         }
     }
 
-    pub async fn add(&mut self, mut stream: Stream) -> Result<(), ReadError> {
+    /// Adds the stream that the scan returned last, with its producers.
+    pub async fn add_from(&mut self, scan: &mut Scan<'_>, stream: Stream) -> Result<(), ReadError> {
+        let (name, hash, id) = (stream.name.clone(), stream.hash, stream.head.id);
+        self.add(stream).await?;
+        while let Some((producer, state)) = scan.next_producer().await? {
+            self.add_producer(StreamRef { name: &name, hash, id }, &producer, &state).await?;
+        }
+        Ok(())
+    }
+
+    async fn add(&mut self, mut stream: Stream) -> Result<(), ReadError> {
         self.merged.retired.append(&mut stream.superseded);
         if self.merge.from_oldest {
             // No older run is left for a tombstone to hide.
@@ -75,7 +85,7 @@ impl<'a> Output<'a> {
     }
 
     /// Adds a producer of the last stream. Its producers may fill any number of tables.
-    pub async fn add_producer(
+    async fn add_producer(
         &mut self,
         stream: StreamRef<'_>,
         id: &ProducerId,
@@ -88,7 +98,18 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    fn note_what_is_due(&mut self, Stream { name, head, .. }: &Stream) {
+    /// Leaves out a stream that a run beyond the inputs has deleted.
+    pub fn discard(&mut self, mut stream: Stream) {
+        self.merged.retired.extend(stream.object_keys());
+        self.merged.retired.append(&mut stream.superseded);
+    }
+
+    /// Notes that a deletion before this moment may have left no tombstone.
+    pub fn forget_until(&mut self, moment: Moment) {
+        self.forgotten = self.forgotten.max(moment);
+    }
+
+    pub fn note_what_is_due(&mut self, Stream { name, head, .. }: &Stream) {
         let Merged { expired, reviews, .. } = &mut self.merged;
         let has_lapsed = head.lapses().is_some_and(|deadline| deadline <= self.now);
         if has_lapsed && expired.len() < MOST_EXPIRED {
@@ -140,7 +161,8 @@ impl<'a> Output<'a> {
         while !few_enough(&self.spills)
             && let Some(Spilling { row, task, .. }) = self.spills.pop_front()
         {
-            let Spilled { extents, created, retired } = task.await?;
+            let Spilled { extents, created, retired, damage } = task.await?;
+            self.merged.damage = self.merged.damage.take().or(damage);
             self.writer.place(row, extents);
             self.merged.created.extend(created);
             self.merged.retired.extend(retired);
@@ -170,7 +192,24 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    pub async fn finish(mut self) -> Result<Merged, ReadError> {
+    /// If adding the streams has failed, deletes what was written. Nothing can refer to it.
+    pub async fn finish(mut self, added: Result<(), ReadError>) -> Result<Merged, ReadError> {
+        let finished = match added {
+            Ok(()) => self.end_run().await,
+            failed => failed,
+        };
+        match finished {
+            Ok(()) => Ok(self.merged),
+            Err(error) => {
+                while self.await_spills(VecDeque::is_empty).await.is_err() {}
+                self.merge.archive.forget(&self.merged.tables, |_| false);
+                self.merge.archive.bucket().delete(&self.merged.created).await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn end_run(&mut self) -> Result<(), ReadError> {
         // A run that holds nothing still has a table, to remember what has been forgotten.
         if !self.writer.is_empty() || self.merged.tables.is_empty() {
             self.end_table().await?;
@@ -181,6 +220,6 @@ impl<'a> Output<'a> {
             table.obsoletes = obsoletes.filter(|_| !self.merge.from_oldest);
             table.forgotten = self.forgotten;
         }
-        Ok(self.merged)
+        Ok(())
     }
 }

@@ -27,11 +27,14 @@ pub(super) struct Spill {
     rewritten: BTreeSet<ObjectId>,
 }
 
+#[derive(Default)]
 pub(super) struct Spilled {
     /// Where all of the stream's records are now, in order.
     pub extents: Vec<Extent>,
     pub created: Vec<String>,
     pub retired: Vec<String>,
+    /// Why a stream object was left as it is.
+    pub damage: Option<ReadError>,
 }
 
 /// Drops the extents that nobody can read. If the stream needs a new object, says which of
@@ -40,7 +43,7 @@ pub(super) fn plan(merge: &Merge, stream: &mut Stream) -> Option<BTreeSet<Object
     let kept = stream.head.kept();
     let (mut in_tables, mut objects) = (0, BTreeMap::<ObjectId, u64>::new());
     let mut rewritten = BTreeSet::new();
-    for Source { extent, .. } in &stream.sources {
+    for Source { extent, .. } in stream.sources.iter().filter(|it| !it.extent.is_lost()) {
         match extent.object {
             None if kept.has_any(&extent.records) => in_tables += extent.bytes(),
             None => {}
@@ -74,14 +77,42 @@ impl Spill {
         self.stream.sources.iter().filter(|s| self.moves(s)).map(|s| s.extent.bytes()).sum()
     }
 
+    /// A stream object that is damaged is not rewritten, so it holds up no compaction.
     pub async fn run(mut self) -> Result<Spilled, ReadError> {
-        let sources = std::mem::take(&mut self.stream.sources);
-        let (moving, staying): (Vec<_>, Vec<_>) = sources.into_iter().partition(|s| self.moves(s));
-        let mut spilled = Spilled {
-            extents: staying.into_iter().map(|source| source.extent).collect(),
-            created: Vec::new(),
-            retired: self.rewritten.iter().map(|&object| self.key(object)).collect(),
-        };
+        let mut spilled = Spilled::default();
+        while let Err(error) = self.rewrite(&mut spilled).await {
+            self.bucket.delete(&std::mem::take(&mut spilled.created)).await;
+            if !error.is_damage() || !self.leave_damaged_objects().await? {
+                return Err(error);
+            }
+            spilled.damage = Some(error);
+        }
+        Ok(spilled)
+    }
+
+    /// Returns whether any of the objects to be rewritten was damaged.
+    async fn leave_damaged_objects(&mut self) -> Result<bool, ReadError> {
+        let before = self.rewritten.len();
+        for source in &self.stream.sources {
+            if let Some(object) = source.extent.object.filter(|it| self.rewritten.contains(it)) {
+                match source
+                    .clone()
+                    .check(&self.bucket, self.stream.hash, self.stream.head.id)
+                    .await
+                {
+                    Err(error) if error.is_damage() => _ = self.rewritten.remove(&object),
+                    checked => checked?,
+                }
+            }
+        }
+        Ok(self.rewritten.len() < before)
+    }
+
+    async fn rewrite(&self, spilled: &mut Spilled) -> Result<(), ReadError> {
+        let sources = self.stream.sources.iter().cloned();
+        let (moving, staying): (Vec<_>, Vec<_>) = sources.partition(|source| self.moves(source));
+        spilled.extents = staying.into_iter().map(|source| source.extent).collect();
+        spilled.retired = self.rewritten.iter().map(|&object| self.key(object)).collect();
         let (kept, empty) =
             (self.stream.head.kept(), || RecordBlocks::new(self.sizes.stream_block_bytes));
         let mut blocks = empty();
@@ -89,14 +120,14 @@ impl Spill {
         while let Some((extent, block)) = loads.try_next().await? {
             copy(&extent, &block, &kept, &mut blocks)?;
             if blocks.bytes() >= self.sizes.object_bytes {
-                self.upload(std::mem::replace(&mut blocks, empty()), &mut spilled).await;
+                self.upload(std::mem::replace(&mut blocks, empty()), spilled).await;
             }
         }
         if blocks.bytes() > 0 {
-            self.upload(blocks, &mut spilled).await;
+            self.upload(blocks, spilled).await;
         }
         spilled.extents.sort_by_key(|extent| extent.records.start);
-        Ok(spilled)
+        Ok(())
     }
 
     fn key(&self, object: ObjectId) -> String {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use freshet_core::codec::{self, DecodeError};
 use freshet_core::stream::{Head, Producer};
-use freshet_core::{ObjectId, Seq, StreamId, Timestamp};
+use freshet_core::{NodeEpoch, ObjectId, Seq, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::BlockRef;
@@ -23,7 +23,19 @@ pub struct Extent {
     pub within: Range<u32>,
 }
 
+/// The object of an extent whose records are lost. No node has the epoch 0.
+const LOST: ObjectId = ObjectId { node: NodeEpoch(0), serial: 0 };
+
 impl Extent {
+    /// Stands for records whose loss has been accepted, so that a reader can be told of it.
+    pub(crate) fn lost(records: Range<Seq>, latest: Timestamp) -> Self {
+        Self { records, latest, object: Some(LOST), block: BlockRef::default(), within: 0..0 }
+    }
+
+    pub(crate) fn is_lost(&self) -> bool {
+        self.object == Some(LOST)
+    }
+
     /// About the most that one takes in a row.
     pub(super) const MOST_BYTES: usize = 64;
 

@@ -37,10 +37,15 @@ impl<'a> Reel<'a> {
     pub async fn take(&mut self, block: BlockRef) -> Result<Bytes, ReadError> {
         let (range, bucket) = (block.range(), self.archive.bucket());
         let sound = |bytes: Bytes| block.stored(&bytes, range.start).is_some().then_some(bytes);
-        if let Some(stored) = sound(self.wind_through(range.clone()).await?.into()) {
-            return Ok(stored);
+        match self.wind_through(range.clone()).await {
+            Ok(bytes) => match sound(bytes.into()) {
+                Some(stored) => return Ok(stored),
+                None => bucket.host().note(Event::ChecksumFailed),
+            },
+            // The object is cut short or gone. Each block is now read by itself, and some may be there.
+            Err(error) if error.is_damage() => (self.ahead, self.unasked) = (VecDeque::new(), 0..0),
+            Err(error) => return Err(error),
         }
-        bucket.host().note(Event::ChecksumFailed);
         bucket.read(&self.table.object_key(), self.table.locate(range.clone()), sound).await
     }
 

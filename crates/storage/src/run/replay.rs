@@ -42,6 +42,14 @@ impl<'a> Replay<'a> {
     pub async fn read(&self, archive: &Archive) -> Result<Vec<Span>, ReadError> {
         let mut extents = self.locate(archive).await?;
         extents.retain(|(_, extent)| extent.latest >= self.since);
+        if let Some(at) = extents.iter().position(|(_, extent)| extent.is_lost()) {
+            let lost = &extents[at].1.records;
+            if at == 0 {
+                let Range { start, end } = self.records;
+                return Err(ReadError::Lost(lost.start.max(start)..lost.end.min(end)));
+            }
+            extents.truncate(at);
+        }
         let (now, later) = extents.split_at(prefix(&extents, self.bytes));
         let addresses = self.addresses(now);
         let _turn = self.wait_for_memory(archive, now).await?;

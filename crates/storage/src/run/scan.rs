@@ -8,8 +8,9 @@ use freshet_core::stream::{Head, Producer, ProducerId};
 use freshet_core::{HashRange, HashSeed, NameHash, StreamId, StreamName};
 use futures::future::try_join_all;
 
+use super::lost::{Doubt, LostRows};
 use super::reel::Reel;
-use super::{Archive, Block, BlockRef, Key, Part, Row, Run, Source, Table};
+use super::{Archive, Block, Index, Key, Part, Row, Run, Source, Table};
 use crate::{ReadError, keys};
 
 /// What some runs add up to for one name, but for the producers that have rows of their own.
@@ -24,7 +25,12 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn object_keys(&self) -> Vec<String> {
-        let mut objects: Vec<_> = self.sources.iter().filter_map(|s| s.extent.object).collect();
+        let mut objects: Vec<_> = self
+            .sources
+            .iter()
+            .filter(|s| !s.extent.is_lost())
+            .filter_map(|s| s.extent.object)
+            .collect();
         objects.sort_unstable();
         objects.dedup();
         objects
@@ -33,10 +39,14 @@ impl Stream {
             .collect()
     }
 
+    fn replace(&mut self, newer: Self) {
+        self.superseded.extend(self.object_keys());
+        (self.head, self.sources) = (newer.head, newer.sources);
+    }
+
     fn absorb(&mut self, newer: Self) {
         if newer.head.is_fresh_start() {
-            self.superseded.extend(self.object_keys());
-            self.sources.clear();
+            return self.replace(newer);
         }
         self.head.absorb(newer.head);
         self.sources.extend(newer.sources);
@@ -48,6 +58,8 @@ pub(crate) struct Scan<'a> {
     cursors: Vec<Cursor<'a>>,
     /// The stream that was returned last, unless it has been deleted.
     current: Option<(StreamName, StreamId)>,
+    /// What a lost row may have done to that stream.
+    doubt: Doubt,
 }
 
 impl<'a> Scan<'a> {
@@ -60,6 +72,27 @@ impl<'a> Scan<'a> {
         runs: &'a [Run],
         with_records: bool,
     ) -> Result<Self, ReadError> {
+        Self::open_with(archive, seed, range, runs, with_records, None).await
+    }
+
+    /// A scan with records that skips the rows that cannot be read. See [`doubt`](Self::doubt).
+    pub async fn salvage(
+        archive: &'a Archive,
+        seed: HashSeed,
+        range: HashRange,
+        runs: &'a [Run],
+    ) -> Result<Self, ReadError> {
+        Self::open_with(archive, seed, range, runs, true, Some(LostRows::default())).await
+    }
+
+    async fn open_with(
+        archive: &'a Archive,
+        seed: HashSeed,
+        range: HashRange,
+        runs: &'a [Run],
+        with_records: bool,
+        lost: Option<LostRows>,
+    ) -> Result<Self, ReadError> {
         let cursor = |run: &'a Run| Cursor {
             archive,
             seed,
@@ -67,11 +100,22 @@ impl<'a> Scan<'a> {
             with_records,
             tables: run.tables(),
             open: None,
+            lost: lost.clone(),
             rows: VecDeque::new(),
         };
         let mut cursors: Vec<_> = runs.iter().map(cursor).collect();
         try_join_all(cursors.iter_mut().map(Cursor::refill)).await?;
-        Ok(Self { cursors, current: None })
+        Ok(Self { cursors, current: None, doubt: Doubt::default() })
+    }
+
+    /// What is unknown of the last stream because rows were skipped.
+    pub fn doubt(&self) -> Doubt {
+        self.doubt
+    }
+
+    /// The stretches of keys that were skipped, in words.
+    pub fn skipped(&self) -> impl Iterator<Item = String> {
+        self.cursors.iter().flat_map(|cursor| &cursor.lost).flat_map(LostRows::describe)
     }
 
     /// The next stream. Producers of the last one that have not been taken are skipped.
@@ -81,11 +125,22 @@ impl<'a> Scan<'a> {
         }
         let fronts = self.cursors.iter().enumerate();
         let fronts = fronts.filter_map(|(at, cursor)| Some((&cursor.rows.front()?.0, at)));
-        let Some((name, oldest)) = fronts.min() else { return Ok(None) };
+        let Some((name, _)) = fronts.min() else { return Ok(None) };
         let (name, mut sum) = (name.clone(), None::<Stream>);
-        for cursor in &mut self.cursors[oldest..] {
-            let Some(stream) = cursor.take_stream(&name).await? else { continue };
+        self.doubt = Doubt::default();
+        for cursor in &mut self.cursors {
+            let Some(stream) = cursor.take_stream(&name).await? else {
+                if cursor.lost.as_ref().is_some_and(|lost| lost.may_include(&name, cursor.seed)) {
+                    self.doubt.note_lost_row();
+                }
+                continue;
+            };
+            let follows_lost_row = self.doubt.note_row(&stream.head);
             match &mut sum {
+                // The lost row must have deleted the older stream, and created this one.
+                Some(sum) if follows_lost_row && sum.head.id != stream.head.id => {
+                    sum.replace(stream)
+                }
                 Some(sum) => sum.absorb(stream),
                 None => sum = Some(stream),
             }
@@ -125,6 +180,8 @@ struct Cursor<'a> {
     /// Those not yet opened.
     tables: &'a [Table],
     open: Option<OpenTable<'a>>,
+    /// The rows that have been skipped. `None` if damage is an error.
+    lost: Option<LostRows>,
     /// The rest of the current directory block, as yet without record blocks.
     rows: VecDeque<(StreamName, Decoded)>,
 }
@@ -157,8 +214,9 @@ impl Decoded {
 }
 
 struct OpenTable<'a> {
-    /// The directory blocks that are yet to be decoded.
-    blocks: VecDeque<BlockRef>,
+    index: Arc<Index>,
+    /// The number of the directory block to decode next.
+    next_block: usize,
     directory: Reel<'a>,
     records: Option<Reel<'a>>,
     last_block: Option<Arc<Block>>,
@@ -185,6 +243,8 @@ impl<'a> Cursor<'a> {
                     stream.sources.extend(page);
                 }
                 (Decoded::Forks(page), Some(stream)) => stream.head.absorb(*page),
+                // A page whose head row was skipped.
+                _ if self.lost.is_some() => {}
                 _ => return Err(DecodeError::Malformed.into()),
             }
             self.refill().await?;
@@ -209,17 +269,41 @@ impl<'a> Cursor<'a> {
     async fn refill(&mut self) -> Result<(), ReadError> {
         while self.rows.is_empty() {
             if let Some(open) = &mut self.open
-                && let Some(at) = open.blocks.pop_front()
+                && let Some((first, at)) = open.index.blocks.get(open.next_block).cloned()
             {
-                let block = Block::new(open.directory.take(at).await?, at);
-                self.decode(&block.raw()?)?;
+                open.next_block += 1;
+                let (index, next_block) = (open.index.clone(), open.next_block);
+                let block = Block::new(open.directory.take(at).await, at);
+                if let Err(error) = block.raw().and_then(|raw| Ok(self.decode(&raw)?)) {
+                    let end = index.blocks.get(next_block).map(|(key, _)| key.clone());
+                    self.skip(error, first, end, Some(index))?;
+                }
             } else if let Some(table) = self.tables.split_off_first() {
-                self.open = Some(self.open_table(table).await?);
+                match self.open_table(table).await {
+                    Ok(open) => self.open = Some(open),
+                    Err(error) => self.skip(error, table.first_name.clone(), None, None)?,
+                }
             } else {
                 self.open = None;
                 break;
             }
         }
+        Ok(())
+    }
+
+    /// Notes the loss of the rows from `first` to `end`, or to the end of the table, if it may.
+    fn skip(
+        &mut self,
+        error: ReadError,
+        first: Box<str>,
+        end: Option<Box<str>>,
+        index: Option<Arc<Index>>,
+    ) -> Result<(), ReadError> {
+        let Some(lost) = self.lost.as_mut().filter(|_| error.is_damage()) else {
+            return Err(error);
+        };
+        let end = end.or_else(|| self.tables.first().map(|next| next.first_name.clone()));
+        lost.add(first, end, index);
         Ok(())
     }
 
@@ -232,8 +316,13 @@ impl<'a> Cursor<'a> {
         let records = self.with_records.then(|| Reel::new(self.archive, table, 0..start));
         let index = self.archive.index(table);
         async move {
-            let blocks = index.await?.blocks.iter().map(|(_, block)| *block).collect();
-            Ok(OpenTable { blocks, directory, records, last_block: None })
+            Ok(OpenTable {
+                index: index.await?,
+                next_block: 0,
+                directory,
+                records,
+                last_block: None,
+            })
         }
     }
 
@@ -264,7 +353,11 @@ impl<'a> Cursor<'a> {
         for source in sources.iter_mut().filter(|source| source.extent.object.is_none()) {
             let at = source.extent.block;
             if last_block.as_ref().is_none_or(|last| last.at != at) {
-                *last_block = Some(Block::new(records.take(at).await?, at));
+                let stored = match records.take(at).await {
+                    Err(error) if !error.is_damage() => return Err(error),
+                    stored => stored,
+                };
+                *last_block = Some(Block::new(stored, at));
             }
             source.block = last_block.clone();
         }

@@ -8,7 +8,7 @@ use freshet_core::{NameHash, StreamId};
 use freshet_host::Lane;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 
-use super::{BlockRef, Extent};
+use super::{BlockRef, Extent, decode_spans};
 use crate::compression::decompress;
 use crate::{Bucket, ReadError, keys};
 
@@ -16,6 +16,7 @@ const BLOCKS_PER_READ: usize = 4;
 const PARALLEL_READS: usize = 8;
 
 /// An extent, with its block if that is in a table whose records have been read.
+#[derive(Clone)]
 pub(crate) struct Source {
     pub extent: Extent,
     pub block: Option<Arc<Block>>,
@@ -23,24 +24,43 @@ pub(crate) struct Source {
 
 /// A block that is decompressed when first needed, and only once for all the streams in it.
 pub(crate) struct Block {
-    /// It has passed its checksum.
-    stored: Bytes,
+    /// It has passed its checksum. Damage fails only those who need the block, so a compaction
+    /// gets past it once its streams are deleted.
+    stored: Result<Bytes, ReadError>,
     pub(super) at: BlockRef,
     raw: OnceLock<Option<Bytes>>,
 }
 
 impl Block {
-    pub(super) fn new(stored: Bytes, at: BlockRef) -> Arc<Self> {
+    pub(super) fn new(stored: Result<Bytes, ReadError>, at: BlockRef) -> Arc<Self> {
         Arc::new(Self { stored, at, raw: OnceLock::new() })
     }
 
-    pub fn raw(&self) -> Result<Bytes, DecodeError> {
-        let open = || decompress(&self.stored, self.at.raw_bytes as usize).map(Bytes::from);
-        self.raw.get_or_init(open).clone().ok_or(DecodeError::Malformed)
+    pub fn raw(&self) -> Result<Bytes, ReadError> {
+        let stored = self.stored.as_ref().map_err(Clone::clone)?;
+        let open = || decompress(stored, self.at.raw_bytes as usize).map(Bytes::from);
+        Ok(self.raw.get_or_init(open).clone().ok_or(DecodeError::Malformed)?)
     }
 }
 
-/// Each of one stream's extents with its block, in order. Those that wait stay compressed.
+impl Source {
+    /// Reads and decodes the records, to find out whether that can be done.
+    pub async fn check(
+        self,
+        bucket: &Bucket,
+        hash: NameHash,
+        stream: StreamId,
+    ) -> Result<(), ReadError> {
+        let mut loads = load(bucket, hash, stream, vec![self]);
+        while let Some((extent, block)) = loads.try_next().await? {
+            decode_spans(&extent, &block)?;
+        }
+        Ok(())
+    }
+}
+
+/// Each of one stream's extents with its block, in order. Those that wait stay compressed, and
+/// those that are lost are left out.
 pub(crate) fn load(
     bucket: &Bucket,
     hash: NameHash,
@@ -57,7 +77,7 @@ pub(crate) fn load(
                 let places = Vec::from_iter(group.iter().map(|source| source.extent.block));
                 let check = move |bytes: Bytes| {
                     let block = |at: BlockRef| {
-                        Some(Block::new(bytes.slice_ref(at.stored(&bytes, start)?), at))
+                        Some(Block::new(Ok(bytes.slice_ref(at.stored(&bytes, start)?)), at))
                     };
                     places.iter().copied().map(block).collect()
                 };
@@ -77,7 +97,7 @@ pub(crate) fn load(
 /// Groups the extents that one GET can fetch. Those in tables need none, and stay alone.
 fn neighbours(sources: Vec<Source>) -> Vec<Vec<Source>> {
     let mut groups: Vec<Vec<Source>> = Vec::new();
-    for source in sources {
+    for source in sources.into_iter().filter(|source| !source.extent.is_lost()) {
         let object = source.extent.object;
         let joins = |group: &&mut Vec<Source>| {
             object.is_some() && group[0].extent.object == object && group.len() < BLOCKS_PER_READ

@@ -62,6 +62,11 @@ enum Order {
     },
     /// Give quarantined work one more attempt. This loses no data, but may crash one more node
     Retry,
+    /// Give up, for good, whatever cannot be read in a shard's runs and stream objects
+    AcceptLoss {
+        #[command(flatten)]
+        which: Which,
+    },
 }
 
 #[derive(Args)]
@@ -100,6 +105,10 @@ pub async fn run(Cluster { order, format, admin }: Cluster) -> Result<()> {
         }
         Order::Unpin { which, .. } => unpin(admin, format, which.hash(admin).await?).await,
         Order::Resume { node } => resume(admin, format, node).await,
+        Order::AcceptLoss { which } => {
+            let hash = which.hash(admin).await?.context("name a stream or a shard")?;
+            accept_loss(admin, format, &hash).await
+        }
         Order::Retry => retry(admin, format).await,
     }
 }
@@ -176,4 +185,13 @@ async fn retry(admin: &Admin, format: Format) -> Result<()> {
     admin.post(&["retry"]).await?;
     let text = format!("retrying {}; see `freshet cluster status`", jobs.join(", "));
     format.print(json!({ "retried": jobs }), text)
+}
+
+/// Returns once the order is in the log, since a salvage reads the whole shard.
+async fn accept_loss(admin: &Admin, format: Format, hash: &str) -> Result<()> {
+    let view = admin.view().await?;
+    admin.post(&["accept-loss", hash]).await?;
+    let shard = view.shard_of(hash).map_or(hash, |shard| &shard.start);
+    let text = format!("shard {shard} is being salvaged; its owner's log will list what was lost");
+    format.print(json!({ "salvaging": shard }), text)
 }

@@ -39,6 +39,9 @@ pub struct Shard {
     pub owner: Option<u64>,
     pub pin: Option<u64>,
     pub stopped: Option<Stop>,
+    damage: Option<String>,
+    #[serde(default)]
+    salvaging: bool,
 }
 
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,6 +101,17 @@ impl fmt::Display for View {
         {
             write!(f, "\nthe shards of node {node_epoch} are stopped: {reason}")?;
             write!(f, "\n  `freshet cluster resume {node_epoch}` accepts the loss")?;
+        }
+        for Shard { start, damage, salvaging, .. } in &self.shards {
+            if let Some(damage) = damage {
+                write!(f, "\nshard {start} is damaged: {damage}")?;
+                write!(
+                    f,
+                    "\n  restore the object, or `freshet cluster accept-loss --shard {start}`"
+                )?;
+            } else if *salvaging {
+                write!(f, "\nshard {start} is being salvaged")?;
+            }
         }
         for QuarantinedJob { job, crashes } in &self.quarantined {
             write!(f, "\n{job} is quarantined: {crashes} nodes died during it")?;

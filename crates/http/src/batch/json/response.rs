@@ -168,6 +168,7 @@ fn error(refusal: &Refusal) -> Value {
             json!({"code": "producer_gap", "expected": expected})
         }
         Refusal::Trimmed { first } => json!({"code": "trimmed", "first": first}),
+        Refusal::Lost { first, next } => json!({"code": "lost", "first": first, "next": next}),
         Refusal::BeyondTail { next } => json!({"code": "beyond_tail", "next": next}),
         Refusal::Overloaded => json!({"code": "overloaded"}),
         Refusal::Unavailable => json!({"code": "unavailable"}),

@@ -1,0 +1,72 @@
+//! Planning compaction for shards that have damaged runs.
+//!
+//! Runs that are newer than the damage are compacted as usual. The others are left alone but for a
+//! periodic compaction of the whole shard. That succeeds if the object has been restored or its
+//! streams have been deleted, and otherwise compacts the sound runs on either side of it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_core::cluster::Shard;
+use freshet_core::{Moment, NameHash, StreamEpoch};
+use freshet_host::Instant;
+
+const FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
+/// Each further wait is this many times the last, since a retry rewrites the whole shard.
+const RETRY_BACKOFF: u32 = 4;
+
+/// The damage that one owner's compactions have met, by shard and stream epoch.
+pub(super) struct Barriers {
+    shards: BTreeMap<(NameHash, StreamEpoch), Barrier>,
+    /// Retries are also what reclaims deleted data, so they are never further apart than this.
+    longest_wait: Duration,
+}
+
+struct Barrier {
+    /// The rank of the newest damaged run, unless only stream objects are damaged.
+    through: Option<Moment>,
+    wait: Duration,
+    retry_at: Instant,
+}
+
+/// How a shard is to be compacted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Strategy {
+    /// By size tiers, leaving out the runs up to this rank.
+    Tiered { after: Option<Moment> },
+    /// All of its runs at once, to see whether the damage is still in the way.
+    Retry,
+    /// All of its runs at once, giving up what cannot be read.
+    Salvage,
+}
+
+impl Barriers {
+    pub fn new(reclaim_within: Duration) -> Self {
+        Self { shards: BTreeMap::new(), longest_wait: reclaim_within / 3 }
+    }
+
+    /// For a shard that is held in `epoch`. Damage that an earlier owner found is retried at once.
+    pub fn strategy(&self, shard: &Shard, epoch: StreamEpoch, now: Instant) -> Strategy {
+        match self.shards.get(&(shard.id(), epoch)) {
+            Some(barrier) if now < barrier.retry_at => Strategy::Tiered { after: barrier.through },
+            _ if shard.loss_accepted_in().is_some_and(|then| then < epoch) => Strategy::Salvage,
+            None if shard.damage.is_none() => Strategy::Tiered { after: None },
+            _ => Strategy::Retry,
+        }
+    }
+
+    /// Notes that a compaction has met damage, the newest of it in the run of rank `through`.
+    pub fn raise(&mut self, shard: (NameHash, StreamEpoch), through: Option<Moment>, now: Instant) {
+        let first = Barrier { through, wait: FIRST_RETRY_AFTER / RETRY_BACKOFF, retry_at: now };
+        let barrier = self.shards.entry(shard).or_insert(first);
+        barrier.through = barrier.through.max(through);
+        if barrier.retry_at <= now {
+            barrier.wait = (barrier.wait * RETRY_BACKOFF).min(self.longest_wait);
+            barrier.retry_at = now + barrier.wait;
+        }
+    }
+
+    pub fn retain(&mut self, mut stays: impl FnMut(NameHash, StreamEpoch) -> bool) {
+        self.shards.retain(|&(shard, epoch), _| stays(shard, epoch));
+    }
+}

@@ -1,0 +1,265 @@
+//! A damaged run or stream object: compaction goes on around it, and its loss can be accepted.
+
+use std::time::Duration;
+
+use freshet_core::cluster::{Command, Damage, Shard};
+use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
+use freshet_core::{Bodies, Seq, StreamName};
+use freshet_meta::{Database, Wanted};
+use freshet_node::Node;
+use freshet_storage::Put;
+use freshet_storage::run::{Manifest, Sizes, Table};
+use futures::future::join_all;
+
+use crate::rig::{Rig, create, name, read_all};
+
+/// One node, and streams that are all in one shard, in the order of their names.
+struct Scene {
+    rig: Rig,
+    node: Node,
+    names: Vec<StreamName>,
+}
+
+/// Which block of a table to damage. Each stream's row and each record has a block of its own.
+#[derive(Clone, Copy)]
+enum Block {
+    FirstRecord,
+    FirstRow,
+    Index,
+}
+
+impl Scene {
+    async fn new(configure: impl FnOnce(&mut freshet_node::Config)) -> Self {
+        let mut rig = Rig::new();
+        let [directory_block_bytes, record_block_bytes, stream_block_bytes] = [1; 3];
+        let object_bytes = 1 << 20;
+        rig.config.tuning.sizes =
+            Sizes { directory_block_bytes, record_block_bytes, stream_block_bytes, object_bytes };
+        rig.config.reclaim_within = Duration::from_secs(60);
+        rig.config.sweep_every = Duration::from_secs(20);
+        configure(&mut rig.config);
+        let node = rig.start(1).await.remove(0);
+        let shard = |name: &_| node.map().shard_of(node.seed().hash(name)).id();
+        let names = (0..).map(name).filter(|other| shard(other) == shard(&name(0)));
+        let mut names = Vec::from_iter(names.take(4));
+        names.sort();
+        Self { rig, node, names }
+    }
+
+    /// Three runs, each with a record of every stream. Returns the table of the second.
+    async fn with_three_runs() -> (Self, Table) {
+        let this = Self::new(|_| {}).await;
+        join_all(this.names.iter().map(|name| create(&this.node, name))).await;
+        this.add_run(&[0, 1, 2, 3], "old").await;
+        let middle = this.add_run(&[0, 1, 2, 3], "middle").await;
+        this.add_run(&[0, 1, 2, 3], "new").await;
+        (this, middle)
+    }
+
+    async fn append(&self, stream: usize, body: &str) -> Seq {
+        let bodies = Bodies::one(body.as_bytes()).unwrap();
+        let append = Op::Append(Append { bodies, ..Append::default() });
+        match self.node.call(self.names[stream].clone(), append).await {
+            Ok(Answer::Appended(ack)) => ack.records.unwrap().start,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn delete(&self, stream: usize) {
+        let deleted = self.node.call(self.names[stream].clone(), Op::Delete).await;
+        assert_eq!(deleted, Ok(Answer::Deleted));
+    }
+
+    async fn add_run(&self, streams: &[usize], body: &str) -> Table {
+        let bodies = streams.iter().map(|&it| (it, format!("{body}-{it}")));
+        join_all(bodies.map(async |(stream, body)| self.append(stream, &body).await)).await;
+        self.newest_table().await
+    }
+
+    async fn newest_table(&self) -> Table {
+        self.rig.until_trimmed().await;
+        self.manifest().await.tables().last().unwrap().clone()
+    }
+
+    fn shard(&self) -> Shard {
+        self.node.map().shard_of(self.node.seed().hash(&self.names[0])).clone()
+    }
+
+    async fn manifest(&self) -> Manifest {
+        let ledger = self.rig.database.ledger(&Wanted::Everything).await.unwrap();
+        Manifest::from_rows(self.shard().range, &ledger.tables).unwrap()
+    }
+
+    async fn flip_bit(&self, key: &str, at: u64) {
+        let mut bytes = self.rig.store.get(key, None).await.unwrap().to_vec();
+        bytes[at as usize] ^= 1;
+        self.rig.store.put(key, vec![bytes.into()], Put::Overwrite).await.unwrap();
+    }
+
+    /// The node is replaced as well, since it has a sound copy in memory.
+    async fn damage(self, table: &Table, block: Block) -> Self {
+        let at = match block {
+            Block::FirstRecord => 0,
+            Block::FirstRow => table.directory,
+            Block::Index => table.index.offset,
+        };
+        self.flip_bit(&table.object_key(), table.offset + u64::from(at)).await;
+        self.restart().await
+    }
+
+    async fn restart(self) -> Self {
+        drop(self.node);
+        Self { node: self.rig.start(1).await.remove(0), ..self }
+    }
+
+    async fn until_reported(&self, key: &str) {
+        let names_it = |damage: Box<_>| matches!(*damage, Damage::Found(why) if why.contains(key));
+        self.rig.until("a report", async || self.shard().damage.is_some_and(names_it)).await;
+    }
+
+    async fn until_sound(&self) {
+        self.rig.until("a sound shard", async || self.shard().damage.is_none()).await;
+        self.rig
+            .until("no garbage", async || self.rig.verify().await.unreferenced.is_empty())
+            .await;
+        assert_eq!(self.rig.verify().await.problems, [""; 0]);
+    }
+
+    async fn accept_loss(&self) {
+        let before = self.shard().epoch;
+        self.node.propose(Command::AcceptLoss(self.shard().id())).await.unwrap();
+        self.rig.until("a new epoch", async || self.shard().epoch > before).await;
+        self.until_sound().await;
+    }
+
+    async fn is_stored(&self, body: &str) -> bool {
+        let mut objects = Vec::new();
+        for key in self.rig.keys("runs/").await {
+            objects.extend(self.rig.store.get(&key, None).await.unwrap_or_default());
+        }
+        objects.windows(body.len()).any(|bytes| bytes == body.as_bytes())
+    }
+
+    /// The stream's records, with a note wherever a reader is told of a loss.
+    async fn history(&self, stream: usize) -> Vec<String> {
+        let (mut history, mut from) = (Vec::new(), Start::Oldest);
+        loop {
+            match self.node.call(self.names[stream].clone(), Op::read(from)).await {
+                Ok(Answer::Read(chunk)) => {
+                    history.extend(chunk.bodies().map(|it| String::from_utf8_lossy(it).into()));
+                    if chunk.is_up_to_date() {
+                        return history;
+                    }
+                    from = Start::At(chunk.end());
+                }
+                Err(Refusal::Lost { first, next }) => {
+                    history.push(format!("{} lost", next - first));
+                    from = Start::At(next);
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn runs_stay_few_and_deleted_records_leave_on_both_sides_of_a_damaged_run() {
+    let (scene, middle) = Scene::with_three_runs().await;
+    let scene = scene.damage(&middle, Block::FirstRow).await;
+    scene.delete(1).await;
+    for _ in 0..300 {
+        scene.append(2, "more").await;
+        scene.rig.host.sleep(Duration::from_millis(500)).await;
+        assert!(scene.manifest().await.runs.len() <= 10);
+    }
+    scene.until_reported(&middle.object_key()).await;
+    assert!(!scene.is_stored("old-1").await && !scene.is_stored("new-1").await);
+    assert!(scene.is_stored("old-2").await);
+
+    let scene = scene.restart().await;
+    assert_eq!(read_all(&scene.node, &scene.names[1]).await, Err(Refusal::NotFound));
+    assert_eq!(scene.history(3).await, ["old-3", "middle-3", "new-3"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_goes_away_once_the_object_is_restored_or_its_streams_are_deleted() {
+    for restores in [true, false] {
+        let (scene, middle) = Scene::with_three_runs().await;
+        let scene = scene.damage(&middle, Block::FirstRecord).await;
+        scene.until_reported(&middle.object_key()).await;
+        if restores {
+            scene.flip_bit(&middle.object_key(), middle.offset).await;
+        } else {
+            scene.delete(0).await;
+        }
+        scene.until_sound().await;
+        assert_eq!(scene.manifest().await.runs.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_accepted_loss_costs_one_block_and_readers_are_told_of_it() {
+    for block in [Block::FirstRecord, Block::FirstRow] {
+        let (scene, middle) = Scene::with_three_runs().await;
+        let scene = scene.damage(&middle, block).await;
+        scene.accept_loss().await;
+        assert_eq!(scene.history(0).await, ["old-0", "1 lost", "new-0"]);
+        assert_eq!(scene.history(1).await, ["old-1", "middle-1", "new-1"]);
+        assert_eq!(scene.append(0, "next").await, Seq(3));
+        assert!(!scene.rig.keys("runs/").await.contains(&middle.object_key()));
+
+        scene.delete(1).await;
+        scene.rig.until("a later compaction", async || !scene.is_stored("old-1").await).await;
+        assert_eq!(scene.history(0).await, ["old-0", "1 lost", "new-0", "next"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_last_rows_are_lost_reuses_no_sequence_number() {
+    let (scene, _) = Scene::with_three_runs().await;
+    let last = scene.add_run(&[1], "last").await;
+    let scene = scene.damage(&last, Block::FirstRow).await;
+    scene.accept_loss().await;
+    assert!(scene.append(1, "next").await > Seq(3));
+    let skipped = format!("{} lost", 1u64 << 40);
+    assert_eq!(scene.history(1).await, ["old-1", "middle-1", "new-1", &skipped, "next"]);
+    // The filter shows that this one had no row in the lost block.
+    assert_eq!(scene.append(2, "next").await, Seq(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_was_replaced_in_a_lost_table_does_not_come_back() {
+    let (scene, _) = Scene::with_three_runs().await;
+    let recreate = async {
+        create(&scene.node, &scene.names[0]).await;
+    };
+    futures::join!(scene.delete(0), recreate, scene.append(0, "second life"));
+    let replaced = scene.newest_table().await;
+    scene.append(0, "goes on").await;
+    scene.delete(1).await;
+    scene.newest_table().await;
+    let scene = scene.damage(&replaced, Block::Index).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.history(0).await, ["1 lost", "goes on"]);
+    assert_eq!(read_all(&scene.node, &scene.names[1]).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_stream_object_holds_up_no_compaction_and_its_loss_can_be_accepted() {
+    let scene = Scene::new(|config| config.stream_object_bytes = 0).await;
+    create(&scene.node, &scene.names[0]).await;
+    join_all(["a", "b", "c"].map(|body| scene.append(0, body))).await;
+    scene.rig.until("a stream object", async || scene.rig.keys("streams/").await.len() == 1).await;
+    let key = scene.rig.keys("streams/").await.remove(0);
+    let bytes = scene.rig.store.get(&key, None).await.unwrap().len();
+    scene.flip_bit(&key, bytes as u64 - 1).await;
+
+    for counter in 0..60 {
+        scene.add_run(&[0], &counter.to_string()).await;
+        assert!(scene.manifest().await.runs.len() <= 8);
+    }
+    scene.until_reported(&key).await;
+    scene.accept_loss().await;
+    let history = scene.history(0).await;
+    assert!(history[history.len() - 61].ends_with("lost") && history[history.len() - 60] == "0-0");
+}

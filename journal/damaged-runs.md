@@ -1,0 +1,34 @@
+# Damaged runs
+
+**The problem.** One flipped bit failed every compaction that included its run. The failed runs were set aside
+for a minute, and the next attempt took in all that had come since, and failed again. So the shard gained runs
+for ever, and nothing that was deleted left the bucket.
+
+**Working around it.** A failed compaction reads each input alone, to find which are damaged, and compacts the
+stretches between those. A tombstone cannot cross a damaged run, since it must go on hiding that run's rows.
+But it can be *consulted*: a stream that a newer sound run deletes is dropped from the older ones. Trims are not
+consulted, since the damaged run may hold a fork's anchor. A block of records now fails only a compaction
+that keeps some of it, so deleting its streams cures the shard. A damaged stream object is left where it is.
+
+**Accepting the loss** is a compaction of all runs that skips what it cannot read, a block at a time.
+
+- *Lost records* become an extent that says so. A flag in the head, with every hole then counting as lost, was
+  the alternative; it would also have hidden holes that are bugs from `verify`.
+- *A lost row* may have been any name's in its range. The table's filter says which, if the index survives.
+- *A stream whose length is unknown* skips 2^40 numbers. Closing it instead would have told its readers that it
+  had ended cleanly.
+- *Heads in memory* were the trap. One that was loaded before the damage knows more than the salvaged runs, and
+  its next append would land inside the skipped numbers, or belong to a stream that no run creates. So the
+  owner first hands the shard to itself, which drops every head, and salvages in the new epoch. From then on, a
+  stream whose row is lost cannot be loaded, and so cannot be written, until the salvage is committed.
+
+[The operator's guide](../docs/operating.md#damaged-runs) says what cannot be known. The tests are
+`cargo test -p freshet-node --test cluster damage`.
+
+**On a real node,** in one run of a development build on a shared machine: 20,000 streams of 4 KB, one bit flipped
+in a block of records, `--reclaim-within 60s`, and a trickle of appends. The worst shard had 5 to 9 tables when
+sampled over five minutes. Within 45 s of the deletion of all those streams, `runs/` fell from 75 MB to under 1.
+
+**Left.** A damaged index costs its whole table, although the directory blocks may be sound: their checksums are
+in the index, and nothing unchecked is served. A salvage reads stream objects one stream at a time, and how
+long that takes on a large shard was not measured.

@@ -1,0 +1,46 @@
+# Quarantine
+
+**The problem.** One batch of 2,000 chosen names made a filter's construction panic. The owner died at its
+checkpoint, each node that recovered its log died in turn, and so did every node that was started later.
+That panic is [fixed](panics.md), but the shape is general: whatever one node cannot survive is handed to the
+next. The cause may be an abort or an out-of-memory kill, so the dying node may say nothing.
+
+**What was built.** A node declares a job in the command log before it starts, and reports back when it
+ends. An attempt whose node is sealed and never reports back is a crash. So neither the seal nor the
+heartbeat knows of quarantine, and a node that was sealed alive takes its crash back by reporting late.
+
+| Job | Declared | Crashes before it is suspended |
+|---|---|---|
+| Recovery of a log | Always, unless the node had no shards | 4. After 2 the log is only fenced. |
+| Adoption | If the last owner was sealed | 3, the last of them alone. 1 if it replays a log. |
+| Compaction | If the last owner was sealed, and the first input is from before | 2, the second alone |
+
+A normal failover gains one write to the database before the log is read, and one beside the read of the
+manifests. Neither waits for the map. Its effect on the time of a failover was not measured.
+
+**One shard, not a node's worth.** After two crashes a recovery fences the log and commits no checkpoint.
+Each shard then carries a note of the log, and its new owner replays that shard's entries alone, as its own
+commit. The log stays until no shard has such a note.
+
+**What failed.** The first version quarantined a job as soon as its budget was spent, and retried it after
+30 s. The simulation refused that: 4 of the 200 seeds of
+`a_node_that_is_sealed_while_it_joins_does_not_blame_the_store` told a client that an innocent log was
+quarantined, and seed 358 left an innocent shard so. I had guessed that three or four deaths in one job
+would be too rare by chance. With a slow store and a kill every 0.8 s, they are not. So a spent budget now
+only *suspends* a job, which clients see as a slow failover, and it is retried after 1, 4 and 16 s. Only then
+is it quarantined. The simulation's tests pass unchanged. The price is three more deaths for a guilty job: 7
+for a poisoned log, where the first version took 5 (`cargo test -p freshet-node --test cluster quarantine`).
+
+**Not built.**
+
+- *Catching unwinds* costs no node, but sees neither aborts nor memory, so it could only be a second
+  mechanism. It also needs `panic = "unwind"`, and state that is sound after a panic.
+- *A dying declaration from a panic hook* would be certain evidence, and could skip the three retries. It
+  needs a write to the database from a process that is failing. It is the next step if 7 deaths are too many.
+- *Declaring jobs in heartbeats* adds no commands, but a job would wait for a beat, and the counts would
+  still have to reach the map.
+
+**What it does not contain.** A crash while serving a request, in loading a head or reading records, is no
+declared job: it recurs whenever a client asks again. A relay that looks for its call in a finished log
+decodes that log undeclared, once. And a job can still be quarantined innocently, if nodes die during it six
+or seven times running; it is then retried after 15 minutes, or by `freshet cluster retry`.
