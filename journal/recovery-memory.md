@@ -31,6 +31,11 @@ by design, since fewer bytes are in flight; how much of the difference is the bu
 failover has the same round trips as before: the reads, and then the fences beside the upload. The first version
 decoded the batches before it sent the fences, which put that time on the critical path.
 
+| From the seal to the recovery's commit, ms, with the two side by side | Release build before | Development build |
+|---|---|---|
+| Decoding first (`a0e6c62`), eight kills | 332 to 372 | 336 to 580 |
+| Fences first, four kills | 316 to 352 | 327 to 378 |
+
 **What is outside the budget.** A reader always takes one object and one batch, however large. It keeps a few
 dozen bytes for each slot beyond a lost batch. The relay keeps the names, but not the records, of up to 256
 batches for as long as calls wait on them.
