@@ -72,7 +72,7 @@ async fn greet(solo: &Solo, connection: &mut DuplexStream) {
     let identity = solo.database.identify(Bytes::new()).await.unwrap();
     let (_version, _cluster, _seed, secret): (u8, u64, u64, [u64; 4]) =
         codec::decode(&identity).unwrap();
-    let hello = [u64::from_be_bytes(*b"freshet2"), 0, solo.node.epoch().unwrap().0, 0, 0, 0];
+    let hello = [u64::from_be_bytes(*b"freshet3"), 0, solo.node.epoch().unwrap().0, 0, 0, 0];
     let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 24 + 32]);
     connection.write_all(&hello).await.unwrap();
     connection.read_exact(&mut welcome).await.unwrap();
