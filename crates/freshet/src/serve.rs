@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use freshet_host::{Host, Network, RealMachine};
+use freshet_host::{Host, Lane, Network, RealMachine};
 use freshet_http::Admin;
 use freshet_node::{Config, Node, World};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -90,10 +90,14 @@ async fn join(
     threads: usize,
     config: Config,
 ) -> anyhow::Result<Node> {
+    let host = Host::new(RealMachine::with_lanes(threads)?);
+    // The store's connections belong to the lane on which it is opened.
+    let location = store.to_owned();
+    let store = async move { store::open(&location, Access::ReadWrite).await };
     let world = World {
-        host: Host::new(RealMachine::with_lanes(threads)?),
+        store: host.spawn(Lane::Store, store).await?,
+        host,
         network: peers,
-        store: store::open(store, Access::ReadWrite).await?,
         database: freshet_meta::open(sql).await.context("cannot use --sql")?,
     };
     Ok(Node::start(world, config).await?)

@@ -75,6 +75,8 @@ events! {
     /// An object was merged away under a reader.
     ReadReloaded,
     GetHedged,
+    /// Nearly all requests of some priority class were late, so fewer go to the store at once.
+    StoreCongested,
     ChecksumFailed,
     AppendWaited,
     CallHeld,

@@ -38,6 +38,9 @@ pub trait Machine: Send + Sync + 'static {
 pub enum Lane {
     /// Has a thread to itself, so that a node that is merely busy is not taken for dead.
     Vital,
+    /// Requests to the store, with their TLS and checksums. It has threads of its own, so that a
+    /// node that is short of CPU does not mistake its own queues for a congested store.
+    Store,
     /// Shares threads with requests, so it must not compute for long.
     Live,
     /// Computes for long, and somebody waits for it: a checkpoint, a recovery.
@@ -93,9 +96,14 @@ impl Host {
         self.machine.sleep(duration)
     }
 
+    /// A random time from zero up to `whole`, for jitter.
+    pub fn part_of(&self, whole: Duration) -> Duration {
+        whole / 1024 * (self.random() % 1024) as u32
+    }
+
     /// Sleeps for between half and one and a half times `duration`, so that nodes drift apart.
     pub fn sleep_about(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.sleep(duration / 1024 * (512 + (self.random() % 1024) as u32))
+        self.sleep(duration / 2 + self.part_of(duration))
     }
 
     /// Gives up on `work` after `limit`.
@@ -108,7 +116,11 @@ impl Host {
 
     /// Runs `work` to its end, with nobody waiting for it.
     pub fn detach(&self, work: impl Future<Output = ()> + Send + 'static) {
-        self.machine.spawn(Lane::Live, Box::pin(work));
+        self.detach_on(Lane::Live, work);
+    }
+
+    pub fn detach_on(&self, lane: Lane, work: impl Future<Output = ()> + Send + 'static) {
+        self.machine.spawn(lane, Box::pin(work));
     }
 
     /// Runs `work` until it ends or the task is dropped.

@@ -13,6 +13,7 @@ use crate::{Instant, Lane, Machine};
 
 thread_local! {
     static IS_VITAL: Cell<bool> = const { Cell::new(false) };
+    static IS_STORE: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(crate) fn is_on_vital_lane() -> bool {
@@ -24,6 +25,7 @@ pub struct RealMachine {
     /// Set if the time of day follows the runtime's clock, from this start.
     wall_start: Option<Timestamp>,
     vital: Handle,
+    store: Handle,
     live: Handle,
     bulk: Handle,
     spare: Handle,
@@ -37,6 +39,7 @@ impl RealMachine {
             started,
             wall_start: Some(time_of_day()),
             vital: live.clone(),
+            store: live.clone(),
             bulk: live.clone(),
             spare: live.clone(),
             live,
@@ -52,8 +55,15 @@ impl RealMachine {
             .on_thread_start(|| IS_VITAL.set(true))
             .enable_all()
             .build()?;
+        let store = Builder::new_multi_thread()
+            .worker_threads(threads.div_ceil(2))
+            .thread_name("store")
+            .on_thread_start(|| IS_STORE.set(true))
+            .enable_all()
+            .build()?;
         Ok(Self {
             vital: for_ever(vital),
+            store: for_ever(store),
             bulk,
             spare,
             wall_start: None,
@@ -98,13 +108,19 @@ impl Machine for RealMachine {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         // The lanes that compute would fire their timers late, and so have none of their own.
-        let _timers = if IS_VITAL.get() { self.vital.enter() } else { self.live.enter() };
+        let timers = match (IS_VITAL.get(), IS_STORE.get()) {
+            (true, _) => &self.vital,
+            (_, true) => &self.store,
+            _ => &self.live,
+        };
+        let _timers = timers.enter();
         Box::pin(tokio::time::sleep(duration))
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
         match lane {
             Lane::Vital => self.vital.spawn(task),
+            Lane::Store => self.store.spawn(task),
             Lane::Live => self.live.spawn(task),
             Lane::Bulk => self.bulk.spawn(task),
             Lane::Spare => self.spare.spawn(task),

@@ -49,7 +49,9 @@ async fn attempt<T>(
     let (folder, started) = (folder_of(key), Instant::now());
     let mut sent = Sent { method, folder, outcome: "abandoned" };
     let result = request.await;
-    if let Err(StoreError::Failed(_)) = result {
+    if let Err(StoreError::Throttled(_)) = result {
+        sent.outcome = "throttled";
+    } else if result.as_ref().is_err_and(StoreError::is_failure) {
         sent.outcome = "failed";
     } else {
         sent.outcome = "answered";

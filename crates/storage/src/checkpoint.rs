@@ -12,7 +12,7 @@ use freshet_core::stream::{Entry, Head};
 use freshet_core::{BatchNo, HashSeed, Moment, NameHash, StreamName};
 
 use crate::run::{Piece, Sizes, StreamRef, Table, TableWriter, Written};
-use crate::{Bucket, Lease, keys};
+use crate::{Bucket, Lease, Priority, keys};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the log has an entry for {0}, whose shard the database does not give to that node")]
@@ -59,7 +59,8 @@ impl Checkpoint<'_> {
         }
 
         let object = Bytes::from(object.into_boxed_slice());
-        let id = bucket.urgent().upload(lease, keys::run_object, slice::from_ref(&object)).await;
+        let bucket = bucket.with_priority(Priority::Checkpoint);
+        let id = bucket.upload(lease, keys::run_object, slice::from_ref(&object)).await;
         let written = tables.into_iter().map(|(table, index)| Written {
             table: Table { object: id, in_checkpoint: true, ..table },
             index: Arc::new(index),

@@ -1,5 +1,6 @@
 //! Real stores, through the `object_store` crate: an S3 bucket, or memory for tests.
 
+use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
 };
 use tokio::runtime::Handle;
 
@@ -77,9 +78,16 @@ impl From<object_store::Error> for StoreError {
         match error {
             AlreadyExists { .. } | Precondition { .. } => Self::Exists,
             NotFound { .. } => Self::NotFound,
+            other if is_throttling(&other) => Self::Throttled(other.to_string()),
             other => Self::Failed(other.to_string()),
         }
     }
+}
+
+fn is_throttling(error: &(dyn Error + 'static)) -> bool {
+    let causes = std::iter::successors(Some(error), |&error| error.source());
+    let mut statuses = causes.filter_map(|cause| cause.downcast_ref::<RetryError>()?.status());
+    statuses.any(|status| matches!(status.as_u16(), 429 | 503))
 }
 
 #[async_trait]
@@ -99,8 +107,9 @@ impl Store for Cloud {
         let get = async move {
             match (objects.get_opts(&path, options).await, start) {
                 // A range that begins past the end fails like an outage, and would be retried for ever.
-                (Err(object_store::Error::Generic { .. }), Some(start))
-                    if objects.head(&path).await.is_ok_and(|object| object.size <= start) =>
+                (Err(error @ object_store::Error::Generic { .. }), Some(start))
+                    if !is_throttling(&error)
+                        && objects.head(&path).await.is_ok_and(|object| object.size <= start) =>
                 {
                     Ok(Bytes::new())
                 }

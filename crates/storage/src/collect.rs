@@ -15,7 +15,7 @@ use futures::future::{join_all, join3};
 use crate::keys::{self, Log};
 use crate::mark::Mark;
 use crate::run::{Archive, Manifest, Scan};
-use crate::{Bucket, Listed, Put, ReadError};
+use crate::{Bucket, Listed, Priority, Put, ReadError};
 
 /// All that is in the bucket, but for stream objects.
 pub struct Inventory {
@@ -33,6 +33,7 @@ pub struct Orphans {
 
 impl Inventory {
     pub async fn take(bucket: &Bucket) -> Self {
+        let bucket = &bucket.with_priority(Priority::GarbageCollection);
         let (slots, runs) = (bucket.list_all(keys::LOG), bucket.list_all(keys::RUNS));
         let (marks, slots, runs) = join3(Mark::list(bucket), slots, runs).await;
         Self { marks, slots, runs }
@@ -94,6 +95,7 @@ impl Orphans {
     }
 
     pub async fn clear(&self, bucket: &Bucket) {
+        let bucket = bucket.with_priority(Priority::GarbageCollection);
         bucket.delete(&self.delete).await;
         for keys in self.empty.chunks(64) {
             join_all(keys.iter().map(|key| bucket.put(key, &[], Put::Overwrite))).await;
@@ -105,6 +107,7 @@ impl Orphans {
 pub async fn list_stream_objects(bucket: &Bucket, range: HashRange) -> Vec<Listed> {
     let start = format!("{}{}", keys::STREAMS, range.start);
     let end = format!("{}{}{}", keys::STREAMS, range.last, keys::END);
+    let bucket = bucket.with_priority(Priority::GarbageCollection);
     bucket.list(keys::STREAMS, start.as_str()..end.as_str()).await
 }
 

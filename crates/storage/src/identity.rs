@@ -13,11 +13,14 @@ use freshet_host::Backoff;
 
 use crate::bucket::READS_BEFORE_DAMAGE;
 use crate::mark::Mismatch;
-use crate::{Bucket, Put, frame, keys};
+use crate::{Bucket, Priority, Put, frame, keys};
 
 /// Writes the cluster object, for an ID that no database has been told yet.
 pub async fn create(bucket: &Bucket, cluster: u64) {
-    bucket.urgent().put(&keys::cluster_object(cluster), &[], Put::Overwrite).await;
+    bucket
+        .with_priority(Priority::Recovery)
+        .put(&keys::cluster_object(cluster), &[], Put::Overwrite)
+        .await;
 }
 
 /// Deletes the cluster object of an ID that the database has turned down.
@@ -29,7 +32,7 @@ pub async fn discard(bucket: &Bucket, cluster: u64) {
 pub async fn check(bucket: &Bucket, cluster: u64) -> Result<(), Mismatch> {
     let key = keys::cluster_object(cluster);
     // A failover waits for this, so it does not queue behind the log's reads and fences.
-    match bucket.unthrottled().get(&key, 0).await {
+    match bucket.with_priority(Priority::Recovery).get(&key, 0).await {
         Some(_) => Ok(()),
         None => Err(Mismatch::WrongBucket(key)),
     }
@@ -54,7 +57,7 @@ pub async fn claim(bucket: &Bucket, cluster: u64) -> u64 {
             Claims::Taken { cluster } => return cluster,
             Claims::Open { key } => key,
         };
-        if bucket.urgent().put(&key, &body, Put::IfAbsent).await {
+        if bucket.with_priority(Priority::Recovery).put(&key, &body, Put::IfAbsent).await {
             return cluster;
         }
         backoff.wait("the claim is taken, but does not read back").await;
@@ -72,7 +75,7 @@ async fn read_claims(bucket: &Bucket) -> Claims {
     loop {
         let key = keys::claim(number);
         for _ in 0..READS_BEFORE_DAMAGE {
-            let Some(body) = bucket.urgent().get(&key, 0).await else {
+            let Some(body) = bucket.with_priority(Priority::Recovery).get(&key, 0).await else {
                 return Claims::Open { key };
             };
             if let Some(id) = frame::read(&body).and_then(|id| id[..].try_into().ok()) {

@@ -14,7 +14,7 @@ use freshet_core::{LogPosition, NameHash, NodeEpoch};
 use freshet_meta::Ledger;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Put, keys};
+use crate::{Bucket, Priority, Put, keys};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mark {
@@ -75,12 +75,15 @@ impl Mark {
 
     /// Take the listing before the ledger that it is checked against.
     pub async fn list(bucket: &Bucket) -> Vec<Self> {
-        let listed = bucket.urgent().list_all(keys::MARKS).await;
+        let listed = bucket.with_priority(Priority::Recovery).list_all(keys::MARKS).await;
         listed.iter().filter_map(|mark| Self::parse(&mark.key)).collect()
     }
 
     pub async fn save(&self, bucket: &Bucket, manifests: &Manifests) {
-        bucket.urgent().put(&self.to_string(), &[manifests.to_bytes()], Put::Overwrite).await;
+        bucket
+            .with_priority(Priority::Recovery)
+            .put(&self.to_string(), &[manifests.to_bytes()], Put::Overwrite)
+            .await;
     }
 
     /// Whether the store refuses to replace this mark, which has been saved, when asked not to.

@@ -52,6 +52,16 @@ pub enum StoreError {
     Exists,
     #[error("the object does not exist")]
     NotFound,
+    /// The store asks for fewer requests, with 503 or 429.
+    #[error("{0}")]
+    Throttled(String),
     #[error("{0}")]
     Failed(String),
+}
+
+impl StoreError {
+    /// Whether the attempt got no answer about its object.
+    pub fn is_failure(&self) -> bool {
+        !matches!(self, Self::Exists | Self::NotFound)
+    }
 }

@@ -21,15 +21,19 @@ impl Owner {
     pub(super) async fn keep_checkpoints(self: Arc<Self>) {
         let (host, config) = (&self.base.host, &self.base.config);
         let mut maps = self.base.follower.maps();
+        // Each interval is drawn afresh, so that nodes which start together drift apart.
+        let draw = || config.checkpoint_every * 3 / 4 + host.part_of(config.checkpoint_every / 2);
+        let mut interval = draw();
         loop {
             self.split_as_planned().await;
             self.release_as_planned().await;
             let is_due = |(since, bytes)| {
-                host.now() - since >= config.checkpoint_every
+                host.now() - since >= interval
                     || bytes >= config.tuning.checkpoint_bytes.min(config.log_bytes() / 4)
             };
             if self.log.backlog().is_some_and(is_due) {
                 self.checkpoint(self.next_stretch(), None).await;
+                interval = draw();
             } else {
                 host.timeout(LOOK_EVERY, maps.changed()).await;
             }

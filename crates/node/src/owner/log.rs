@@ -27,6 +27,8 @@ pub(super) struct WriteAhead {
     /// Of the entries that no checkpoint holds, durable or not.
     bytes: AtomicUsize,
     limit: usize,
+    /// The bytes of entries at which the open batch is full because the log is lagging.
+    open_limit: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -88,7 +90,9 @@ impl OpenBatch<'_> {
 
     /// Whether changes must be refused, because the store or the database is not keeping up.
     pub fn is_full(&self) -> bool {
-        self.is_oversized() || self.log.bytes() + self.batch.entry_bytes > self.log.limit
+        self.is_oversized()
+            || self.batch.entry_bytes >= self.log.open_limit.load(Ordering::Relaxed)
+            || self.log.bytes() + self.batch.entry_bytes > self.log.limit
     }
 
     pub fn add(&mut self, hash: NameHash, entry: Entry) {
@@ -113,7 +117,18 @@ impl OpenBatch<'_> {
 impl WriteAhead {
     pub fn new(limit: usize) -> Self {
         let (open, begun, durable, waiting_since, backlog, bytes) = Default::default();
-        Self { open, begun, durable, waiting_since, backlog, bytes, limit }
+        let open_limit = AtomicUsize::new(usize::MAX);
+        Self { open, begun, durable, waiting_since, backlog, bytes, limit, open_limit }
+    }
+
+    /// Limits the entries that are not durable to `allowed` bytes, of which `in_flight` are cut.
+    ///
+    /// The limit shrinks as the memory fills with entries that await a checkpoint. That leaves
+    /// bandwidth for the checkpoints, without which every append would be refused in the end.
+    pub fn limit_lag(&self, allowed: Option<usize>, in_flight: usize) {
+        let free = 1.0 - self.bytes() as f64 / self.limit as f64;
+        let room = |allowed| ((allowed as f64 * free.max(0.25)) as usize).saturating_sub(in_flight);
+        self.open_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
     }
 
     pub fn open(&self) -> OpenBatch<'_> {

@@ -18,6 +18,7 @@ mod deferred;
 mod early;
 mod handoff;
 mod holdings;
+mod lag_limit;
 mod list;
 mod litter;
 mod load;

@@ -13,14 +13,16 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
 use super::Owner;
+use super::lag_limit::LagLimit;
 use super::log::Batch;
 use crate::peer::wire::Update;
 
 /// On a busy node every batch is carried by the next. On a quiet one, an empty batch is cut to
 /// carry one that has been out for this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
-/// A batch that takes this long, however often it is carried, shows that the store is congested.
-const SLOW: Duration = Duration::from_millis(400);
+/// With little carry, an append waits for the slowest of the PUTs ahead of it, so more of them make
+/// it no quicker. A congested store gets one this often, and fewer the longer its queue.
+const CONGESTED_INTERVAL: Duration = Duration::from_millis(40);
 
 /// No cap on the bill is worth more than this: readers are promised their records within 2 s.
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,7 +35,15 @@ impl Owner {
         let mut pending = VecDeque::<(Instant, Batch)>::new();
         let mut writes = FuturesUnordered::new();
         let (mut next_cut, mut rescued) = (host.now(), host.now());
+        let mut lag_limit = LagLimit::default();
         loop {
+            let (now, capacity) = (host.now(), self.base.bucket.log_capacity());
+            let lag = pending.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
+            let in_flight = pending.iter().map(|(_, batch)| batch.entry_bytes).sum();
+            self.log.limit_lag(lag_limit.bytes(now, lag), in_flight);
+            let hedge_after = HEDGE_AFTER
+                + capacity.queueing_delay.map_or(Duration::ZERO, |delay| HEDGE_AFTER + delay * 2);
+
             // With nothing in flight, a torn upload has left a batch that no object is bringing.
             let stranded = writes.is_empty() && !window.is_empty();
             let awaited = pending.iter().any(|(_, batch)| !batch.is_empty());
@@ -41,10 +51,10 @@ impl Owner {
                 _ if !window.has_room() && stranded => return,
                 _ if !window.has_room() => None,
                 _ if stranded || self.log.has_work() => Some(next_cut),
-                Some((cut, _)) if awaited => Some(next_cut.max(*cut + HEDGE_AFTER)),
+                Some((cut, _)) if awaited => Some(next_cut.max(*cut + hedge_after)),
                 _ => None,
             };
-            let now = host.now();
+            let due = due.map(|due| due.max(now + capacity.wait));
             if due.is_some_and(|due| due <= now) {
                 let batch = self.log.cut();
                 if batch.is_empty() {
@@ -52,11 +62,12 @@ impl Owner {
                 }
                 // A batch that is too large to be carried is sent again each time that its age doubles.
                 let is_overdue =
-                    |cut: Instant| now - rescued.max(cut) >= HEDGE_AFTER.max(rescued - cut);
+                    |cut: Instant| now - rescued.max(cut) >= hedge_after.max(rescued - cut);
                 let rescue = stranded || pending.front().is_some_and(|&(cut, _)| is_overdue(cut));
                 if rescue {
                     rescued = now;
                 }
+                window.limit_carry(config.tuning.carry_bytes.min(capacity.spare_bytes));
                 let object = window.cut(encode_batch(&batch.entries), rescue);
                 if !window.has_room() {
                     host.note(Event::WindowFull);
@@ -66,7 +77,8 @@ impl Owner {
                 pending.push_back((now, batch));
                 self.log.waiting_since.lock().get_or_insert(now);
                 // Timers fire late. Counting from when this cut was due keeps the rate all the same.
-                let interval = self.cut_interval();
+                let least = capacity.queueing_delay.map(|delay| CONGESTED_INTERVAL + delay / 4);
+                let interval = self.cut_interval().max(least.unwrap_or_default());
                 next_cut = (next_cut + interval).max(now + interval * 3 / 4);
                 continue;
             }
@@ -80,8 +92,8 @@ impl Owner {
                     Landing::Landed => {
                         window.landed(&object);
                         self.log.show(window.durable());
-                        while let Some((cut, batch)) = pending.pop_front_if(|(_, b)| b.number < window.durable()) {
-                            window.adapt(host.now() - cut > SLOW);
+                        while let Some((_, batch)) = pending.pop_front_if(|(_, b)| b.number < window.durable()) {
+                            lag_limit.note_durable(host.now(), batch.entry_bytes);
                             if batch.number < object.slot {
                                 host.note(Event::BatchCarried);
                             }

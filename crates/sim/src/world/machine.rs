@@ -50,7 +50,7 @@ impl freshet_host::Machine for Machine {
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
         let sloth = match lane {
-            Lane::Vital | Lane::Live => self.sloth,
+            Lane::Vital | Lane::Store | Lane::Live => self.sloth,
             Lane::Bulk => 500,
             Lane::Spare => 700,
         };

@@ -16,3 +16,24 @@ pub enum Priority {
     Compaction,
     GarbageCollection,
 }
+
+impl Priority {
+    pub(super) const ALL: [Self; 7] = [
+        Self::Log,
+        Self::Recovery,
+        Self::Load,
+        Self::Checkpoint,
+        Self::Replay,
+        Self::Compaction,
+        Self::GarbageCollection,
+    ];
+
+    /// Whether nobody is waiting for it.
+    pub(super) fn is_background(self) -> bool {
+        self >= Self::Compaction
+    }
+
+    pub(super) fn holds_up_appends(self) -> bool {
+        self <= Self::Load
+    }
+}

@@ -1,27 +1,22 @@
 //! Reading and listing. A read that somebody waits for is hedged, checked, and given up in the end.
 
 use std::ops::Range;
-use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::Seq;
 use freshet_core::codec::DecodeError;
-use freshet_host::{Backoff, Event};
-use futures::TryFutureExt;
-use futures::future::{Either, select, select_ok};
+use freshet_host::Event;
 
-use super::{Bucket, transfer_time};
-use crate::{Listed, StoreError, keys};
+use super::Bucket;
+use super::congestion::Request;
+use crate::{Listed, Store, StoreError, keys};
 
 /// A reader that has had nothing but failures for this long is told so.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
 /// Bits can flip on the way, too. Only bytes that are wrong this often are wrong at rest.
 pub(crate) const READS_BEFORE_DAMAGE: usize = 4;
-/// One GET in this many is slow enough to be sent again.
-const HEDGE_ONE_IN: u32 = 32;
-/// A short listing is given as long as this many bytes would be.
-const LISTING_BYTES: u64 = 4_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
@@ -62,14 +57,8 @@ impl Bucket {
     }
 
     async fn get_part(&self, key: &str, range: Option<Range<u64>>, bytes: u64) -> Option<Bytes> {
-        let range = &range;
-        let attempt = |failures| async move {
-            match self.attempt(bytes, failures, self.store.get(key, range.clone())).await {
-                Err(StoreError::NotFound) => Ok(None),
-                answer => answer.map(Some),
-            }
-        };
-        self.insist(attempt).await
+        let call = |store| get_if_present(store, key.to_owned(), range.clone());
+        self.insist(Request::GetUpTo(bytes), call).await
     }
 
     /// A part of an object, as `check` decodes it. It returns `None` for bytes that are wrong.
@@ -82,62 +71,27 @@ impl Bucket {
         if range.is_empty() {
             return Err(ReadError::Damaged(format!("no block can lie at {range:?} of {key}")));
         }
-        let (started, mut wrong) = (self.host.now(), 0);
-        let mut backoff = Backoff::new(&self.host, "a read from the store");
-        while wrong < READS_BEFORE_DAMAGE {
-            match self.hedged_get(key, range.clone(), backoff.failures()).await.map(&check) {
-                Ok(Some(value)) => return Ok(value),
-                Ok(None) => {
-                    self.host.note(Event::ChecksumFailed);
-                    wrong += 1;
-                }
-                Err(StoreError::NotFound) => return Err(ReadError::Gone(key.to_owned())),
-                Err(error) if self.host.now() - started < READ_PATIENCE => {
-                    backoff.wait(error).await
-                }
-                Err(error) => return Err(ReadError::Unavailable(error.to_string())),
+        // Background work has nobody to tell, and giving up would waste all that it has done.
+        let patience = if self.priority.is_background() { Duration::MAX } else { READ_PATIENCE };
+        let request = Request::Get(range.end - range.start);
+        for _ in 0..READS_BEFORE_DAMAGE {
+            let call = |store| get_if_present(store, key.to_owned(), Some(range.clone()));
+            let found = self.retry(request, patience, call).await;
+            let found = found.map_err(|error| ReadError::Unavailable(error.to_string()))?;
+            match check(found.ok_or_else(|| ReadError::Gone(key.to_owned()))?) {
+                Some(value) => return Ok(value),
+                None => self.host.note(Event::ChecksumFailed),
             }
         }
         Err(ReadError::Damaged(format!("bytes {range:?} of {key} fail their checksum")))
     }
 
-    async fn hedged_get(
-        &self,
-        key: &str,
-        range: Range<u64>,
-        failures: u32,
-    ) -> Result<Bytes, StoreError> {
-        let bytes = range.end - range.start;
-        let request = || self.store.get(key, Some(range.clone()));
-        let attempt = || self.attempt(bytes, failures, request());
-        let overdue = self.host.sleep(self.health.lock().hedge_after + transfer_time(bytes));
-        match select(pin!(attempt()), overdue).await {
-            Either::Left((answer, _)) => {
-                self.adapt_hedging(false);
-                answer
-            }
-            Either::Right((_, first)) => {
-                self.host.note(Event::GetHedged);
-                self.adapt_hedging(true);
-                let either = async { Ok(select_ok([first, pin!(attempt())]).await?.0) };
-                self.in_case_of_loss(either, bytes, || request().map_ok(Ok)).await
-            }
-        }
-    }
-
-    /// The delay creeps down and leaps up, and so comes to rest where one GET in so many is late.
-    fn adapt_hedging(&self, was_late: bool) {
-        let delay = &mut self.health.lock().hedge_after;
-        let leap = *delay / 32;
-        let wanted = if was_late { *delay + leap } else { *delay - leap / HEDGE_ONE_IN };
-        *delay = wanted.clamp(Duration::from_millis(10), Duration::from_millis(500));
-    }
-
     pub(crate) async fn list(&self, folder: &str, keys: Range<&str>) -> Vec<Listed> {
-        let request = || self.store.list(folder, keys.clone());
-        // A listing may have any number of pages, so its time goes on doubling.
-        let attempt = |failures: u32| self.attempt(LISTING_BYTES << failures.min(14), 0, request());
-        self.in_case_of_loss(self.insist(attempt), 2 * LISTING_BYTES, request).await
+        let call = |store: Arc<dyn Store>| {
+            let [folder, start, end] = [folder, keys.start, keys.end].map(str::to_owned);
+            async move { store.list(&folder, &start..&end).await }
+        };
+        self.insist(Request::Bulk, call).await
     }
 
     pub(crate) async fn list_all(&self, folder: &str) -> Vec<Listed> {
@@ -145,15 +99,24 @@ impl Bucket {
     }
 }
 
+async fn get_if_present(
+    store: Arc<dyn Store>,
+    key: String,
+    range: Option<Range<u64>>,
+) -> Result<Option<Bytes>, StoreError> {
+    match store.get(&key, range).await {
+        Err(StoreError::NotFound) => Ok(None),
+        found => found.map(Some),
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use freshet_host::{Host, RealMachine};
     use parking_lot::Mutex;
 
     use super::*;
-    use crate::{Put, Store};
+    use crate::Put;
 
     /// Fails two GETs, loses the next two, and answers the rest.
     #[derive(Default)]

@@ -177,7 +177,8 @@ impl<'a> Output<'a> {
         let (bytes, table, index) =
             writer.finish(*range, inputs[inputs.len() - 1].rank(), self.now);
         let object = Bytes::from(bytes.into_boxed_slice());
-        let id = archive.bucket().upload(lease, keys::run_object, slice::from_ref(&object)).await;
+        let bucket = archive.bucket_for_compaction();
+        let id = bucket.upload(lease, keys::run_object, slice::from_ref(&object)).await;
         let written =
             Written { table: Table { object: id, ..table }, index: Arc::new(index), object };
         // Only records of the last minutes are worth keeping: their number follows the load, and

@@ -64,7 +64,7 @@ pub(super) fn plan(merge: &Merge, stream: &mut Stream) -> Option<BTreeSet<Object
 
 impl Spill {
     pub fn new(merge: &Merge, stream: Stream, rewritten: BTreeSet<ObjectId>) -> Self {
-        let (bucket, lease) = (merge.archive.bucket().clone(), merge.lease.clone());
+        let (bucket, lease) = (merge.archive.bucket_for_compaction(), merge.lease.clone());
         Self { bucket, lease, sizes: merge.sizes, stream, rewritten }
     }
 

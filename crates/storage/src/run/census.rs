@@ -9,7 +9,7 @@ use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
 use super::{Archive, Key, Manifest, Part, Row, Run};
-use crate::ReadError;
+use crate::{Priority, ReadError};
 
 /// About a directory block's worth, which has to be fetched anyway.
 const SPARE_ROWS: usize = 128;
@@ -91,7 +91,7 @@ impl Count<'_> {
         for table in with_heads(tables, names, |table| &table.first_name) {
             let index = archive.index(table).await?;
             for (_, block) in with_heads(&index.blocks, names, |(first, _)| first) {
-                let block = archive.block_in(table, *block).await?;
+                let block = archive.block_in(table, *block, Priority::Replay).await?;
                 let mut other_rows = 0;
                 for row in Row::all(&block) {
                     let row = row?;

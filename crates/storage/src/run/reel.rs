@@ -35,7 +35,7 @@ impl<'a> Reel<'a> {
 
     /// A block as it is stored, checked. It is a copy, so that it keeps no window in memory.
     pub async fn take(&mut self, block: BlockRef) -> Result<Bytes, ReadError> {
-        let (range, bucket) = (block.range(), self.archive.bucket());
+        let (range, bucket) = (block.range(), self.archive.bucket_for_compaction());
         let sound = |bytes: Bytes| block.stored(&bytes, range.start).is_some().then_some(bytes);
         match self.wind_through(range.clone()).await {
             Ok(bytes) => match sound(bytes.into()) {
@@ -76,7 +76,7 @@ impl<'a> Reel<'a> {
         if let Some(window) = self.archive.fresh(self.table.object, range.clone()).and_then(whole) {
             return future::ok(window).boxed();
         }
-        let (bucket, key) = (self.archive.bucket().clone(), self.table.object_key());
+        let (bucket, key) = (self.archive.bucket_for_compaction(), self.table.object_key());
         let read = async move { bucket.read(&key, range, whole).await };
         self.archive.bucket().host().spawn(Lane::Spare, read).boxed()
     }

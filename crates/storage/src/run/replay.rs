@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 
 use super::archive::{Address, ExtentQuery, FoundExtents};
 use super::{Archive, Extent, Manifest, StreamRef, Table, decode_spans};
-use crate::{ReadError, keys};
+use crate::{Priority, ReadError, keys};
 
 /// Enough in flight to keep 400 MB/s coming from a store that takes 150 ms to answer.
 const READ_AHEAD_BYTES: usize = 64 << 20;
@@ -56,12 +56,12 @@ impl<'a> Replay<'a> {
 
         // Finding its first block waiting shows that a reader is working through the stream.
         let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
-        let fetches = archive.blocks(&addresses);
+        let fetches = archive.blocks(&addresses, Priority::Replay);
         let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
         let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 4));
         if ahead > 0 {
             // Somebody must see these through, or a failure would wait in the cache for a reader.
-            let fetches = archive.blocks(&self.addresses(&later[..ahead]));
+            let fetches = archive.blocks(&self.addresses(&later[..ahead]), Priority::Replay);
             archive.bucket().host().detach(join_all(fetches).map(drop));
         }
 

@@ -314,15 +314,16 @@ impl<'a> Cursor<'a> {
         let (start, end) = (table.directory.into(), table.index.offset.into());
         let directory = Reel::new(self.archive, table, start..end);
         let records = self.with_records.then(|| Reel::new(self.archive, table, 0..start));
-        let index = self.archive.index(table);
+        let (archive, mut fetch) = (self.archive, self.archive.index(table));
         async move {
-            Ok(OpenTable {
-                index: index.await?,
-                next_block: 0,
-                directory,
-                records,
-                last_block: None,
-            })
+            // The fetch is shared with loads, and gives up when they must. A scan can wait.
+            let index = loop {
+                match fetch.await {
+                    Err(ReadError::Unavailable(_)) => fetch = archive.index(table),
+                    index => break index?,
+                }
+            };
+            Ok(OpenTable { index, next_block: 0, directory, records, last_block: None })
         }
     }
 

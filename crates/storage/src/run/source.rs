@@ -82,8 +82,7 @@ pub(crate) fn load(
                     places.iter().copied().map(block).collect()
                 };
                 let (reader, key) = (bucket.clone(), keys::stream_object(hash, stream, object));
-                // A task of its own. Left unpolled while the caller uploads, it would keep the
-                // place at the store that the upload is waiting for.
+                // A task of its own, so that it is retried and checked while the caller uploads.
                 let read = async move { reader.read(&key, start..end, check).await };
                 bucket.host().spawn(Lane::Bulk, read).await?
             }

@@ -20,7 +20,7 @@ use super::budget::{RecoveryBudget, Reservation};
 use super::object::{Contents, PREAMBLE_BYTES, declared_length, decode_batch};
 use crate::bucket::READS_BEFORE_DAMAGE;
 use crate::keys::Log;
-use crate::{Bucket, Put};
+use crate::{Bucket, Priority, Put};
 
 /// The most slots that are read at once.
 pub(super) const PARALLEL_READS: u64 = 512;
@@ -88,7 +88,7 @@ impl LogReader {
         least_end: BatchNo,
     ) -> Self {
         Self {
-            slots: Slots { bucket: bucket.urgent(), log },
+            slots: Slots { bucket: bucket.with_priority(Priority::Recovery), log },
             memory: budget.reserve().await,
             begun: FuturesUnordered::new(),
             next: from,
@@ -351,8 +351,12 @@ impl Slots {
         read().await
     }
 
-    /// Each fence is sent twice, because a failover waits for the slowest of a whole window of them.
+    /// A failover waits for the slowest of a whole window of fences. So each is sent twice, if the
+    /// store has capacity to spare.
     async fn fence(&self, slot: BatchNo, limit: u64) -> Found {
+        if !self.bucket.has_spare_capacity() {
+            return self.fence_once(slot, limit).await;
+        }
         let limit = (limit / 2).max(PREAMBLE_BYTES as u64);
         let twins = (self.fence_once(slot, limit), self.fence_once(slot, limit));
         select(pin!(twins.0), pin!(twins.1)).await.factor_first().0

@@ -5,7 +5,7 @@ use freshet_host::{Backoff, Event};
 use super::SlotObject;
 use crate::bucket::READS_BEFORE_DAMAGE;
 use crate::keys::Log;
-use crate::{Bucket, Put};
+use crate::{Bucket, Priority, Put};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landing {
@@ -17,7 +17,7 @@ pub enum Landing {
 }
 
 pub async fn write_slot(bucket: &Bucket, log: Log, object: &SlotObject) -> Landing {
-    let (bucket, key) = (bucket.unthrottled(), log.slot(object.slot));
+    let (bucket, key) = (bucket.with_priority(Priority::Log), log.slot(object.slot));
     let mut backoff = Backoff::new(bucket.host(), "a write to the log");
     let mut wrong_reads = 0;
     loop {

@@ -8,12 +8,8 @@ use freshet_core::BatchNo;
 use super::SlotObject;
 use crate::keys::Log;
 
-/// The room for carrying grows by this part of its limit at a time, and is never less.
-const CARRY_STEPS: usize = 128;
-
 pub struct Window {
     log: Log,
-    most_carry_bytes: usize,
     carry_bytes: usize,
     durable: BatchNo,
     /// From the durable prefix on. `None` for a batch that a landed object covers.
@@ -22,16 +18,12 @@ pub struct Window {
 
 impl Window {
     pub fn new(log: Log, carry_bytes: usize) -> Self {
-        let most_carry_bytes = carry_bytes;
-        Self { log, most_carry_bytes, carry_bytes, durable: BatchNo(0), frames: VecDeque::new() }
+        Self { log, carry_bytes, durable: BatchNo(0), frames: VecDeque::new() }
     }
 
-    /// Takes note of whether a batch was slow to become durable. The slower the store, the more
-    /// batches there are to carry, so a store that is short of bandwidth would get ever more bytes.
-    pub fn adapt(&mut self, was_slow: bool) {
-        let step = self.most_carry_bytes.div_ceil(CARRY_STEPS);
-        let wanted = if was_slow { self.carry_bytes / 2 } else { self.carry_bytes + step };
-        self.carry_bytes = wanted.clamp(step, self.most_carry_bytes);
+    /// Sets how many bytes of earlier batches each object may carry from now on.
+    pub fn limit_carry(&mut self, bytes: usize) {
+        self.carry_bytes = bytes;
     }
 
     /// The first batch that no landed object covers. Only what lies before it may be shown.
@@ -74,24 +66,5 @@ impl Window {
         while self.frames.pop_front_if(|frame| frame.is_none()).is_some() {
             self.durable = self.durable + 1;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use freshet_core::NodeEpoch;
-
-    use super::*;
-
-    #[test]
-    fn less_is_carried_to_a_slow_store_and_as_much_as_ever_once_it_is_prompt() {
-        let mut window = Window::new(Log { node: NodeEpoch(1), window: 32 }, 12_800);
-        let carried =
-            |window: &mut Window| window.cut(vec![0; 1000].into(), false).covers.len() - 1;
-        assert_eq!([(); 5].map(|()| carried(&mut window)), [0, 1, 2, 3, 4]);
-        (0..3).for_each(|_| window.adapt(true));
-        assert_eq!(carried(&mut window), 1);
-        (0..CARRY_STEPS).for_each(|_| window.adapt(false));
-        assert_eq!(carried(&mut window), 6);
     }
 }

@@ -12,8 +12,8 @@ use futures::future::BoxFuture;
 
 use super::Archive;
 use super::cache::{Fetch, Place};
-use crate::ReadError;
 use crate::run::{BlockRef, Table};
+use crate::{Priority, ReadError};
 
 /// Adjacent blocks are fetched together up to this size.
 const COALESCED_BYTES: u64 = 4 << 20;
@@ -50,12 +50,17 @@ impl Archive {
         self.blocks.get(address.place()).is_some()
     }
 
-    pub(crate) fn block_in(&self, table: &Table, block: BlockRef) -> Fetch<Bytes> {
-        self.blocks(&[Address::in_table(table, block)]).remove(0)
+    pub(crate) fn block_in(
+        &self,
+        table: &Table,
+        block: BlockRef,
+        priority: Priority,
+    ) -> Fetch<Bytes> {
+        self.blocks(&[Address::in_table(table, block)], priority).remove(0)
     }
 
     /// Starts fetching those of the blocks that are neither cached nor on their way.
-    pub(crate) fn blocks(&self, addresses: &[Address]) -> Vec<Fetch<Bytes>> {
+    pub(crate) fn blocks(&self, addresses: &[Address], priority: Priority) -> Vec<Fetch<Bytes>> {
         self.in_use.store(true, Relaxed);
         let cached = addresses.iter().map_while(|address| self.blocks.get(address.place()));
         let mut fetches = Vec::from_iter(cached);
@@ -79,7 +84,7 @@ impl Archive {
                 range.end = next.range().end;
                 group.push(next.clone());
             }
-            let together = self.fetch(group.clone()).shared();
+            let together = self.fetch(group.clone(), priority).shared();
             for (at, address) in group.iter().enumerate() {
                 let block = together.clone().map(move |all| Ok(all?[at].clone()));
                 fetches.push(loader.expect(address.place(), address.block.raw_bytes, block));
@@ -92,21 +97,19 @@ impl Archive {
     pub(super) fn fetch(
         &self,
         group: Vec<Address>,
+        priority: Priority,
     ) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
         let range = group[0].range().start..group[group.len() - 1].range().end;
         let raw_bytes: u64 = group.iter().map(|address| u64::from(address.block.raw_bytes)).sum();
         let lane = if raw_bytes > LIVE_LANE_BYTES { Lane::Bulk } else { Lane::Live };
-        let (bucket, fresh) = (self.bucket.clone(), self.fresh(group[0].object, range.clone()));
-        let gets = self.gets.clone();
+        let (bucket, fresh) =
+            (self.bucket.with_priority(priority), self.fresh(group[0].object, range.clone()));
         let fetch = async move {
             let origin = group[0].block.range().start;
             let open = |bytes: Bytes| group.iter().map(|a| a.block.open(&bytes, origin)).collect();
             match fresh.and_then(open) {
                 Some(blocks) => Ok(blocks),
-                None => {
-                    let _turn = gets.acquire().await;
-                    bucket.read(&group[0].key, range, open).await
-                }
+                None => bucket.read(&group[0].key, range, open).await,
             }
         };
         self.bucket.host().spawn(lane, fetch).boxed()

@@ -7,8 +7,8 @@ use freshet_core::{Seq, Timestamp, portion};
 use futures::future::try_join_all;
 
 use super::{Address, Archive};
-use crate::ReadError;
 use crate::run::{Extent, Key, Part, Row, StreamRef, Table};
+use crate::{Priority, ReadError};
 
 /// The extents that a read wants.
 pub(crate) struct ExtentQuery<'a> {
@@ -110,7 +110,7 @@ impl Archive {
                 return Ok(found);
             }
             rest = &rest[addresses.len()..];
-            for block in try_join_all(self.blocks(&addresses)).await? {
+            for block in try_join_all(self.blocks(&addresses, Priority::Replay)).await? {
                 if found.collect(&block, query)?.is_break() {
                     return Ok(found);
                 }

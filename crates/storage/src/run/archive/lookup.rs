@@ -12,8 +12,8 @@ use futures::future::{Shared, join_all, try_join_all};
 
 use super::cache::Fetch;
 use super::{Address, Archive};
-use crate::ReadError;
 use crate::run::{Index, Key, Manifest, Part, Row, StreamRef, Table};
+use crate::{Priority, ReadError};
 
 /// A directory up to this size takes no longer to fetch than its index alone.
 const SMALL_DIRECTORY_BYTES: u64 = 256 << 10;
@@ -80,7 +80,7 @@ impl Archive {
             let blocks = &index.blocks[..starts_by(&last)];
             let blocks = blocks.iter().skip(starts_by(&first).saturating_sub(1));
             let addresses = Vec::from_iter(blocks.map(|(_, it)| Address::in_table(table, *it)));
-            for block in try_join_all(self.blocks(&addresses)).await? {
+            for block in try_join_all(self.blocks(&addresses, Priority::Load)).await? {
                 for row in Row::all(&block) {
                     let row = row?;
                     if (&*first..=&*last).contains(&row.key) {
@@ -120,17 +120,18 @@ impl Archive {
         part: impl FnOnce(Row) -> Result<T, DecodeError>,
     ) -> Result<Option<T>, ReadError> {
         let Some(block) = self.index(table).await?.block_of(key, hash) else { return Ok(None) };
-        let block = self.block_in(table, block).await?;
+        let block = self.block_in(table, block, Priority::Load).await?;
         Ok(Row::find(&block, key)?.map(part).transpose()?)
     }
 
+    /// Always of the class of loads, since every load from the table may come to wait for it.
     pub(crate) fn index(&self, table: &Table) -> Fetch<Arc<Index>> {
         if let Some(cached) = self.indexes.get(table.place()) {
             return cached;
         }
         let mut loader = self.indexes.loader();
         loader.get(table.place()).unwrap_or_else(|| {
-            let fetch = self.fetch(vec![Address::in_table(table, table.index)]);
+            let fetch = self.fetch(vec![Address::in_table(table, table.index)], Priority::Load);
             let index = async move { Ok(Arc::new(Index::decode(&fetch.await?[0])?)) };
             loader.expect(table.place(), table.index.raw_bytes, index)
         })
@@ -159,8 +160,11 @@ impl Archive {
         if !table.in_checkpoint || !is_small || loader.get(place).is_some() {
             return;
         }
-        let (bucket, blocks, weight) =
-            (self.bucket.clone(), self.blocks.clone(), table.index.raw_bytes);
+        let (bucket, blocks, weight) = (
+            self.bucket.with_priority(Priority::Recovery),
+            self.blocks.clone(),
+            table.index.raw_bytes,
+        );
         let table = table.clone();
         let fetch = async move {
             let open = |bytes: Bytes| Some((table.index.open(&bytes, origin)?, bytes));

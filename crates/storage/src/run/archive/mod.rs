@@ -15,17 +15,13 @@ use bytes::Bytes;
 use freshet_admission::FairQueue;
 use freshet_core::ObjectId;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 pub(super) use self::blocks::Address;
 use self::cache::Cache;
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 use self::fresh::Fresh;
 use super::{Index, Table, Written};
-use crate::Bucket;
-
-/// Each takes a connection. Many more crowd out the log's PUTs, time out, and reconnect in a storm.
-const PARALLEL_GETS: usize = 256;
+use crate::{Bucket, Priority};
 
 #[derive(Clone, Copy, Debug)]
 pub struct CacheSizes {
@@ -47,7 +43,6 @@ pub struct Archive {
     fresh: Mutex<Fresh>,
     /// A block has been asked for, or an object written, since the last rest.
     in_use: AtomicBool,
-    gets: Arc<Semaphore>,
     /// Has a permit for each byte of the blocks that readers may be waiting for.
     pub(super) reading: FairQueue,
 }
@@ -56,14 +51,18 @@ impl Archive {
     pub fn new(bucket: Bucket, sizes: CacheSizes) -> Self {
         let (indexes, blocks) =
             (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
-        let gets = Arc::new(Semaphore::new(PARALLEL_GETS));
         let reading = FairQueue::new(sizes.reading_bytes.try_into().unwrap_or(u32::MAX));
         let (fresh, in_use) = Default::default();
-        Self { bucket, sizes, indexes, blocks, fresh, in_use, gets, reading }
+        Self { bucket, sizes, indexes, blocks, fresh, in_use, reading }
     }
 
     pub fn bucket(&self) -> &Bucket {
         &self.bucket
+    }
+
+    /// The bucket, for a pass through whole tables and for what that writes.
+    pub(crate) fn bucket_for_compaction(&self) -> Bucket {
+        self.bucket.with_priority(Priority::Compaction)
     }
 
     pub fn cached_bytes(&self) -> u64 {

@@ -1,0 +1,113 @@
+//! The requests of one priority class: those that wait for their turn, and those in flight.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_host::Instant;
+use tokio::sync::oneshot;
+
+use super::pacer::Pacer;
+use super::policy::{Policy, REQUEST_BYTES};
+use super::window::Window;
+use crate::Priority;
+
+/// When an attempt's request was first made, and a serial. So a retry keeps its place in the queue.
+pub(super) type AttemptId = (Instant, u64);
+
+pub(super) struct Class {
+    priority: Priority,
+    policy: Policy,
+    pub window: Window,
+    pub pacer: Pacer,
+    waiting: BTreeMap<AttemptId, (Attempt, oneshot::Sender<()>)>,
+    /// With the moment at which each was sent.
+    in_flight: BTreeMap<AttemptId, (Attempt, Instant)>,
+    in_flight_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub body_bytes: u64,
+    /// `None` if its latency says nothing of congestion.
+    pub late_after: Option<Duration>,
+    /// From then on it holds no part of the window, or a few that are lost would hold up the rest.
+    pub timeout: Duration,
+}
+
+impl Attempt {
+    fn window_bytes(&self) -> u64 {
+        REQUEST_BYTES + self.body_bytes
+    }
+}
+
+impl Class {
+    pub fn new(priority: Priority) -> Self {
+        let policy = Policy::of(priority);
+        Self {
+            priority,
+            policy,
+            window: Window::new(policy),
+            pacer: Pacer::new(policy),
+            waiting: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            in_flight_bytes: 0,
+        }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn unused_window(&self, now: Instant) -> u64 {
+        self.window.bytes(now).saturating_sub(self.in_flight_bytes)
+    }
+
+    pub fn enqueue(&mut self, id: AttemptId, attempt: Attempt) -> oneshot::Receiver<()> {
+        let (admit, admitted) = oneshot::channel();
+        self.waiting.insert(id, (attempt, admit));
+        admitted
+    }
+
+    /// Admits the attempts whose turn has come. The last may overshoot the window, so that one of
+    /// any size gets its turn.
+    pub fn dispatch(&mut self, now: Instant) {
+        while !self.waiting.is_empty() && self.has_room(now) {
+            let Some((id, (attempt, admit))) = self.waiting.pop_first() else { break };
+            self.pacer.take_turn(now);
+            self.in_flight.insert(id, (attempt, now));
+            self.in_flight_bytes += attempt.window_bytes();
+            self.window.note_in_flight(self.in_flight_bytes);
+            let _ = admit.send(());
+        }
+    }
+
+    fn has_room(&self, now: Instant) -> bool {
+        (self.priority == Priority::Log || self.unused_window(now) > 0)
+            && self.in_flight.len() < self.policy.most_requests
+            && self.pacer.wait(now, 0).is_zero()
+    }
+
+    pub fn remove(&mut self, id: AttemptId) {
+        self.waiting.remove(&id);
+        if let Some((attempt, _)) = self.in_flight.remove(&id) {
+            self.in_flight_bytes -= attempt.window_bytes();
+        }
+    }
+
+    /// Says whether this class has met congestion. `rounds` have passed since the last call.
+    pub fn end_round(&mut self, now: Instant, rounds: f64) -> bool {
+        self.in_flight.retain(|_, (attempt, sent)| {
+            // Under heavy congestion few requests end, so those still in flight are samples too.
+            if attempt.late_after.is_some_and(|limit| now - *sent > limit) {
+                self.window.sample(true);
+            }
+            let has_timed_out = now - *sent > attempt.timeout;
+            if has_timed_out {
+                self.in_flight_bytes -= attempt.window_bytes();
+            }
+            !has_timed_out
+        });
+        self.pacer.end_round(now);
+        self.window.end_round(rounds, self.in_flight_bytes)
+    }
+}

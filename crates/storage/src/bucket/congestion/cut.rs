@@ -1,0 +1,27 @@
+//! A limit that was lowered, and how it grows back.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+/// For how long after a cut the store still counts as the bottleneck.
+const RECENT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Cut {
+    pub at: Instant,
+    pub to: f64,
+}
+
+impl Cut {
+    /// As in TCP CUBIC, growth goes by the time since the cut, slowly at first and then fast: by
+    /// a seventh in 1 s, threefold in 3 s, and a thousandfold in 6 s.
+    pub fn limit(&self, now: Instant) -> f64 {
+        let seconds = (now - self.at).as_secs_f64();
+        self.to * (0.1 * seconds + 0.03 * seconds.powi(3)).exp()
+    }
+
+    pub fn is_recent(&self, now: Instant) -> bool {
+        now - self.at < RECENT
+    }
+}

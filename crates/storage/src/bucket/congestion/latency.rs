@@ -1,0 +1,69 @@
+//! How long requests of one kind take when nothing queues, and so which of them are late.
+
+use std::time::Duration;
+
+/// The latency of a request up to this size says little of bandwidth.
+const SMALL_BYTES: u64 = 256 << 10;
+/// 10 MB/s, an eighth of what one request to S3 usually gets.
+const TIME_PER_BYTE: Duration = Duration::from_nanos(100);
+/// 50 KB/s.
+const MOST_TIME_PER_BYTE: Duration = Duration::from_micros(20);
+/// The baseline begins here, and no overload can teach it more.
+const HIGHEST_BASELINE: Duration = Duration::from_millis(300);
+const SAMPLES: usize = 16;
+
+pub(super) struct Latency {
+    /// A low estimate of the lower quartile of small requests. The minimum, which LEDBAT uses,
+    /// says too little about a store whose own latency spreads over a factor of five.
+    baseline: Duration,
+    samples: Vec<Duration>,
+    /// What a timeout allows for each byte. It follows the slowest recent transfers.
+    time_per_byte: Duration,
+}
+
+impl Default for Latency {
+    fn default() -> Self {
+        Self { baseline: HIGHEST_BASELINE, samples: Vec::new(), time_per_byte: TIME_PER_BYTE }
+    }
+}
+
+impl Latency {
+    /// A request that takes longer than this is late.
+    pub fn late_after(&self, bytes: u64) -> Duration {
+        self.baseline * 2 + Duration::from_millis(30) + times(TIME_PER_BYTE, bytes)
+    }
+
+    /// An attempt that takes longer than this may have been lost.
+    pub fn timeout(&self, bytes: u64) -> Duration {
+        Duration::from_secs(1) + times(self.time_per_byte, bytes)
+    }
+
+    /// Learns from a request that was answered.
+    pub fn learn(&mut self, bytes: u64, took: Duration) {
+        if bytes > SMALL_BYTES {
+            let transfer = took.saturating_sub(self.late_after(0));
+            let wanted = transfer.mul_f64(3.0 / bytes as f64).max(self.time_per_byte * 15 / 16);
+            self.time_per_byte = wanted.clamp(TIME_PER_BYTE, MOST_TIME_PER_BYTE);
+            return;
+        }
+        self.samples.push(took);
+        if self.samples.len() == SAMPLES {
+            self.samples.sort_unstable();
+            self.follow(self.samples[SAMPLES / 4 - 1]);
+            self.samples.clear();
+        }
+    }
+
+    /// The baseline falls within seconds and rises over minutes, so that a queue is not taken for
+    /// the store's own latency, and yet a store that has become slower for good is accepted.
+    fn follow(&mut self, quartile: Duration) {
+        let fall = self.baseline.saturating_sub(quartile) / 4;
+        let rise = quartile.saturating_sub(self.baseline).min(Duration::from_millis(50)) / 128;
+        self.baseline =
+            (self.baseline + rise - fall).clamp(Duration::from_millis(10), HIGHEST_BASELINE);
+    }
+}
+
+fn times(per_byte: Duration, bytes: u64) -> Duration {
+    Duration::from_nanos((per_byte.as_nanos() as u64).saturating_mul(bytes))
+}

@@ -1,0 +1,256 @@
+//! The congestion controller, which decides when each of a node's requests goes to the store.
+//!
+//! Many nodes share one store and do not coordinate, so each reads congestion off its own requests.
+//! Each priority class has a *window* of bytes in flight, which is cut when nearly all of its
+//! requests are late (a delay signal, as in TCP Vegas and LEDBAT), and a *pacer*, whose rate is cut
+//! when the store throttles. A cut of one window also cuts those of the less important classes.
+//! Redundancy, which is carry and hedges, is paid from the part of the log's window that is unused.
+//!
+//! `journal/store-congestion.md` has the measurements, and what else was tried.
+
+mod class;
+mod cut;
+mod latency;
+mod pacer;
+mod policy;
+mod window;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_host::{Event, Host, Instant, Lane};
+use parking_lot::{Mutex, MutexGuard};
+
+use self::class::{Attempt, AttemptId, Class};
+use self::latency::Latency;
+use crate::{Priority, StoreError};
+
+/// Windows and rates are cut at most this often, so that one cut can take effect before the next.
+const ROUND: Duration = Duration::from_millis(250);
+/// How often the queues are looked at while requests wait and none ends.
+const DISPATCH_EVERY: Duration = Duration::from_millis(20);
+/// The most queueing delay that one request can testify to.
+const MOST_DELAY: Duration = Duration::from_millis(1500);
+
+/// What the controller needs to know of a request. Sizes are in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Request {
+    Put(u64),
+    Get(u64),
+    /// A GET whose size is only a generous guess.
+    GetUpTo(u64),
+    /// A LIST or a bulk delete. Either can take half a minute on a store that is not congested.
+    Bulk,
+}
+
+/// What the store can take of this node's log just now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogCapacity {
+    /// The bytes that the next object may spend on carry.
+    pub spare_bytes: usize,
+    /// How long the next PUT would wait for its turn, because the store is throttling.
+    pub wait: Duration,
+    /// While the store is congested, by how much the log's PUTs have been late.
+    pub queueing_delay: Option<Duration>,
+}
+
+pub(super) struct Controller {
+    host: Host,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// In the order of [`Priority::ALL`].
+    classes: [Class; Priority::ALL.len()],
+    puts: Latency,
+    gets: Latency,
+    /// A moving average of how late the log's requests are.
+    log_delay: Duration,
+    round_began: Instant,
+    serial: u64,
+    is_dispatching: bool,
+}
+
+/// One attempt's place in the queue of its class, and then in the window.
+pub(super) struct Permit {
+    controller: Arc<Controller>,
+    priority: Priority,
+    request: Request,
+    id: AttemptId,
+    attempt: Attempt,
+    sent: Instant,
+}
+
+impl Controller {
+    pub fn new(host: Host) -> Arc<Self> {
+        let state = State {
+            classes: Priority::ALL.map(Class::new),
+            puts: Latency::default(),
+            gets: Latency::default(),
+            log_delay: Duration::ZERO,
+            round_began: host.now(),
+            serial: 0,
+            is_dispatching: false,
+        };
+        Arc::new(Self { host, state: Mutex::new(state) })
+    }
+
+    /// Waits until an attempt may be sent, at a request that was first made at `since`.
+    pub async fn admit(
+        self: &Arc<Self>,
+        priority: Priority,
+        request: Request,
+        since: Instant,
+    ) -> Permit {
+        let (mut permit, admitted) = {
+            let (mut state, now) = self.current();
+            state.serial += 1;
+            let (id, attempt) = ((since, state.serial), state.plan(request, now));
+            let class = state.class(priority);
+            let admitted = class.enqueue(id, attempt);
+            class.dispatch(now);
+            if class.waiting() > 0 && !std::mem::replace(&mut state.is_dispatching, true) {
+                self.host.detach_on(Lane::Store, self.clone().dispatch_while_any_wait());
+            }
+            let controller = self.clone();
+            (Permit { controller, priority, request, id, attempt, sent: now }, admitted)
+        };
+        let _ = admitted.await;
+        permit.sent = self.host.now();
+        permit
+    }
+
+    pub fn has_spare(&self, priority: Priority) -> bool {
+        let (mut state, now) = self.current();
+        let is_congested = state.queueing_delay(now).is_some();
+        let class = state.class(priority);
+        !is_congested
+            && class.waiting() == 0
+            && !class.window.was_cut_recently(now)
+            && !class.pacer.was_cut_recently(now)
+    }
+
+    pub fn log_capacity(&self) -> LogCapacity {
+        let (mut state, now) = self.current();
+        let queueing_delay = state.queueing_delay(now);
+        let log = state.class(Priority::Log);
+        let wait = log.pacer.wait(now, log.waiting());
+        LogCapacity { spare_bytes: log.unused_window(now) as usize, wait, queueing_delay }
+    }
+
+    /// The state, brought up to date. An idle node needs no timer for that.
+    fn current(&self) -> (MutexGuard<'_, State>, Instant) {
+        let mut state = self.state.lock();
+        let now = self.host.now();
+        if now - state.round_began >= ROUND && state.end_round(now) {
+            self.host.note(Event::StoreCongested);
+        }
+        (state, now)
+    }
+
+    async fn dispatch_while_any_wait(self: Arc<Self>) {
+        loop {
+            self.host.sleep(DISPATCH_EVERY).await;
+            let (mut state, now) = self.current();
+            state.classes.iter_mut().for_each(|class| class.dispatch(now));
+            if state.classes.iter().all(|class| class.waiting() == 0) {
+                state.is_dispatching = false;
+                return;
+            }
+        }
+    }
+}
+
+impl State {
+    fn class(&mut self, priority: Priority) -> &mut Class {
+        &mut self.classes[priority as usize]
+    }
+
+    fn queueing_delay(&self, now: Instant) -> Option<Duration> {
+        let log = &self.classes[Priority::Log as usize];
+        log.window.was_cut_recently(now).then_some(self.log_delay)
+    }
+
+    fn plan(&self, request: Request, now: Instant) -> Attempt {
+        let (latency, body_bytes, likely_bytes) = match request {
+            Request::Put(bytes) => (&self.puts, bytes, bytes),
+            Request::Get(bytes) => (&self.gets, bytes, bytes),
+            Request::GetUpTo(bytes) => (&self.gets, 0, bytes),
+            Request::Bulk => (&self.gets, 0, 0),
+        };
+        let late_after = latency.late_after(likely_bytes);
+        Attempt {
+            body_bytes,
+            late_after: (!matches!(request, Request::Bulk)).then_some(late_after),
+            timeout: latency.timeout(likely_bytes)
+                + self.queueing_delay(now).unwrap_or_default() * 2,
+        }
+    }
+
+    /// Cuts the windows that must make way, and says whether there were any.
+    fn end_round(&mut self, now: Instant) -> bool {
+        let rounds = (now - self.round_began).div_duration_f64(ROUND);
+        self.round_began = now;
+        let verdicts = self.classes.each_mut().map(|class| class.end_round(now, rounds));
+        let is_congested = |priority| verdicts[priority as usize];
+        let Some(foremost) = Priority::ALL.into_iter().find(|&it| is_congested(it)) else {
+            return false;
+        };
+        // Redundancy is given up first for what appends wait for, and only then does that yield.
+        let has_redundancy = !self.class(Priority::Log).window.is_exhausted(now);
+        for priority in Priority::ALL {
+            let makes_way = match priority {
+                Priority::Log => foremost.holds_up_appends(),
+                _ if priority.holds_up_appends() => foremost < priority && !has_redundancy,
+                _ => foremost < priority,
+            };
+            let window = &mut self.class(priority).window;
+            if is_congested(priority) {
+                window.halve(now);
+            } else if makes_way {
+                window.make_way(now);
+            }
+        }
+        true
+    }
+}
+
+impl Permit {
+    /// After this long in flight, the attempt may have been lost.
+    pub fn timeout(&self) -> Duration {
+        self.attempt.timeout
+    }
+
+    /// Tells the controller how the attempt ended. One that is abandoned just drops its permit.
+    pub fn finish(self, error: Option<&StoreError>) {
+        let (mut state, now) = self.controller.current();
+        let took = now - self.sent;
+        let class = state.class(self.priority);
+        class.pacer.count(now, error);
+        let is_answer = !error.is_some_and(StoreError::is_failure);
+        let Some(late_after) = self.attempt.late_after.filter(|_| is_answer) else { return };
+        class.window.sample(took > late_after);
+        // One large request at a time from each node can still fill a link, so these rest between.
+        if self.priority.is_background() && class.window.is_exhausted(now) {
+            class.pacer.pause_until(now + took.min(self.attempt.timeout));
+        }
+        if self.priority == Priority::Log {
+            let delay = took.saturating_sub(late_after).min(MOST_DELAY);
+            state.log_delay = (state.log_delay * 3 + delay) / 4;
+        }
+        match self.request {
+            Request::Put(bytes) => state.puts.learn(bytes, took),
+            Request::Get(bytes) => state.gets.learn(bytes, took),
+            Request::GetUpTo(_) | Request::Bulk => {}
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.controller.state.lock();
+        let class = state.class(self.priority);
+        class.remove(self.id);
+        class.dispatch(self.controller.host.now());
+    }
+}

@@ -1,0 +1,92 @@
+//! The request rate of one priority class, which has a limit only while the store refuses requests.
+//!
+//! Each class has its own, because stores throttle by prefix and by kind of request.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+use super::cut::Cut;
+use super::policy::Policy;
+use crate::StoreError;
+
+/// A verdict takes this many outcomes.
+const OUTCOMES: u32 = 8;
+/// Turns that went unused for this long may still be taken. Timers are no finer than that.
+const BURST: Duration = Duration::from_millis(40);
+
+pub(super) struct Pacer {
+    policy: Policy,
+    /// Of the requests a second.
+    cut: Option<Cut>,
+    next_turn: Instant,
+    /// The last cut was for an outage, which says nothing of the rate that the store can take.
+    in_slow_start: bool,
+    tally: Tally,
+}
+
+#[derive(Default)]
+struct Tally {
+    since: Option<Instant>,
+    accepted: u32,
+    throttled: u32,
+    failed: u32,
+}
+
+impl Pacer {
+    pub fn new(policy: Policy) -> Self {
+        let (next_turn, tally) = Default::default();
+        Self { policy, cut: None, next_turn, in_slow_start: false, tally }
+    }
+
+    pub fn was_cut_recently(&self, now: Instant) -> bool {
+        self.cut.is_some_and(|cut| cut.is_recent(now))
+    }
+
+    /// How long a request must wait for its turn, with `ahead` others before it.
+    pub fn wait(&self, now: Instant, ahead: usize) -> Duration {
+        (self.next_turn + self.interval(now) * ahead as u32) - now
+    }
+
+    pub fn take_turn(&mut self, now: Instant) {
+        let earliest = Instant(now.0.saturating_sub(BURST));
+        self.next_turn = self.next_turn.max(earliest) + self.interval(now);
+    }
+
+    pub fn pause_until(&mut self, moment: Instant) {
+        self.next_turn = self.next_turn.max(moment);
+    }
+
+    fn interval(&self, now: Instant) -> Duration {
+        self.cut.map_or(Duration::ZERO, |cut| Duration::from_secs_f64(1.0 / cut.limit(now)))
+    }
+
+    pub fn count(&mut self, now: Instant, error: Option<&StoreError>) {
+        self.tally.since.get_or_insert(now);
+        match error {
+            Some(StoreError::Throttled(_)) => self.tally.throttled += 1,
+            Some(error) if error.is_failure() => self.tally.failed += 1,
+            _ => {
+                self.tally.accepted += 1;
+                if let Some(cut) = self.cut.as_mut().filter(|_| self.in_slow_start) {
+                    cut.to *= 2.0;
+                }
+            }
+        }
+    }
+
+    /// Slows down to the rate that the store accepted, if it throttled too many or accepted none.
+    pub fn end_round(&mut self, now: Instant) {
+        let Tally { since: Some(since), accepted, throttled, failed } = self.tally else { return };
+        if accepted + throttled + failed < OUTCOMES {
+            return;
+        }
+        self.tally = Tally::default();
+        let borne = f64::from(accepted) * self.policy.attempts_per_accept;
+        if accepted == 0 || f64::from(accepted + throttled) > borne {
+            let rate = f64::from(accepted) / (now - since).max(super::ROUND).as_secs_f64();
+            self.cut = Some(Cut { at: now, to: rate.max(self.policy.least_rate) });
+            self.in_slow_start = accepted == 0;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What each priority class may ask of the store, at best and at worst.
+
+use crate::Priority;
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// What a request counts for in a window besides its body, in bytes.
+pub(super) const REQUEST_BYTES: u64 = 8 * KIB;
+
+#[derive(Clone, Copy)]
+pub(super) struct Policy {
+    /// The window of a class that has not been using more, in bytes.
+    pub initial_window: u64,
+    /// No cut takes the window below this, so no class starves.
+    pub least_window: u64,
+    /// Each request in flight takes a connection.
+    pub most_requests: usize,
+    /// No cut takes the rate below this many requests a second.
+    pub least_rate: f64,
+    /// The attempts for each accepted one that are borne without slowing down. Classes that
+    /// somebody waits for bear more, since some stores throttle at random, whatever the rate.
+    pub attempts_per_accept: f64,
+}
+
+impl Policy {
+    pub fn of(priority: Priority) -> Self {
+        use Priority::*;
+        let (initial_window, least_requests, most_requests, least_rate) = match priority {
+            // The log never waits for its window, which only limits what it carries.
+            Log => (64 * MIB, 1, usize::MAX, 5.0),
+            Recovery => (16 * MIB, 64, 512, 50.0),
+            Load => (8 * MIB, 32, 256, 50.0),
+            Checkpoint => (64 * MIB, 1, 16, 5.0),
+            Replay => (32 * MIB, 16, 256, 20.0),
+            Compaction => (4 * MIB, 4, 256, 5.0),
+            GarbageCollection => (MIB, 4, 64, 5.0),
+        };
+        let is_awaited = matches!(priority, Recovery | Load | Replay);
+        Self {
+            initial_window,
+            least_window: least_requests * REQUEST_BYTES,
+            most_requests,
+            least_rate,
+            attempts_per_accept: if is_awaited { 1.5 } else { 1.1 },
+        }
+    }
+}

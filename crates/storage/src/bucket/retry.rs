@@ -1,0 +1,189 @@
+//! Getting an answer to a request, by as many attempts as that takes.
+//!
+//! An attempt that times out is not abandoned, since it may only be slow, and beginning again would
+//! waste the capacity that is short. Another is sent beside it, and the first answer counts.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_host::{Backoff, Event, Instant, Lane, Task};
+use futures::future::{self, Either, FutureExt, select, select_all};
+use tokio::sync::oneshot;
+
+use super::congestion::Request;
+use super::{Bucket, Priority};
+use crate::{Store, StoreError};
+
+/// Of one request. The oldest attempt stays, as the nearest to its end if the store is slow.
+const MOST_ATTEMPTS_AT_ONCE: usize = 3;
+/// One GET in this many is slow enough to be hedged.
+const HEDGE_ONE_IN: u32 = 32;
+/// The log's PUTs wait for no window. So on a congested store, it repeats one at most this often.
+const LOG_REPEATS_EVERY: Duration = Duration::from_millis(250);
+
+impl Bucket {
+    /// Makes attempts until one succeeds, however long that takes.
+    pub(super) async fn insist<T, F>(
+        &self,
+        request: Request,
+        call: impl FnMut(Arc<dyn Store>) -> F,
+    ) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let answer = self.retry(request, Duration::MAX, call).await;
+        answer.expect("its patience has no end")
+    }
+
+    /// Makes attempts until one succeeds, or returns the last error once patience has run out.
+    pub(super) async fn retry<T, F>(
+        &self,
+        request: Request,
+        patience: Duration,
+        mut call: impl FnMut(Arc<dyn Store>) -> F,
+    ) -> Result<T, StoreError>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let since = self.host.now();
+        let mut backoff = Backoff::new(&self.host, "a request to the store");
+        let mut pause = future::ready(()).boxed();
+        let mut attempts = Vec::new();
+        let mut repeats = 0;
+        loop {
+            let (tell_overdue, overdue) = oneshot::channel();
+            let attempt = self.clone().attempt(
+                request,
+                since,
+                repeats,
+                call(self.store.clone()),
+                tell_overdue,
+            );
+            attempts.push(self.host.spawn(Lane::Store, pause.then(|()| attempt)));
+            if attempts.len() > MOST_ATTEMPTS_AT_ONCE {
+                drop(attempts.remove(1));
+            }
+            let (error, is_overdue) = match first_answer(&mut attempts, overdue).await {
+                Some(Ok(answer)) => return Ok(answer),
+                Some(Err(error)) => (error, false),
+                None => (StoreError::Failed("timed out".to_owned()), true),
+            };
+            if self.host.now() - since >= patience {
+                return Err(error);
+            }
+            repeats += u32::from(is_overdue);
+            pause = backoff.wait(error);
+        }
+    }
+
+    /// One attempt, after `repeats` earlier ones were overdue. It runs on the store's own lane, so
+    /// a caller that is busy, or has stopped polling, neither distorts its latency nor keeps its
+    /// part of the window.
+    async fn attempt<T>(
+        self,
+        request: Request,
+        since: Instant,
+        repeats: u32,
+        call: impl Future<Output = Result<T, StoreError>>,
+        tell_overdue: oneshot::Sender<()>,
+    ) -> Result<T, StoreError> {
+        let permit = self.controller.admit(self.priority, request, since).await;
+        let hedge_after = self.hedge_after(request).filter(|_| repeats == 0);
+        let timeout = permit.timeout() * self.timeout_factor(request, repeats);
+        let watch = async {
+            self.until_overdue(hedge_after, timeout).await;
+            let _ = tell_overdue.send(());
+            future::pending().await
+        };
+        let sent = self.host.now();
+        let call = self.watch_for_silence(!matches!(request, Request::Bulk), call);
+        let result = select(pin!(call), pin!(watch)).await.factor_first().0;
+        permit.finish(result.as_ref().err());
+        if hedge_after.is_some_and(|delay| self.host.now() - sent < delay) {
+            self.adapt_hedging(false);
+        }
+        result
+    }
+
+    /// Timeouts double, though not so far that a failover would be slow to notice a store's return.
+    /// A lost read is cheap to repeat, and a tail may be waiting for it.
+    fn timeout_factor(&self, request: Request, repeats: u32) -> u32 {
+        match request {
+            _ if self.priority == Priority::GarbageCollection => 8 << repeats.min(3),
+            Request::Get(_) => 1,
+            _ => 1 << repeats.min(2),
+        }
+    }
+
+    /// Waits until another attempt should be sent beside one that has just been.
+    async fn until_overdue(&self, hedge_after: Option<Duration>, timeout: Duration) {
+        let timed_out = self.host.sleep(timeout);
+        if let Some(delay) = hedge_after {
+            self.host.sleep(delay).await;
+            self.adapt_hedging(true);
+            if self.has_spare_capacity() {
+                return self.host.note(Event::GetHedged);
+            }
+        }
+        timed_out.await;
+        while self.priority == Priority::Log && !self.log_may_repeat(timeout) {
+            self.host.sleep_about(LOG_REPEATS_EVERY).await;
+        }
+    }
+
+    /// A store that has answered nothing for the whole `timeout` is not congested but away.
+    fn log_may_repeat(&self, timeout: Duration) -> bool {
+        if self.has_spare_capacity() || self.stalled() >= timeout {
+            return true;
+        }
+        let now = self.host.now();
+        let repeated = &mut self.health.lock().log_repeated;
+        let is_time = now - *repeated >= LOG_REPEATS_EVERY;
+        if is_time {
+            *repeated = now;
+        }
+        is_time
+    }
+
+    /// Only a GET of a known size that somebody waits for is hedged.
+    fn hedge_after(&self, request: Request) -> Option<Duration> {
+        let Request::Get(bytes) = request else { return None };
+        // At 40 MB/s, half of what one request to S3 usually gets.
+        let transfer = Duration::from_nanos(bytes.saturating_mul(25));
+        (!self.priority.is_background()).then(|| self.health.lock().hedge_after + transfer)
+    }
+
+    /// The delay creeps down and leaps up, and so comes to rest where one GET in so many is slow.
+    fn adapt_hedging(&self, was_slow: bool) {
+        let delay = &mut self.health.lock().hedge_after;
+        let leap = *delay / 32;
+        let wanted = if was_slow { *delay + leap } else { *delay - leap / HEDGE_ONE_IN };
+        *delay = wanted.clamp(Duration::from_millis(10), Duration::from_millis(500));
+    }
+}
+
+/// The answer of any attempt, or the failure of the newest, or `None` once that one is overdue.
+async fn first_answer<T>(
+    attempts: &mut Vec<Task<Result<T, StoreError>>>,
+    overdue: oneshot::Receiver<()>,
+) -> Option<Result<T, StoreError>> {
+    let mut overdue = pin!(async {
+        // An attempt that ends in time drops the sender, a moment before its result arrives.
+        if overdue.await.is_err() {
+            future::pending().await
+        }
+    });
+    loop {
+        let (result, at) = match select(select_all(attempts.iter_mut()), &mut overdue).await {
+            Either::Left(((result, at, _), _)) => (result, at),
+            Either::Right(_) => return None,
+        };
+        drop(attempts.remove(at));
+        if result.is_ok() || at == attempts.len() {
+            return Some(result);
+        }
+    }
+}
