@@ -32,7 +32,7 @@ pub async fn discard(bucket: &Bucket, cluster: u64) {
 pub async fn check(bucket: &Bucket, cluster: u64) -> Result<(), Mismatch> {
     let key = keys::cluster_object(cluster);
     // A failover waits for this, so it does not queue behind the log's reads and fences.
-    match bucket.with_priority(Priority::Recovery).get(&key, 0).await {
+    match bucket.with_priority(Priority::Load).get(&key, 0).await {
         Some(_) => Ok(()),
         None => Err(Mismatch::WrongBucket(key)),
     }

@@ -1,7 +1,7 @@
 //! Backpressure for a log that the store cannot keep up with.
 //!
 //! By Little's law, a batch waits for as long as the bytes ahead of it take to become durable. So
-//! while the log lags, it takes on only as much as became durable in the last [`TARGET_LAG`]. The
+//! while the log lags, it takes on only as much as it makes durable in [`TARGET_LAG`]. The
 //! appends that it accepts then wait about that long, however many more are refused.
 
 use std::collections::VecDeque;
@@ -13,12 +13,14 @@ use freshet_host::Instant;
 const TARGET_LAG: Duration = Duration::from_secs(1);
 /// The limit applies from when a batch has waited for half the target, and for this long after.
 const APPLIES_FOR: Duration = Duration::from_secs(2);
+/// The rate at which the log drains is measured over this many times the target.
+const MEASURED_OVER: u32 = 3;
 /// Some appends are always accepted, or nothing would show that the store has recovered.
 const LEAST_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct LagLimit {
-    /// When each batch of the last [`TARGET_LAG`] became durable, and its bytes of entries.
+    /// When each recent batch became durable, and its bytes of entries.
     drained: VecDeque<(Instant, usize)>,
     applies_until: Instant,
 }
@@ -31,11 +33,13 @@ impl LagLimit {
     /// The most bytes of entries that may be waiting to become durable, if there is a limit.
     /// `lag` is the age of the oldest such batch.
     pub fn bytes(&mut self, now: Instant, lag: Duration) -> Option<usize> {
-        while self.drained.pop_front_if(|(at, _)| now - *at > TARGET_LAG).is_some() {}
+        while self.drained.pop_front_if(|(at, _)| now - *at > TARGET_LAG * MEASURED_OVER).is_some()
+        {
+        }
         if lag > TARGET_LAG / 2 {
             self.applies_until = now + APPLIES_FOR;
         }
         let drained = || self.drained.iter().map(|(_, bytes)| bytes).sum::<usize>();
-        (now < self.applies_until).then(|| drained().max(LEAST_BYTES))
+        (now < self.applies_until).then(|| (drained() / MEASURED_OVER as usize).max(LEAST_BYTES))
     }
 }

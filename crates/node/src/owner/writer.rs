@@ -7,7 +7,8 @@ use std::time::Duration;
 use freshet_core::NameHash;
 use freshet_core::stream::{Change, Entry};
 use freshet_host::{Event, Instant};
-use freshet_storage::wal::{Landing, Window, encode_batch, write_slot};
+use freshet_storage::wal::{Landing, SlotObject, Window, encode_batch, write_slot};
+use freshet_storage::{LogCapacity, Priority};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
@@ -21,8 +22,8 @@ use crate::peer::wire::Update;
 /// carry one that has been out for this long.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// With little carry, an append waits for the slowest of the PUTs ahead of it, so more of them make
-/// it no quicker. A congested store gets one this often, and fewer the longer its queue.
-const CONGESTED_INTERVAL: Duration = Duration::from_millis(40);
+/// it no quicker. With none, batches are cut this often.
+const INTERVAL_WITHOUT_CARRY: Duration = Duration::from_millis(35);
 
 /// No cap on the bill is worth more than this: readers are promised their records within 2 s.
 const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,8 +42,8 @@ impl Owner {
             let lag = pending.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
             let in_flight = pending.iter().map(|(_, batch)| batch.entry_bytes).sum();
             self.log.limit_lag(lag_limit.bytes(now, lag), in_flight);
-            let hedge_after = HEDGE_AFTER
-                + capacity.queueing_delay.map_or(Duration::ZERO, |delay| HEDGE_AFTER + delay * 2);
+            let hedge_after =
+                HEDGE_AFTER + capacity.queueing_delay.map_or(Duration::ZERO, |delay| delay * 2);
 
             // With nothing in flight, a torn upload has left a batch that no object is bringing.
             let stranded = writes.is_empty() && !window.is_empty();
@@ -67,18 +68,18 @@ impl Owner {
                 if rescue {
                     rescued = now;
                 }
-                window.limit_carry(config.tuning.carry_bytes.min(capacity.spare_bytes));
+                // When carry has not helped, the store is slow for all, and more bytes would add to that.
+                let helps = lag < HEDGE_AFTER || !capacity.is_backed_up;
+                window.limit_carry(if helps { capacity.carried_batches } else { 0 });
                 let object = window.cut(encode_batch(&batch.entries), rescue);
                 if !window.has_room() {
                     host.note(Event::WindowFull);
                 }
-                let bucket = &self.base.bucket;
-                writes.push(async move { (write_slot(bucket, log, &object).await, object) });
+                writes.push(self.write_object(object));
                 pending.push_back((now, batch));
                 self.log.waiting_since.lock().get_or_insert(now);
                 // Timers fire late. Counting from when this cut was due keeps the rate all the same.
-                let least = capacity.queueing_delay.map(|delay| CONGESTED_INTERVAL + delay / 4);
-                let interval = self.cut_interval().max(least.unwrap_or_default());
+                let interval = self.cut_interval().max(least_interval(&capacity));
                 next_cut = (next_cut + interval).max(now + interval * 3 / 4);
                 continue;
             }
@@ -87,9 +88,9 @@ impl Owner {
             tokio::select! {
                 biased;
                 Some((landing, object)) = writes.next() => match landing {
-                    Landing::Fenced => return,
-                    Landing::Spoiled => {}
-                    Landing::Landed => {
+                    Some(Landing::Fenced) => return,
+                    Some(Landing::Spoiled) | None => {}
+                    Some(Landing::Landed) => {
                         window.landed(&object);
                         self.log.show(window.durable());
                         while let Some((_, batch)) = pending.pop_front_if(|(_, b)| b.number < window.durable()) {
@@ -106,6 +107,26 @@ impl Owner {
                 () = self.log.begun.notified() => {}
             }
         }
+    }
+
+    /// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its
+    /// batches durable and the store has no capacity to spare for it.
+    async fn write_object(&self, object: SlotObject) -> (Option<Landing>, SlotObject) {
+        let bucket = self.base.bucket.with_priority(Priority::Log);
+        let superfluous = async {
+            loop {
+                self.base.host.sleep(HEDGE_AFTER).await;
+                if self.log.durable() > object.slot && !bucket.has_spare_capacity() {
+                    return;
+                }
+            }
+        };
+        let landing = tokio::select! {
+            biased;
+            landing = write_slot(&bucket, self.log_id(), &object) => Some(landing),
+            () = superfluous => None,
+        };
+        (landing, object)
     }
 
     fn cut_interval(&self) -> Duration {
@@ -159,4 +180,11 @@ impl Owner {
     pub fn unchecked_bytes(&self) -> usize {
         self.log.bytes()
     }
+}
+
+/// A store that is the bottleneck gets fewer and larger batches. The longer its queue, the fewer,
+/// or the log's many PUTs in flight would leave no share of the bandwidth for a checkpoint's one.
+fn least_interval(capacity: &LogCapacity) -> Duration {
+    let queueing_delay = capacity.queueing_delay.unwrap_or_default();
+    INTERVAL_WITHOUT_CARRY.mul_f64(1.0 - capacity.carry_share.powi(2)) + queueing_delay / 8
 }

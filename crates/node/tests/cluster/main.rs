@@ -2,6 +2,7 @@
 
 mod answers;
 mod cold;
+mod congestion;
 mod damage;
 mod database;
 mod fates;
@@ -21,6 +22,7 @@ mod repeats;
 mod retention;
 mod rig;
 mod rows;
+mod short_store;
 mod stress;
 mod ttl;
 mod wiretap;

@@ -34,18 +34,12 @@ struct Health {
     waiting_since: Option<Instant>,
     /// How long a small GET is given before it is hedged.
     hedge_after: Duration,
-    /// When a PUT of the log was last repeated in spite of congestion.
-    log_repeated: Instant,
 }
 
 impl Bucket {
     /// Its requests are of the class [`Priority::Load`].
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
-        let health = Health {
-            waiting_since: None,
-            hedge_after: Duration::from_millis(200),
-            log_repeated: host.now(),
-        };
+        let health = Health { waiting_since: None, hedge_after: Duration::from_millis(200) };
         let controller = Controller::new(host.clone());
         Self { store, host, priority: Priority::Load, controller, health: Arc::new(health.into()) }
     }
@@ -64,7 +58,7 @@ impl Bucket {
     }
 
     /// Whether the store has room for redundant requests of this class.
-    pub(crate) fn has_spare_capacity(&self) -> bool {
+    pub fn has_spare_capacity(&self) -> bool {
         self.controller.has_spare(self.priority)
     }
 
@@ -88,7 +82,10 @@ impl Bucket {
             self.health.lock().waiting_since.get_or_insert(self.host.now());
         }
         let result = call.await;
-        let has_failed = result.as_ref().is_err_and(StoreError::is_failure);
+        // A store that throttles can be reached, and would throttle a new owner just the same.
+        let is_silence =
+            |error: &StoreError| !matches!(error, StoreError::Throttled(_)) && error.is_failure();
+        let has_failed = result.as_ref().is_err_and(is_silence);
         let since = &mut self.health.lock().waiting_since;
         *since = has_failed.then(|| since.unwrap_or(self.host.now()));
         result

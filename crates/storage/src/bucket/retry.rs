@@ -19,8 +19,6 @@ use crate::{Store, StoreError};
 const MOST_ATTEMPTS_AT_ONCE: usize = 3;
 /// One GET in this many is slow enough to be hedged.
 const HEDGE_ONE_IN: u32 = 32;
-/// The log's PUTs wait for no window. So on a congested store, it repeats one at most this often.
-const LOG_REPEATS_EVERY: Duration = Duration::from_millis(250);
 
 impl Bucket {
     /// Makes attempts until one succeeds, however long that takes.
@@ -92,9 +90,10 @@ impl Bucket {
     ) -> Result<T, StoreError> {
         let permit = self.controller.admit(self.priority, request, since).await;
         let hedge_after = self.hedge_after(request).filter(|_| repeats == 0);
-        let timeout = permit.timeout() * self.timeout_factor(request, repeats);
         let watch = async {
-            self.until_overdue(hedge_after, timeout).await;
+            if !self.is_worth_hedging(hedge_after).await {
+                permit.timed_out(self.timeout_factor(request, repeats)).await;
+            }
             let _ = tell_overdue.send(());
             future::pending().await
         };
@@ -118,34 +117,16 @@ impl Bucket {
         }
     }
 
-    /// Waits until another attempt should be sent beside one that has just been.
-    async fn until_overdue(&self, hedge_after: Option<Duration>, timeout: Duration) {
-        let timed_out = self.host.sleep(timeout);
-        if let Some(delay) = hedge_after {
-            self.host.sleep(delay).await;
-            self.adapt_hedging(true);
-            if self.has_spare_capacity() {
-                return self.host.note(Event::GetHedged);
-            }
+    /// Waits for the `delay` of a hedge, if there is one, and says whether to send it.
+    async fn is_worth_hedging(&self, delay: Option<Duration>) -> bool {
+        let Some(delay) = delay else { return false };
+        self.host.sleep(delay).await;
+        self.adapt_hedging(true);
+        let has_spare = self.has_spare_capacity();
+        if has_spare {
+            self.host.note(Event::GetHedged);
         }
-        timed_out.await;
-        while self.priority == Priority::Log && !self.log_may_repeat(timeout) {
-            self.host.sleep_about(LOG_REPEATS_EVERY).await;
-        }
-    }
-
-    /// A store that has answered nothing for the whole `timeout` is not congested but away.
-    fn log_may_repeat(&self, timeout: Duration) -> bool {
-        if self.has_spare_capacity() || self.stalled() >= timeout {
-            return true;
-        }
-        let now = self.host.now();
-        let repeated = &mut self.health.lock().log_repeated;
-        let is_time = now - *repeated >= LOG_REPEATS_EVERY;
-        if is_time {
-            *repeated = now;
-        }
-        is_time
+        has_spare
     }
 
     /// Only a GET of a known size that somebody waits for is hedged.

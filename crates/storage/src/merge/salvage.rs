@@ -47,7 +47,8 @@ impl Merge {
     }
 
     async fn drop_unreadable(&self, stream: &mut Stream) -> Result<(), ReadError> {
-        let (bucket, hash, id) = (self.archive.bucket(), stream.hash, stream.head.id);
+        let (bucket, hash, id) =
+            (&self.archive.bucket_for_compaction(), stream.hash, stream.head.id);
         let mut objects = stream.object_keys();
         let check = |source: Source| async move {
             match source.clone().check(bucket, hash, id).await {

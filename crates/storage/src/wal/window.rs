@@ -11,6 +11,7 @@ use crate::keys::Log;
 pub struct Window {
     log: Log,
     carry_bytes: usize,
+    carry_batches: usize,
     durable: BatchNo,
     /// From the durable prefix on. `None` for a batch that a landed object covers.
     frames: VecDeque<Option<Bytes>>,
@@ -18,12 +19,18 @@ pub struct Window {
 
 impl Window {
     pub fn new(log: Log, carry_bytes: usize) -> Self {
-        Self { log, carry_bytes, durable: BatchNo(0), frames: VecDeque::new() }
+        Self {
+            log,
+            carry_bytes,
+            carry_batches: usize::MAX,
+            durable: BatchNo(0),
+            frames: VecDeque::new(),
+        }
     }
 
-    /// Sets how many bytes of earlier batches each object may carry from now on.
-    pub fn limit_carry(&mut self, bytes: usize) {
-        self.carry_bytes = bytes;
+    /// Sets how many earlier batches each object may carry from now on.
+    pub fn limit_carry(&mut self, batches: usize) {
+        self.carry_batches = batches;
     }
 
     /// The first batch that no landed object covers. Only what lies before it may be shown.
@@ -47,9 +54,8 @@ impl Window {
         let slot = self.durable + self.frames.len() as u64;
         let (mut batches, mut room) = (Vec::new(), self.carry_bytes);
         for (age, carried) in self.frames.iter().enumerate() {
-            if let Some(carried) =
-                carried.as_ref().filter(|c| c.len() <= room || rescue && age == 0)
-            {
+            let fits = |frame: &Bytes| frame.len() <= room && batches.len() < self.carry_batches;
+            if let Some(carried) = carried.as_ref().filter(|it| fits(it) || rescue && age == 0) {
                 room = room.saturating_sub(carried.len());
                 batches.push((self.durable + age as u64, carried.clone()));
             }

@@ -6,8 +6,10 @@ use std::time::Duration;
 use freshet_host::Instant;
 use tokio::sync::oneshot;
 
+use super::latency::longest_transfer;
 use super::pacer::Pacer;
 use super::policy::{Policy, REQUEST_BYTES};
+use super::signal::DelaySignal;
 use super::window::Window;
 use crate::Priority;
 
@@ -15,8 +17,8 @@ use crate::Priority;
 pub(super) type AttemptId = (Instant, u64);
 
 pub(super) struct Class {
-    priority: Priority,
     policy: Policy,
+    pub signal: DelaySignal,
     pub window: Window,
     pub pacer: Pacer,
     waiting: BTreeMap<AttemptId, (Attempt, oneshot::Sender<()>)>,
@@ -30,11 +32,17 @@ pub(super) struct Attempt {
     pub body_bytes: u64,
     /// `None` if its latency says nothing of congestion.
     pub late_after: Option<Duration>,
-    /// From then on it holds no part of the window, or a few that are lost would hold up the rest.
+    /// On a store that is not congested.
     pub timeout: Duration,
 }
 
 impl Attempt {
+    /// While there is a `queueing_delay`, an attempt is far more likely to be slow than lost.
+    pub fn timeout_given(&self, queueing_delay: Option<Duration>) -> Duration {
+        let extra = |delay| delay * 2 + longest_transfer(self.body_bytes);
+        self.timeout + queueing_delay.map_or(Duration::ZERO, extra)
+    }
+
     fn window_bytes(&self) -> u64 {
         REQUEST_BYTES + self.body_bytes
     }
@@ -44,8 +52,8 @@ impl Class {
     pub fn new(priority: Priority) -> Self {
         let policy = Policy::of(priority);
         Self {
-            priority,
             policy,
+            signal: DelaySignal::default(),
             window: Window::new(policy),
             pacer: Pacer::new(policy),
             waiting: BTreeMap::new(),
@@ -58,8 +66,12 @@ impl Class {
         self.waiting.len()
     }
 
-    pub fn unused_window(&self, now: Instant) -> u64 {
-        self.window.bytes(now).saturating_sub(self.in_flight_bytes)
+    /// How many attempts have been in flight for twice as long as makes them late.
+    pub fn very_late(&self, now: Instant) -> usize {
+        let is_very_late = |(attempt, sent): &&(Attempt, Instant)| {
+            attempt.late_after.is_some_and(|limit| now - *sent > limit * 2)
+        };
+        self.in_flight.values().filter(is_very_late).count()
     }
 
     pub fn enqueue(&mut self, id: AttemptId, attempt: Attempt) -> oneshot::Receiver<()> {
@@ -82,7 +94,7 @@ impl Class {
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        (self.priority == Priority::Log || self.unused_window(now) > 0)
+        self.in_flight_bytes < self.window.bytes(now)
             && self.in_flight.len() < self.policy.most_requests
             && self.pacer.wait(now, 0).is_zero()
     }
@@ -95,19 +107,22 @@ impl Class {
     }
 
     /// Says whether this class has met congestion. `rounds` have passed since the last call.
-    pub fn end_round(&mut self, now: Instant, rounds: f64) -> bool {
+    pub fn end_round(&mut self, now: Instant, rounds: f64, delay: Option<Duration>) -> bool {
         self.in_flight.retain(|_, (attempt, sent)| {
+            let age = now - *sent;
             // Under heavy congestion few requests end, so those still in flight are samples too.
-            if attempt.late_after.is_some_and(|limit| now - *sent > limit) {
-                self.window.sample(true);
+            if attempt.late_after.is_some_and(|limit| limit < age && age <= attempt.timeout) {
+                self.signal.sample(true);
             }
-            let has_timed_out = now - *sent > attempt.timeout;
+            // A few that are lost must not hold up the rest.
+            let has_timed_out = age > attempt.timeout_given(delay);
             if has_timed_out {
                 self.in_flight_bytes -= attempt.window_bytes();
             }
             !has_timed_out
         });
         self.pacer.end_round(now);
-        self.window.end_round(rounds, self.in_flight_bytes)
+        self.window.end_round(rounds, self.in_flight_bytes, self.signal.is_mostly_prompt());
+        self.signal.take_verdict()
     }
 }

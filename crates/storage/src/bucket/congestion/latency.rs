@@ -59,9 +59,15 @@ impl Latency {
     fn follow(&mut self, quartile: Duration) {
         let fall = self.baseline.saturating_sub(quartile) / 4;
         let rise = quartile.saturating_sub(self.baseline).min(Duration::from_millis(50)) / 128;
-        self.baseline =
-            (self.baseline + rise - fall).clamp(Duration::from_millis(10), HIGHEST_BASELINE);
+        self.baseline = (self.baseline + rise - fall)
+            .min(quartile * 2)
+            .clamp(Duration::from_millis(10), HIGHEST_BASELINE);
     }
+}
+
+/// The longest that these bytes are expected to take, however congested the store is.
+pub(super) fn longest_transfer(bytes: u64) -> Duration {
+    times(MOST_TIME_PER_BYTE, bytes)
 }
 
 fn times(per_byte: Duration, bytes: u64) -> Duration {

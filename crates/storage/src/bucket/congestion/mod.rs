@@ -4,15 +4,17 @@
 //! Each priority class has a *window* of bytes in flight, which is cut when nearly all of its
 //! requests are late (a delay signal, as in TCP Vegas and LEDBAT), and a *pacer*, whose rate is cut
 //! when the store throttles. A cut of one window also cuts those of the less important classes.
-//! Redundancy, which is carry and hedges, is paid from the part of the log's window that is unused.
+//! Redundancy is paid from spare capacity: carry and hedges are the first to go.
 //!
 //! `journal/store-congestion.md` has the measurements, and what else was tried.
 
+mod carry;
 mod class;
 mod cut;
 mod latency;
 mod pacer;
 mod policy;
+mod signal;
 mod window;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use std::time::Duration;
 use freshet_host::{Event, Host, Instant, Lane};
 use parking_lot::{Mutex, MutexGuard};
 
+use self::carry::CarryLimit;
 use self::class::{Attempt, AttemptId, Class};
 use self::latency::Latency;
 use crate::{Priority, StoreError};
@@ -46,8 +49,12 @@ pub(super) enum Request {
 /// What the store can take of this node's log just now.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LogCapacity {
-    /// The bytes that the next object may spend on carry.
-    pub spare_bytes: usize,
+    /// How many earlier batches the next object may carry.
+    pub carried_batches: usize,
+    /// From 0 while the store has no room for carry, to 1 when it has as much as usual.
+    pub carry_share: f64,
+    /// Whether several PUTs in flight are very late. It shows congestion before any verdict can.
+    pub is_backed_up: bool,
     /// How long the next PUT would wait for its turn, because the store is throttling.
     pub wait: Duration,
     /// While the store is congested, by how much the log's PUTs have been late.
@@ -62,6 +69,7 @@ pub(super) struct Controller {
 struct State {
     /// In the order of [`Priority::ALL`].
     classes: [Class; Priority::ALL.len()],
+    carry: CarryLimit,
     puts: Latency,
     gets: Latency,
     /// A moving average of how late the log's requests are.
@@ -85,6 +93,7 @@ impl Controller {
     pub fn new(host: Host) -> Arc<Self> {
         let state = State {
             classes: Priority::ALL.map(Class::new),
+            carry: CarryLimit::default(),
             puts: Latency::default(),
             gets: Latency::default(),
             log_delay: Duration::ZERO,
@@ -105,7 +114,7 @@ impl Controller {
         let (mut permit, admitted) = {
             let (mut state, now) = self.current();
             state.serial += 1;
-            let (id, attempt) = ((since, state.serial), state.plan(request, now));
+            let (id, attempt) = ((since, state.serial), state.plan(request));
             let class = state.class(priority);
             let admitted = class.enqueue(id, attempt);
             class.dispatch(now);
@@ -132,10 +141,14 @@ impl Controller {
 
     pub fn log_capacity(&self) -> LogCapacity {
         let (mut state, now) = self.current();
-        let queueing_delay = state.queueing_delay(now);
         let log = state.class(Priority::Log);
-        let wait = log.pacer.wait(now, log.waiting());
-        LogCapacity { spare_bytes: log.unused_window(now) as usize, wait, queueing_delay }
+        LogCapacity {
+            wait: log.pacer.wait(now, log.waiting()),
+            is_backed_up: log.very_late(now) >= 2,
+            carried_batches: state.carry.batches(now) as usize,
+            carry_share: state.carry.share(now),
+            queueing_delay: state.queueing_delay(now),
+        }
     }
 
     /// The state, brought up to date. An idle node needs no timer for that.
@@ -167,11 +180,10 @@ impl State {
     }
 
     fn queueing_delay(&self, now: Instant) -> Option<Duration> {
-        let log = &self.classes[Priority::Log as usize];
-        log.window.was_cut_recently(now).then_some(self.log_delay)
+        self.carry.was_cut_recently(now).then_some(self.log_delay)
     }
 
-    fn plan(&self, request: Request, now: Instant) -> Attempt {
+    fn plan(&self, request: Request) -> Attempt {
         let (latency, body_bytes, likely_bytes) = match request {
             Request::Put(bytes) => (&self.puts, bytes, bytes),
             Request::Get(bytes) => (&self.gets, bytes, bytes),
@@ -182,8 +194,7 @@ impl State {
         Attempt {
             body_bytes,
             late_after: (!matches!(request, Request::Bulk)).then_some(late_after),
-            timeout: latency.timeout(likely_bytes)
-                + self.queueing_delay(now).unwrap_or_default() * 2,
+            timeout: latency.timeout(likely_bytes),
         }
     }
 
@@ -191,19 +202,17 @@ impl State {
     fn end_round(&mut self, now: Instant) -> bool {
         let rounds = (now - self.round_began).div_duration_f64(ROUND);
         self.round_began = now;
-        let verdicts = self.classes.each_mut().map(|class| class.end_round(now, rounds));
+        let delay = self.queueing_delay(now);
+        let verdicts = self.classes.each_mut().map(|class| class.end_round(now, rounds, delay));
         let is_congested = |priority| verdicts[priority as usize];
         let Some(foremost) = Priority::ALL.into_iter().find(|&it| is_congested(it)) else {
             return false;
         };
         // Redundancy is given up first for what appends wait for, and only then does that yield.
-        let has_redundancy = !self.class(Priority::Log).window.is_exhausted(now);
+        let has_carry = self.carry.batches(now) >= 1.0;
+        self.carry.halve(now);
         for priority in Priority::ALL {
-            let makes_way = match priority {
-                Priority::Log => foremost.holds_up_appends(),
-                _ if priority.holds_up_appends() => foremost < priority && !has_redundancy,
-                _ => foremost < priority,
-            };
+            let makes_way = foremost < priority && !(has_carry && priority.holds_up_appends());
             let window = &mut self.class(priority).window;
             if is_congested(priority) {
                 window.halve(now);
@@ -216,9 +225,20 @@ impl State {
 }
 
 impl Permit {
-    /// After this long in flight, the attempt may have been lost.
-    pub fn timeout(&self) -> Duration {
-        self.attempt.timeout
+    /// Waits until the attempt may have been lost, with `factor` times the usual timeout.
+    pub async fn timed_out(&self, factor: u32) {
+        let host = &self.controller.host;
+        host.sleep((self.sent + self.attempt.timeout * factor) - host.now()).await;
+        loop {
+            let (delay, now) = {
+                let (state, now) = self.controller.current();
+                (state.queueing_delay(now), now)
+            };
+            if now - self.sent >= self.attempt.timeout_given(delay) {
+                return;
+            }
+            host.sleep(ROUND).await;
+        }
     }
 
     /// Tells the controller how the attempt ended. One that is abandoned just drops its permit.
@@ -229,7 +249,7 @@ impl Permit {
         class.pacer.count(now, error);
         let is_answer = !error.is_some_and(StoreError::is_failure);
         let Some(late_after) = self.attempt.late_after.filter(|_| is_answer) else { return };
-        class.window.sample(took > late_after);
+        class.signal.sample(took > late_after);
         // One large request at a time from each node can still fill a link, so these rest between.
         if self.priority.is_background() && class.window.is_exhausted(now) {
             class.pacer.pause_until(now + took.min(self.attempt.timeout));

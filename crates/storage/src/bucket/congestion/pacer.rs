@@ -64,12 +64,15 @@ impl Pacer {
     pub fn count(&mut self, now: Instant, error: Option<&StoreError>) {
         self.tally.since.get_or_insert(now);
         match error {
-            Some(StoreError::Throttled(_)) => self.tally.throttled += 1,
+            Some(StoreError::Throttled(_)) => {
+                self.tally.throttled += 1;
+                self.in_slow_start &= self.tally.accepted == 0;
+            }
             Some(error) if error.is_failure() => self.tally.failed += 1,
             _ => {
                 self.tally.accepted += 1;
                 if let Some(cut) = self.cut.as_mut().filter(|_| self.in_slow_start) {
-                    cut.to *= 2.0;
+                    cut.to *= 1.5;
                 }
             }
         }
@@ -85,8 +88,8 @@ impl Pacer {
         let borne = f64::from(accepted) * self.policy.attempts_per_accept;
         if accepted == 0 || f64::from(accepted + throttled) > borne {
             let rate = f64::from(accepted) / (now - since).max(super::ROUND).as_secs_f64();
+            self.in_slow_start = accepted == 0 && self.was_cut_recently(now);
             self.cut = Some(Cut { at: now, to: rate.max(self.policy.least_rate) });
-            self.in_slow_start = accepted == 0;
         }
     }
 }

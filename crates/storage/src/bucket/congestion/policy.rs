@@ -4,6 +4,7 @@ use crate::Priority;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
+const UNLIMITED: u64 = 1 << 50;
 
 /// What a request counts for in a window besides its body, in bytes.
 pub(super) const REQUEST_BYTES: u64 = 8 * KIB;
@@ -27,13 +28,13 @@ impl Policy {
     pub fn of(priority: Priority) -> Self {
         use Priority::*;
         let (initial_window, least_requests, most_requests, least_rate) = match priority {
-            // The log never waits for its window, which only limits what it carries.
-            Log => (64 * MIB, 1, usize::MAX, 5.0),
+            // The log has no window to wait for. Its writer limits what it has in flight.
+            Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 5.0),
             Recovery => (16 * MIB, 64, 512, 50.0),
             Load => (8 * MIB, 32, 256, 50.0),
             Checkpoint => (64 * MIB, 1, 16, 5.0),
             Replay => (32 * MIB, 16, 256, 20.0),
-            Compaction => (4 * MIB, 4, 256, 5.0),
+            Compaction => (MIB, 4, 256, 5.0),
             GarbageCollection => (MIB, 4, 64, 5.0),
         };
         let is_awaited = matches!(priority, Recovery | Load | Replay);

@@ -5,12 +5,8 @@ use freshet_host::Instant;
 use super::cut::Cut;
 use super::policy::Policy;
 
-/// A verdict takes this many samples, of which [`LATE_SHARE`] must be late. A healthy store has
-/// a long tail and loses requests, but only a queue delays nearly all of them.
-const SAMPLES: f64 = 16.0;
-const LATE_SHARE: f64 = 0.8;
-/// Slow start takes a window no further than this many times its initial size.
-const MOST_GROWTH: f64 = 8.0;
+/// Slow start takes a window no further than this, in bytes.
+const LARGEST: f64 = 128e6;
 
 pub(super) struct Window {
     policy: Policy,
@@ -19,14 +15,12 @@ pub(super) struct Window {
     ceiling: f64,
     /// The most bytes in flight of late.
     peak: f64,
-    samples: f64,
-    late_samples: f64,
 }
 
 impl Window {
     pub fn new(policy: Policy) -> Self {
         let ceiling = policy.initial_window as f64;
-        Self { policy, cut: None, ceiling, peak: 0.0, samples: 0.0, late_samples: 0.0 }
+        Self { policy, cut: None, ceiling, peak: 0.0 }
     }
 
     pub fn bytes(&self, now: Instant) -> u64 {
@@ -46,27 +40,14 @@ impl Window {
         self.peak = self.peak.max(bytes as f64);
     }
 
-    pub fn sample(&mut self, is_late: bool) {
-        self.samples += 1.0;
-        self.late_samples += f64::from(is_late);
-    }
-
-    /// Says whether the samples show congestion. `rounds` have passed since the last call.
-    pub fn end_round(&mut self, rounds: f64, in_flight: u64) -> bool {
+    /// Adjusts the ceiling to the use. `rounds` have passed since the last call.
+    pub fn end_round(&mut self, rounds: f64, in_flight: u64, may_grow: bool) {
         let initial = self.policy.initial_window as f64;
         self.peak = (self.peak * 0.8_f64.powf(rounds)).max(in_flight as f64);
-        let wanted = (2.0 * self.peak).clamp(initial, MOST_GROWTH * initial);
-        if wanted < self.ceiling || self.late_samples < self.samples / 2.0 {
+        let wanted = (2.0 * self.peak).min(LARGEST).max(initial);
+        if wanted < self.ceiling || may_grow {
             self.ceiling = wanted;
         }
-        if self.samples < SAMPLES {
-            return false;
-        }
-        // Half a verdict's worth is kept, which smooths the next and brings it sooner.
-        let late_share = self.late_samples / self.samples;
-        self.samples = SAMPLES / 2.0;
-        self.late_samples = late_share * self.samples;
-        late_share >= LATE_SHARE
     }
 
     /// Halves what is in use, since halving a window that is mostly unused would change nothing.

@@ -1,0 +1,149 @@
+//! Three nodes under a steady load, on a store that is the bottleneck. The clock is simulated, so
+//! the latencies here do not depend on the machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::Bodies;
+use freshet_core::stream::{Append, Op, Refusal};
+use freshet_host::Event;
+use freshet_node::{Config, Node};
+use futures::future::join_all;
+
+use crate::rig::{Rig, create, name};
+use crate::short_store::{Limits, ShortStore, Traffic};
+
+const STREAMS: usize = 600;
+const APPENDS_PER_S: u32 = 500;
+const RECORD_BYTES: usize = 1200;
+/// The records are random, and so do not compress.
+const RECORD_BYTES_PER_S: f64 = APPENDS_PER_S as f64 * RECORD_BYTES as f64;
+const BARE_PUT_P99: Duration = Duration::from_millis(150);
+
+struct Cluster {
+    rig: Rig,
+    store: Arc<ShortStore>,
+    nodes: Vec<Node>,
+}
+
+/// What became of the appends of some seconds.
+struct Outcome {
+    /// Of those that were accepted, in rising order.
+    latencies: Vec<Duration>,
+    refused: usize,
+    log_puts: u32,
+}
+
+impl Outcome {
+    fn p99(&self) -> Duration {
+        self.latencies[self.latencies.len() * 99 / 100]
+    }
+}
+
+impl Cluster {
+    async fn start() -> Self {
+        let mut rig = Rig::new();
+        rig.config = Config::default();
+        let store = ShortStore::install(&mut rig);
+        let nodes = rig.start(3).await;
+        join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+        let cluster = Self { rig, store, nodes };
+        cluster.load(Limits::default(), 5).await;
+        cluster
+    }
+
+    async fn load(&self, limits: Limits, seconds: u32) -> Outcome {
+        let host = &self.rig.host;
+        *self.store.limits.lock() = limits;
+        let before: Traffic = *self.store.traffic.lock();
+        let append = async |number: u32| {
+            host.sleep(Duration::from_secs(1) * number / APPENDS_PER_S).await;
+            let record =
+                Vec::from_iter((0..RECORD_BYTES / 8).flat_map(|_| host.random().to_le_bytes()));
+            let op =
+                Op::Append(Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() });
+            let sent = host.now();
+            match self.nodes[0].call(name(host.random() as usize % STREAMS), op).await {
+                Ok(_) => Some(host.now() - sent),
+                Err(Refusal::Overloaded) => None,
+                Err(refusal) => panic!("{refusal:?}"),
+            }
+        };
+        let watch = async {
+            let mut rows = Vec::new();
+            for _ in 0..seconds {
+                let a = *self.store.traffic.lock();
+                host.sleep(Duration::from_secs(1)).await;
+                let b = *self.store.traffic.lock();
+                rows.push(format!(
+                    "puts {:3} log {:4} KB other {:4} KB cuts {}",
+                    b.log_puts - a.log_puts,
+                    (b.log_bytes - a.log_bytes) / 1000,
+                    (b.bytes - a.bytes).saturating_sub(b.log_bytes - a.log_bytes) / 1000,
+                    host.count(Event::StoreCongested)
+                ));
+            }
+            rows
+        };
+        let (answers, rows) =
+            futures::join!(join_all((0..seconds * APPENDS_PER_S).map(append)), watch);
+        for (second, row) in answers.chunks(APPENDS_PER_S as usize).zip(rows) {
+            let mut l = Vec::from_iter(second.iter().flatten().map(|d| d.as_millis()));
+            l.sort();
+            println!("{row} ok {:3} p50 {:?} max {:?}", l.len(), l.get(l.len() / 2), l.last());
+        }
+        let mut latencies = Vec::from_iter(answers.iter().flatten().copied());
+        latencies.sort();
+        let log_puts = self.store.traffic.lock().log_puts - before.log_puts;
+        let outcome = Outcome { refused: answers.len() - latencies.len(), latencies, log_puts };
+        println!(
+            "## p99 {:?} refused {} puts/s {}",
+            outcome.p99(),
+            outcome.refused,
+            log_puts / seconds
+        );
+        outcome
+    }
+
+    /// Ends the trouble, and checks that it has left no trace 10 s later and has had nobody sealed.
+    async fn recovers(&self) {
+        self.load(Limits::default(), 10).await;
+        let after = self.load(Limits::default(), 5).await;
+        assert!(after.p99() < BARE_PUT_P99 * 5 / 4 && after.refused == 0, "{:?}", after.p99());
+        assert_eq!(self.rig.host.count(Event::Rejoined), 0);
+    }
+}
+
+fn bandwidth(times_the_records: f64) -> Limits {
+    Limits { bytes_per_s: Some(times_the_records * RECORD_BYTES_PER_S), ..Limits::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn carry_shrinks_to_fit_a_store_with_four_times_the_records_bandwidth() {
+    let cluster = Cluster::start().await;
+    cluster.load(bandwidth(4.0), 5).await;
+    let short = cluster.load(bandwidth(4.0), 60).await;
+    cluster.recovers().await;
+    assert!(short.p99() < BARE_PUT_P99 * 3 && short.refused == 0, "{:?}", short.p99());
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_beyond_the_stores_bandwidth_are_refused_and_the_rest_stay_quick() {
+    let cluster = Cluster::start().await;
+    cluster.load(bandwidth(0.8), 10).await;
+    let short = cluster.load(bandwidth(0.8), 30).await;
+    cluster.recovers().await;
+    assert!(short.refused > 0 && short.latencies.len() > short.refused / 4);
+    assert!(short.p99() < Duration::from_secs(3), "{:?}", short.p99());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_throttles_gets_little_more_than_it_allows() {
+    let cluster = Cluster::start().await;
+    let limits = Limits { log_puts_per_s: Some(50), ..Limits::default() };
+    cluster.load(limits, 5).await;
+    let short = cluster.load(limits, 20).await;
+    cluster.recovers().await;
+    assert!(short.log_puts < 20 * 50 * 6 / 5, "{} attempts", short.log_puts);
+    assert_eq!(short.refused, 0);
+}

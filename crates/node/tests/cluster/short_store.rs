@@ -1,0 +1,111 @@
+//! A store that takes 30 to 150 ms, fails 1% of PUTs, and can be made short of capacity.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_host::{Host, Instant, Lane};
+use freshet_storage::{Listed, Put, Store, StoreError, keys};
+use parking_lot::Mutex;
+
+use crate::rig::Rig;
+
+pub struct ShortStore {
+    objects: Arc<dyn Store>,
+    host: Host,
+    pub limits: Arc<Mutex<Limits>>,
+    pub traffic: Arc<Mutex<Traffic>>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Limits {
+    /// Shared equally by all transfers, abandoned ones too.
+    pub bytes_per_s: Option<f64>,
+    pub log_puts_per_s: Option<u32>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub log_puts: u32,
+    pub log_bytes: usize,
+    pub bytes: usize,
+    transfers: u32,
+    /// When the log's PUTs so far will have been paid for at their allowed rate.
+    log_paid_at: Instant,
+}
+
+impl ShortStore {
+    pub fn install(rig: &mut Rig) -> Arc<Self> {
+        let (limits, traffic) = Default::default();
+        let store =
+            Arc::new(Self { objects: rig.store.clone(), host: rig.host.clone(), limits, traffic });
+        rig.store = store.clone();
+        store
+    }
+
+    async fn serve(&self, bytes: usize) {
+        const STEP: Duration = Duration::from_millis(2);
+        let (host, limits, traffic) =
+            (self.host.clone(), self.limits.clone(), self.traffic.clone());
+        let transfer = async move {
+            traffic.lock().transfers += 1;
+            traffic.lock().bytes += bytes;
+            let mut left = bytes as f64;
+            while let Some(per_s) = { limits.lock().bytes_per_s }.filter(|_| left > 0.0) {
+                host.sleep(STEP).await;
+                left -= per_s * STEP.as_secs_f64() / f64::from(traffic.lock().transfers);
+            }
+            traffic.lock().transfers -= 1;
+        };
+        let (done, transferred) = tokio::sync::oneshot::channel();
+        self.host.detach_on(Lane::Store, async move {
+            transfer.await;
+            let _ = done.send(());
+        });
+        let _ = transferred.await;
+        let latency = Duration::from_millis(30) + self.host.part_of(Duration::from_millis(120));
+        self.host.sleep(latency).await;
+    }
+
+    fn admits_log_put(&self, bytes: usize) -> bool {
+        let (now, mut traffic) = (self.host.now(), self.traffic.lock());
+        traffic.log_puts += 1;
+        traffic.log_bytes += bytes;
+        let Some(per_s) = self.limits.lock().log_puts_per_s else { return true };
+        let has_room = traffic.log_paid_at <= now + Duration::from_millis(250);
+        if has_room {
+            traffic.log_paid_at = traffic.log_paid_at.max(now) + Duration::from_secs(1) / per_s;
+        }
+        has_room
+    }
+}
+
+#[async_trait]
+impl Store for ShortStore {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        let bytes = body.iter().map(Bytes::len).sum();
+        let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
+        self.serve(bytes).await;
+        match is_admitted {
+            false => Err(StoreError::Throttled("slow down".to_owned())),
+            true if self.host.random().is_multiple_of(100) => Err(StoreError::Failed("500".into())),
+            true => self.objects.put(key, body, mode).await,
+        }
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        let found = self.objects.get(key, range).await;
+        self.serve(found.as_ref().map_or(0, Bytes::len)).await;
+        found
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        self.objects.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.objects.delete(keys).await
+    }
+}

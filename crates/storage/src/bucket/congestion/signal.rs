@@ -1,0 +1,38 @@
+//! The delay signal of one priority class: whether nearly all of its requests have been late.
+
+/// A verdict takes this many samples, of which [`LATE_SHARE`] must be late. A healthy store has
+/// a long tail and loses requests, but only a queue delays nearly all of them.
+const SAMPLES: f64 = 16.0;
+const LATE_SHARE: f64 = 0.8;
+
+#[derive(Default)]
+pub(super) struct DelaySignal {
+    samples: f64,
+    late_samples: f64,
+    /// Whether the latest sample was late. If not, the others may be of trouble that is long over.
+    is_current: bool,
+}
+
+impl DelaySignal {
+    pub fn sample(&mut self, is_late: bool) {
+        self.samples += 1.0;
+        self.late_samples += f64::from(is_late);
+        self.is_current = is_late;
+    }
+
+    pub fn is_mostly_prompt(&self) -> bool {
+        self.late_samples < self.samples / 2.0
+    }
+
+    /// Whether the samples show congestion. Half a verdict's worth is kept for the next, which
+    /// smooths it and brings it sooner.
+    pub fn take_verdict(&mut self) -> bool {
+        if self.samples < SAMPLES {
+            return false;
+        }
+        let late_share = self.late_samples / self.samples;
+        self.samples = SAMPLES / 2.0;
+        self.late_samples = late_share * self.samples;
+        late_share >= LATE_SHARE && self.is_current
+    }
+}
