@@ -48,6 +48,7 @@ impl Owner {
         let mut running = FuturesUnordered::new();
         let (mut claims, mut barriers) =
             (Vec::<Claim>::new(), Barriers::new(self.base.config.reclaim_within));
+        let mut idle_since = host.now();
         loop {
             let holdings = changes.borrow_and_update().clone();
             barriers
@@ -59,6 +60,11 @@ impl Owner {
             due.retain(|(_, choices)| !choices.is_empty());
             self.merges_due.store(due.len() + claims.len(), Relaxed);
 
+            // A node's shards fall due together, and so do those of nodes that started together. So
+            // work that ends a rest begins after a random delay, which is short if the rest was.
+            let rest = if claims.is_empty() { host.now() - idle_since } else { Duration::ZERO };
+            let delay = host.part_of(rest.min(self.base.config.checkpoint_every));
+
             due.sort_by_key(|(holding, _)| std::cmp::Reverse(holding.manifest.runs.len()));
             for (holding, choices) in due {
                 let chosen = choices.into_iter().find_map(|(Due { runs, can_wait }, strategy)| {
@@ -69,13 +75,23 @@ impl Owner {
                     claims.push(claim);
                     let (owner, tenure) = (self.clone(), (holding.id(), holding.epoch));
                     let compaction = Compaction { owner, holding: holding.clone(), runs, strategy };
-                    running.push(async move { (claim, tenure, compaction.run().await) });
+                    running.push(async move {
+                        host.sleep(delay).await;
+                        let is_held =
+                            compaction.owner.holdings().still(&compaction.holding).is_some();
+                        (
+                            claim,
+                            tenure,
+                            if is_held { compaction.run().await } else { Outcome::Done },
+                        )
+                    });
                 }
             }
             tokio::select! {
                 biased;
                 Some((claim, tenure, outcome)) = running.next() => {
                     claims.retain(|other| *other != claim);
+                    idle_since = host.now();
                     match outcome {
                         Outcome::Done => {}
                         Outcome::Sound => barriers.retain(|shard, _| shard != tenure.0),

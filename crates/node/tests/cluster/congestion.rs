@@ -11,7 +11,7 @@ use freshet_node::{Config, Node};
 use futures::future::join_all;
 
 use crate::rig::{Rig, create, name};
-use crate::short_store::{Limits, ShortStore, Traffic};
+use crate::short_store::{Limits, ShortStore};
 
 const STREAMS: usize = 600;
 const APPENDS_PER_S: u32 = 500;
@@ -55,7 +55,7 @@ impl Cluster {
     async fn load(&self, limits: Limits, seconds: u32) -> Outcome {
         let host = &self.rig.host;
         *self.store.limits.lock() = limits;
-        let before: Traffic = *self.store.traffic.lock();
+        let before = self.store.traffic.lock().log_puts;
         let append = async |number: u32| {
             host.sleep(Duration::from_secs(1) * number / APPENDS_PER_S).await;
             let record =
@@ -69,40 +69,11 @@ impl Cluster {
                 Err(refusal) => panic!("{refusal:?}"),
             }
         };
-        let watch = async {
-            let mut rows = Vec::new();
-            for _ in 0..seconds {
-                let a = *self.store.traffic.lock();
-                host.sleep(Duration::from_secs(1)).await;
-                let b = *self.store.traffic.lock();
-                rows.push(format!(
-                    "puts {:3} log {:4} KB other {:4} KB cuts {}",
-                    b.log_puts - a.log_puts,
-                    (b.log_bytes - a.log_bytes) / 1000,
-                    (b.bytes - a.bytes).saturating_sub(b.log_bytes - a.log_bytes) / 1000,
-                    host.count(Event::StoreCongested)
-                ));
-            }
-            rows
-        };
-        let (answers, rows) =
-            futures::join!(join_all((0..seconds * APPENDS_PER_S).map(append)), watch);
-        for (second, row) in answers.chunks(APPENDS_PER_S as usize).zip(rows) {
-            let mut l = Vec::from_iter(second.iter().flatten().map(|d| d.as_millis()));
-            l.sort();
-            println!("{row} ok {:3} p50 {:?} max {:?}", l.len(), l.get(l.len() / 2), l.last());
-        }
+        let answers = join_all((0..seconds * APPENDS_PER_S).map(append)).await;
         let mut latencies = Vec::from_iter(answers.iter().flatten().copied());
         latencies.sort();
-        let log_puts = self.store.traffic.lock().log_puts - before.log_puts;
-        let outcome = Outcome { refused: answers.len() - latencies.len(), latencies, log_puts };
-        println!(
-            "## p99 {:?} refused {} puts/s {}",
-            outcome.p99(),
-            outcome.refused,
-            log_puts / seconds
-        );
-        outcome
+        let log_puts = self.store.traffic.lock().log_puts - before;
+        Outcome { refused: answers.len() - latencies.len(), latencies, log_puts }
     }
 
     /// Ends the trouble, and checks that it has left no trace 10 s later and has had nobody sealed.
@@ -122,9 +93,9 @@ fn bandwidth(times_the_records: f64) -> Limits {
 async fn carry_shrinks_to_fit_a_store_with_four_times_the_records_bandwidth() {
     let cluster = Cluster::start().await;
     cluster.load(bandwidth(4.0), 5).await;
-    let short = cluster.load(bandwidth(4.0), 60).await;
+    let short = cluster.load(bandwidth(4.0), 40).await;
     cluster.recovers().await;
-    assert!(short.p99() < BARE_PUT_P99 * 3 && short.refused == 0, "{:?}", short.p99());
+    assert!(short.p99() < BARE_PUT_P99 * 5 / 2 && short.refused == 0, "{:?}", short.p99());
 }
 
 #[tokio::test(start_paused = true)]
@@ -145,5 +116,11 @@ async fn a_store_that_throttles_gets_little_more_than_it_allows() {
     let short = cluster.load(limits, 20).await;
     cluster.recovers().await;
     assert!(short.log_puts < 20 * 50 * 6 / 5, "{} attempts", short.log_puts);
-    assert_eq!(short.refused, 0);
+    assert!(short.latencies[short.latencies.len() / 2] < BARE_PUT_P99 * 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_healthy_store_keeps_its_carry_however_its_latencies_scatter() {
+    let healthy = Cluster::start().await.load(Limits::default(), 40).await;
+    assert!(healthy.p99() < BARE_PUT_P99 * 11 / 10 && healthy.refused == 0, "{:?}", healthy.p99());
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_host::{Host, Instant, Lane};
+use freshet_host::{Host, Instant};
 use freshet_storage::{Listed, Put, Store, StoreError, keys};
 use parking_lot::Mutex;
 
@@ -29,8 +29,6 @@ pub struct Limits {
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
     pub log_puts: u32,
-    pub log_bytes: usize,
-    pub bytes: usize,
     transfers: u32,
     /// When the log's PUTs so far will have been paid for at their allowed rate.
     log_paid_at: Instant,
@@ -49,19 +47,15 @@ impl ShortStore {
         const STEP: Duration = Duration::from_millis(2);
         let (host, limits, traffic) =
             (self.host.clone(), self.limits.clone(), self.traffic.clone());
-        let transfer = async move {
+        let (done, transferred) = tokio::sync::oneshot::channel();
+        self.host.detach(async move {
             traffic.lock().transfers += 1;
-            traffic.lock().bytes += bytes;
             let mut left = bytes as f64;
             while let Some(per_s) = { limits.lock().bytes_per_s }.filter(|_| left > 0.0) {
                 host.sleep(STEP).await;
                 left -= per_s * STEP.as_secs_f64() / f64::from(traffic.lock().transfers);
             }
             traffic.lock().transfers -= 1;
-        };
-        let (done, transferred) = tokio::sync::oneshot::channel();
-        self.host.detach_on(Lane::Store, async move {
-            transfer.await;
             let _ = done.send(());
         });
         let _ = transferred.await;
@@ -69,10 +63,9 @@ impl ShortStore {
         self.host.sleep(latency).await;
     }
 
-    fn admits_log_put(&self, bytes: usize) -> bool {
+    fn admits_log_put(&self) -> bool {
         let (now, mut traffic) = (self.host.now(), self.traffic.lock());
         traffic.log_puts += 1;
-        traffic.log_bytes += bytes;
         let Some(per_s) = self.limits.lock().log_puts_per_s else { return true };
         let has_room = traffic.log_paid_at <= now + Duration::from_millis(250);
         if has_room {
@@ -86,7 +79,7 @@ impl ShortStore {
 impl Store for ShortStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let bytes = body.iter().map(Bytes::len).sum();
-        let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
+        let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put();
         self.serve(bytes).await;
         match is_admitted {
             false => Err(StoreError::Throttled("slow down".to_owned())),

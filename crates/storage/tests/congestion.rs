@@ -1,0 +1,122 @@
+//! Requests to a store that is slow, throttles or fails for a while must finish, and cheaply.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::cluster::{Shard, Tenure};
+use freshet_core::stream::{Change, Entry};
+use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, StreamEpoch, StreamId, StreamName};
+use freshet_host::{Host, Instant, RealMachine};
+use freshet_storage::checkpoint::Checkpoint;
+use freshet_storage::mark::Mark;
+use freshet_storage::merge::Merge;
+use freshet_storage::run::{Archive, CacheSizes, Run, Sizes};
+use freshet_storage::{Bucket, Cloud, Listed, Mint, Put, Store, StoreError};
+use parking_lot::Mutex;
+
+/// Every request takes `latency`, and fails if it ends before `down_until`.
+struct Slow {
+    objects: Cloud,
+    host: Host,
+    latency: Duration,
+    down_until: Mutex<Instant>,
+    attempts: Mutex<u32>,
+}
+
+impl Slow {
+    fn open(latency: Duration) -> (Arc<Self>, Bucket) {
+        let host = Host::new(RealMachine::on_current_runtime());
+        let (objects, (down_until, attempts)) = (Cloud::in_memory(), Default::default());
+        let store = Arc::new(Self { objects, host: host.clone(), latency, down_until, attempts });
+        (store.clone(), Bucket::new(store, host))
+    }
+
+    async fn serve(&self) -> Result<&Cloud, StoreError> {
+        *self.attempts.lock() += 1;
+        self.host.sleep(self.latency).await;
+        let is_up = self.host.now() >= *self.down_until.lock();
+        is_up.then_some(&self.objects).ok_or(StoreError::Failed("it is down".to_owned()))
+    }
+}
+
+#[async_trait]
+impl Store for Slow {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        self.serve().await?.put(key, body, mode).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.serve().await?.get(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        self.serve().await?.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.serve().await?.delete(keys).await
+    }
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_listing_takes_no_longer_than_the_store_does_and_is_no_sign_of_a_stall() {
+    let (store, bucket) = Slow::open(seconds(30));
+    let stalled_midway = async {
+        store.host.sleep(seconds(15)).await;
+        bucket.stalled()
+    };
+    let listing = store.host.timeout(seconds(31), Mark::list(&bucket));
+    assert_eq!(futures::join!(listing, stalled_midway), (Some(Vec::new()), Duration::ZERO));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_bulk_delete_is_sent_once_and_finishes() {
+    let (store, bucket) = Slow::open(seconds(6));
+    let deleted = store.host.timeout(seconds(7), bucket.delete(&["runs/1.1".to_owned()])).await;
+    assert_eq!((deleted, *store.attempts.lock()), (Some(()), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_down_gets_few_attempts_and_is_used_again_at_once() {
+    let (store, bucket) = Slow::open(Duration::from_millis(10));
+    *store.down_until.lock() = store.host.now() + seconds(20);
+    let keys = ["runs/1.1".to_owned()];
+    let deletes = futures::future::join_all((0..100).map(|_| bucket.delete(&keys)));
+    assert!(store.host.timeout(seconds(22), deletes).await.is_some());
+    assert!(*store.attempts.lock() < 1000, "{} attempts", store.attempts.lock());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
+    let (store, bucket) = Slow::open(Duration::from_millis(10));
+    let (seed, sizes, range) = (HashSeed(1), Sizes::default(), HashRange::ALL);
+    let shards = &[Shard::new(range, StreamEpoch(1), Tenure::Free)];
+    let name = StreamName::new("s").unwrap();
+    let change = Change::Trim { before: Default::default() };
+    let batch = vec![Entry { name, stream: StreamId::default(), change }];
+    let lease = Mint::new(NodeEpoch(1)).lease();
+    let checkpoint = Checkpoint { seed, sizes, shards, end: BatchNo(1) };
+    let written = checkpoint.write(&bucket, &lease, &[batch]).await.unwrap();
+
+    *store.down_until.lock() = store.host.now() + seconds(30);
+    let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];
+    let cache = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
+    let merge = Merge {
+        archive: Arc::new(Archive::new(bucket, cache)),
+        lease,
+        seed,
+        sizes,
+        stream_object_bytes: usize::MAX,
+        range,
+        inputs: vec![Run::new(written.into_iter().map(|written| written.table).collect())],
+        from_oldest: false,
+    };
+    assert_eq!(merge.run().await.map(|merged| merged.tables.len()), Ok(1));
+}
