@@ -28,6 +28,7 @@ use self::report::{Report, Timeline};
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
 use self::storage::{bulk, idle, replay, soak};
+pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
 use crate::load::Workload;
 

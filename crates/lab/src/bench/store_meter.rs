@@ -62,6 +62,9 @@ pub struct StoreMeter {
 }
 
 impl StoreMeter {
+    /// The bandwidth that its own PUTs take.
+    pub const MB_PER_S: f64 = PROBE_BODY.len() as f64 / PROBE_EVERY.as_secs_f64() / 1e6;
+
     /// Fails unless the store at this URL is the stand-in.
     pub async fn connect(url: &str) -> anyhow::Result<Self> {
         let control = StoreControl::new(url)?;

@@ -1,7 +1,9 @@
 //! The scenarios at peak load, at their small size. Every answer must be right, no healthy node may
 //! be sealed, and no stream may be unavailable for 10 s. Latency is judged only at the full size.
 
-use freshet_lab::chaos::{FailureVariant, PeakOptions, PeakReport, PeakScenario, Size};
+use freshet_lab::chaos::{
+    FailureVariant, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant, Size,
+};
 
 async fn passes(scenario: PeakScenario) {
     let check = |report: PeakReport| {
@@ -28,4 +30,18 @@ async fn the_loss_of_a_third_of_the_nodes_gets_no_survivor_sealed() {
 #[tokio::test]
 async fn a_cluster_grows_and_shrinks_under_load_and_seals_nobody() {
     passes(PeakScenario::Resize(PeakOptions::default())).await;
+}
+
+fn short_store(variant: ShortStoreVariant) -> PeakScenario {
+    PeakScenario::ShortStore { variant: Some(variant), options: PeakOptions::default() }
+}
+
+#[tokio::test]
+async fn a_store_with_too_little_bandwidth_gets_nobody_sealed() {
+    passes(short_store(ShortStoreVariant::TooNarrow)).await;
+}
+
+#[tokio::test]
+async fn failovers_need_no_prompt_listing_and_no_key_that_takes_many_writes() {
+    passes(short_store(ShortStoreVariant::Failovers)).await;
 }

@@ -18,7 +18,7 @@ mod trial;
 use std::path::PathBuf;
 
 pub use self::report::PeakReport;
-pub use self::scenarios::{FailureVariant, PeakScenario};
+pub use self::scenarios::{FailureVariant, PeakScenario, ShortStoreVariant};
 
 /// Changes to a scenario's cluster and load, for experiments.
 #[derive(Clone, Debug, Default, clap::Args)]

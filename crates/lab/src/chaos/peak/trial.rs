@@ -40,6 +40,8 @@ pub enum Harm {
     /// From its peers, the database and the store. Clients still reach it. The stage's cluster
     /// must be `cuttable`.
     Cut,
+    /// The same, but from the store alone.
+    CutFromStore,
 }
 
 impl Trial {
@@ -96,6 +98,12 @@ impl Trial {
         self.record.figures.insert(figure, value);
     }
 
+    /// Says that the ordinary clients will ask for more than can be done. No time is promised then,
+    /// so how long a stream was unavailable is reported and not judged.
+    pub fn expect_refusals(&mut self) {
+        self.record.expects_refusals = true;
+    }
+
     /// Begins a phase at the next whole second, since the load's timeline is kept by the second.
     pub async fn phase(&mut self, name: &str) {
         self.begin_phase(name, PhaseKind::Other).await;
@@ -143,6 +151,9 @@ impl Trial {
                 let cut = |link| self.cluster.cut(node, link, Direction::Both);
                 [Link::Peers, Link::Sql, Link::Store].into_iter().try_for_each(cut)
             }),
+            Harm::CutFromStore => nodes
+                .iter()
+                .try_for_each(|&node| self.cluster.cut(node, Link::Store, Direction::Both)),
         }
     }
 
@@ -153,7 +164,7 @@ impl Trial {
             match harm {
                 Harm::Kill => self.cluster.spawn(node).await?,
                 Harm::Pause => self.cluster.resume(node)?,
-                Harm::Cut => self.cluster.heal(node),
+                Harm::Cut | Harm::CutFromStore => self.cluster.heal(node),
             }
         }
         Ok(())

@@ -31,12 +31,23 @@ pub struct Record {
     pub cpu: Option<(f64, Option<f64>)>,
     pub figures: BTreeMap<&'static str, f64>,
     pub failures: Vec<String>,
+    pub expects_refusals: bool,
 }
 
 impl Record {
     pub fn new(scenario: String, size: Size) -> Self {
         let (phases, injuries, cpu, figures, failures) = Default::default();
-        Self { scenario, size, began: SystemTime::now(), phases, injuries, cpu, figures, failures }
+        Self {
+            scenario,
+            size,
+            began: SystemTime::now(),
+            phases,
+            injuries,
+            cpu,
+            figures,
+            failures,
+            expects_refusals: false,
+        }
     }
 
     /// Tells whoever is watching what happens next.
@@ -131,15 +142,21 @@ impl PeakReport {
                     .push(format!("node {} was hurt, and no log tells of its seal", injury.node));
             }
         }
-        report.judge(record.cpu);
+        report.judge(record.cpu, record.expects_refusals);
         report
     }
 
-    fn judge(&mut self, cpu: Option<(f64, Option<f64>)>) {
+    fn judge(&mut self, cpu: Option<(f64, Option<f64>)>, expects_refusals: bool) {
         use Limit::{AtLeast, AtMost};
         self.require("healthy nodes sealed", self.healthy_nodes_sealed as f64, AtMost(0.0));
         let unavailable_s = self.longest_unavailable_s;
-        self.require("longest unavailable (P4), s", unavailable_s, AtMost(UNAVAILABLE_LIMIT_S));
+        let limit = AtMost(UNAVAILABLE_LIMIT_S);
+        self.add_target(
+            "longest unavailable (P4), s",
+            Some(unavailable_s),
+            limit,
+            !expects_refusals,
+        );
         let recoveries = self.phases.iter().filter(|phase| phase.kind == PhaseKind::Recovery);
         let slowest =
             recoveries.map(|phase| phase.back_after_s).reduce(|one, other| Some(one?.max(other?)));

@@ -3,12 +3,14 @@
 mod bursts;
 mod failure;
 mod resize;
+mod short_store;
 
 use std::path::Path;
 
 use anyhow::Result;
 
 pub use self::failure::FailureVariant;
+pub use self::short_store::ShortStoreVariant;
 use super::stage::{Nodes, Stage};
 use super::{PeakOptions, PeakReport};
 use crate::chaos::Size;
@@ -26,6 +28,14 @@ pub enum PeakScenario {
     },
     /// Two and three times the appends that the nodes can take. The excess is refused promptly.
     Bursts(PeakOptions),
+    /// The store is short of bandwidth, throttles, or is slow to list.
+    ShortStore {
+        /// [default: each in turn]
+        #[arg(long, value_enum)]
+        variant: Option<ShortStoreVariant>,
+        #[command(flatten)]
+        options: PeakOptions,
+    },
     /// From 8 nodes to 80 and back, under load.
     Resize(PeakOptions),
 }
@@ -36,6 +46,7 @@ impl PeakScenario {
         vec![
             Self::FailureAtPeak { variant: None, options: options() },
             Self::Bursts(options()),
+            Self::ShortStore { variant: None, options: options() },
             Self::Resize(options()),
         ]
     }
@@ -61,6 +72,14 @@ impl PeakScenario {
             Self::Bursts(options) => {
                 let nodes = Nodes::Pinned(bursts::nodes(size, cores));
                 tell(Stage::new("bursts", size, nodes, &options, logs)?.run(bursts::run).await?)
+            }
+            Self::ShortStore { variant, options } => {
+                for variant in variant.map_or(ShortStoreVariant::ALL.to_vec(), |one| vec![one]) {
+                    let nodes = Nodes::Pinned(ShortStoreVariant::nodes(size, cores));
+                    let stage = Stage::new(variant.name(), size, nodes, &options, logs)?;
+                    tell(stage.run(async move |stage| variant.run(stage).await).await?)?;
+                }
+                Ok(())
             }
             Self::Resize(options) => {
                 let nodes = Nodes::Unpinned(resize::nodes(size));
