@@ -99,7 +99,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let (seed, sizes, range) = (HashSeed(1), Sizes::default(), HashRange::ALL);
     let shards = &[Shard::new(range, StreamEpoch(1), Tenure::Free)];
     let name = StreamName::new("s").unwrap();
-    let change = Change::Trim { before: Default::default() };
+    let change = Change::Trim { before: Default::default(), at: Default::default() };
     let batch = vec![Entry { name, stream: StreamId::default(), change }];
     let lease = Mint::new(NodeEpoch(1)).lease();
     let checkpoint = Checkpoint { seed, sizes, shards, end: BatchNo(1) };

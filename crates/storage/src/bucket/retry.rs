@@ -19,6 +19,9 @@ use crate::{Store, StoreError};
 const MOST_ATTEMPTS_AT_ONCE: usize = 3;
 /// One GET in this many is slow enough to be hedged.
 const HEDGE_ONE_IN: u32 = 32;
+/// The few PUTs that a throttling store allows are better spent on the next objects, which carry a
+/// refused one's batch along with their own. By the end of this pause, one has usually landed.
+const THROTTLED_LOG_PAUSE: Duration = Duration::from_millis(800);
 
 impl Bucket {
     /// Makes attempts until one succeeds, however long that takes.
@@ -73,7 +76,13 @@ impl Bucket {
                 return Err(error);
             }
             repeats += u32::from(is_overdue);
-            pause = backoff.wait(error);
+            pause = match error {
+                StoreError::Throttled(_) if self.priority == Priority::Log => {
+                    let carried = self.host.sleep_about(THROTTLED_LOG_PAUSE);
+                    backoff.wait(error).then(|()| carried).boxed()
+                }
+                _ => backoff.wait(error),
+            };
         }
     }
 
