@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::cluster::{ClusterMap, Command, JobEvent, Survey};
+use freshet_core::cluster::{ClusterMap, Command, JobEvent, Survey, placement};
 use freshet_core::listing::Page;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
@@ -22,6 +22,9 @@ use crate::{Config, Streams};
 
 /// Shards that have not left by then are recovered, as if the node had died.
 const DRAIN_LIMIT: Duration = Duration::from_secs(20);
+/// Nodes that are stopped together hand over in turn, so that few requests wait at any moment. All
+/// of a cluster's shards would take this long.
+const DRAIN_SPREAD: Duration = Duration::from_secs(16);
 
 /// Cheap to clone. The node stops, as if it had crashed, when the last clone is dropped.
 #[derive(Clone)]
@@ -200,9 +203,16 @@ impl Node {
                     Err(error) => backoff.wait(error).await,
                 }
             };
+            let is_empty = |map: &ClusterMap| map.shards_of(node).next().is_none();
+            if owner.loads().iter().any(|load| load.ops_per_s > 0)
+                && let Some(map) = base.follower.current().await
+            {
+                let queue = DRAIN_SPREAD.mul_f64(placement::draining_ahead_of(&map, node));
+                base.host.timeout(queue, base.follower.wait_for(is_empty)).await;
+            }
             owner.drain();
             base.follower.reach(position).await;
-            base.follower.wait_for(|map| map.shards_of(node).next().is_none()).await;
+            base.follower.wait_for(is_empty).await;
         };
         base.host.timeout(DRAIN_LIMIT, base.brake.guard(drained)).await;
     }

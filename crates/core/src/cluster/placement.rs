@@ -17,6 +17,11 @@ const LARGEST_RUN_BYTES: u64 = 8 << 30;
 const TOLERANCE: f64 = 0.2;
 /// Heirs are chosen among this many nodes, or among two for each shard if that is more.
 const CANDIDATES: usize = 32;
+/// The part of the cluster's requests whose shards may be moving at once. A move delays its shard's
+/// requests for about a fifth of the time that it takes, so under one in a hundred are delayed.
+const MOVING_PART: u64 = 32;
+/// Shards with this many requests a second may always move together: too few wait to matter.
+const LEAST_MOVING_OPS_PER_S: u64 = 100;
 
 /// Puts the nodes in an order that all agree on, and that is different for each occasion.
 pub fn lot(node: NodeEpoch, occasion: u64) -> u64 {
@@ -88,6 +93,36 @@ pub fn orders(map: &ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> V
     }
     orders.extend(moves(&mut scales, idle));
     orders
+}
+
+/// Leaves out the moves that must wait their turn, so that a node that joins takes its load gradually.
+/// Shards without traffic move at once, and so does one shard when no other is moving.
+pub fn pace(map: &ClusterMap, survey: &Survey, orders: &mut Vec<Order>) {
+    let loads = survey.values().flat_map(|heartbeat| &heartbeat.report.loads);
+    let loads: BTreeMap<_, _> = loads.map(|load| (load.shard, u64::from(load.ops_per_s))).collect();
+    let traffic = |shard, plan| match plan {
+        Some(Plan::Move(_)) => loads.get(&shard).copied().unwrap_or_default(),
+        _ => 0,
+    };
+    let limit = (loads.values().sum::<u64>() / MOVING_PART).max(LEAST_MOVING_OPS_PER_S);
+    let mut moving: u64 = map.shards().iter().map(|shard| traffic(shard.id(), shard.plan)).sum();
+    orders.retain(|order| {
+        let traffic = traffic(order.range.start, order.plan);
+        let fits = traffic == 0 || moving == 0 || moving + traffic <= limit;
+        moving += if fits { traffic } else { 0 };
+        fits
+    });
+}
+
+/// The part of all hashes that other draining nodes have yet to hand over. It is zero if no node is
+/// left to take them.
+pub fn draining_ahead_of(map: &ClusterMap, node: NodeEpoch) -> f64 {
+    if !map.live().any(|(other, _)| map.takes_shards(other)) {
+        return 0.0;
+    }
+    let is_draining = |owner| owner != node && map.is_live(owner) && !map.takes_shards(owner);
+    let leaving = map.shards().iter().filter(|shard| shard.owner().is_some_and(is_draining));
+    leaving.map(|shard| shard.range.share()).sum()
 }
 
 fn splits<'a>(scales: &Scales, shards: impl Iterator<Item = &'a Shard>) -> Vec<Order> {

@@ -24,6 +24,8 @@ pub struct Report {
     /// Its durable prefix, which tells a sealer about where the log ends.
     pub durable: BatchNo,
     pub loads: Vec<ShardLoad>,
+    /// Shards that are planned to come to the node, and for which it has filled its caches.
+    pub ready_for: Vec<NameHash>,
 }
 
 impl Report {

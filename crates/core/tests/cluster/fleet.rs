@@ -65,12 +65,17 @@ impl Fleet {
 
     /// Follows orders until there are none, and returns the part of all hashes that was moved.
     pub fn settle(&mut self) -> f64 {
+        self.settle_until(<[_]>::is_empty)
+    }
+
+    /// The same, but stops before the first round of orders that `is_last` picks.
+    pub fn settle_until(&mut self, is_last: impl Fn(&[Order]) -> bool) -> f64 {
         let free = self.map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
         self.map.apply(Command::Assign(heirs(&self.map, &self.survey(), &self.fit(), free)));
         let mut moved = 0.0;
         for _ in 0..ROUNDS {
             let orders = self.orders();
-            if orders.is_empty() {
+            if is_last(&orders) {
                 return moved;
             }
             self.map.apply(Command::Order(orders));

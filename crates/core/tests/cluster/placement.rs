@@ -2,8 +2,8 @@
 
 use std::iter::repeat_n;
 
-use freshet_core::cluster::placement::{heirs, orders};
-use freshet_core::cluster::{Command, Heir, Plan, Verdict};
+use freshet_core::cluster::placement::{heirs, orders, pace};
+use freshet_core::cluster::{Command, Heir, Order, Plan, Verdict};
 use freshet_core::{NameHash, NodeEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -210,4 +210,29 @@ fn heirs_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
     assert!(fleet.map.shards().iter().all(|shard| shard.owner().is_some()));
     let heaviest = fleet.levels().into_values().fold(0.0, f64::max);
     assert!(heaviest < 2.0, "a node has {heaviest} of its share");
+}
+
+#[test]
+fn a_node_that_joins_a_busy_cluster_takes_its_load_a_little_at_a_time() {
+    let mut fleet = Fleet::of([1; 8]);
+    fleet.join([1; 8]);
+    fleet.settle();
+    fleet.join([1; 2]);
+    let is_move = |order: &Order| matches!(order.plan, Some(Plan::Move(_)));
+    fleet.settle_until(|orders| orders.iter().any(is_move));
+    let paced = |fleet: &Fleet| {
+        let mut orders = fleet.orders();
+        pace(&fleet.map, &fleet.survey(), &mut orders);
+        orders
+    };
+    assert_eq!(paced(&fleet), fleet.orders(), "idle shards need not wait");
+
+    fleet.even_ops_per_s = 100_000.0;
+    let share = |orders: &[Order]| {
+        orders.iter().filter(|it| is_move(it)).map(|it| it.range.share()).sum::<f64>()
+    };
+    let first = paced(&fleet);
+    assert!(share(&fleet.orders()) > 0.08 && (0.02..0.032).contains(&share(&first)));
+    fleet.map.apply(Command::Order(first));
+    assert_eq!(share(&paced(&fleet)), 0.0, "more moved before the first had arrived");
 }

@@ -17,7 +17,7 @@ use super::Owner;
 use super::holdings::{Holding, Holdings};
 
 impl Owner {
-    /// Loads the filters of the shards that are planned to come here.
+    /// Fills the caches for the shards that are planned to come here, and then says so.
     pub(super) async fn expect_shards(self: Arc<Self>) {
         let (mut maps, mut expected) = (self.base.follower.maps(), Vec::new());
         loop {
@@ -31,8 +31,11 @@ impl Owner {
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
             let news: Vec<_> = expected.iter().filter(|s| !known.contains(s)).cloned().collect();
             if !news.is_empty() {
-                self.warm(&self.manifests(&news).await.0).await;
+                let (archive, (manifests, _)) = (&self.base.archive, self.manifests(&news).await);
+                self.warm(&manifests).await;
+                join_all(manifests.iter().map(|it| archive.prefetch_directories(it))).await;
             }
+            *self.ready_for.lock() = expected.iter().map(Shard::id).collect();
             let _ = maps.changed().await;
         }
     }

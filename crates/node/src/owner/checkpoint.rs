@@ -13,6 +13,7 @@ use freshet_storage::checkpoint::Checkpoint;
 use freshet_storage::run::Run;
 
 use super::Owner;
+use super::departures::Departures;
 use super::log::Stretch;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -20,13 +21,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 impl Owner {
     pub(super) async fn keep_checkpoints(self: Arc<Self>) {
         let (host, config) = (&self.base.host, &self.base.config);
-        let mut maps = self.base.follower.maps();
         // Each interval is drawn afresh, so that nodes which start together drift apart.
         let draw = || config.checkpoint_every * 3 / 4 + host.part_of(config.checkpoint_every / 2);
         let mut interval = draw();
+        let (mut maps, mut departures) = (self.base.follower.maps(), Departures::default());
         loop {
             self.split_as_planned().await;
-            self.release_as_planned().await;
+            self.release_as_planned(&mut departures).await;
             let is_due = |(since, bytes)| {
                 host.now() - since >= interval
                     || bytes >= config.tuning.checkpoint_bytes.min(config.log_bytes() / 4)

@@ -12,6 +12,7 @@ use freshet_storage::run::Manifest;
 
 use super::Owner;
 use super::accept::Job;
+use super::departures::Departures;
 use super::holdings::Holding;
 use crate::peer::wire::Update;
 
@@ -73,25 +74,29 @@ impl Owner {
         self.draining.store(true, Relaxed);
     }
 
-    pub(super) async fn release_as_planned(self: &Arc<Self>) {
+    pub(super) async fn release_as_planned(self: &Arc<Self>, departures: &mut Departures) {
         let held = self.held_shards();
-        if self.draining.load(Relaxed) && !held.is_empty() {
-            let Ok(survey) = self.base.catalog.survey().await else { return };
-            self.base.name_heirs(self.epoch, &survey).await;
-            let mut heirs = self.base.heirs_of(self.epoch, &survey);
-            heirs.retain(|heir| held.iter().any(|shard| shard.id() == heir.shard));
-            return self.release(held.iter().map(Shard::id).collect(), heirs).await;
-        }
-        let heir = |shard: &Shard| match shard.plan {
+        let is_draining = self.draining.load(Relaxed) && !held.is_empty();
+        let mut heirs = Vec::from_iter(held.iter().filter_map(|shard| match shard.plan {
             Some(Plan::Move(node)) => Some(Heir { shard: shard.id(), node }),
             // A salvage may change heads, so it needs a new epoch, with none of them in memory.
             _ if shard.loss_accepted_in() == Some(shard.epoch) => {
                 Some(Heir { shard: shard.id(), node: self.epoch })
             }
             _ => None,
-        };
-        let heirs: Vec<_> = held.iter().filter_map(heir).collect();
-        if !heirs.is_empty() {
+        }));
+        if is_draining {
+            let Ok(survey) = self.base.catalog.survey().await else { return };
+            self.base.name_heirs(self.epoch, &survey).await;
+            heirs = self.base.heirs_of(self.epoch, &survey);
+            heirs.retain(|heir| held.iter().any(|shard| shard.id() == heir.shard));
+        }
+        if !departures.may_leave(&self.base, &heirs, &self.loads()).await {
+            return;
+        }
+        if is_draining {
+            self.release(held.iter().map(Shard::id).collect(), heirs).await;
+        } else if !heirs.is_empty() {
             self.release(heirs.iter().map(|heir| heir.shard).collect(), heirs).await;
         }
     }

@@ -15,6 +15,7 @@ mod compaction;
 mod confirm;
 mod damage;
 mod deferred;
+mod departures;
 mod early;
 mod handoff;
 mod holdings;
@@ -36,7 +37,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use freshet_admission::{FairQueue, MemoryPool, Permit};
 use freshet_core::stream::{Answer, Outcome, Refusal};
-use freshet_core::{BatchNo, NodeEpoch};
+use freshet_core::{BatchNo, NameHash, NodeEpoch};
 use freshet_host::Lane;
 use freshet_storage::Mint;
 use freshet_storage::keys::Log;
@@ -71,6 +72,8 @@ pub(crate) struct Owner {
     marks: marks::Marks,
     litter: litter::Litter,
     listings: FairQueue,
+    /// The shards that are planned to come here, and for which the caches have been filled.
+    pub ready_for: parking_lot::Mutex<Vec<NameHash>>,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
     draining: AtomicBool,
@@ -125,6 +128,7 @@ impl Owner {
             marks: marks::Marks::default(),
             litter: litter::Litter::default(),
             listings: FairQueue::new(list::PARALLEL_LISTINGS),
+            ready_for: Default::default(),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),

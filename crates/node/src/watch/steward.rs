@@ -44,6 +44,7 @@ fn next_step(map: &ClusterMap, survey: &Survey) -> Step {
     let mut orders = placement::orders(map, survey, &fit);
     // Withdrawals go first. Moves go by heir, since an adoption costs the same for many shards as for one.
     orders.sort_by_key(|order| order.plan);
+    placement::pace(map, survey, &mut orders);
     let withdrawals = orders.partition_point(|order| order.plan.is_none());
     let planned = map.shards().iter().filter(|shard| shard.plan.is_some()).count();
     orders.truncate(withdrawals + MOST_PLANS.saturating_sub(planned));

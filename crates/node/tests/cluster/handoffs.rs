@@ -6,8 +6,9 @@ use freshet_core::cluster::Plan;
 use freshet_core::stream::{Answer, Op};
 use freshet_host::Event;
 use futures::FutureExt;
+use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name_at, order, owns, read_all, soon};
+use crate::rig::{Rig, append, create, name, name_at, order, owns, read_all, soon};
 
 #[tokio::test(start_paused = true)]
 async fn an_heir_has_read_all_it_needs_before_the_release_is_committed() {
@@ -40,12 +41,13 @@ async fn heirs_read_filters_while_the_log_of_a_dead_node_is_being_fenced() {
 #[tokio::test(start_paused = true)]
 async fn a_head_is_fetched_while_the_mark_is_saved_and_is_not_used_until_then() {
     let mut rig = Rig::new();
-    // So that the head is in a merged run, whose directory is read only on demand.
+    // So that the head is in a merged run of an idle shard, whose directory is read only on demand.
     rig.config.reclaim_within = Duration::from_secs(1);
     let (owner, (heir, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     let name = name_at(&owner);
     create(&owner, &name).await;
     rig.until("a merge", async || rig.host.count(Event::Merged) > 0).await;
+    rig.host.sleep(Duration::from_secs(61)).await;
 
     let mark = faults.hold("put marks/");
     order(&heir, &name, Plan::Move(heir.epoch().unwrap())).await;
@@ -86,4 +88,40 @@ async fn a_shard_that_is_to_move_is_served_while_the_backlog_of_an_outage_is_wor
     drop(commit);
     rig.until("the move", async || owns(&heir, &name)).await;
     assert_eq!(read_all(&heir, &name).await.unwrap().len(), 21);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_heads_of_active_streams_reach_their_new_owner_in_bulk() {
+    let mut rig = Rig::new();
+    rig.config.tuning.sizes.directory_block_bytes = 256;
+    rig.config.reclaim_within = Duration::from_secs(1);
+    let (owner, (heir, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (map, moving) = (owner.map(), name_at(&owner));
+    let shard = map.shard_of(owner.seed().hash(&moving)).range;
+    let names = (0..20_000).map(name).filter(|name| shard.contains(owner.seed().hash(name)));
+    let names = Vec::from_iter(names);
+    join_all(names.iter().map(|name| create(&owner, name))).await;
+    rig.until("a merge", async || rig.host.count(Event::Merged) > 0).await;
+
+    order(&heir, &moving, Plan::Move(heir.epoch().unwrap())).await;
+    rig.until("the move", async || owns(&heir, &moving)).await;
+    join_all(names.iter().map(|name| append(&heir, name, 0, "moved"))).await;
+    assert!(names.len() > 500 && faults.calls("get runs/").len() < 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_with_traffic_stays_open_while_its_new_owner_gets_ready_but_not_for_ever() {
+    let rig = Rig::new();
+    let (owner, (heir, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+    for counter in 0..100 {
+        append(&owner, &name, counter, "busy").await;
+    }
+
+    let _slow = faults.hold("get runs/");
+    order(&heir, &name, Plan::Move(heir.epoch().unwrap())).await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert!(owns(&owner, &name));
+    rig.until("the move", async || owns(&heir, &name)).await;
 }

@@ -5,6 +5,7 @@ mod cache;
 mod extents;
 mod fresh;
 mod lookup;
+mod prefetch;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
