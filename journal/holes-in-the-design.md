@@ -41,3 +41,5 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | A stream with a TTL lives while it is tailed. | Only the owner's memory knew of the readers, and only while they were there. A handoff, or the end of an SSE response, left a stream that looked unused since its last entry. | Their arrival and departure are logged: see `ttl-and-tails.md`. |
 | A sealed epoch is every node's job until it is finished. | A log that crashes one node then crashes them all. | Jobs have a budget of crashes: see `quarantine.md`. |
 | Damage stops the affected streams with a clear error. | It also stopped their shard's compaction, for good. | See `damaged-runs.md`. |
+| Whoever seals checks the marks. | That is a LIST, on the path of every failover. And a mark that lands just after another node's listing is acted on unseen. | Once for each incarnation of the database, and a mark is confirmed before it counts: see `marks-off-the-failover.md`. |
+| Seals of living nodes stop while trouble is widespread. | Several nodes that really are cut off would keep their shards past P4's 10 s. | They wait four times as long, and have a rate: see `liveness.md`. |
