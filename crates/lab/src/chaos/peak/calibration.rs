@@ -14,22 +14,45 @@ const ECONOMY_OF_SCALE: f64 = 1.4;
 const LARGEST_STEP: f64 = 2.0;
 /// On a slow machine, a node's fixed costs alone can be more than is asked for.
 const LOWEST_RATE: f64 = 300.0;
+/// Nodes that acknowledge less than this part of the rate have fallen behind.
+const KEEPING_UP: f64 = 0.8;
+/// A fine step spans one of every node's checkpoints.
+const FINE_STEP: Duration = Duration::from_secs(5);
+const MOST_FINE_STEPS: usize = 4;
+const CLOSE_ENOUGH: f64 = 0.05;
 
 impl Trial {
     /// Adjusts the load until the nodes use the part `cpu` of their cores, on average.
     ///
-    /// The small size takes two thirds of that, since it shares its machine with other tests.
+    /// The small size shares its machine with other tests, so it takes two thirds of that, and at
+    /// most twice the rate that it began with.
     pub async fn calibrate(&mut self, cpu: f64) -> Result<()> {
         self.phase("calibration").await;
         let cpu = self.size.pick(cpu * 2.0 / 3.0, cpu);
         self.wanted_cpu = Some(cpu);
-        // The last steps each span one of every node's checkpoints.
-        for &seconds in self.size.pick(&[1, 1, 1][..], &[1, 1, 2, 5, 5]) {
-            let used = self.cpu_during(Duration::from_secs(seconds)).await?;
-            let step = (cpu / used).powf(ECONOMY_OF_SCALE).clamp(1.0 / LARGEST_STEP, LARGEST_STEP);
-            self.load.set_rate((self.load.rate() * step).max(LOWEST_RATE));
+        let highest_rate = self.size.pick(2.0 * self.load.rate(), f64::MAX);
+        for seconds in [1, 1, self.size.pick(1, 2)] {
+            self.adjust_rate(cpu, Duration::from_secs(seconds), highest_rate).await?;
+        }
+        for step in 1..=self.size.pick(0, MOST_FINE_STEPS) {
+            let used = self.adjust_rate(cpu, FINE_STEP, highest_rate).await?;
+            if step > 1 && (used - cpu).abs() <= CLOSE_ENOUGH {
+                break;
+            }
         }
         Ok(())
+    }
+
+    /// Measures the nodes' CPU for a time, moves the rate towards `cpu`, and returns the measurement.
+    async fn adjust_rate(&self, cpu: f64, time: Duration, highest_rate: f64) -> Result<f64> {
+        let (rate, before) = (self.load.rate(), self.load.acknowledged());
+        let used = self.cpu_during(time).await?;
+        let acknowledged = (self.load.acknowledged() - before) as f64 / time.as_secs_f64();
+        // Nodes that other programs keep from their cores use little CPU too, and need no more load.
+        let largest_step = if acknowledged < KEEPING_UP * rate { 1.0 } else { LARGEST_STEP };
+        let step = (cpu / used).powf(ECONOMY_OF_SCALE).clamp(1.0 / LARGEST_STEP, largest_step);
+        self.load.set_rate((rate * step).min(highest_rate).max(LOWEST_RATE));
+        Ok(used)
     }
 
     /// Lets the load run, and returns the part of their CPU that the nodes used meanwhile.
