@@ -40,11 +40,12 @@ impl Injury {
 }
 
 /// The seals in order of time. `logs` has the text of each node's log, by the node's number.
-pub fn read(logs: &[String]) -> Result<Vec<Seal>> {
+/// What is older than `since` is of an earlier run that kept its logs in the same directory.
+pub fn read(logs: &[String], since: SystemTime) -> Result<Vec<Seal>> {
     let mut joins = BTreeMap::new();
     let mut ends = BTreeMap::<u64, (SystemTime, Option<String>)>::new();
     for (node, log) in logs.iter().enumerate() {
-        for line in log.lines() {
+        for line in log.lines().skip_while(|line| !time(line).is_ok_and(|time| time >= since)) {
             if line.contains(JOINED) {
                 joins.insert(number(line, "epoch")?, (node, time(line)?));
             } else if line.contains(SEALED_ANOTHER) || line.contains(EPOCH_OVER) {
@@ -99,18 +100,19 @@ mod tests {
     #[test]
     fn an_injury_explains_only_the_seal_of_the_epoch_that_was_hurt() {
         let victim = log(&[
-            (0, "joined the cluster epoch=1"),
+            (0, "sealed a node node=1 cause=Stalled"),
+            (5, "joined the cluster epoch=1"),
             (21, "joined the cluster epoch=30"),
             (22, "this node's epoch is over; joining again epoch=30"),
         ]);
         let bystander = log(&[
-            (0, "joined the cluster epoch=2"),
+            (5, "joined the cluster epoch=2"),
             (11, "sealed a node node=1 cause=Dead"),
             (15, "this node's epoch is over; joining again epoch=2"),
             (21, "sealed a node node=30 cause=Isolated"),
         ]);
         let injury = Injury { node: 0, time: at(10)..at(20) };
-        let seals = read(&[victim, bystander]).unwrap();
+        let seals = read(&[victim, bystander], at(5)).unwrap();
         let found = seals
             .iter()
             .map(|seal| (seal.joined.unwrap().0, seal.cause.as_deref(), injury.explains(seal)));

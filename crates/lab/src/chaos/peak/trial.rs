@@ -212,7 +212,7 @@ impl Trial {
         record.announce("done");
 
         let logs = (0..cluster.state().nodes.len()).map(|node| cluster.log_of(node));
-        let seals = seals::read(&logs.collect::<Result<Vec<_>>>()?)?;
+        let seals = seals::read(&logs.collect::<Result<Vec<_>>>()?, record.began)?;
         let mut report = PeakReport::new(record, tally, &seals);
         if let Err(error) = judge(&mut report).await {
             report.failures.push(format!("{error:#}"));

@@ -23,7 +23,7 @@ const CPU_TOLERANCE: f64 = 0.05;
 pub struct Record {
     scenario: String,
     size: Size,
-    began: SystemTime,
+    pub began: SystemTime,
     /// Each begins at this second of Unix time, and lasts until the next.
     pub phases: Vec<(String, PhaseKind, u64)>,
     pub injuries: Vec<Injury>,
