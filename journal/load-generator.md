@@ -28,3 +28,5 @@ fails the run. Those 2 s are part of the unavailability reported for a pause.
 
 **A 503 is retried after 50 ms at another node,** not after its Retry-After, so that the reported
 unavailability is the cluster's own. A 429 is waited out.
+
+Those are the patient clients. `--timeout` makes them [impatient](failing-at-peak.md), as applications are.
