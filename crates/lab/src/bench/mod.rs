@@ -27,7 +27,7 @@ use self::options::LoadOptions;
 use self::report::{Report, Timeline};
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
-use self::storage::{bulk, idle, replay, soak};
+use self::storage::{bulk, idle, producers, replay, soak};
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
 use crate::load::Workload;
@@ -56,6 +56,8 @@ pub enum Bench {
     Idle(idle::IdleOptions),
     /// A long stream read cold, and a stream with very many producers
     Replay(replay::ReplayOptions),
+    /// A stream with millions of producers through a failover, and its neighbours' latency
+    Producers(producers::ProducersOptions),
     /// A long run with creates, deletes and expiry, and what the store's bill comes to
     Soak(soak::SoakOptions),
     /// Creates and appends through the batch call, as fast as they are taken
@@ -129,6 +131,7 @@ impl Bench {
             Self::Scale(options) => scale::run(options).await,
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,
+            Self::Producers(options) => producers::run(options).await,
             Self::Soak(options) => soak::run(options).await,
             Self::Merge { files, output } => output.publish(&merge(&files)?, Figures::new()),
             Self::BareServer => bare_server::serve().await,

@@ -57,6 +57,14 @@ impl Cluster {
         owner.with_context(|| format!("{stream} is owned by {url:?}"))
     }
 
+    /// The ID of the shard that a stream is in, as the first node that is awake sees it.
+    pub async fn shard(&self, stream: &str) -> Result<String> {
+        let awake = self.nodes.iter().find(|node| node.is_awake()).context("no node is awake")?;
+        let owner: serde_json::Value =
+            self.admin.get(&awake.state().admin_url, &format!("/owner/{stream}")).await?;
+        Ok(owner["shard"].as_str().context("the answer names no shard")?.to_owned())
+    }
+
     /// PgBouncer's process ID, and how many statements have gone through it.
     pub async fn bouncer_totals(&self) -> Result<(u32, u64)> {
         self.sql.bouncer_totals().await

@@ -81,6 +81,14 @@ fn a_long_stream_replays_cold_and_a_crowded_one_remembers_its_first_producer() {
 }
 
 #[test]
+fn a_stream_with_many_producers_refuses_their_duplicates_after_a_failover() {
+    let figures =
+        bench_storage("producers --producers=20000 --id-bytes=256 --rate=10000 --samples=50");
+    assert_eq!(figures["duplicates_refused"], 50);
+    assert_positive(&figures, &["owner_peak_resident_mib", "neighbour_append_p99_over_control"]);
+}
+
+#[test]
 fn deleted_expired_and_trimmed_records_leave_the_bucket_without_being_touched() {
     let soak = "soak --duration=12s --scale=0.02 --churn=100 --lifetime=3s --reclaim-within=10s";
     let figures = bench_storage(soak);

@@ -1,11 +1,12 @@
 //! The benchmarks of what is kept: very many streams, made in bulk or left idle, one very long one,
-//! and a long run.
+//! one with very many producers, and a long run.
 
 mod bill;
 pub mod bulk;
 mod churn;
 pub mod idle;
 mod probe;
+pub mod producers;
 pub mod replay;
 mod rig;
 mod shelf;

@@ -15,6 +15,11 @@ use crate::load::Latencies;
 /// Out of step with the log's 20 ms, so that calls meet every part of its interval.
 const EVERY: Duration = Duration::from_micros(13_700);
 
+/// How long it takes to make so many calls.
+pub fn duration(count: u64) -> Duration {
+    EVERY * count as u32
+}
+
 /// Makes the calls numbered below `count`.
 pub async fn time(
     count: u64,
@@ -23,7 +28,7 @@ pub async fn time(
 ) -> Result<Latencies> {
     let (start, call) = (Instant::now(), &call);
     let timed = FuturesUnordered::from_iter((0..count).map(|number| async move {
-        sleep_until(start + EVERY * number as u32).await;
+        sleep_until(start + duration(number)).await;
         let began = Instant::now();
         call(number).await.map(|()| began.elapsed())
     }));
