@@ -170,10 +170,15 @@ impl Crowd {
         let shelf = Shelf::new(if stamped { "neighbour" } else { "control" }, self.seed);
         let neighbour = self.find(rig, shelf, 0..u64::MAX, true, 1).await?[0];
         write(&rig.client, [shelf.create(neighbour, 0, Expiry::Never)]).await?;
-        let (bar, producer) = (ProgressBar::hidden(), rig.client.producer(probe::eager()));
-        let append = async |number| shelf.produce(&producer, neighbour, number).await;
-        let probes = probe::time(self.samples, &bar, append);
-        tokio::try_join!(self.send(&rig.client, numbers, stamped), probes)
+        // The neighbour is another client, with connections and a thread of its own.
+        let client = Client::connect(rig.cluster.state().urls()).await?;
+        let (producer, samples) = (client.producer(probe::eager()), self.samples);
+        let runtime = tokio::runtime::Handle::current();
+        let probes = tokio::task::spawn_blocking(move || {
+            let append = async |number| shelf.produce(&producer, neighbour, number).await;
+            runtime.block_on(probe::time(samples, &ProgressBar::hidden(), append))
+        });
+        Ok((self.send(&rig.client, numbers, stamped).await?, probes.await??))
     }
 
     /// Up to `count` of the shelf's streams that are in the crowded stream's shard, or that are not.
