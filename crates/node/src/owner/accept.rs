@@ -291,7 +291,7 @@ impl Owner {
             self.base.reviews.ask(lineage.anchor.review(&lineage.source, id));
         }
         let entry = Entry { name: stream.name.clone(), stream: id, change };
-        stream.apply(&entry, batch.number());
+        stream.apply(hash, &entry, batch.number());
         batch.add(hash, entry);
         if stream.head.is_retired() {
             self.review_first_anchor(stream);

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use super::Owner;
 use super::accept::Job;
 use super::holdings::Holding;
+use super::producers::ProducerCache;
 use super::streams::{Resident, Stream};
 use crate::stripes::table_hash;
 
@@ -153,7 +154,10 @@ impl Owner {
             Loaded::Producers { rows, failed } => {
                 unreadable = failed;
                 if !rows.is_empty() {
-                    stream.producers.get_or_insert_default().set_fetched(rows);
+                    stream
+                        .producers
+                        .get_or_insert_with(|| ProducerCache::new(hash))
+                        .set_fetched(rows);
                 }
             }
         }

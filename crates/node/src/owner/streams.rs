@@ -107,7 +107,7 @@ impl Stream {
         self.early.take_ready(&self.head, self.producers.as_deref())
     }
 
-    pub fn apply(&mut self, entry: &Entry, batch: BatchNo) {
+    pub fn apply(&mut self, hash: NameHash, entry: &Entry, batch: BatchNo) {
         self.head.apply(entry);
         self.changed = batch + 1;
         if !matches!(&entry.change, Change::Write(write) if write.birth.is_none() && !write.close) {
@@ -118,7 +118,7 @@ impl Stream {
             self.producers = None;
         }
         if let Some((id, newer)) = entry.change.producer_row() {
-            self.producers.get_or_insert_default().update(id, newer, batch);
+            self.producers.get_or_insert_with(|| ProducerCache::new(hash)).update(id, newer, batch);
         }
         self.recent.extend(entry.change.records().map(|span| (batch, span.clone())));
     }
