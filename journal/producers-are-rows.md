@@ -56,7 +56,7 @@ simulation, whose blocks are as small as 32 bytes, reads then timed out. They ar
     freshet-lab bench producers --memory 1GiB
 
 Three nodes; 4 million producers with IDs of 36 bytes append once each, and the owner is killed. All runs were
-without LTO, on 20 cores with a load average of 60 to 110 from other work, so their latencies are poor evidence. The
+without LTO, on 20 cores with a load average of 35 to 110 from other work, so their latencies are poor evidence. The
 neighbour is a stream of the same shard, timed while the last producers arrive. The control is such a stream under
 as many appends without producers.
 
@@ -65,11 +65,13 @@ as many appends without producers.
 | A B-tree, development build | 331 MiB | 146 MiB | 0.7 s after the kill | 107, 396 ms | 101, 170 ms |
 | A B-tree | 340 MiB | 106 MiB | 1.2 s | 111, 520 ms | 89, 153 ms |
 | A hash table | 293 MiB | 169 MiB | 1.2 s | 104, 172 ms | 150, 561 ms |
+| A hash table | 307 MiB | 158 MiB | 0.6 s | 99, 316 ms | 92, 150 ms |
 
-The first two rows show a neighbour that was slower than its control, and the third the reverse, so whether a
-neighbour is slowed has yet to be shown on a quiet machine. No run reached the 50,000 producers a second that it
-asked for: they made 27,000 to 41,000. A profile put 28% of the owner's time into searching the tree, under the
-stream's lock, so it is now a hash table. In the first two runs the neighbour also shared the load's client.
+In three of the four runs the neighbour's p99 was two to three times its control's, and in one a third of it. So it
+is not shown that a neighbour is spared while producers pour in, and that needs a quiet machine. The runs made
+27,000 to 49,000 new producers a second, of the 50,000 asked for. A profile put 28% of the owner's time into
+searching the tree, under the stream's lock, so it is now a hash table. In the first two runs the neighbour also
+shared the load's client.
 
 With a million IDs of 256 bytes on one node, and retention trimming all records, the peak was 312 MB, and 88 MB on
 the node that took over. There a neighbour's first read took 0.17 s and a listing 0.21 s.
