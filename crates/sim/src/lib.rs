@@ -19,12 +19,14 @@ mod world;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
 use std::thread;
 
 use parking_lot::Mutex;
 
 pub use tally::{Fault, Tally};
+pub use world::trace::Digest;
 
 use crate::plan::Plan;
 use crate::world::executor::{self, Process};
@@ -33,29 +35,44 @@ use crate::world::executor::{self, Process};
 pub type Verdict = Result<Tally, String>;
 
 pub fn run_seed(seed: u64) -> Verdict {
+    trace_seed(seed).0
+}
+
+/// Also returns the digest of the run, which is the same whenever the seed is.
+pub fn trace_seed(seed: u64) -> (Verdict, Digest) {
     run_plan(seed, Plan::draw)
 }
 
-fn run_plan(seed: u64, plan: impl FnOnce() -> Plan + Send + 'static) -> Verdict {
+fn run_plan(seed: u64, plan: impl FnOnce() -> Plan + Send + 'static) -> (Verdict, Digest) {
     // A fresh thread has a fresh executor and dice, and no other seed's traces in any library.
     let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || {
         world::dice::seed(seed);
-        executor::run(scenario::play(plan()))
+        let play = AssertUnwindSafe(|| executor::run(scenario::play(plan())));
+        let verdict = catch_unwind(play).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
+            Err(format!("panic: {}", text.or(panic.downcast_ref().cloned()).unwrap_or_default()))
+        });
+        let digest = world::trace::digest();
+        tracing::info!("digest {digest}");
+        (verdict, digest)
     });
-    thread.expect("a thread starts").join().unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<&str>().map(|text| text.to_string());
-        Err(format!("panic: {}", text.or(panic.downcast_ref().cloned()).unwrap_or_default()))
-    })
+    thread.expect("a thread starts").join().expect("a seed's panic is caught")
 }
 
-/// Reports the verdicts in the order of their seeds, however many run at once.
-pub fn run_seeds(seeds: Range<u64>, threads: usize, mut report: impl FnMut(u64, Verdict)) {
+/// Calls `run` for each seed, and reports the verdicts in the order of their seeds, however many
+/// run at once.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    threads: usize,
+    run: impl Fn(u64) -> Verdict + Copy + Send,
+    mut report: impl FnMut(u64, Verdict),
+) {
     let (mut next, seeds) = (seeds.start, &Mutex::new(seeds));
     let (done, verdicts) = mpsc::sync_channel(threads);
     thread::scope(|scope| {
         for done in vec![done; threads] {
             let seeds = std::iter::from_fn(|| seeds.lock().next());
-            scope.spawn(move || seeds.map(|s| (s, run_seed(s))).try_for_each(|v| done.send(v)));
+            scope.spawn(move || seeds.map(|s| (s, run(s))).try_for_each(|v| done.send(v)));
         }
         let mut early = BTreeMap::new();
         for (seed, verdict) in verdicts {

@@ -1,11 +1,13 @@
 //! `freshet-sim`: runs seeds, and says which failed and which rare paths were reached.
 
+mod replay;
+
 use std::fmt;
 use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use freshet_sim::{Tally, run_seeds};
+use freshet_sim::{Tally, run_seed, run_seeds};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -25,13 +27,16 @@ struct Arguments {
     /// Run one seed. Set RUST_LOG, say to `debug`, to see what its nodes and clients do.
     #[arg(long, value_name = "S", conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
+    /// Also replay each seed twice in other processes, and fail if any of the three runs differs.
+    #[arg(long, conflicts_with = "seed")]
+    repeat: bool,
     /// How many seeds run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, seed, threads } = Arguments::parse();
+    let Arguments { seeds, from, seed, repeat, threads } = Arguments::parse();
     if seed.is_some() {
         let stamp: fn(&mut Writer) -> fmt::Result = |out| out.write_str(&freshet_sim::stamp());
         let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
@@ -40,7 +45,8 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (first, count) = (seed.unwrap_or(from), seeds.unwrap_or(1));
     let (mut total, mut failures) = (Tally::default(), 0);
-    run_seeds(first..first + count, threads, |seed, verdict| {
+    let run = if repeat { replay::run_and_replay } else { run_seed };
+    run_seeds(first..first + count, threads, run, |seed, verdict| {
         match verdict {
             Ok(tally) => total.add(&tally),
             Err(failure) => {

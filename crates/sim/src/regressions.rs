@@ -29,7 +29,7 @@ fn holds_with(seeds: u64, focus: fn(&mut Plan), demand: fn(Tally) -> Result<(), 
         plan
     };
     let failure =
-        |seed| Some(format!("seed {seed}: {}", run_plan(seed, plan).and_then(demand).err()?));
+        |seed| Some(format!("seed {seed}: {}", run_plan(seed, plan).0.and_then(demand).err()?));
     let failures: Vec<_> = (0..seeds).filter_map(failure).collect();
     assert!(failures.is_empty(), "{} seeds failed, first {}", failures.len(), failures[0]);
 }

@@ -12,8 +12,8 @@ use crate::clients::{Clients, Stream, Workload};
 use crate::cluster::Cluster;
 use crate::disaster::Restored;
 use crate::plan::{Plan, Plot};
-use crate::world::dice;
 use crate::world::executor::{self, Process, sleep};
+use crate::world::{dice, trace};
 use crate::{Fault, Tally, Verdict, demands, disaster, nemesis, operator, tally};
 
 /// A seed that lasts longer than this is stuck.
@@ -37,6 +37,7 @@ pub async fn play(plan: Plan) -> Verdict {
 
     // A wrong answer is the worst news, and often the cause of the rest.
     let transcript = workload.clients.transcript.lock();
+    trace::record(format!("{:?}", transcript.operations));
     if let Some(breach) = freshet_history::check(&transcript.operations).first() {
         return Err(breach.to_string());
     }

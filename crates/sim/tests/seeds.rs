@@ -2,12 +2,12 @@
 
 use std::process::Command;
 
-use freshet_sim::{Tally, run_seeds};
+use freshet_sim::{Tally, run_seed, run_seeds};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let (mut total, mut failures) = (Tally::default(), Vec::new());
-    run_seeds(0..500, 8, |seed, verdict| match verdict {
+    run_seeds(0..500, 8, run_seed, |seed, verdict| match verdict {
         Ok(tally) => total.add(&tally),
         Err(failure) => failures.push(format!("seed {seed}: {failure}")),
     });
@@ -16,14 +16,10 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-fn a_seed_gives_the_same_bytes_of_output_every_time() {
-    let output = |seed: u64| {
-        let mut sim = Command::new(env!("CARGO_BIN_EXE_freshet-sim"));
-        sim.args(["--seed", &seed.to_string()]).env("RUST_LOG", "trace").output().unwrap().stdout
-    };
-    for seed in 0..16 {
-        let first = output(seed);
-        assert!(first.len() > 10_000, "seed {seed} logged too little to compare");
-        assert!(first == output(seed), "seed {seed} did not repeat itself");
-    }
+fn a_seed_gives_the_same_trace_every_time() {
+    let mut sim = Command::new(env!("CARGO_BIN_EXE_freshet-sim"));
+    // So few seeds miss some rare path, so the exit code says nothing.
+    let output = sim.args(["--seeds", "48", "--repeat", "--threads", "8"]).output().unwrap();
+    let report = String::from_utf8(output.stdout).unwrap();
+    assert!(report.contains("\n0 of 48 seeds failed"), "{report}");
 }

@@ -7,6 +7,8 @@ use std::time::Duration;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
+use super::trace;
+
 thread_local! {
     static DICE: RefCell<Xoshiro256PlusPlus> = RefCell::new(SeedableRng::seed_from_u64(0));
 }
@@ -16,11 +18,16 @@ pub fn seed(seed: u64) {
 }
 
 pub fn any() -> u64 {
-    DICE.with_borrow_mut(Rng::next_u64)
+    traced(DICE.with_borrow_mut(Rng::next_u64))
 }
 
 pub fn within(range: Range<u64>) -> u64 {
-    DICE.with_borrow_mut(|dice| dice.random_range(range))
+    traced(DICE.with_borrow_mut(|dice| dice.random_range(range)))
+}
+
+fn traced(drawn: u64) -> u64 {
+    trace::record(drawn);
+    drawn
 }
 
 pub fn below(count: usize) -> usize {

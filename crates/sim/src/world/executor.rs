@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, Either, select};
 
-use super::dice;
+use super::{dice, trace};
 
 const STEP: Duration = Duration::from_micros(1);
 /// So many steps without a moment's rest mean that something spins.
@@ -104,6 +104,7 @@ impl Executor {
         self.busy_steps += 1;
         assert!(self.busy_steps < MOST_BUSY_STEPS, "{} spins", process.name);
         (self.now, self.current) = (self.now + STEP, task.process);
+        trace::record((id, self.now));
         self.tasks.remove_entry(&id)
     }
 }

@@ -8,6 +8,7 @@ mod machine;
 mod network;
 mod remote;
 mod store;
+pub mod trace;
 mod weather;
 
 pub use audit::Audit;

@@ -17,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
 use super::executor::{self, Process, Sleep};
-use super::{Place, Weather, dice};
+use super::{Place, Weather, dice, trace};
 
 const BACKLOG: usize = 128;
 
@@ -132,6 +132,7 @@ impl Socket {
     fn send(&self, bytes: &[u8]) {
         let mut pipe = self.sends.lock();
         let arrival = executor::now() + self.internet.delay();
+        trace::record(bytes);
         pipe.bytes += bytes.len();
         pipe.packets.push_back((arrival, Bytes::copy_from_slice(bytes)));
         pipe.reader.take().into_iter().for_each(Waker::wake);

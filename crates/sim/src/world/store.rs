@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::audit::Audit;
 use super::remote::Remote;
-use super::{Mishaps, Place, Weather, dice};
+use super::{Mishaps, Place, Weather, dice, trace};
 use crate::tally::{self, Fault, befalls};
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -60,6 +60,7 @@ pub fn with_flipped_bit(bytes: &Bytes) -> Bytes {
 impl Store for Bucket {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let (key, body, mishaps) = (key.to_owned(), Bytes::from(body.concat()), self.mishaps());
+        trace::record((&key, &body));
         self.audit.putting(&key, &body);
         self.call(move |audit| {
             let exists = audit.objects.lock().contains_key(&key);
