@@ -7,6 +7,7 @@ mod event;
 mod network;
 mod real;
 mod task;
+pub mod watch;
 
 use std::ops::{Add, Sub};
 use std::pin::pin;

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::{HashSeed, NameHash, StreamName};
-use freshet_host::{Host, Network};
+use freshet_host::{Host, Network, watch};
 use freshet_meta::Database;
 use freshet_storage::run::Archive;
 use freshet_storage::wal::RecoveryBudget;
 use freshet_storage::{Bucket, Store};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use crate::Config;
 use crate::brake::{Brake, Fatal};
@@ -42,7 +41,7 @@ pub(crate) async fn until<T, R>(
         if let Some(found) = test(&changes.borrow_and_update()) {
             return found;
         }
-        changes.changed().await.expect("the sender is borrowed");
+        changes.changed().await;
     }
 }
 

@@ -1,9 +1,9 @@
 //! Stopping a node that has found that it must not go on.
 
 use freshet_core::codec::DecodeError;
+use freshet_host::watch;
 use freshet_storage::checkpoint::ForeignEntry;
 use freshet_storage::mark::Mismatch;
-use tokio::sync::watch;
 
 use crate::base::until;
 

@@ -7,12 +7,11 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Member, Report, Survey};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Event, Host, Instant, Lane};
+use freshet_host::{Backoff, Event, Host, Instant, Lane, watch};
 use freshet_meta::{
     Answered, Commit, Database, EpochRow, Ledger, Snapshot, TableRow, Unavailable, Wanted, Written,
 };
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use crate::brake::{Brake, Fatal};
 

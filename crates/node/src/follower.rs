@@ -8,9 +8,9 @@ use std::time::Duration;
 use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Command, Fingerprint};
 use freshet_core::codec::Versioned;
-use freshet_host::{Event, Host, Instant};
+use freshet_host::{Event, Host, Instant, watch};
 use freshet_meta::{CatchUp, Database};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::base::until;
 use crate::brake::{Brake, Fatal};

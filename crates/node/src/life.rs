@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use freshet_core::cluster::Member;
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Event, Lane, Network};
+use freshet_host::{Backoff, Event, Lane, Network, watch};
 use freshet_meta::Wanted;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::base::Base;
 use crate::brake::Fatal;

@@ -36,7 +36,7 @@ impl Owner {
                 join_all(manifests.iter().map(|it| archive.prefetch_directories(it))).await;
             }
             *self.ready_for.lock() = expected.iter().map(Shard::id).collect();
-            let _ = maps.changed().await;
+            maps.changed().await;
         }
     }
 

@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use freshet_core::stream::{Entry, Outcome};
 use freshet_core::{BatchNo, NameHash};
-use freshet_host::Instant;
+use freshet_host::{Instant, watch};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use super::Reply;
 use crate::base::until;

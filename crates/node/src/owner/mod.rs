@@ -38,12 +38,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use freshet_admission::{FairQueue, MemoryPool, Permit};
 use freshet_core::stream::{Answer, Outcome, Refusal};
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
-use freshet_host::Lane;
+use freshet_host::{Lane, watch};
 use freshet_storage::Mint;
 use freshet_storage::keys::Log;
 use futures::FutureExt;
 use futures::future::select_all;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use self::holdings::Holdings;
 use crate::admission::TrafficClass;

@@ -1,4 +1,5 @@
 //! Whole nodes, one situation at a time. The simulation mixes them all.
+#![allow(clippy::disallowed_types, reason = "the rig may use tokio's watch: no test is replayed")]
 
 mod answers;
 mod cold;

@@ -82,6 +82,7 @@ async fn a_first_start_that_crashes_at_any_step_is_finished_in_the_same_bucket_o
         let faults = Faults::new(rig.store.clone(), rig.database.clone());
         let crash = faults.hold_answers(step);
         tokio::select! {
+            biased;
             _ = rig.try_start_with(faults.clone(), faults.clone()) => panic!("it passed {step}"),
             () = crash.caught(1) => {}
         }
