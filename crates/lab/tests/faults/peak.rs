@@ -45,3 +45,8 @@ async fn a_store_with_too_little_bandwidth_gets_nobody_sealed() {
 async fn failovers_need_no_prompt_listing_and_no_key_that_takes_many_writes() {
     passes(short_store(ShortStoreVariant::Failovers)).await;
 }
+
+#[tokio::test]
+async fn bursts_beyond_capacity_lose_nothing_and_get_nobody_sealed() {
+    passes(PeakScenario::Bursts(PeakOptions::default())).await;
+}

@@ -59,12 +59,13 @@ pub fn nodes(size: Size, cores: usize) -> usize {
 
 pub async fn run(stage: Stage) -> Result<PeakReport> {
     // Each request in flight needs a stream, so there must be enough for seconds of queueing.
-    let streams = stage.size.pick(10_000, 100_000) * stage.cluster.nodes as u64;
+    let streams = stage.size.pick(40_000, 100_000) * stage.cluster.nodes as u64;
     let surge = Plan {
         seed: rand::random(),
         workload: Workload::Surge,
         streams,
         tailers: 0,
+        setup_concurrency: 2_048,
         ..stage.load.clone()
     };
     let mut trial = Trial::start(stage).await?;
