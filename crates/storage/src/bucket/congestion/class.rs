@@ -112,7 +112,7 @@ impl Class {
             let age = now - *sent;
             // Under heavy congestion few requests end, so those still in flight are samples too.
             if attempt.late_after.is_some_and(|limit| limit < age && age <= attempt.timeout) {
-                self.signal.sample(true);
+                self.signal.sample(attempt.body_bytes, true);
             }
             // A few that are lost must not hold up the rest.
             let has_timed_out = age > attempt.timeout_given(delay);

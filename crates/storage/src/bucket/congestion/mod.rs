@@ -249,7 +249,7 @@ impl Permit {
         class.pacer.count(now, error);
         let is_answer = !error.is_some_and(StoreError::is_failure);
         let Some(late_after) = self.attempt.late_after.filter(|_| is_answer) else { return };
-        class.signal.sample(took > late_after);
+        class.signal.sample(self.attempt.body_bytes, took > late_after);
         // One large request at a time from each node can still fill a link, so these rest between.
         if self.priority.is_background() && class.window.is_exhausted(now) {
             class.pacer.pause_until(now + took.min(self.attempt.timeout));

@@ -30,8 +30,8 @@ impl Policy {
         let (initial_window, least_requests, most_requests, least_rate) = match priority {
             // The log has no window to wait for. Its writer limits what it has in flight.
             Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 5.0),
-            Recovery => (16 * MIB, 64, 512, 50.0),
-            Load => (8 * MIB, 32, 256, 50.0),
+            Recovery => (16 * MIB, 128, 512, 50.0),
+            Load => (8 * MIB, 128, 256, 50.0),
             Checkpoint => (64 * MIB, 1, 16, 5.0),
             Replay => (32 * MIB, 16, 256, 20.0),
             Compaction => (MIB, 4, 256, 5.0),

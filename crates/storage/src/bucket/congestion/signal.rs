@@ -4,6 +4,7 @@
 /// a long tail and loses requests, but only a queue delays nearly all of them.
 const SAMPLES: f64 = 16.0;
 const LATE_SHARE: f64 = 0.8;
+const BYTES_PER_SAMPLE: f64 = 250e3;
 
 #[derive(Default)]
 pub(super) struct DelaySignal {
@@ -14,9 +15,12 @@ pub(super) struct DelaySignal {
 }
 
 impl DelaySignal {
-    pub fn sample(&mut self, is_late: bool) {
-        self.samples += 1.0;
-        self.late_samples += f64::from(is_late);
+    /// A large request counts as several, up to a third of a verdict. It has tried the store's
+    /// bandwidth for longer, and a class of few large requests would otherwise be slow to decide.
+    pub fn sample(&mut self, bytes: u64, is_late: bool) {
+        let weight = (1.0 + bytes as f64 / BYTES_PER_SAMPLE).min(SAMPLES / 3.0);
+        self.samples += weight;
+        self.late_samples += weight * f64::from(is_late);
         self.is_current = is_late;
     }
 
