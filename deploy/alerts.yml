@@ -70,8 +70,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: '{{ $labels.instance }} gets no answer from the store, and so acknowledges nothing.'
+      - alert: FreshetStoreCongested
+        expr: rate(freshet_events_total{event="store_congested"}[5m]) > 0.1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.instance }} finds the store short of bandwidth. Appends are slower, and compaction may fall behind.'
       - alert: FreshetStoreFailing
-        expr: sum(rate(freshet_store_requests_total{outcome="failed"}[5m])) / sum(rate(freshet_store_requests_total[5m])) > 0.05
+        expr: sum(rate(freshet_store_requests_total{outcome=~"failed|throttled"}[5m])) / sum(rate(freshet_store_requests_total[5m])) > 0.05
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -75,6 +75,8 @@ can take about 50,000 appends/s, did not finish 10 s of 80,000 a second within a
 
 ## A store that is short
 
+The mechanisms of this and the next two sections have been [replaced](store-congestion.md).
+
 Eighty nodes read 2 million streams back from one stand-in store, each with up to 256 GETs in flight.
 Requests timed out and came again on new connections, and the log's PUTs stalled among them. Twenty
 nodes were sealed within a second. Each recovery added hundreds of requests, and every 1.5 s another
