@@ -9,6 +9,7 @@ use crate::store;
 /// A part of a node's answer to `/stats`.
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct Gauges {
+    pub shards: u64,
     pub warm_streams: u64,
     pub runs: u64,
     pub merges_due: u64,

@@ -108,6 +108,7 @@ impl Rig {
         let each = try_join_all((0..self.nodes).map(|node| self.cluster.gauges(node))).await?;
         let sum = |gauge: fn(&Gauges) -> u64| each.iter().map(gauge).sum();
         Ok(Gauges {
+            shards: sum(|node| node.shards),
             warm_streams: sum(|node| node.warm_streams),
             runs: sum(|node| node.runs),
             merges_due: sum(|node| node.merges_due),

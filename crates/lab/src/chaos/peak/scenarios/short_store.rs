@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 
 use crate::bench::StoreMeter;
 use crate::chaos::Size;
@@ -196,8 +197,9 @@ async fn fail_over(trial: &mut Trial) -> Result<()> {
             trial.size.seconds(7, 12),
         ),
     ];
-    for (node, (name, limits, harm, time)) in failures.into_iter().enumerate() {
+    for (name, limits, harm, time) in failures {
         trial.cluster.wait_balanced().await?;
+        let node = average_owner(trial).await?;
         control(trial)?.set_limits(limits).await?;
         trial.phase(name).await;
         trial.hurt(&[node], harm).await?;
@@ -205,4 +207,14 @@ async fn fail_over(trial: &mut Trial) -> Result<()> {
         trial.recover(end_trouble).await?;
     }
     Ok(())
+}
+
+/// The node with nearest to an even share of the shards. A failover takes longer the more streams
+/// must be loaded, so only those of such nodes can be compared.
+async fn average_owner(trial: &Trial) -> Result<usize> {
+    let nodes = 0..trial.cluster.state().nodes.len();
+    let gauges = try_join_all(nodes.clone().map(|node| trial.cluster.gauges(node))).await?;
+    let total: u64 = gauges.iter().map(|gauges| gauges.shards).sum();
+    let distance = |&node: &usize| (gauges[node].shards * gauges.len() as u64).abs_diff(total);
+    nodes.min_by_key(distance).context("the cluster has no nodes")
 }
