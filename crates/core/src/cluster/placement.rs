@@ -18,8 +18,8 @@ const TOLERANCE: f64 = 0.2;
 /// Heirs are chosen among this many nodes, or among two for each shard if that is more.
 const CANDIDATES: usize = 32;
 /// The part of the cluster's requests whose shards may be moving at once. A move delays its shard's
-/// requests for about a fifth of the time that it takes, so under one in a hundred are delayed.
-const MOVING_PART: u64 = 32;
+/// requests for about a tenth of the time that it takes, so under one in a hundred are delayed.
+const MOVING_PART: u64 = 16;
 /// Shards with this many requests a second may always move together: too few wait to matter.
 const LEAST_MOVING_OPS_PER_S: u64 = 100;
 

@@ -32,10 +32,17 @@ impl Owner {
             let news: Vec<_> = expected.iter().filter(|s| !known.contains(s)).cloned().collect();
             if !news.is_empty() {
                 let (archive, (manifests, _)) = (&self.base.archive, self.manifests(&news).await);
-                self.warm(&manifests).await;
+                let filters = self.warm(&manifests);
+                // A survey reads every node's report, which idle shards are not worth.
+                if manifests.iter().any(|it| it.is_active(self.base.host.wall()))
+                    && let Ok(survey) = self.base.catalog.survey().await
+                {
+                    self.arrivals.note_loads(&news, &survey);
+                }
+                filters.await;
                 join_all(manifests.iter().map(|it| archive.prefetch_directories(it))).await;
             }
-            *self.ready_for.lock() = expected.iter().map(Shard::id).collect();
+            self.arrivals.set_ready(&expected);
             maps.changed().await;
         }
     }
@@ -109,11 +116,12 @@ impl Owner {
             if is_sound {
                 for (shard, manifest) in shards.iter().zip(manifests) {
                     self.base.host.note(Event::ShardAdopted);
-                    holdings.shards.push(Holding::new(
-                        Arc::unwrap_or_clone(manifest),
-                        shard.epoch,
-                        &self.base.host,
-                    ));
+                    let manifest = Arc::unwrap_or_clone(manifest);
+                    let holding = Holding::new(manifest, shard.epoch, &self.base.host);
+                    if let Some(ops_per_s) = self.arrivals.take_load(shard.id()) {
+                        holding.meter.start_from(ops_per_s);
+                    }
+                    holdings.shards.push(holding);
                 }
                 holdings.shards.sort_by_key(Holding::id);
             }

@@ -41,7 +41,12 @@ pub(super) struct Holding {
 impl Holding {
     pub fn new(manifest: Manifest, epoch: StreamEpoch, host: &Host) -> Self {
         let now = host.now();
-        let average = Mutex::new(Average { begun: now, read: now, ops_per_s: 0.0 });
+        let average = Mutex::new(Average {
+            begun: now,
+            inherited_age: Duration::ZERO,
+            read: now,
+            ops_per_s: 0.0,
+        });
         let meter = Arc::new(Meter { ops: AtomicU64::new(0), average });
         Self { manifest: Arc::new(manifest), epoch, open: true, since: host.wall(), meter }
     }
@@ -88,6 +93,8 @@ pub(super) struct Meter {
 
 struct Average {
     begun: Instant,
+    /// For how long earlier owners had measured it.
+    inherited_age: Duration,
     read: Instant,
     ops_per_s: f64,
 }
@@ -97,9 +104,15 @@ impl Meter {
         self.ops.fetch_add(1 + bytes as u64 / 4096, Relaxed);
     }
 
+    /// Goes on from an earlier owner's average, as if it had been measured here.
+    pub fn start_from(&self, ops_per_s: u32) {
+        let average = &mut *self.average.lock();
+        (average.ops_per_s, average.inherited_age) = (ops_per_s.into(), AVERAGE_OVER);
+    }
+
     fn ops_per_s(&self, now: Instant) -> Option<u32> {
         let average = &mut *self.average.lock();
-        let (age, step) = (now - average.begun, now - average.read);
+        let (age, step) = (now - average.begun + average.inherited_age, now - average.read);
         if step >= FIRST_REPORT {
             let rate = self.ops.swap(0, Relaxed) as f64 / step.as_secs_f64();
             let weight = step.div_duration_f64(age.min(AVERAGE_OVER)).min(1.0);

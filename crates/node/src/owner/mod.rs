@@ -9,6 +9,7 @@
 mod accept;
 mod adoption;
 mod anchors;
+mod arrivals;
 mod checkpoint;
 mod commit;
 mod compaction;
@@ -37,7 +38,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use freshet_admission::{FairQueue, MemoryPool, Permit};
 use freshet_core::stream::{Answer, Outcome, Refusal};
-use freshet_core::{BatchNo, NameHash, NodeEpoch};
+use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Lane, watch};
 use freshet_storage::Mint;
 use freshet_storage::keys::Log;
@@ -72,8 +73,7 @@ pub(crate) struct Owner {
     marks: marks::Marks,
     litter: litter::Litter,
     listings: FairQueue,
-    /// The shards that are planned to come here, and for which the caches have been filled.
-    pub ready_for: parking_lot::Mutex<Vec<NameHash>>,
+    pub arrivals: arrivals::Arrivals,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
     draining: AtomicBool,
@@ -128,7 +128,7 @@ impl Owner {
             marks: marks::Marks::default(),
             litter: litter::Litter::default(),
             listings: FairQueue::new(list::PARALLEL_LISTINGS),
-            ready_for: Default::default(),
+            arrivals: arrivals::Arrivals::default(),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),

@@ -45,7 +45,7 @@ impl Watch {
                 log_lag: self.owner.stalled(),
                 durable: self.owner.durable(),
                 loads: self.loads.lock().clone(),
-                ready_for: self.owner.ready_for.lock().clone(),
+                ready_for: self.owner.arrivals.ready(),
             };
             if base.catalog.beat(self.owner.epoch, &report).await.is_ok() {
                 let (now, mut contact) = (base.host.now(), self.contact.lock());

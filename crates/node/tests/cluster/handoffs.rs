@@ -125,3 +125,21 @@ async fn a_shard_with_traffic_stays_open_while_its_new_owner_gets_ready_but_not_
     assert!(owns(&owner, &name));
     rig.until("the move", async || owns(&heir, &name)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_requests_that_piled_up_in_a_handoff_do_not_make_a_shard_look_hot() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let (name, heir) = (name_at(&nodes[0]), nodes[1].epoch().unwrap());
+    create(&nodes[0], &name).await;
+    rig.until_trimmed().await;
+    rig.host.sleep(Duration::from_secs(20)).await;
+    order(&nodes[1], &name, Plan::Move(heir)).await;
+    rig.until("the move", async || owns(&nodes[1], &name)).await;
+    join_all((0..1000).map(|_| nodes[1].call(name.clone(), Op::Inspect))).await;
+
+    rig.host.sleep(Duration::from_millis(900)).await;
+    let loads = &nodes[0].survey()[&heir].report.loads;
+    let ops_per_s: u32 = loads.iter().map(|load| load.ops_per_s).sum();
+    assert!((1..100).contains(&ops_per_s), "{ops_per_s}");
+}

@@ -1,12 +1,16 @@
 //! A shard's list of runs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::{HashRange, Moment};
+use freshet_core::{HashRange, Moment, Timestamp};
 use freshet_meta::TableRow;
 
 use super::Table;
+
+/// A shard whose newest run is older than this has no active streams.
+const ACTIVE_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
@@ -63,6 +67,11 @@ impl Manifest {
     /// The one table of each run that could hold the row with this key, oldest first.
     pub(super) fn tables_of(&self, key: &str) -> impl DoubleEndedIterator<Item = &Table> {
         self.runs.iter().filter_map(move |run| run.table_of(key))
+    }
+
+    /// Whether the shard has been written to lately.
+    pub fn is_active(&self, now: Timestamp) -> bool {
+        self.runs.last().is_some_and(|newest| now < newest.0[0].written + ACTIVE_WITHIN)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -3,16 +3,12 @@
 //! Otherwise each active stream costs its new owner a GET in every run that knows it, just when
 //! that stream's requests have piled up.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 
 use super::{Address, Archive};
 use crate::Priority;
 use crate::run::{Manifest, Run};
 
-/// A shard whose newest run is older than this has no active streams.
-const ACTIVE_WITHIN: Duration = Duration::from_secs(60);
 /// About what each row adds to a table's index, in its filter.
 const INDEX_BYTES_PER_ROW: usize = 3;
 /// The part of the block cache that one shard's directories may take.
@@ -22,9 +18,8 @@ impl Archive {
     /// Brings whole directories into the cache, newest first, with a GET for every few megabytes.
     /// A run is skipped if it has more blocks than the active streams would ask for one by one.
     pub async fn prefetch_directories(&self, manifest: &Manifest) {
-        let now = self.bucket.host().wall();
-        let is_recent = |run: &&Run| now < run.tables()[0].written + ACTIVE_WITHIN;
-        let Some(newest) = manifest.runs.last().filter(is_recent) else { return };
+        let is_active = manifest.is_active(self.bucket.host().wall());
+        let Some(newest) = manifest.runs.last().filter(|_| is_active) else { return };
         let index_bytes: usize = newest.tables().iter().map(|t| t.index.raw_bytes as usize).sum();
         let active_streams = index_bytes / INDEX_BYTES_PER_ROW;
 
