@@ -97,6 +97,13 @@ impl Owner {
             }
             (manifests, ledger) = self.manifests(&shards).await;
         }
+        // A salvage skips the sequence numbers of a stream whose row it cannot read. A head that was
+        // loaded from a cached copy of that row would hand those numbers out.
+        for (shard, manifest) in shards.iter().zip(&manifests) {
+            if shard.loss_accepted_in().is_some() {
+                self.base.archive.forget(manifest.tables(), |_| false);
+            }
+        }
         // If the database forgot this handoff, the last owner's heirs would never see what is
         // written here. So the mark comes first, in the time that filters and heads take anyway.
         let filters = self.warm(&manifests);

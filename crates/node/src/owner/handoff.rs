@@ -125,9 +125,7 @@ impl Owner {
         self.change_holdings(|holdings| {
             for gone in holdings.shards.extract_if(.., |holding| !holding.open) {
                 self.base.host.note(Event::ShardReleased);
-                // Nor may a head be loaded from a copy of an object that the salvage will find lost.
-                let is_sound = self.base.map().shard_of(gone.id()).loss_accepted_in().is_none();
-                self.base.archive.forget(gone.manifest.tables(), |_| is_sound);
+                self.base.archive.forget(gone.manifest.tables(), |_| true);
             }
         });
         tracing::info!(shards = shards.len(), "released shards");

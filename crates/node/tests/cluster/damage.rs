@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use freshet_core::cluster::{Command, Damage, Shard};
+use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, LogPosition, Seq, StreamName};
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
 use freshet_storage::Put;
@@ -225,6 +226,29 @@ async fn a_stream_whose_last_rows_are_lost_reuses_no_sequence_number() {
     assert_eq!(scene.history(1).await, ["old-1", "middle-1", "new-1", &skipped, "next"]);
     // The filter shows that this one had no row in the lost block.
     assert_eq!(scene.append(2, "next").await, Seq(3));
+}
+
+/// The shard comes to a node that read the block while it was sound, and never released the shard.
+#[tokio::test(start_paused = true)]
+async fn a_cached_copy_of_a_lost_row_does_not_cost_an_append_during_the_salvage() {
+    let (scene, _) = Scene::with_three_runs().await;
+    let last = scene.add_run(&[1], "last").await;
+    let scene = scene.restart().await;
+    assert_eq!(scene.history(1).await.len(), 4);
+    scene.flip_bit(&last.object_key(), last.offset + u64::from(last.directory)).await;
+
+    let before = scene.shard();
+    scene.rig.seal(before.owner().unwrap()).await;
+    let accept = Command::AcceptLoss(before.id()).to_bytes();
+    scene.rig.database.propose(LogPosition(0), accept).await.unwrap();
+    scene.rig.until("a new epoch", async || scene.shard().epoch > before.epoch).await;
+    let bodies = Bodies::one(b"during").unwrap();
+    let append = Op::Append(Append { bodies, ..Append::default() });
+    let is_acknowledged = scene.node.call(scene.names[1].clone(), append).await.is_ok();
+    scene.rig.until("the salvage", async || scene.shard().damage.is_none()).await;
+
+    let history = scene.restart().await.history(1).await;
+    assert_eq!(history.contains(&"during".to_owned()), is_acknowledged, "{history:?}");
 }
 
 #[tokio::test(start_paused = true)]
