@@ -58,3 +58,32 @@ Wrong guesses:
 - *That a refused PUT of the log should be retried first.* Its retries took the turns of the new objects that would have
   carried it. It now waits, and is dropped once it is covered.
 
+## On real nodes
+
+    freshet-lab chaos short-store --nodes 3 --idle-streams-per-node 200000
+
+Development builds, on six cores of a shared machine, at 12,000 appends/s. No healthy node was sealed, and latency was
+back within 4 s of each trouble's end (7 s after one cut). These runs were taken while the code still changed.
+
+| Variant | Measured | Limit |
+|---|---|---|
+| `narrow`: delivery p99 over a bare PUT's | 1.95, 1.78. It was 2.91 before a large request counted as several samples. | 2 |
+| `too-narrow`: accepted over due, and p90 of the accepted | 0.68 and 1.4 s. An earlier run had 0.44, and a p99 of 2.9 s. | 0.3, and 2 s |
+| `throttled`: attempts over allowed | 1.13 | 1.2 |
+| `failovers`: added by LISTs of 30 s | -1.0 s. It was +0.6 and +1.2 s before victims were chosen for like shares of the shards. | 0.5 s |
+
+The last figure says little, since a failover's length follows the load that the victim happened to own. From the seal
+to the finished recovery took 0.5 and 0.8 s with slow LISTs, and 0.5 s without.
+
+An earlier run of `failovers`, in which the marks were still listed, had a third of the streams out for 15 s. The backlog
+then got six healthy nodes sealed as stalled in 90 s. The cause was not found, and the three runs since have not shown it.
+
+## What it costs, and what is not known
+
+- The onset is not smooth. When the bandwidth falls at once to 4 times the records', p99 is about 1 s for some seconds and up to 800
+  appends are refused. When it falls below the load, what was already accepted waits for several seconds.
+- A store that gives one request under 10 MB/s looks congested whenever a checkpoint is written, and gets little carry.
+- A spell in which the whole store is slow looks the same as congestion, and costs the carry for some seconds.
+- The store's threads used 6% of the nodes' CPU in `bench steady --rate 12000`, for work that the others did before. The
+  cost of the extra wake-ups was not measured apart, but there are a few for each request, and none for an append.
+- The stand-in shares its bandwidth fairly. A real bottleneck with one deep queue, and 80 nodes, have not been tried.
