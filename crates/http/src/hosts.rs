@@ -100,7 +100,8 @@ mod tests {
     fn only_listed_names_and_those_that_no_site_can_own_are_admitted() {
         let hosts = "listed".parse::<Hosts>().unwrap().with("http://own:4437").with("peer:4439");
         let admits = |host: &str| {
-            let (head, ()) = Request::get("/").header(HOST, host).body(()).unwrap().into_parts();
+            let (head, ()) =
+                Request::get("/").header(HOST, host.as_bytes()).body(()).unwrap().into_parts();
             hosts.admit(&head).is_ok()
         };
         for host in ["localhost", "a.localhost:1", "10.0.0.7:80", "[::1]", "[::1]:1"] {
