@@ -27,6 +27,7 @@ const STARVED: Priority = Priority::fraction(6, 7);
 
 /// A wait of this long raises a priority half of the way to [`STARVED`].
 const HALF_AFTER: Duration = Duration::from_secs(1);
+const STARVING_AFTER: Duration = Duration::from_secs(4);
 /// A tail is owed its records in 2 s, where any other call may take 10.
 const HEAD_START: Duration = Duration::from_secs(8);
 /// A stream loses its place if nobody asks again, which clients are told to do within a second.
@@ -81,8 +82,17 @@ impl Applicant {
         Self { hash, purpose }
     }
 
+    fn credited(self, wait: Duration) -> Duration {
+        if self.purpose == Purpose::CatchUp { wait + HEAD_START } else { wait }
+    }
+
+    /// Whether it has waited so long that it may join even a backlogged link.
+    pub fn is_starving(self, wait: Duration) -> bool {
+        self.credited(wait) >= STARVING_AFTER
+    }
+
     pub fn priority(self, wait: Duration) -> Priority {
-        let wait = if self.purpose == Purpose::CatchUp { wait + HEAD_START } else { wait };
+        let wait = self.credited(wait);
         NORMAL.raised_towards(STARVED, wait.div_duration_f32(wait + HALF_AFTER))
     }
 }

@@ -88,6 +88,7 @@ impl Owner {
                 let Some(job) = self.let_wait(job) else { return };
                 let mut stream = Stream::new(job.call.name.clone());
                 self.base.host.detach(self.clone().load(
+                    job.reply.class.tenant,
                     holding.clone(),
                     stream.name.clone(),
                     hash,
@@ -171,7 +172,7 @@ impl Owner {
         holding.meter.count(errand.record_bytes());
         let now = self.base.host.wall();
         let mut batch = self.log.open();
-        if errand.is_change() && batch.is_full() {
+        if errand.is_change() && batch.refuses(class.tenant) {
             return self.overloaded(reply);
         }
         let after = Moment { epoch, batch: batch.number() + 1 };
@@ -206,7 +207,9 @@ impl Owner {
                 reply.send(Err(Refusal::StoreFull));
             }
             Decision::Log(id, change, answer) => {
+                let bytes_before = batch.entry_bytes();
                 self.log_change(stream, hash, &mut batch, id, change);
+                batch.attribute(class.tenant, batch.entry_bytes() - bytes_before);
                 batch.hold(reply, Ok(answer));
             }
             Decision::Answer(Ok(Answer::Found(info))) if inspects => {

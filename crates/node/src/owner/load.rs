@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use freshet_admission::Tenant;
 use freshet_core::stream::{Head, Producer, ProducerId, Refusal};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
@@ -18,6 +19,9 @@ use super::producers::ProducerCache;
 use super::streams::{Resident, Stream};
 use crate::stripes::table_hash;
 
+/// Enough loads of heads to keep the store's connections busy. The rest wait in a fair queue, and
+/// not in the store's own, where one tenant's cold streams would hold up every other's.
+pub(super) const PARALLEL_LOADS: u32 = 1024;
 /// The number of waiting calls that are decided in one round, with their producers fetched in
 /// parallel. It bounds both a stream's GETs in flight and the time for which its stripe is locked.
 const CALLS_PER_ROUND: usize = 128;
@@ -36,11 +40,13 @@ enum Loaded {
 impl Owner {
     pub(super) async fn load(
         self: Arc<Self>,
+        tenant: Tenant,
         mut holding: Holding,
         name: StreamName,
         hash: NameHash,
     ) {
         self.base.host.note(Event::StreamLoaded);
+        let _turn = self.loads.acquire(tenant.into(), 1).await;
         loop {
             let loaded = match self.base.archive.head(&holding.manifest, &name, hash).await {
                 Ok(head) => Some(Loaded::Head(Box::new(head))),

@@ -1,9 +1,10 @@
 //! The log in memory: the batch that is being filled, and the durable ones that await a checkpoint.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use freshet_admission::{MemoryPool, Permit, Tenant};
 use freshet_core::stream::{Entry, Outcome};
 use freshet_core::{BatchNo, NameHash};
 use freshet_host::{Instant, watch};
@@ -18,6 +19,8 @@ const LARGEST_BATCH_BYTES: usize = 32 << 20;
 
 pub(super) struct WriteAhead {
     open: Mutex<Batch>,
+    /// Whose the entries are that no checkpoint holds. Its limit is the hard one.
+    usage: Arc<MemoryPool>,
     /// The open batch has just stopped being empty.
     pub begun: Notify,
     durable: AtomicU64,
@@ -38,6 +41,8 @@ pub(super) struct Batch {
     /// Of the entries' names. With these, most who pass over a batch need not read its entries.
     pub hashes: Vec<NameHash>,
     pub entry_bytes: usize,
+    /// Each tenant's part of the entries.
+    usage: BTreeMap<Tenant, Permit>,
     /// To be sent once the batch is durable.
     pub answers: Vec<(Reply, Outcome)>,
 }
@@ -62,6 +67,7 @@ struct Durable {
     entries: Arc<Vec<Entry>>,
     hashes: Vec<NameHash>,
     bytes: usize,
+    usage: BTreeMap<Tenant, Permit>,
 }
 
 /// Durable batches on their way into a checkpoint.
@@ -71,6 +77,7 @@ pub(super) struct Stretch {
     pub hashes: Vec<NameHash>,
     pub end: BatchNo,
     bytes: usize,
+    usage: Vec<Permit>,
 }
 
 pub(super) struct OpenBatch<'a> {
@@ -89,10 +96,27 @@ impl OpenBatch<'_> {
     }
 
     /// Whether changes must be refused, because the store or the database is not keeping up.
-    pub fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.is_oversized()
             || self.batch.entry_bytes >= self.log.open_limit.load(Ordering::Relaxed)
             || self.log.bytes() + self.batch.entry_bytes > self.log.limit
+    }
+
+    /// Whether this tenant's changes must be refused. Those who have filled the log go first.
+    pub fn refuses(&self, tenant: Tenant) -> bool {
+        let usage = &self.log.usage;
+        let is_overfull = || self.log.bytes() + self.batch.entry_bytes > usage.limit();
+        self.is_full() && (usage.is_heavy_user(tenant) || self.is_oversized() || is_overfull())
+    }
+
+    pub fn entry_bytes(&self) -> usize {
+        self.batch.entry_bytes
+    }
+
+    pub fn attribute(&mut self, tenant: Tenant, bytes: usize) {
+        let own =
+            self.batch.usage.entry(tenant).or_insert_with(|| self.log.usage.charge(tenant, 0));
+        own.resize(own.bytes() + bytes);
     }
 
     pub fn add(&mut self, hash: NameHash, entry: Entry) {
@@ -115,10 +139,12 @@ impl OpenBatch<'_> {
 }
 
 impl WriteAhead {
-    pub fn new(limit: usize) -> Self {
+    /// The last eighth of `hard_limit` is kept for tenants that write little.
+    pub fn new(hard_limit: usize) -> Self {
+        let (usage, limit) = (MemoryPool::new(hard_limit), hard_limit - hard_limit / 8);
         let (open, begun, durable, waiting_since, backlog, bytes) = Default::default();
         let open_limit = AtomicUsize::new(usize::MAX);
-        Self { open, begun, durable, waiting_since, backlog, bytes, limit, open_limit }
+        Self { open, usage, begun, durable, waiting_since, backlog, bytes, limit, open_limit }
     }
 
     /// Limits the entries that are not durable to `allowed` bytes, of which `in_flight` are cut.
@@ -155,6 +181,7 @@ impl WriteAhead {
             entries: Vec::with_capacity(open.entries.len() * 9 / 8),
             hashes: Vec::with_capacity(open.hashes.len() * 9 / 8),
             entry_bytes: 0,
+            usage: BTreeMap::new(),
             answers: Vec::with_capacity(open.answers.len() * 9 / 8),
         };
         std::mem::replace(&mut open, next)
@@ -167,11 +194,11 @@ impl WriteAhead {
 
     /// Takes the next batch, which is durable and has been answered.
     pub fn shelve(&self, batch: Batch, now: Instant) {
-        let Batch { entries, hashes, entry_bytes: bytes, .. } = batch;
+        let Batch { entries, hashes, entry_bytes: bytes, usage, .. } = batch;
         let entries = Arc::new(entries);
         self.backlog.send_modify(|backlog| {
             backlog.unretired.push_back((backlog.end, entries.clone()));
-            backlog.batches.push_back(Durable { since: now, entries, hashes, bytes });
+            backlog.batches.push_back(Durable { since: now, entries, hashes, bytes, usage });
             (backlog.bytes, backlog.end) = (backlog.bytes + bytes, backlog.end + 1);
         });
     }
@@ -208,6 +235,7 @@ impl WriteAhead {
         self.backlog.send_modify(|backlog| {
             while let Some(batch) = backlog.batches.pop_front_if(|_| stretch.bytes < limit) {
                 stretch.bytes += batch.bytes;
+                stretch.usage.extend(batch.usage.into_values());
                 stretch.batches.push(batch.entries);
                 stretch.hashes.extend(batch.hashes);
             }

@@ -74,6 +74,7 @@ pub(crate) struct Owner {
     litter: litter::Litter,
     listings: FairQueue,
     pub arrivals: arrivals::Arrivals,
+    loads: FairQueue,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
     draining: AtomicBool,
@@ -129,6 +130,7 @@ impl Owner {
             litter: litter::Litter::default(),
             listings: FairQueue::new(list::PARALLEL_LISTINGS),
             arrivals: arrivals::Arrivals::default(),
+            loads: FairQueue::new(load::PARALLEL_LOADS),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),

@@ -98,6 +98,8 @@ impl Relay {
                 match response {
                     Response::Durable(durable) => remote.durable.store(durable.0, Relaxed),
                     Response::Pong => {
+                        let in_flight = &remote.pings_in_flight;
+                        in_flight.update(Relaxed, Relaxed, |pings| pings.saturating_sub(1));
                         remote.since_pong.store(0, Relaxed);
                         heard();
                     }
@@ -144,7 +146,10 @@ impl Relay {
                 let is_flowing = remote.since_bytes.fetch_add(1, Relaxed) < BROKEN;
                 let is_only_slow = probe.silent < UNREACHABLE && (probe.is_busy || is_flowing);
                 match remote.unanswered.fetch_add(1, Relaxed) {
-                    0 => remote.outbox.send(&Request::Ping),
+                    0 => {
+                        remote.pings_in_flight.fetch_add(1, Relaxed);
+                        remote.outbox.send(&Request::Ping);
+                    }
                     BROKEN.. if !is_only_slow => return Err(io::ErrorKind::TimedOut.into()),
                     _ => {}
                 }

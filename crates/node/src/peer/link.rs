@@ -11,6 +11,10 @@ use super::pipe::Outbox;
 use super::wire::{Call, Inquiry, Request, Response};
 use crate::owner::Owner;
 
+/// A busy link gets a ping each tick for as long as anything comes back, so this many in flight mean
+/// a queueing delay of 600 ms. A peer that is dead or paused never has more than two.
+const BACKLOGGED_PINGS: u32 = 4;
+
 /// The relay's end. Once closed it stays closed, and the next connection is a new link.
 pub(crate) struct Link {
     pub peer: NodeEpoch,
@@ -32,6 +36,8 @@ pub(super) struct Remote {
     pub unanswered: AtomicU32,
     /// Ticks since a ping was last answered.
     pub since_pong: AtomicU32,
+    /// Pings that are queued among the calls, or whose pongs are among the answers.
+    pub pings_in_flight: AtomicU32,
     /// Ticks since any bytes arrived.
     pub since_bytes: AtomicU32,
     /// A call has been sent since the last tick.
@@ -92,6 +98,11 @@ impl Link {
                 Way::Local(..) => true,
                 Way::Remote(r) => r.unanswered.load(Relaxed) < 3 && !r.outbox.is_congested(),
             }
+    }
+
+    /// Whether the owner is answering, but calls queue on their way to it or back.
+    pub fn is_backlogged(&self) -> bool {
+        matches!(&self.way, Way::Remote(r) if r.pings_in_flight.load(Relaxed) >= BACKLOGGED_PINGS)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -4,8 +4,10 @@
 //! or an acknowledgement waits for a slice, and not for every large read that was answered first.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -23,6 +25,9 @@ use tokio::sync::Notify;
 /// A busy link writes no more often than this. System calls are most of what relaying costs, and
 /// the store takes a hundred times as long.
 const GATHER: Duration = Duration::from_micros(500);
+/// A backlog is cut into packets of about this size. A peer acts only on whole packets, and would
+/// fall silent for as long as one ever larger packet took to arrive.
+const PACKET_BYTES: usize = 32 << 10;
 /// The most of a bulky message that goes into one packet.
 const SLICE_BYTES: usize = 16 << 10;
 /// How long one message that is not sent as bulky should hold up the link.
@@ -43,6 +48,9 @@ const BROKEN: Priority = Priority::fraction(7, 8);
 /// A link is never given up for less than the largest append's update.
 const NEVER_BROKEN_BYTES: usize = 10 << 20;
 const LARGEST_PACKET_BYTES: usize = 2 * BROKEN_BYTES;
+/// A few milliseconds of calls. A link with a backlog must not keep the log's writer waiting, nor
+/// its own outbox, which shares its task.
+const YIELD_AFTER_BYTES: usize = 128 << 10;
 /// A buffer that has grown past this is not kept: a node may have a thousand links.
 const KEPT_BYTES: usize = 256 << 10;
 
@@ -54,6 +62,9 @@ pub(crate) struct Outbox {
 
 #[derive(Default)]
 struct State {
+    /// Whole packets' worth of messages, which go before those in `unsent`.
+    full: VecDeque<Vec<u8>>,
+    full_bytes: usize,
     unsent: Vec<u8>,
     bulky: VecDeque<(Bytes, Option<Permit>)>,
     bulky_bytes: usize,
@@ -66,7 +77,18 @@ struct State {
 
 impl State {
     fn bytes(&self) -> usize {
-        self.unsent.len() + self.bulky_bytes
+        self.full_bytes + self.unsent.len() + self.bulky_bytes
+    }
+
+    /// Moves the next packet's messages into an empty buffer. Returns whether more are waiting.
+    fn take_messages(&mut self, messages: &mut Vec<u8>) -> bool {
+        let Some(full) = self.full.pop_front() else {
+            std::mem::swap(messages, &mut self.unsent);
+            return false;
+        };
+        self.full_bytes -= full.len();
+        *messages = full;
+        true
     }
 
     /// Whether the pool has no more for this link at this priority.
@@ -120,6 +142,12 @@ impl Outbox {
             return;
         }
         let was_empty = state.bytes() == 0;
+        if state.unsent.len() >= PACKET_BYTES {
+            let full =
+                std::mem::replace(&mut state.unsent, Vec::with_capacity(PACKET_BYTES * 9 / 8));
+            state.full_bytes += full.len();
+            state.full.push_back(full);
+        }
         add(&mut state);
         let broken = state.bytes() > NEVER_BROKEN_BYTES
             && (state.bytes() > BROKEN_BYTES || state.exceeds(BROKEN));
@@ -165,17 +193,17 @@ impl Outbox {
     ) -> io::Result<()> {
         let (mut messages, mut packet) = (Vec::new(), Vec::new());
         while !self.is_closed() {
-            let (slice, is_last) = {
+            let (has_more, (slice, is_last)) = {
                 let mut state = self.state.lock();
-                std::mem::swap(&mut messages, &mut state.unsent);
+                let has_more = state.take_messages(&mut messages);
                 state.update_memory();
-                state.take_slice()
+                (has_more, state.take_slice())
             };
             if messages.is_empty() && slice.is_empty() {
                 self.filled.notified().await;
                 continue;
             }
-            let gathered = slice.is_empty().then(|| host.sleep(GATHER));
+            let gathered = (slice.is_empty() && !has_more).then(|| host.sleep(GATHER));
             frame::write(&mut packet, |payload| {
                 codec::encode(&(&slice, is_last), payload);
                 payload.extend_from_slice(&messages);
@@ -207,6 +235,7 @@ pub(super) async fn read_packets<T: DeserializeOwned>(
 ) -> io::Result<()> {
     let malformed = || io::Error::new(io::ErrorKind::InvalidData, "a packet is malformed");
     let (mut buffer, mut bulky) = (BytesMut::new(), Vec::new());
+    let mut unyielded_bytes = 0;
     loop {
         let size = frame::size(&buffer).unwrap_or(frame::HEADER_BYTES);
         if size + bulky.len() > LARGEST_PACKET_BYTES {
@@ -233,5 +262,23 @@ pub(super) async fn read_packets<T: DeserializeOwned>(
         if size > KEPT_BYTES {
             buffer = BytesMut::from(&buffer[..]);
         }
+        unyielded_bytes += size;
+        if unyielded_bytes > YIELD_AFTER_BYTES {
+            unyielded_bytes = 0;
+            yield_now().await;
+        }
     }
+}
+
+/// Lets other tasks run, and the other futures of this one.
+async fn yield_now() {
+    let mut has_yielded = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }

@@ -104,15 +104,19 @@ impl Relay {
         let (now, applicant) = (self.base.host.now(), Applicant::new(hash, &errand));
         let since = self.line.leave(applicant, now).min(since.unwrap_or(now));
         let class = TrafficClass { tenant, priority: applicant.priority(now - since) };
-        let Some(memory) = class.try_take(&self.memory, errand.bytes()).filter(|_| !queues.shut)
-        else {
+        if queues.shut {
+            let _ = done.send(Err(Refusal::Unavailable));
+            return answer;
+        }
+        let route = self.route(hash);
+        // An owner that others overload pushes back through its links, on those who ask the most.
+        let is_shed = matches!(&route, Route::Open(link, _) if link.is_backlogged())
+            && self.memory.is_heavy_user(tenant)
+            && !applicant.is_starving(now - since);
+        let Some(memory) = class.try_take(&self.memory, errand.bytes()).filter(|_| !is_shed) else {
             self.line.join(applicant, since, now);
             self.base.host.note(Event::Overloaded);
-            let _ = done.send(Err(if queues.shut {
-                Refusal::Unavailable
-            } else {
-                Refusal::Overloaded
-            }));
+            let _ = done.send(Err(Refusal::Overloaded));
             return answer;
         };
         let id = self.mint_id();
@@ -126,7 +130,6 @@ impl Relay {
             queues.by_hash.entry(table_hash(hash), |q| q.hash == hash, |q| table_hash(q.hash));
         let queue =
             found.or_insert_with(|| Queue { hash, calls: VecDeque::with_capacity(1) }).into_mut();
-        let route = self.route(hash);
         if let Route::Open(link, epoch) = &route {
             let mut changes =
                 queue.calls.iter().rev().filter(|earlier| earlier.call.errand.is_change());

@@ -25,6 +25,7 @@ mod rig;
 mod rows;
 mod short_store;
 mod stress;
+mod tenants;
 mod ttl;
 mod wiretap;
 

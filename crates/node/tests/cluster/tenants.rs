@@ -1,0 +1,142 @@
+//! One tenant's flood, and what is left of an owner for another tenant.
+
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::Bodies;
+use freshet_core::stream::{Append, Op, Refusal};
+use freshet_host::Network;
+use freshet_node::{Node, Streams};
+use futures::FutureExt;
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::rig::{Rig, create, name, read_all, soon};
+
+fn noisy(node: &Node) -> Streams<'_> {
+    node.streams(Tenant::from_hash(1))
+}
+
+fn quiet(node: &Node) -> Streams<'_> {
+    node.streams(Tenant::from_hash(2))
+}
+
+fn append_of(bytes: usize) -> Op {
+    Op::Append(Append { bodies: Bodies::one(&vec![b'x'; bytes]).unwrap(), ..Append::default() })
+}
+
+/// Returns an owner of 4 MiB, and a roomy relay.
+async fn small_owner(rig: &mut Rig) -> (Node, Node) {
+    let roomy = std::mem::replace(&mut rig.config.memory_bytes, 4 << 20);
+    let owner = rig.start(1).await.remove(0);
+    (rig.config.memory_bytes, rig.config.weight) = (roomy, 0);
+    (owner, rig.start(1).await.remove(0))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_relayed_cold_reads_leaves_the_owner_room_for_another_tenants() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let names = Vec::from_iter((0..2000).map(name));
+    join_all(names.iter().map(|name| create(&first, name))).await;
+    first.leave().await;
+
+    let (_owner, relay) = small_owner(&mut rig).await;
+    let flood = join_all(names[1..].iter().map(|it| noisy(&relay).call(it.clone(), Op::Inspect)));
+    quiet(&relay).call(name(0), Op::Inspect).await.unwrap();
+    assert!(flood.await.contains(&Err(Refusal::Overloaded)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_relayed_listings_leaves_the_owner_room_for_another_tenants() {
+    let (_owner, relay) = small_owner(&mut Rig::new()).await;
+    let flood = join_all((0..128).map(|_| noisy(&relay).list("", None, 10)));
+    let (flood, listed) = futures::join!(flood, quiet(&relay).list("", None, 10));
+    listed.unwrap();
+    assert!(flood.iter().any(|page| matches!(page, Err(Refusal::Overloaded))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_has_filled_the_log_is_refused_before_any_other() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 16 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    join_all([0, 1].map(async |stream| create(&node, &name(stream)).await)).await;
+    let _outage = faults.hold("sql");
+    soon(async { while noisy(&node).call(name(0), append_of(50_000)).await.is_ok() {} }).await;
+    for _ in 0..10 {
+        quiet(&node).call(name(1), append_of(100)).await.unwrap();
+    }
+    assert_eq!(noisy(&node).call(name(0), append_of(100)).await, Err(Refusal::Overloaded));
+}
+
+/// Carries each connection to `owner`, which takes only 200 KB a second from it.
+async fn carry_slowly(rig: &Rig, middle: impl Network) {
+    loop {
+        let (near, far) = (middle.accept().await.unwrap(), middle.connect("owner").await.unwrap());
+        let ((mut from_relay, mut to_relay), (mut from_owner, mut to_owner)) =
+            (tokio::io::split(near), tokio::io::split(far));
+        let host = rig.host.clone();
+        rig.host.detach(async move { drop(tokio::io::copy(&mut from_owner, &mut to_relay).await) });
+        rig.host.detach(async move {
+            let mut bytes = [0; 4000];
+            while let Ok(count @ 1..) = from_relay.read(&mut bytes).await
+                && to_owner.write_all(&bytes[..count]).await.is_ok()
+            {
+                host.sleep(Duration::from_micros(5 * count as u64)).await;
+            }
+        });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_falls_behind_its_link_has_the_relay_refuse_the_tenant_that_floods_it() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let middle = rig.intercept(&owner, "owner");
+    rig.config.weight = 0;
+    let relay = rig.try_start().await.unwrap();
+    let timed = async |delay_ms: u64, streams: Streams<'_>, bytes: usize| {
+        rig.host.sleep(Duration::from_millis(delay_ms)).await;
+        let begun = rig.host.now();
+        (
+            streams.call(name(delay_ms as usize % 997), append_of(bytes)).await,
+            rig.host.now() - begun,
+        )
+    };
+    let clients = async {
+        join_all((0..997).map(async |stream| create(&owner, &name(stream)).await)).await;
+        relay.call(name(0), Op::Inspect).await.unwrap();
+        // Twice what the owner takes, for 20 s.
+        let flood = join_all((0..4000).map(|call| timed(call * 5, noisy(&relay), 2000)));
+        let trickle = join_all((0..40).map(|call| timed(call * 500, quiet(&relay), 10)));
+        futures::join!(flood, trickle)
+    };
+    let (flood, trickle) = tokio::select! {
+        biased;
+        outcomes = clients => outcomes,
+        () = carry_slowly(&rig, middle) => unreachable!(),
+    };
+    let slowest = flood.iter().chain(&trickle).map(|(_, time)| *time).max().unwrap();
+    assert!(slowest < Duration::from_secs(2), "a call took {slowest:?}");
+    assert!(trickle.iter().all(|(outcome, _)| outcome.is_ok()));
+    let stored = flood.iter().filter(|(outcome, _)| outcome.is_ok()).count();
+    assert!(stored >= 1600, "of the 2,000 that the owner could take, {stored} were stored");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_whose_client_has_gone_while_it_was_held_is_never_sent() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    create(&owner, &name(0)).await;
+    let middle = rig.intercept(&owner, "owner");
+    rig.config.weight = 0;
+    let relay = rig.try_start().await.unwrap();
+    assert!(relay.call(name(0), append_of(1)).now_or_never().is_none());
+    tokio::select! {
+        biased;
+        outcome = relay.call(name(0), append_of(2)) => outcome.unwrap(),
+        () = carry_slowly(&rig, middle) => unreachable!(),
+    };
+    assert_eq!(read_all(&owner, &name(0)).await.unwrap(), ["xx"]);
+}
