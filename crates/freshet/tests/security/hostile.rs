@@ -84,6 +84,20 @@ async fn slow_headers_get_only_so_many_connections_and_keep_neither_operators_no
 }
 
 #[tokio::test]
+async fn a_crowd_of_connections_without_a_token_makes_way_for_a_newcomer() {
+    let node = Node::start(&format!("{AUTH} --memory {MEMORY_MIB}MiB")).await;
+    let token = node.vault.token("--read * --write * --subject ann");
+    node.ask("PUT /v1/stream/s 1").bearer_auth(&token).expect(201).await;
+    let mut crowd = Vec::new();
+    for _ in 0..CONNECTIONS + 100 {
+        crowd.push(TcpStream::connect(node.address(CLIENTS)).await.unwrap());
+    }
+    let newcomer = node.new_client().build().unwrap();
+    newcomer.get(node.url(CLIENTS, "/v1/stream/s")).bearer_auth(&token).expect(200).await;
+    assert!(timeout(PATIENCE, crowd[0].read_u8()).await.unwrap().is_err());
+}
+
+#[tokio::test]
 async fn endless_headers_and_endless_bodies_are_cut_off() {
     let node = small_node().await;
     let filler = "1".repeat(0x10000);

@@ -39,11 +39,11 @@ pub(super) fn priority_of_body(bytes: usize) -> Priority {
 
 impl Exchange {
     /// Admits a request, unless its tenant is short of processor time or of memory.
-    pub(super) fn admit(line: &Arc<Line>, tenant: Tenant) -> Option<Arc<Self>> {
+    pub(super) fn admit(line: &Arc<Line>, tenant: Tenant, path: &str) -> Option<Arc<Self>> {
         let Resources { connections, scheduler, .. } = &*line.resources;
         let priority = match tenant {
             Tenant::UNAUTHENTICATED => UNAUTHENTICATED_REQUEST,
-            _ if !line.authenticate(tenant) || scheduler.is_overloaded(tenant) => return None,
+            _ if !line.authenticate(tenant) || !scheduler.admits(tenant, path) => return None,
             _ => NEW_WORK,
         };
         let memory = match line.prepaid_in_use.swap(true, Relaxed) {

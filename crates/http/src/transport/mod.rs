@@ -4,6 +4,7 @@
 //! does is charged to its tenant: memory in the pools of the port's [`Resources`], and processor
 //! time in its [`scheduler`].
 
+mod aging;
 mod connection;
 mod content;
 mod exchange;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshet_admission::{MemoryPool, Priority};
 use freshet_node::ClientMemory;
 
+use super::aging::Aging;
 use super::lobby::Lobby;
 use super::scheduler::Scheduler;
 
@@ -24,6 +25,9 @@ pub(super) const LOBBY: Priority = Priority::fraction(1, 4);
 /// All requests without a valid token. Beyond this they are answered with headers alone.
 pub(super) const UNAUTHENTICATED_REQUEST: Priority = Priority::fraction(1, 64);
 
+/// The table of refused streams can then grow to about a twentieth of the memory for connections.
+const BYTES_PER_AGING_STREAM: usize = 1 << 10;
+
 pub struct Resources {
     pub(super) connections: Arc<MemoryPool>,
     pub(super) uploads: Arc<MemoryPool>,
@@ -39,7 +43,7 @@ impl Resources {
             connections: MemoryPool::new(memory.connections),
             uploads: MemoryPool::new(memory.uploads),
             responses: MemoryPool::new(memory.responses),
-            scheduler: Scheduler::new(),
+            scheduler: Scheduler::new(Aging::new(memory.connections / BYTES_PER_AGING_STREAM)),
             lobby: Lobby::default(),
         })
     }

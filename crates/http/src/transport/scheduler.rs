@@ -22,12 +22,14 @@ use tokio::task::yield_now;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::aging::Aging;
+
 /// Estimates of processor time in microseconds. Only their proportions need be right.
 pub mod cost {
     pub const REQUEST: u32 = 25;
     pub const BATCH_ITEM: u32 = 10;
     pub const LISTING: u32 = 1000;
-    pub(in crate::transport) const PARSING_A_HEAD: u32 = 2;
+    pub(in crate::transport) const PARSING_A_HEAD: u32 = 5;
     pub(in crate::transport) const CHECKING_A_SIGNATURE: u32 = 50;
 
     /// Of reading from a socket.
@@ -50,6 +52,10 @@ const BURST_DELAY: Duration = Duration::from_millis(1250);
 const STANDING_AFTER: Duration = Duration::from_secs(3);
 /// A long standing queue adds delay and no throughput, so it is cut to this, as in CoDel.
 const STANDING_DELAY: Duration = Duration::from_millis(250);
+/// A stream that has been refused for this long, as `Retry-After` asks, may wait a little longer...
+const LEAST_AGE: Duration = Duration::from_secs(1);
+/// ...and one millisecond more for each so many of its further age.
+const AGE_PER_DELAY: u32 = 12;
 /// About how far back the rate of service is averaged.
 const AVERAGED_OVER: Duration = Duration::from_millis(500);
 
@@ -59,6 +65,7 @@ const SOCKET_READS: u8 = 1;
 
 pub(super) struct Scheduler {
     shared: Arc<Shared>,
+    aging: Aging,
     _pacer: AbortOnDropHandle<()>,
 }
 
@@ -88,16 +95,16 @@ impl Service {
         self.backlogged += time;
     }
 
-    /// The cost of the work that a flow may have waiting.
-    fn allowed_backlog(&self) -> u64 {
-        let delay = if self.backlogged < STANDING_AFTER { BURST_DELAY } else { STANDING_DELAY };
-        (self.cost * delay.div_duration_f32(self.time)) as u64
+    /// By how much the wait behind this backlog would be too long for a new request.
+    fn excess_delay(&self, backlog: u64) -> Duration {
+        let allowed = if self.backlogged < STANDING_AFTER { BURST_DELAY } else { STANDING_DELAY };
+        self.time.mul_f32(backlog as f32 / self.cost.max(1.0)).saturating_sub(allowed)
     }
 }
 
 impl Scheduler {
     /// For the threads of the current runtime.
-    pub fn new() -> Self {
+    pub fn new(aging: Aging) -> Self {
         let threads = Handle::current().metrics().num_workers() as u32;
         let round = QUANTUM * threads;
         // Until there is a measurement, the costs are taken at their word.
@@ -105,14 +112,18 @@ impl Scheduler {
         let service = Service { cost, time: AVERAGED_OVER, backlogged: Duration::ZERO }.into();
         let (queue, running_low) = (FairQueue::new(round), Notify::new());
         let shared = Arc::new(Shared { queue, round, running_low, service });
-        Self { _pacer: AbortOnDropHandle::new(tokio::spawn(shared.clone().pace())), shared }
+        Self { _pacer: AbortOnDropHandle::new(tokio::spawn(shared.clone().pace())), shared, aging }
     }
 
-    /// Whether a new request of the tenant's would wait too long, and should be refused.
-    pub fn is_overloaded(&self, tenant: Tenant) -> bool {
+    /// Whether a new request of the tenant's would have its turn soon enough.
+    pub fn admits(&self, tenant: Tenant, path: &str) -> bool {
         let Shared { queue, service, .. } = &*self.shared;
-        queue.available() <= 0
-            && queue.backlog(Flow { tenant, class: REQUESTS }) > service.lock().allowed_backlog()
+        if queue.available() > 0 {
+            return true;
+        }
+        let backlog = queue.backlog(Flow { tenant, class: REQUESTS });
+        let excess = service.lock().excess_delay(backlog);
+        excess.is_zero() || self.aging.has_waited(path, excess * AGE_PER_DELAY + LEAST_AGE)
     }
 
     pub async fn take_turn(&self, tenant: Tenant, cost: u32) {
@@ -190,3 +201,6 @@ impl Shared {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
