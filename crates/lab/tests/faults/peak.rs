@@ -50,3 +50,8 @@ async fn failovers_need_no_prompt_listing_and_no_key_that_takes_many_writes() {
 async fn bursts_beyond_capacity_lose_nothing_and_get_nobody_sealed() {
     passes(PeakScenario::Bursts(PeakOptions::default())).await;
 }
+
+#[tokio::test]
+async fn no_flood_of_one_tenants_gets_a_request_of_anothers_refused() {
+    passes(PeakScenario::NoisyNeighbour(PeakOptions::default())).await;
+}

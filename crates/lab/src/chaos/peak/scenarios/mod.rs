@@ -2,6 +2,7 @@
 
 mod bursts;
 mod failure;
+mod neighbour;
 mod resize;
 mod short_store;
 
@@ -38,6 +39,8 @@ pub enum PeakScenario {
     },
     /// From 8 nodes to 80 and back, under load.
     Resize(PeakOptions),
+    /// One tenant floods the nodes in one way after another. No other may have a request refused.
+    NoisyNeighbour(PeakOptions),
 }
 
 impl PeakScenario {
@@ -48,6 +51,7 @@ impl PeakScenario {
             Self::Bursts(options()),
             Self::ShortStore { variant: None, options: options() },
             Self::Resize(options()),
+            Self::NoisyNeighbour(options()),
         ]
     }
 
@@ -80,6 +84,11 @@ impl PeakScenario {
                     tell(stage.run(async move |stage| variant.run(stage).await).await?)?;
                 }
                 Ok(())
+            }
+            Self::NoisyNeighbour(options) => {
+                let nodes = Nodes::Pinned(neighbour::NODES);
+                let stage = Stage::new("noisy-neighbour", size, nodes, &options, logs)?;
+                tell(stage.run(neighbour::run).await?)
             }
             Self::Resize(options) => {
                 let nodes = Nodes::Unpinned(resize::nodes(size));
