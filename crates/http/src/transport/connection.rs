@@ -146,13 +146,12 @@ fn respond<H: Handler>(
     line.cpu_debt.fetch_add(cost, Relaxed);
     line.note_use();
     let upload = Upload::new(&head, body);
-    let is_http2 = head.version == Version::HTTP_2;
     let Some(exchange) = Exchange::admit(line, tenant, head.uri.path()) else {
-        line.has_refused.store(is_http2, Relaxed);
         let refusal = session.handler().refuse(identity, &head).map(|()| Outgoing(None));
         let occupancy = line.occupy(SLOTS_OF_A_REFUSAL);
         return upload.discard().map(move |()| (refusal, occupancy).0).left_future();
     };
+    let is_http2 = head.version == Version::HTTP_2;
     let answer = H::handle(session.clone(), exchange.clone(), identity, head, upload);
     let answer = answer.map(move |mut response| {
         if !is_http2 && exchange.line().closing.is_cancelled() {

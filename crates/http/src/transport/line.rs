@@ -38,8 +38,6 @@ pub(super) struct Line {
     pub prepaid_in_use: AtomicBool,
     /// The cost of what the connection has done, which it must pay before it reads again.
     pub cpu_debt: AtomicU32,
-    /// Whether an HTTP/2 request has been refused since the socket was last found empty.
-    pub has_refused: AtomicBool,
     round: AtomicUsize,
     /// How many parcels of even and of odd rounds are not written yet.
     unsent: [AtomicUsize; 2],
@@ -91,7 +89,6 @@ impl Line {
             finished_slots: 0.into(),
             prepaid_in_use: false.into(),
             cpu_debt: 0.into(),
-            has_refused: false.into(),
             round: 0.into(),
             unsent: Default::default(),
             used: false.into(),

@@ -29,7 +29,7 @@ pub mod cost {
     pub const REQUEST: u32 = 25;
     pub const BATCH_ITEM: u32 = 10;
     pub const LISTING: u32 = 1000;
-    pub(in crate::transport) const PARSING_A_HEAD: u32 = 5;
+    pub(in crate::transport) const PARSING_A_HEAD: u32 = 2;
     pub(in crate::transport) const CHECKING_A_SIGNATURE: u32 = 50;
 
     /// Of reading from a socket.

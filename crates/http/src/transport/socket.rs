@@ -5,13 +5,10 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::task::coop::has_budget_remaining;
-use tokio::time::sleep;
 
 use super::line::Line;
 use super::scheduler::cost;
@@ -21,9 +18,6 @@ use super::scheduler::cost;
 const READ_PER_POLL_BYTES: usize = 16 << 10;
 /// The same while its tenant is short of memory, so that the connection need not grow and be closed.
 const TRICKLE_BYTES: usize = 512;
-/// How long a connection that is being refused is left alone once it has been read to its end. System
-/// calls are most of the cost of refusing requests one by one, and little of refusing dozens at once.
-const GATHER_REFUSALS: Duration = Duration::from_millis(100);
 /// A connection's buffers stay at their first size until it reads this much without answering.
 const SMALL_BUFFER_BYTES: usize = 8 << 10;
 
@@ -31,8 +25,8 @@ pub(super) struct Socket<S> {
     socket: S,
     line: Arc<Line>,
     activity: Arc<Activity>,
-    /// The wait before the next read: to pay for earlier ones, or to let requests gather.
-    pause: Option<BoxFuture<'static, ()>>,
+    /// The wait for the processor time that earlier reads have taken.
+    paying: Option<BoxFuture<'static, ()>>,
     read_since_write_bytes: usize,
     has_written: bool,
 }
@@ -54,7 +48,7 @@ impl Activity {
 
 impl<S> Socket<S> {
     pub fn new(socket: S, line: Arc<Line>, activity: Arc<Activity>) -> Self {
-        Self { socket, line, activity, pause: None, read_since_write_bytes: 0, has_written: false }
+        Self { socket, line, activity, paying: None, read_since_write_bytes: 0, has_written: false }
     }
 
     fn note_read(&mut self, bytes: usize) {
@@ -64,7 +58,7 @@ impl<S> Socket<S> {
             self.line.note_grown_buffers();
         }
         let cost = self.line.cpu_debt.swap(0, Relaxed) + cost::of_reading(bytes);
-        self.pause = self.line.resources.scheduler.pay_for_reads(self.line.tenant(), cost);
+        self.paying = self.line.resources.scheduler.pay_for_reads(self.line.tenant(), cost);
     }
 
     fn note_write(&mut self, written: Poll<Result<usize>>) -> Poll<Result<usize>> {
@@ -83,9 +77,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
-        if let Some(pause) = &mut self.pause {
-            ready!(pause.poll_unpin(context));
-            self.pause = None;
+        if let Some(paying) = &mut self.paying {
+            ready!(paying.poll_unpin(context));
+            self.paying = None;
         }
         let trickles = self.line.is_short_of_memory();
         let most_bytes = if trickles { TRICKLE_BYTES } else { READ_PER_POLL_BYTES };
@@ -94,22 +88,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
             return Poll::Pending;
         }
         let before = buffer.filled().len();
-        let read = if trickles {
+        if trickles {
             let mut bytes = [0; TRICKLE_BYTES];
             let mut little = ReadBuf::new(&mut bytes[..TRICKLE_BYTES.min(buffer.remaining())]);
-            let read = Pin::new(&mut self.socket).poll_read(context, &mut little);
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut little))?;
             buffer.put_slice(little.filled());
-            read
         } else {
-            Pin::new(&mut self.socket).poll_read(context, buffer)
-        };
-        // Without any budget, the runtime would have said the same of a socket that is not empty.
-        let is_empty = read.is_pending() && has_budget_remaining();
-        if is_empty && self.line.has_refused.swap(false, Relaxed) {
-            // The socket wakes the task when more has come, and only then is this polled.
-            self.pause = Some(sleep(GATHER_REFUSALS).boxed());
+            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         }
-        ready!(read)?;
         self.note_read(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }
