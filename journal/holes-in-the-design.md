@@ -45,3 +45,4 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | Whoever seals checks the marks. | That is a LIST, on the path of every failover. And a mark that lands just after another node's listing is acted on unseen. | Once for each incarnation of the database, and a mark is confirmed before it counts: see `marks-off-the-failover.md`. |
 | Seals of living nodes stop while trouble is widespread. | Several nodes that really are cut off would keep their shards past P4's 10 s. | They wait four times as long, and have a rate: see `liveness.md`. |
 | Carry, hedges and retries shrink when the store is the bottleneck. | A store that throttles is short of requests, not of bytes. Without carry, each refused PUT costs another. | Throttling lowers the rate of PUTs and keeps the carry: see `store-congestion.md`. |
+| Refuse early and cheaply. | Over HTTP/2 a refusal costs over a third of an append, nearly all of it before the node sees the request. | Not closed: see `admission.md`. |

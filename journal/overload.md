@@ -1,5 +1,7 @@
 # Overload: a node that is short of CPU
 
+The turnstile and the refusals that are described here have since been [replaced](admission.md).
+
 ## The problem
 
 After a kill at the target load, survivors were sealed for being busy, and streams were out for 49 s

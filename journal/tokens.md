@@ -1,5 +1,7 @@
 # Tokens, and bounds on connections
 
+The seats and budgets that are described here have since been [replaced](admission.md).
+
 **Problem.** An append costs a node about 11 µs of CPU, and checking an Ed25519 signature about 50.
 
 **Options.** A shared secret (HS256) is cheap to check, but then every node can mint tokens, and the

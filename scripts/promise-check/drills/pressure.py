@@ -94,7 +94,7 @@ async def slow_clients_are_dropped(node):
     node.claim("no part of a body is stored", (await node.replay("s"))[0].decode(), "x")
 
 
-async def seats_and_sizes_are_bounded(node):
+async def connections_and_sizes_are_bounded(node):
     await node.start("--memory=64MiB")
     zipped = CREATE | {"Content-Encoding": "gzip"}
     await node.expect("a compressed request gets 415", [415], "POST", "s", gzip.compress(b"[0]"), zipped)
@@ -108,13 +108,14 @@ async def seats_and_sizes_are_bounded(node):
     node.claim("and no more", await node.batch(*looks, looks[0]) in range(400, 500))
     crowd = [await asyncio.open_connection("127.0.0.1", node.port) for _ in range(600)]
     await asyncio.sleep(1)
-    node.claim("connections beyond 512 seats are closed", 500 < (seated := sum(not r.at_eof() for r, _ in crowd)) <= 512 or seated)
-    node.claim("the admin port has seats of its own", (await call(node.admin, "GET", "/health")).status, 200)
+    kept = sum(not reader.at_eof() for reader, _ in crowd)
+    node.claim("connections beyond their share of --memory, about 400, are closed", 380 < kept <= 400 or kept)
+    node.claim("the admin port has memory of its own", (await call(node.admin, "GET", "/health")).status, 200)
     for _, writer in crowd:
         writer.close()
 
 
 DRILLS = [
     slow_clients_are_dropped, without_the_database_appends_go_on_until_429, a_flood_gets_429_and_loses_nothing,
-    seats_and_sizes_are_bounded,
+    connections_and_sizes_are_bounded,
 ]
