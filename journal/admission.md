@@ -77,7 +77,7 @@ both answer everybody promptly and keep 80%. The cost that the scheduler puts on
 |---|---|---|---|
 | `5d8d5eb`, on three nodes, with LTO | 0.70 | 2.97 | 55% |
 | A head costs 2, and an append 25 (kept) | 0.32 | 2.11 | 2% |
-| A head costs 5, and a refused connection rests 100 ms to gather more | 0.10 | 3.00 | 64% |
+| A head costs 5, and a refused connection rests 100 ms to gather more (`13e6af7`, removed in `d2e4f5f`) | 0.10 | 3.00 | 64% |
 | The same, and a head costs 16 | 0.39 | 2.95 | 61% |
 
 Reading less does not save the goodput. Requests then grow stale in their sockets, and the node does work whose
