@@ -3,12 +3,13 @@
 //! Records never change, so the chunk is the fork as its owner described it in the first answer,
 //! however long the rest takes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::fork::{Loan, Step, Word};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal};
-use freshet_core::{Span, StreamName};
+use freshet_core::{Seq, Span, StreamName};
 use freshet_host::{Event, Instant};
 
 use super::Relay;
@@ -48,8 +49,10 @@ impl Relay {
                     continue;
                 }
                 _ if !spans.is_empty() => break,
-                Err(Refusal::NotFound) => {
-                    return Err(self.explain(tenant, fork, &info, &lender).await);
+                Err(refusal @ (Refusal::NotFound | Refusal::Trimmed { .. })) => {
+                    let next = if let Refusal::Trimmed { first } = refusal { first } else { end };
+                    let missing = loan.records.start..next;
+                    return Err(self.explain(tenant, fork, &info, &lender, missing).await);
                 }
                 Err(refusal) => return Err(refusal),
                 Ok(_) => return Err(Refusal::Unavailable),
@@ -68,19 +71,22 @@ impl Relay {
         Ok(Answer::Read(Chunk { info, start, spans }))
     }
 
-    /// Why a lender does not have what the fork had a moment ago.
+    /// Why a lender does not have the `missing` records, which the fork had a moment ago.
     async fn explain(
         self: &Arc<Self>,
         tenant: Tenant,
         fork: &StreamName,
         info: &Info,
         lender: &StreamName,
+        missing: Range<Seq>,
     ) -> Refusal {
         match self.inspect(tenant, fork).await {
             Ok(now) if now.id != info.id => Refusal::NotFound,
             // It has been trimmed, and only reading again can say where that leaves the reader.
             Ok(_) if lender == fork => Refusal::Unavailable,
-            Ok(_) => Refusal::Damaged(format!("{lender} has lost records that {fork} inherits")),
+            // An anchor outlives its fork, unless a salvage has given up the anchor or the whole
+            // lender. Damage that nobody has accepted fails the loan itself, and does not come here.
+            Ok(_) => Refusal::Lost { first: missing.start, next: missing.end },
             Err(refusal) => refusal,
         }
     }

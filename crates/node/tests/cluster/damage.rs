@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Command, Damage, Shard};
 use freshet_core::codec::Versioned;
+use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
 use freshet_core::{Bodies, LogPosition, Seq, StreamName};
 use freshet_meta::{Database, Wanted};
@@ -12,7 +13,7 @@ use freshet_storage::Put;
 use freshet_storage::run::{Manifest, Sizes, Table};
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, name, read_all};
+use crate::rig::{Rig, create, name, read_all, soon};
 
 /// One node, and streams that are all in one shard, in the order of their names.
 struct Scene {
@@ -69,6 +70,12 @@ impl Scene {
     async fn delete(&self, stream: usize) {
         let deleted = self.node.call(self.names[stream].clone(), Op::Delete).await;
         assert_eq!(deleted, Ok(Answer::Deleted));
+    }
+
+    async fn fork(&self, stream: usize, source: usize) {
+        let fork = Fork::of(self.names[source].clone());
+        let created = self.node.fork(self.names[stream].clone(), fork).await;
+        assert!(matches!(created, Ok(Answer::Created(_))), "{created:?}");
     }
 
     async fn add_run(&self, streams: &[usize], body: &str) -> Table {
@@ -183,6 +190,21 @@ async fn runs_stay_few_and_deleted_records_leave_on_both_sides_of_a_damaged_run(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_that_was_created_in_a_damaged_run_stays_deleted() {
+    let scene = Scene::new(|_| {}).await;
+    create(&scene.node, &scene.names[0]).await;
+    scene.newest_table().await;
+    futures::join!(create(&scene.node, &scene.names[1]), scene.append(0, "a"));
+    let birth = scene.newest_table().await;
+    let scene = scene.damage(&birth, Block::FirstRow).await;
+    scene.delete(1).await;
+    scene.until_reported(&birth.object_key()).await;
+
+    let scene = scene.restart().await;
+    assert_eq!(read_all(&scene.node, &scene.names[1]).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_goes_away_once_the_object_is_restored_or_its_streams_are_deleted() {
     for restores in [true, false] {
         let (scene, middle) = Scene::with_three_runs().await;
@@ -252,6 +274,28 @@ async fn a_cached_copy_of_a_lost_row_does_not_cost_an_append_during_the_salvage(
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_head_in_memory_outlives_a_salvage_that_changes_it() {
+    let (scene, _) = Scene::with_three_runs().await;
+    let last = scene.add_run(&[1], "last").await;
+    // The node is not replaced, so it still has the head, and a sound copy of the run.
+    scene.flip_bit(&last.object_key(), last.offset + u64::from(last.directory)).await;
+    scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+    soon(async {
+        while scene.manifest().await.runs.len() > 1 {
+            let _ = scene.node.call(scene.names[1].clone(), Op::Inspect).await;
+            scene.rig.host.sleep(Duration::from_millis(1)).await;
+        }
+    })
+    .await;
+    scene.until_sound().await;
+
+    scene.append(1, "next").await;
+    let skipped = format!("{} lost", 1u64 << 40);
+    let history = scene.restart().await.history(1).await;
+    assert_eq!(history, ["old-1", "middle-1", "new-1", &skipped, "next"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stream_that_was_replaced_in_a_lost_table_does_not_come_back() {
     let (scene, _) = Scene::with_three_runs().await;
     let recreate = async {
@@ -266,6 +310,40 @@ async fn a_stream_that_was_replaced_in_a_lost_table_does_not_come_back() {
     scene.accept_loss().await;
     assert_eq!(scene.history(0).await, ["1 lost", "goes on"]);
     assert_eq!(read_all(&scene.node, &scene.names[1]).await, Err(Refusal::NotFound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_forks_get_past_a_source_that_was_lost_whole() {
+    let scene = Scene::new(|_| {}).await;
+    futures::join!(create(&scene.node, &scene.names[0]), scene.append(0, "a"));
+    let birth = scene.newest_table().await;
+    scene.fork(1, 0).await;
+    let anchor = scene.add_run(&[1], "own").await;
+    scene.fork(2, 1).await;
+    scene.add_run(&[2], "own").await;
+    scene.flip_bit(&birth.object_key(), birth.offset + u64::from(birth.directory)).await;
+    let scene = scene.damage(&anchor, Block::FirstRow).await;
+    let read = read_all(&scene.node, &scene.names[2]).await;
+    assert!(matches!(read, Err(Refusal::Damaged(_))), "no loss is accepted yet: {read:?}");
+
+    scene.accept_loss().await;
+    assert_eq!(read_all(&scene.node, &scene.names[0]).await, Err(Refusal::NotFound));
+    assert_eq!(scene.history(1).await, ["1 lost", "own-1"]);
+    assert_eq!(scene.history(2).await, ["1 lost", "own-1", "own-2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed() {
+    let (scene, _) = Scene::with_three_runs().await;
+    scene.delete(1).await;
+    scene.newest_table().await;
+    scene.fork(1, 0).await;
+    let anchor = scene.add_run(&[1], "own").await;
+    scene.node.call(scene.names[0].clone(), Op::Trim { before: Seq(2) }).await.unwrap();
+    scene.add_run(&[0], "later").await;
+    let scene = scene.damage(&anchor, Block::FirstRow).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.history(1).await, ["2 lost", "new-0", "own-1"]);
 }
 
 #[tokio::test(start_paused = true)]

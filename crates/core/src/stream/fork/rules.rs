@@ -135,6 +135,9 @@ fn lend(head: &Head, Loan { stream, records, since }: Loan, context: &Context) -
             let read = Read { from: Start::Time(since), stream: Some(stream) };
             Decision::Read(read, Info { first: records.start, next: records.end, ..info })
         }
+        Some(_) if !head.is_retired() && records.start < head.first && head.first < records.end => {
+            refuse(Refusal::Trimmed { first: head.first })
+        }
         _ => refuse(Refusal::NotFound),
     }
 }
