@@ -93,6 +93,18 @@ mod tests {
     }
 
     #[test]
+    fn every_status_of_a_refusal_is_among_the_answers_to_an_append() {
+        let (_, refusals) = include_str!("../problem.rs").split_once("match *refusal").unwrap();
+        let answers = &document()["paths"]["/v1/stream/{name}"]["post"]["responses"];
+        for status in (400..600).map(|code| http::StatusCode::from_u16(code).unwrap()) {
+            let Some(reason) = status.canonical_reason() else { continue };
+            let constant = format!("StatusCode::{}", reason.to_uppercase().replace(' ', "_"));
+            let is_listed = answers.get(status.as_str()).is_some();
+            assert!(is_listed || !refusals.contains(&constant), "{status}");
+        }
+    }
+
+    #[test]
     fn every_header_and_path_that_the_code_knows_is_in_an_operation() {
         let paths = document()["paths"].to_string().to_lowercase();
         for (source, marker, place) in [

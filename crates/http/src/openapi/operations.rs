@@ -39,6 +39,7 @@ const PROBLEMS: &[(u16, &str, &str)] = &[
     (429, "The node is overloaded.", "Retry-After Freshet-Outcome"),
     (500, "Stored data is damaged.", ""),
     (503, "No owner answered in time.", "Retry-After Freshet-Outcome"),
+    (507, "The store is a directory, and its disk is nearly full.", "Retry-After Freshet-Outcome"),
 ];
 
 pub fn paths(schemas: &mut Schemas) -> Value {
@@ -64,7 +65,7 @@ fn create() -> Operation {
         .takes(json!({"*/*": {}}), false)
         .answers(200, "It exists just so.", &[STATE])
         .answers(201, "It has been created.", &[STATE, RECORDS, "Location"])
-        .fails(&[404, 408, 409, 410, 413, 415])
+        .fails(&[404, 408, 409, 410, 413, 415, 507])
 }
 
 fn append() -> Operation {
@@ -74,7 +75,7 @@ fn append() -> Operation {
         .takes(json!({"*/*": {}}), false)
         .answers(200, "A producer's records are durable.", &[RECEIPT, RECORDS])
         .answers(204, "Durable. To a producer: it was already.", &[RECEIPT, RECORDS])
-        .fails(&[404, 408, 409, 410, 412, 413, 415])
+        .fails(&[404, 408, 409, 410, 412, 413, 415, 507])
 }
 
 fn read(schemas: &mut Schemas) -> Operation {
