@@ -54,7 +54,6 @@ pub(super) struct LogReader {
     oversized: BTreeMap<BatchNo, u64>,
     /// The highest slot that is known to hold something of the writer's.
     last_written: Option<BatchNo>,
-    largest_object_bytes: u64,
     /// The version of an object that only another release can read.
     foreign_version: Option<u8>,
 }
@@ -98,7 +97,6 @@ impl LogReader {
             occupied: BTreeSet::new(),
             oversized: BTreeMap::new(),
             last_written: None,
-            largest_object_bytes: 0,
             foreign_version: None,
         }
     }
@@ -140,11 +138,6 @@ impl LogReader {
 
     fn room(&self) -> u64 {
         self.read_allowance().saturating_sub(self.held_bytes)
-    }
-
-    /// How many slots can be read at once, so that objects like those seen so far fit a first read.
-    pub fn slots_with_room(&self) -> u64 {
-        (self.room() / 2).checked_div(self.largest_object_bytes).unwrap_or(u64::MAX)
     }
 
     /// Whether the next batch is in memory.
@@ -278,7 +271,6 @@ impl LogReader {
 
     fn absorb(&mut self, source: Source, contents: Option<Contents>) {
         self.occupied.insert(source.slot);
-        self.largest_object_bytes = self.largest_object_bytes.max(source.bytes);
         if source.bytes > 0 {
             self.last_written = self.last_written.max(Some(source.slot));
         }

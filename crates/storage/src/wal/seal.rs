@@ -151,7 +151,7 @@ impl Inquest {
 
     async fn read_ahead(&mut self) -> bool {
         self.horizon = self.reading_goal();
-        let slots = next_round(&self.reader, &mut self.unvisited, self.horizon);
+        let slots = next_round(&mut self.unvisited, self.horizon);
         self.reader.visit(slots).await
     }
 
@@ -249,16 +249,16 @@ pub async fn read_finished(
             reader.skip_batch();
             take(number, None);
         } else {
-            reader.visit(next_round(&reader, &mut unvisited, goal)).await;
+            reader.visit(next_round(&mut unvisited, goal)).await;
         }
     }
 }
 
-/// The reads of as many slots from `unvisited` towards `goal` as there is room for.
-fn next_round(reader: &LogReader, unvisited: &mut BatchNo, goal: BatchNo) -> Vec<(BatchNo, Visit)> {
+/// The first reads of the next slots from `unvisited` towards `goal`. They are as many however little
+/// room there is: objects that do not fit state their lengths, and later rounds then fill it exactly.
+fn next_round(unvisited: &mut BatchNo, goal: BatchNo) -> Vec<(BatchNo, Visit)> {
     let start = *unvisited;
-    let most = reader.slots_with_room().clamp(READ_AHEAD, PARALLEL_READS);
-    *unvisited = goal.clamp(start, start + most);
+    *unvisited = goal.clamp(start, start + PARALLEL_READS);
     slots(start..*unvisited).map(|slot| (slot, Visit::Read)).collect()
 }
 
