@@ -94,7 +94,8 @@ async fn short_attempts_reach_the_promoted_standby_however_the_old_primary_is_si
     let hang = SilentHost::at(anywhere, Silence::Hang).await?;
 
     let reach = async |silent| {
-        let db = open_both(silent, pair.standby.address(), "").await?;
+        // No handshake times out during the test, so giving a call up must be what starts the search.
+        let db = open_both(silent, pair.standby.address(), "?connect_timeout=600").await?;
         retry(|| db.beat(pair.node, bytes("well"))).await?;
         // The other connections go straight to the host that the heartbeats have found.
         timeout(PATIENCE, db.catch_up(START)).await??;

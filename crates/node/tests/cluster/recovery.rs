@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
+use freshet_core::cluster::Job;
 use freshet_core::stream::Refusal;
 use freshet_host::Event;
 
@@ -153,4 +154,36 @@ async fn a_log_that_is_larger_than_the_budget_is_recovered_as_several_checkpoint
     assert_eq!(read_all(heir, &name(0)).await.unwrap(), expected);
     assert!(heir.gauges().runs >= 10, "{} runs", heir.gauges().runs);
     assert_eq!(rig.verify().await.problems, Vec::<String>::new());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_lost_whole_is_damage_if_a_heartbeat_told_of_it() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let node = rig.start(1).await.remove(0);
+    create(&node, &name(0)).await;
+    // Long enough for several heartbeats.
+    rig.host.sleep(Duration::from_secs(5)).await;
+    drop(node);
+
+    rig.store.delete(&rig.keys("log/").await).await.unwrap();
+    let read = read_all(&rig.try_start().await.unwrap(), &name(0)).await;
+    assert!(matches!(&read, Err(Refusal::Damaged(why)) if why.contains("log/")), "{read:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealer_that_is_sealed_alive_does_not_count_as_a_crash() {
+    let mut rig = Rig::new();
+    let job = Job::Recovery(leave_a_log(&mut rig).await);
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let reading = faults.hold("get log/");
+    let sealer = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    reading.caught(1).await;
+    let sealed = sealer.epoch().unwrap();
+    rig.seal(sealed).await;
+
+    let has_begun_again =
+        || sealer.epoch().is_some_and(|now| now > sealed && sealer.map().is_attempting(now, job));
+    rig.until("a second attempt", async || has_begun_again()).await;
+    rig.until("the report", async || sealer.map().crashes(job) == 0).await;
 }
