@@ -94,7 +94,7 @@ impl HashSeed {
 pub struct NameHash(pub u64);
 
 impl NameHash {
-    /// The hash of one of the stream's producers. It is as hard to predict as the name's own.
+    /// The hash of one of the stream's producers. Whoever knows the seed can predict it.
     pub fn of_producer(self, producer: &ProducerId) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64_with_seed(producer.as_str().as_bytes(), self.0))
     }

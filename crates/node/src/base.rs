@@ -21,6 +21,7 @@ use crate::pairing::Pairing;
 use crate::pulse::Pulse;
 use crate::quarantine::Quarantine;
 use crate::relay::Reviews;
+use crate::table_hash::TableHasher;
 
 /// Everything outside the node.
 #[derive(Clone)]
@@ -67,6 +68,7 @@ pub(crate) struct Base {
     pub catalog: Catalog,
     pub follower: Follower,
     pub identity: Identity,
+    pub hasher: TableHasher,
     pub brake: Brake,
     pub reviews: Reviews,
     pub pulse: Pulse,
@@ -92,6 +94,7 @@ impl Base {
         Ok(Arc::new(Self {
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
             checked_incarnation: CheckedIncarnation::default(),
+            hasher: TableHasher::new(&host),
             pulse: Pulse::new(host.clone()),
             config,
             host,

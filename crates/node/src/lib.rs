@@ -25,6 +25,7 @@ mod quarantine;
 mod relay;
 mod streams;
 mod stripes;
+mod table_hash;
 mod verify;
 mod watch;
 

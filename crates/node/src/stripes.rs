@@ -14,8 +14,8 @@ impl<T: Default> Default for Stripes<T> {
 impl<T> Stripes<T> {
     pub const COUNT: usize = 128;
 
-    /// The stripe is chosen by middle bits: the high ones are alike within a shard, and the low
-    /// ones place the name in the stripe's table.
+    /// The stripe is chosen by middle bits, since the high ones are alike within a shard. A client
+    /// can aim many names at one stripe, which loads its lock no more than one busy stream does.
     pub fn lock(&self, hash: NameHash) -> MutexGuard<'_, T> {
         self.0[(hash.0 >> 24) as usize % Self::COUNT].lock()
     }
@@ -24,9 +24,4 @@ impl<T> Stripes<T> {
     pub fn each(&self) -> impl Iterator<Item = MutexGuard<'_, T>> {
         self.0.iter().map(Mutex::lock)
     }
-}
-
-/// A name's hash as a table wants it, with high bits that vary.
-pub(crate) fn table_hash(hash: NameHash) -> u64 {
-    hash.0 ^ (hash.0 << 25)
 }

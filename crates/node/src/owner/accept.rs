@@ -19,7 +19,6 @@ use super::streams::{Resident, Stream, Stripe};
 use super::{Owner, Reply};
 use crate::peer::Caller;
 use crate::peer::wire::{Call, Errand, Ticket};
-use crate::stripes::table_hash;
 
 pub(super) struct Job {
     pub call: Call,
@@ -74,19 +73,20 @@ impl Owner {
         };
 
         let now = self.base.host.now();
-        let is_named = |resident: &Resident| resident.hash == hash && resident.stream.name == *name;
-        let mut entry = match table.entry(table_hash(hash), is_named, |r| table_hash(r.hash)) {
+        let key = self.base.hasher.key(name, hash);
+        let is_named = |resident: &Resident| resident.key == key && resident.stream.name == *name;
+        let mut entry = match table.entry(key.table_hash, is_named, |r| r.key.table_hash) {
             Occupied(entry) => entry,
             Vacant(_) if matches!(job.call.errand, Errand::Unfollow) => return,
             Vacant(entry) if self.base.archive.rules_out(&holding.manifest, name, hash) => {
-                let stream = Stream::new(name.clone());
+                let stream = Stream::new(name.clone(), key);
                 *bytes += stream.bytes();
-                entry.insert(Resident { hash, used: now, stream })
+                entry.insert(Resident { key, used: now, stream })
             }
             Vacant(entry) => {
                 // The room that their first calls take is all that bounds the number of loads.
                 let Some(job) = self.let_wait(job) else { return };
-                let mut stream = Stream::new(job.call.name.clone());
+                let mut stream = Stream::new(job.call.name.clone(), key);
                 self.base.host.detach(self.clone().load(
                     job.reply.class.tenant,
                     holding.clone(),
@@ -95,7 +95,7 @@ impl Owner {
                 ));
                 stream.loading = Some(Box::new([job].into()));
                 *bytes += stream.bytes();
-                entry.insert(Resident { hash, used: now, stream });
+                entry.insert(Resident { key, used: now, stream });
                 return;
             }
         };
@@ -186,8 +186,7 @@ impl Owner {
             producer_row: None,
         };
         let inspects = matches!(errand, Errand::Do(Op::Inspect));
-        let hash = reply.ticket.hash;
-        self.let_time_pass(stream, hash, &mut batch, &errand, &context);
+        self.let_time_pass(stream, &mut batch, &errand, &context);
 
         let mut loan = None;
         let decision = match errand {
@@ -208,7 +207,7 @@ impl Owner {
             }
             Decision::Log(id, change, answer) => {
                 let bytes_before = batch.entry_bytes();
-                self.log_change(stream, hash, &mut batch, id, change);
+                self.log_change(stream, &mut batch, id, change);
                 batch.attribute(class.tenant, batch.entry_bytes() - bytes_before);
                 batch.hold(reply, Ok(answer));
             }
@@ -248,7 +247,6 @@ impl Owner {
     fn let_time_pass(
         &self,
         stream: &mut Stream,
-        hash: NameHash,
         batch: &mut OpenBatch,
         errand: &Errand,
         context: &Context,
@@ -259,12 +257,12 @@ impl Owner {
                 if matches!(change, Change::Delete { .. } | Change::Retire { .. }) {
                     self.base.host.note(Event::StreamExpired);
                 }
-                self.log_change(stream, hash, batch, stream.head.id, change);
+                self.log_change(stream, batch, stream.head.id, change);
                 self.presence_timers.track(stream, context.now, &self.base.host);
             }
         }
         if let Some(trim) = stream::age(&stream.head, context.now) {
-            self.log_change(stream, hash, batch, stream.head.id, trim);
+            self.log_change(stream, batch, stream.head.id, trim);
         }
     }
 
@@ -282,20 +280,13 @@ impl Owner {
         if batch.is_oversized() { self.overloaded(reply) } else { batch.hold(reply, outcome) }
     }
 
-    fn log_change(
-        &self,
-        stream: &mut Stream,
-        hash: NameHash,
-        batch: &mut OpenBatch,
-        id: StreamId,
-        change: Change,
-    ) {
+    fn log_change(&self, stream: &mut Stream, batch: &mut OpenBatch, id: StreamId, change: Change) {
         if let (Change::Delete { .. }, Some(lineage)) = (&change, stream.head.lineage()) {
             self.base.reviews.ask(lineage.anchor.review(&lineage.source, id));
         }
         let entry = Entry { name: stream.name.clone(), stream: id, change };
-        stream.apply(hash, &entry, batch.number());
-        batch.add(hash, entry);
+        stream.apply(&entry, batch.number(), self.base.hasher);
+        batch.add(stream.key, entry);
         if stream.head.is_retired() {
             self.review_first_anchor(stream);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::Command;
 use freshet_core::codec::Versioned;
-use freshet_core::{BatchNo, LogPosition, NameHash};
+use freshet_core::{BatchNo, LogPosition};
 use freshet_host::Event;
 use freshet_meta::Commit;
 use freshet_storage::checkpoint::Checkpoint;
@@ -15,6 +15,7 @@ use freshet_storage::run::Run;
 use super::Owner;
 use super::departures::Departures;
 use super::log::Stretch;
+use crate::table_hash::StreamKey;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -91,16 +92,16 @@ impl Owner {
         base.host.note(Event::Checkpointed);
         let slots = (trimmed.start.0..trimmed.end.0).map(|slot| self.log_id().slot(BatchNo(slot)));
         self.litter.add_keys(slots);
-        self.forget_records(&mut stretch.hashes, end);
+        self.forget_records(&mut stretch.keys, end);
         self.log.retire(stretch);
         position
     }
 
-    fn forget_records(&self, hashes: &mut [NameHash], end: BatchNo) {
+    fn forget_records(&self, keys: &mut [StreamKey], end: BatchNo) {
         let cached_producers = self.base.config.tuning.cached_producers;
-        hashes.sort_unstable();
-        for hash in hashes.chunk_by(NameHash::eq).map(|alike| alike[0]) {
-            let evicted = self.streams.lock(hash).forget_before(hash, end, cached_producers);
+        keys.sort_unstable();
+        for key in keys.chunk_by(StreamKey::eq).map(|alike| alike[0]) {
+            let evicted = self.streams.lock(key.hash).forget_before(key, end, cached_producers);
             evicted.into_iter().for_each(|_| self.base.host.note(Event::ProducersEvicted));
         }
     }

@@ -112,7 +112,8 @@ impl Owner {
             }
             let hash = self.base.hash(&name);
             let stripe = &mut *self.streams.lock(hash);
-            if let Some(job) = stripe.find(&name, hash).and_then(|stream| stream.early.take(&place))
+            let key = self.base.hasher.key(&name, hash);
+            if let Some(job) = stripe.find(&name, key).and_then(|stream| stream.early.take(&place))
             {
                 self.take_up(stripe, Job { patient: false, ..job });
             }

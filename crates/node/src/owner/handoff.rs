@@ -136,7 +136,7 @@ impl Owner {
         let holdings = self.holdings();
         for mut stripe in self.streams.each() {
             let gone =
-                stripe.remove(|resident| holdings.find(resident.hash).is_some_and(|h| !h.open));
+                stripe.remove(|resident| holdings.find(resident.key.hash).is_some_and(|h| !h.open));
             drop(stripe);
             for stream in gone.into_iter().map(|resident| resident.stream) {
                 stream.tell_followers(&Update::Ended);

@@ -17,7 +17,6 @@ use super::accept::Job;
 use super::holdings::Holding;
 use super::producers::ProducerCache;
 use super::streams::{Resident, Stream};
-use crate::stripes::table_hash;
 
 /// Enough loads of heads to keep the store's connections busy. The rest wait in a fair queue, and
 /// not in the store's own, where one tenant's cold streams would hold up every other's.
@@ -139,8 +138,9 @@ impl Owner {
         else {
             return;
         };
-        let is_named = |resident: &Resident| resident.hash == hash && resident.stream.name == *name;
-        let Ok(mut entry) = stripe.table.find_entry(table_hash(hash), is_named) else {
+        let key = self.base.hasher.key(name, hash);
+        let is_named = |resident: &Resident| resident.key == key && resident.stream.name == *name;
+        let Ok(mut entry) = stripe.table.find_entry(key.table_hash, is_named) else {
             unreachable!("a stream that is loading leaves only with its shard");
         };
         let stream = &mut entry.get_mut().stream;
@@ -162,7 +162,7 @@ impl Owner {
                 if !rows.is_empty() {
                     stream
                         .producers
-                        .get_or_insert_with(|| ProducerCache::new(hash))
+                        .get_or_insert_with(|| ProducerCache::new(self.base.hasher))
                         .set_fetched(rows);
                 }
             }

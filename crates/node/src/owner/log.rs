@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use freshet_admission::{MemoryPool, Permit, Tenant};
+use freshet_core::BatchNo;
 use freshet_core::stream::{Entry, Outcome};
-use freshet_core::{BatchNo, NameHash};
 use freshet_host::{Instant, watch};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::Reply;
 use crate::base::until;
+use crate::table_hash::StreamKey;
 
 /// The open batch grows only while the window is full, and this is where that ends.
 const LARGEST_BATCH_BYTES: usize = 32 << 20;
@@ -39,7 +40,7 @@ pub(super) struct Batch {
     pub number: BatchNo,
     pub entries: Vec<Entry>,
     /// Of the entries' names. With these, most who pass over a batch need not read its entries.
-    pub hashes: Vec<NameHash>,
+    pub keys: Vec<StreamKey>,
     pub entry_bytes: usize,
     /// Each tenant's part of the entries.
     usage: BTreeMap<Tenant, Permit>,
@@ -65,7 +66,7 @@ struct Backlog {
 struct Durable {
     since: Instant,
     entries: Arc<Vec<Entry>>,
-    hashes: Vec<NameHash>,
+    keys: Vec<StreamKey>,
     bytes: usize,
     usage: BTreeMap<Tenant, Permit>,
 }
@@ -74,7 +75,7 @@ struct Durable {
 #[derive(Default)]
 pub(super) struct Stretch {
     pub batches: Vec<Arc<Vec<Entry>>>,
-    pub hashes: Vec<NameHash>,
+    pub keys: Vec<StreamKey>,
     pub end: BatchNo,
     bytes: usize,
     usage: Vec<Permit>,
@@ -119,11 +120,11 @@ impl OpenBatch<'_> {
         own.resize(own.bytes() + bytes);
     }
 
-    pub fn add(&mut self, hash: NameHash, entry: Entry) {
+    pub fn add(&mut self, key: StreamKey, entry: Entry) {
         self.begin();
         self.batch.entry_bytes += entry.bytes();
         self.batch.entries.push(entry);
-        self.batch.hashes.push(hash);
+        self.batch.keys.push(key);
     }
 
     pub fn hold(&mut self, reply: Reply, outcome: Outcome) {
@@ -179,7 +180,7 @@ impl WriteAhead {
         let next = Batch {
             number: open.number + 1,
             entries: Vec::with_capacity(open.entries.len() * 9 / 8),
-            hashes: Vec::with_capacity(open.hashes.len() * 9 / 8),
+            keys: Vec::with_capacity(open.keys.len() * 9 / 8),
             entry_bytes: 0,
             usage: BTreeMap::new(),
             answers: Vec::with_capacity(open.answers.len() * 9 / 8),
@@ -194,11 +195,11 @@ impl WriteAhead {
 
     /// Takes the next batch, which is durable and has been answered.
     pub fn shelve(&self, batch: Batch, now: Instant) {
-        let Batch { entries, hashes, entry_bytes: bytes, usage, .. } = batch;
+        let Batch { entries, keys, entry_bytes: bytes, usage, .. } = batch;
         let entries = Arc::new(entries);
         self.backlog.send_modify(|backlog| {
             backlog.unretired.push_back((backlog.end, entries.clone()));
-            backlog.batches.push_back(Durable { since: now, entries, hashes, bytes, usage });
+            backlog.batches.push_back(Durable { since: now, entries, keys, bytes, usage });
             (backlog.bytes, backlog.end) = (backlog.bytes + bytes, backlog.end + 1);
         });
     }
@@ -237,7 +238,7 @@ impl WriteAhead {
                 stretch.bytes += batch.bytes;
                 stretch.usage.extend(batch.usage.into_values());
                 stretch.batches.push(batch.entries);
-                stretch.hashes.extend(batch.hashes);
+                stretch.keys.extend(batch.keys);
             }
             backlog.bytes -= stretch.bytes;
             stretch.end = BatchNo(backlog.end.0 - backlog.batches.len() as u64);

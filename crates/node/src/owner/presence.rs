@@ -117,7 +117,7 @@ impl PresenceTimers {
         let (host, hash) = (&owner.base.host, owner.base.hash(&name));
         let mut stripe = owner.streams.lock(hash);
         let epoch = stripe.holdings.find(hash)?.epoch;
-        let stream = stripe.find(&name, hash)?;
+        let stream = stripe.find(&name, owner.base.hasher.key(&name, hash))?;
         let ttl = stream.head.ttl().filter(|_| stream.head.is_tailed());
         // A deletion ends the tracking without a word to the timers.
         stream.presence.take_if(|_| ttl.is_none());

@@ -6,17 +6,18 @@
 
 use std::collections::BTreeMap;
 
+use freshet_core::BatchNo;
 use freshet_core::stream::{Producer, ProducerId};
-use freshet_core::{BatchNo, NameHash};
 use hashbrown::HashTable;
+
+use crate::table_hash::TableHasher;
 
 /// Roughly the memory of one row, with a long ID.
 const ROW_BYTES: usize = 400;
 
 /// Only a stream whose producers have overflowed its head has one of these.
 pub(super) struct ProducerCache {
-    /// The hash of the stream's name. It seeds those of the IDs, so no client can make them collide.
-    stream: NameHash,
+    hasher: TableHasher,
     young: Generation,
     /// A row here is out of date if the young generation has it too.
     old: Generation,
@@ -30,25 +31,25 @@ pub(super) struct ProducerCache {
 #[derive(Default)]
 pub(super) struct Generation {
     /// Each with the hash of its ID, so that growing the table reads no ID.
-    rows: HashTable<(NameHash, ProducerId, Producer)>,
+    rows: HashTable<(u64, ProducerId, Producer)>,
     /// The batch after that of the last change to any of them.
     changed: BatchNo,
 }
 
 impl Generation {
-    fn get(&self, hash: NameHash, id: &ProducerId) -> Option<&Producer> {
-        self.rows.find(hash.0, |(_, own, _)| own == id).map(|(.., row)| row)
+    fn get(&self, hash: u64, id: &ProducerId) -> Option<&Producer> {
+        self.rows.find(hash, |(_, own, _)| own == id).map(|(.., row)| row)
     }
 }
 
 impl ProducerCache {
-    pub fn new(stream: NameHash) -> Box<Self> {
+    pub fn new(hasher: TableHasher) -> Box<Self> {
         let (young, old, fetched, retained) = Default::default();
-        Box::new(Self { stream, young, old, fetched, retained })
+        Box::new(Self { hasher, young, old, fetched, retained })
     }
 
     pub fn get(&self, id: &ProducerId) -> Option<&Producer> {
-        let hash = self.stream.of_producer(id);
+        let hash = self.hasher.hash(id.as_str());
         let written = self.young.get(hash, id).or_else(|| self.old.get(hash, id));
         written.or_else(|| self.fetched.get(id)?.as_ref())
     }
@@ -61,8 +62,8 @@ impl ProducerCache {
     /// Adds an append in `batch` to its producer's row, which must be here if it exists.
     pub fn update(&mut self, id: &ProducerId, newer: Producer, batch: BatchNo) {
         self.young.changed = batch + 1;
-        let hash = self.stream.of_producer(id);
-        if let Some((.., row)) = self.young.rows.find_mut(hash.0, |(_, own, _)| own == id) {
+        let hash = self.hasher.hash(id.as_str());
+        if let Some((.., row)) = self.young.rows.find_mut(hash, |(_, own, _)| own == id) {
             return row.absorb(newer);
         }
         let row = match self.get(id).cloned() {
@@ -72,7 +73,7 @@ impl ProducerCache {
             }
             None => newer,
         };
-        self.young.rows.insert_unique(hash.0, (hash, id.clone(), row), |(hash, ..)| hash.0);
+        self.young.rows.insert_unique(hash, (hash, id.clone(), row), |(hash, ..)| *hash);
     }
 
     pub fn set_fetched(&mut self, fetched: BTreeMap<ProducerId, Option<Producer>>) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::stream::{Change, Entry, Head, Producer, ProducerId};
-use freshet_core::{BatchNo, NameHash, Span, StreamName};
+use freshet_core::{BatchNo, Span, StreamName};
 use freshet_host::{Event, Instant};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
@@ -18,7 +18,8 @@ use super::presence::Presence;
 use super::producers::{Generation, ProducerCache};
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Update};
-use crate::stripes::{Stripes, table_hash};
+use crate::stripes::Stripes;
+use crate::table_hash::{StreamKey, TableHasher};
 
 const EVICT_EVERY: Duration = Duration::from_millis(250);
 
@@ -34,13 +35,14 @@ pub(super) struct Stripe {
 
 /// What eviction looks at lies in the table itself, so that a pass over it is quick.
 pub(super) struct Resident {
-    pub hash: NameHash,
+    pub key: StreamKey,
     pub used: Instant,
     pub stream: Box<Stream>,
 }
 
 pub(super) struct Stream {
     pub name: StreamName,
+    pub key: StreamKey,
     /// Includes changes that are not durable yet.
     pub head: Head,
     /// The records that no checkpoint holds, and the batch that each is in.
@@ -61,11 +63,12 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub fn new(name: StreamName) -> Box<Self> {
+    pub fn new(name: StreamName, key: StreamKey) -> Box<Self> {
         let (head, recent, changed, reshaped, followers, early) = Default::default();
         let (presence, producers, loading) = (None, None, None);
         Box::new(Self {
             name,
+            key,
             head,
             recent,
             changed,
@@ -107,7 +110,7 @@ impl Stream {
         self.early.take_ready(&self.head, self.producers.as_deref())
     }
 
-    pub fn apply(&mut self, hash: NameHash, entry: &Entry, batch: BatchNo) {
+    pub fn apply(&mut self, entry: &Entry, batch: BatchNo, hasher: TableHasher) {
         self.head.apply(entry);
         self.changed = batch + 1;
         if !matches!(&entry.change, Change::Write(write) if write.birth.is_none() && !write.close) {
@@ -118,7 +121,9 @@ impl Stream {
             self.producers = None;
         }
         if let Some((id, newer)) = entry.change.producer_row() {
-            self.producers.get_or_insert_with(|| ProducerCache::new(hash)).update(id, newer, batch);
+            self.producers
+                .get_or_insert_with(|| ProducerCache::new(hasher))
+                .update(id, newer, batch);
         }
         self.recent.extend(entry.change.records().map(|span| (batch, span.clone())));
     }
@@ -153,28 +158,28 @@ impl Stream {
 }
 
 impl Stripe {
-    pub fn find(&mut self, name: &StreamName, hash: NameHash) -> Option<&mut Stream> {
+    pub fn find(&mut self, name: &StreamName, key: StreamKey) -> Option<&mut Stream> {
         let resident =
-            self.table.find_mut(table_hash(hash), |r| r.hash == hash && r.stream.name == *name);
+            self.table.find_mut(key.table_hash, |r| r.key == key && r.stream.name == *name);
         Some(&mut resident?.stream)
     }
 
     /// Hardly ever more than one. Finding them reads no name.
-    pub fn with_hash(&mut self, hash: NameHash) -> impl Iterator<Item = &mut Stream> {
-        let near = self.table.iter_hash_mut(table_hash(hash));
-        near.filter(move |resident| resident.hash == hash).map(|resident| &mut *resident.stream)
+    pub fn with_key(&mut self, key: StreamKey) -> impl Iterator<Item = &mut Stream> {
+        let near = self.table.iter_hash_mut(key.table_hash);
+        near.filter(move |resident| resident.key == key).map(|resident| &mut *resident.stream)
     }
 
     /// Lets go of the records, and all but `cached_producers` of the producer rows, that a checkpoint
-    /// holds of the streams with this hash. Returns those rows, to be freed outside the lock.
+    /// holds of the streams with this key. Returns those rows, to be freed outside the lock.
     pub fn forget_before(
         &mut self,
-        hash: NameHash,
+        key: StreamKey,
         end: BatchNo,
         cached_producers: usize,
     ) -> Vec<Generation> {
         let (mut evicted, mut bytes) = (Vec::new(), self.bytes);
-        for stream in self.with_hash(hash) {
+        for stream in self.with_key(key) {
             stream.forget_before(end);
             if let Some(cache) = &mut stream.producers {
                 bytes -= cache.bytes();
@@ -191,7 +196,7 @@ impl Stripe {
         let removed: Vec<_> = self.table.extract_if(leaves).collect();
         self.bytes -= removed.iter().map(|resident| resident.stream.bytes()).sum::<usize>();
         if self.table.len() < self.table.capacity() / 4 {
-            self.table.shrink_to_fit(|resident| table_hash(resident.hash));
+            self.table.shrink_to_fit(|resident| resident.key.table_hash);
         }
         removed
     }
@@ -235,5 +240,29 @@ impl Owner {
         self.streams
             .each()
             .fold((0, 0), |sum, stripe| (sum.0 + stripe.table.len(), sum.1 + stripe.bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table_hash::testing::{HASHER, colliding_keys};
+
+    #[test]
+    fn names_that_share_a_hash_do_not_share_a_place_in_the_table() {
+        let (seed, names) = colliding_keys();
+        let (mut stripe, mut keys) = (Stripe::default(), Vec::new());
+        for name in names {
+            let name = StreamName::new(&name).unwrap();
+            let key = HASHER.key(&name, seed.hash(&name));
+            let resident =
+                Resident { key, used: Instant::default(), stream: Stream::new(name, key) };
+            stripe.table.insert_unique(key.table_hash, resident, |it| it.key.table_hash);
+            keys.push(key);
+        }
+        for key in &keys {
+            assert_eq!(key.hash, keys[0].hash);
+            assert!(stripe.table.iter_hash(key.table_hash).count() < 10);
+        }
     }
 }

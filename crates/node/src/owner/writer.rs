@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::NameHash;
 use freshet_core::stream::{Change, Entry};
 use freshet_host::{Event, Instant};
 use freshet_storage::wal::{Landing, SlotObject, Window, encode_batch, write_slot};
@@ -17,6 +16,7 @@ use super::Owner;
 use super::lag_limit::LagLimit;
 use super::log::Batch;
 use crate::peer::wire::Update;
+use crate::table_hash::StreamKey;
 
 /// On a busy node every batch is carried by the next. On a quiet one, an empty batch is cut to
 /// carry one that has been out for this long.
@@ -139,16 +139,16 @@ impl Owner {
     }
 
     fn announce(&self, mut batch: Batch) {
-        for (&hash, entry) in batch.hashes.iter().zip(&batch.entries) {
-            self.tell_followers(hash, entry);
+        for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
+            self.tell_followers(key, entry);
         }
         batch.answers.drain(..).for_each(|(reply, outcome)| reply.send(outcome));
         self.log.shelve(batch, self.base.host.now());
     }
 
-    fn tell_followers(&self, hash: NameHash, entry: &Entry) {
-        let mut stripe = self.streams.lock(hash);
-        let mut followed = stripe.with_hash(hash).filter(|stream| !stream.followers.is_empty());
+    fn tell_followers(&self, key: StreamKey, entry: &Entry) {
+        let mut stripe = self.streams.lock(key.hash);
+        let mut followed = stripe.with_key(key).filter(|stream| !stream.followers.is_empty());
         let Some(stream) = followed.find(|stream| stream.name == entry.name) else { return };
         match &entry.change {
             Change::Write(write) => {

@@ -20,7 +20,6 @@ use super::series::{Sequel, SeriesId};
 use crate::admission::{Applicant, TrafficClass};
 use crate::peer::Link;
 use crate::peer::wire::{Call, Errand, Ticket};
-use crate::stripes::table_hash;
 
 /// A little under the 10 s within which a client is promised an answer.
 pub(super) const PATIENCE: Duration = Duration::from_millis(9500);
@@ -126,8 +125,8 @@ impl Relay {
         let mut pending =
             Pending { call, sent, series, sequel, since, deadline, done, _memory: memory };
 
-        let found =
-            queues.by_hash.entry(table_hash(hash), |q| q.hash == hash, |q| table_hash(q.hash));
+        let rehash = |queue: &Queue| self.queue_hash(queue.hash);
+        let found = queues.by_hash.entry(self.queue_hash(hash), |q| q.hash == hash, rehash);
         let queue =
             found.or_insert_with(|| Queue { hash, calls: VecDeque::with_capacity(1) }).into_mut();
         if let Route::Open(link, epoch) = &route {
@@ -146,6 +145,11 @@ impl Relay {
         pending.follow(&mut queue.calls);
         queue.calls.push_back(pending);
         answer
+    }
+
+    /// A queue's place in its table. Names with one [`NameHash`] share a queue, like calls for one name.
+    fn queue_hash(&self, hash: NameHash) -> u64 {
+        self.base.hasher.hash(hash.0.to_le_bytes())
     }
 
     pub(super) fn mint_id(&self) -> StreamId {
@@ -187,7 +191,7 @@ impl Relay {
     ) {
         let mut queues = self.calls.lock(ticket.hash);
         let Ok(mut entry) =
-            queues.by_hash.find_entry(table_hash(ticket.hash), |q| q.hash == ticket.hash)
+            queues.by_hash.find_entry(self.queue_hash(ticket.hash), |q| q.hash == ticket.hash)
         else {
             return;
         };

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::Relay;
 use crate::peer::wire::Update;
-use crate::stripes::table_hash;
+use crate::table_hash::StreamKey;
 
 /// A reader that is further behind than this catches up by reading instead.
 const INBOX_BYTES: usize = 1 << 20;
@@ -22,7 +22,7 @@ pub(super) type Feeds = HashTable<Feed>;
 
 pub(super) struct Feed {
     name: StreamName,
-    hash: NameHash,
+    key: StreamKey,
     readers: Slab<Arc<Inbox>>,
 }
 
@@ -92,16 +92,18 @@ impl Inbox {
 impl Relay {
     /// Returns the reader's place among the stream's.
     pub(super) fn join_feed(&self, name: &StreamName, hash: NameHash, inbox: Arc<Inbox>) -> usize {
+        let key = self.base.hasher.key(name, hash);
         let mut feeds = self.feeds.lock(hash);
         let found =
-            feeds.entry(table_hash(hash), |feed| feed.name == *name, |feed| table_hash(feed.hash));
-        let fresh = || Feed { name: name.clone(), hash, readers: Slab::with_capacity(1) };
+            feeds.entry(key.table_hash, |feed| feed.name == *name, |feed| feed.key.table_hash);
+        let fresh = || Feed { name: name.clone(), key, readers: Slab::with_capacity(1) };
         found.or_insert_with(fresh).into_mut().readers.insert(inbox)
     }
 
     pub(super) fn leave_feed(self: &Arc<Self>, name: &StreamName, hash: NameHash, place: usize) {
+        let key = self.base.hasher.key(name, hash);
         let mut feeds = self.feeds.lock(hash);
-        let Ok(mut entry) = feeds.find_entry(table_hash(hash), |feed| feed.name == *name) else {
+        let Ok(mut entry) = feeds.find_entry(key.table_hash, |feed| feed.name == *name) else {
             unreachable!("a feed lasts as long as its readers");
         };
         entry.get_mut().readers.remove(place);
@@ -116,9 +118,10 @@ impl Relay {
         let permit = self.inbox_memory.try_take(Tenant::DEFAULT, bytes, Priority::MAX);
         let letter = permit.map(|permit| Arc::new((update, permit)));
         let hash = self.base.hash(name);
+        let key = self.base.hasher.key(name, hash);
         let feeds = self.feeds.lock(hash);
         let readers =
-            feeds.find(table_hash(hash), |feed| feed.name == *name).map(|feed| &feed.readers);
+            feeds.find(key.table_hash, |feed| feed.name == *name).map(|feed| &feed.readers);
         for (_, inbox) in readers.into_iter().flatten() {
             if !inbox.leave(letter.as_ref().map(|letter| (letter, bytes))) {
                 self.base.host.note(Event::ReaderLagged);
@@ -129,7 +132,7 @@ impl Relay {
     /// Makes the readers of some streams read again, which also follows those streams anew.
     pub(super) fn reset_readers(&self, affected: impl Fn(NameHash) -> bool) {
         for feeds in self.feeds.each() {
-            for feed in feeds.iter().filter(|feed| affected(feed.hash)) {
+            for feed in feeds.iter().filter(|feed| affected(feed.key.hash)) {
                 for (_, inbox) in &feed.readers {
                     inbox.leave(None);
                     if inbox.0.lock().has_ttl {
