@@ -33,6 +33,8 @@ pub(super) struct WriteAhead {
     limit: usize,
     /// The bytes of entries at which the open batch is full because the log is lagging.
     open_limit: AtomicUsize,
+    /// The size of the largest entry that is cut and not durable, which that limit leaves out.
+    largest_in_flight: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -42,6 +44,7 @@ pub(super) struct Batch {
     /// Of the entries' names. With these, most who pass over a batch need not read its entries.
     pub keys: Vec<StreamKey>,
     pub entry_bytes: usize,
+    pub largest_entry_bytes: usize,
     /// Each tenant's part of the entries.
     usage: BTreeMap<Tenant, Permit>,
     /// To be sent once the batch is durable.
@@ -98,8 +101,10 @@ impl OpenBatch<'_> {
 
     /// Whether changes must be refused, because the store or the database is not keeping up.
     fn is_full(&self) -> bool {
+        let exempt = self.log.largest_in_flight.load(Ordering::Relaxed);
+        let also_exempt = self.batch.largest_entry_bytes.saturating_sub(exempt);
         self.is_oversized()
-            || self.batch.entry_bytes >= self.log.open_limit.load(Ordering::Relaxed)
+            || self.batch.entry_bytes - also_exempt >= self.log.open_limit.load(Ordering::Relaxed)
             || self.log.bytes() + self.batch.entry_bytes > self.log.limit
     }
 
@@ -122,7 +127,9 @@ impl OpenBatch<'_> {
 
     pub fn add(&mut self, key: StreamKey, entry: Entry) {
         self.begin();
-        self.batch.entry_bytes += entry.bytes();
+        let bytes = entry.bytes();
+        self.batch.entry_bytes += bytes;
+        self.batch.largest_entry_bytes = self.batch.largest_entry_bytes.max(bytes);
         self.batch.entries.push(entry);
         self.batch.keys.push(key);
     }
@@ -145,16 +152,38 @@ impl WriteAhead {
         let (usage, limit) = (MemoryPool::new(hard_limit), hard_limit - hard_limit / 8);
         let (open, begun, durable, waiting_since, backlog, bytes) = Default::default();
         let open_limit = AtomicUsize::new(usize::MAX);
-        Self { open, usage, begun, durable, waiting_since, backlog, bytes, limit, open_limit }
+        let largest_in_flight = AtomicUsize::new(0);
+        Self {
+            open,
+            usage,
+            begun,
+            durable,
+            waiting_since,
+            backlog,
+            bytes,
+            limit,
+            open_limit,
+            largest_in_flight,
+        }
     }
 
-    /// Limits the entries that are not durable to `allowed` bytes, of which `in_flight` are cut.
+    /// Limits the entries that are not durable to `allowed` bytes, those `in_flight` included.
+    /// The largest entry does not count: one append is no queue, however long it takes to write.
     ///
     /// The limit shrinks as the memory fills with entries that await a checkpoint. That leaves
     /// bandwidth for the checkpoints, without which every append would be refused in the end.
-    pub fn limit_lag(&self, allowed: Option<usize>, in_flight: usize) {
+    pub fn limit_lag<'a>(
+        &self,
+        allowed: Option<usize>,
+        in_flight: impl Iterator<Item = &'a Batch>,
+    ) {
+        let (total, largest) = in_flight.fold((0, 0), |(total, largest), batch| {
+            (total + batch.entry_bytes, batch.largest_entry_bytes.max(largest))
+        });
+        self.largest_in_flight.store(largest, Ordering::Relaxed);
         let free = 1.0 - self.bytes() as f64 / self.limit as f64;
-        let room = |allowed| ((allowed as f64 * free.max(0.25)) as usize).saturating_sub(in_flight);
+        let room =
+            |allowed| ((allowed as f64 * free.max(0.25)) as usize).saturating_sub(total - largest);
         self.open_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
     }
 
@@ -182,6 +211,7 @@ impl WriteAhead {
             entries: Vec::with_capacity(open.entries.len() * 9 / 8),
             keys: Vec::with_capacity(open.keys.len() * 9 / 8),
             entry_bytes: 0,
+            largest_entry_bytes: 0,
             usage: BTreeMap::new(),
             answers: Vec::with_capacity(open.answers.len() * 9 / 8),
         };

@@ -40,7 +40,7 @@ impl Owner {
         loop {
             let (now, capacity) = (host.now(), self.base.bucket.log_capacity());
             let lag = pending.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
-            let in_flight = pending.iter().map(|(_, batch)| batch.entry_bytes).sum();
+            let in_flight = pending.iter().map(|(_, batch)| batch);
             self.log.limit_lag(lag_limit.bytes(now, lag), in_flight);
             let hedge_after =
                 HEDGE_AFTER + capacity.queueing_delay.map_or(Duration::ZERO, |delay| delay * 2);

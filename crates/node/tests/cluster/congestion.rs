@@ -124,3 +124,25 @@ async fn a_healthy_store_keeps_its_carry_however_its_latencies_scatter() {
     let healthy = Cluster::start().await.load(Limits::default(), 40).await;
     assert!(healthy.p99() < BARE_PUT_P99 * 11 / 10 && healthy.refused == 0, "{:?}", healthy.p99());
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_append_that_is_slow_to_write_gets_no_other_refused() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let append = |bytes| {
+        let bodies = Bodies::one(&vec![0; bytes]).unwrap();
+        node.call(name(0), Op::Append(Append { bodies, ..Append::default() }))
+    };
+    create(&node, &name(0)).await;
+    let writes = faults.hold("put log/");
+    let small = (1..8).map(async |number| {
+        rig.host.sleep(Duration::from_millis(100) * number).await;
+        append(1).await
+    });
+    let release = async {
+        rig.host.sleep(Duration::from_millis(800)).await;
+        drop(writes);
+    };
+    let (large, small, ()) = futures::join!(append(500 << 10), join_all(small), release);
+    assert!(large.is_ok() && small.iter().all(Result::is_ok), "{large:?}, {small:?}");
+}
