@@ -17,6 +17,9 @@ that keeps some of it, so deleting its streams cures the shard. A damaged stream
 - *A lost row* may have been any name's in its range. The table's filter says which, if the index survives.
 - *A stream whose length is unknown* skips 2^40 numbers. Closing it instead would have told its readers that it
   had ended cleanly.
+- *A fork's source* may be lost whole, or lose the fork's anchor, in another shard than the fork's. Nothing then marks
+  the fork, which first gave 500 for ever. Its reader is now told that whatever the source cannot lend is lost. A bug
+  that dropped an anchor would look the same to a client, so the simulation fails on any such answer.
 - *Heads in memory* were the trap. One that was loaded before the damage knows more than the salvaged runs, and
   its next append would land inside the skipped numbers, or belong to a stream that no run creates. So the
   owner first hands the shard to itself, which drops every head, and salvages in the new epoch. From then on, a

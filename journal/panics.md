@@ -25,9 +25,17 @@ allocation was listed by a search, and the doubtful ones read.
 | `two runs share a rank`, `a shard is released only with all of its entries`, `a stream that is loading leaves only with its shard`, `a read was answered with` | Invariants of the code, not of data. A broken one should stop the node; in a recovery or compaction it is [quarantined](quarantine.md). |
 | `the command log has a gap`; an undecodable manifest or command | Only by editing the database. Every node stops, as it should. |
 
-**Colliding names are still open.** XXH3 is no keyed hash, and its seed is public, so a client can make many
-names with one 64-bit hash. That gives no wrong answer: filters drop duplicates, checkpoints sort such names
-apart, and every table of streams compares the name. But each request for one of them then takes time in
-proportion to their number, under its stripe's lock, and they all fall in one shard, which no split can
-divide. This was reasoned, not measured. The cure is a secret key for the tables' hash, applied to the name,
-which is one more hash on the path of every append.
+**Colliding names.** XXH3 is no keyed hash, and its seed is public, so a client can make many names with one
+64-bit hash: `table_hash.rs` makes a thousand, by zeroing one factor of a product. That gave no wrong answer, but
+each request for one took time in proportion to their number, under its stripe's lock. So did a stream's
+producer IDs. The tables of streams, feeds and producers now hash the name itself, with SipHash-1-3 and a secret
+of the process. Alone in a loop on a shared machine, that takes 12 ns for 32 bytes. An append pays it once at
+its owner, and twice for 8 bytes at its relay; the effect on throughput was not measured. A stream in memory
+grows by 24 bytes.
+
+Two cheaper cures were not built. Mixing a secret into the 64-bit hash leaves full collisions, which are the easy
+ones to make. Refusing more than a few names with one hash would let an attacker lock a victim's name out.
+
+What colliding names can still do: they share one shard, which no split can divide, one stripe and one queue at
+each relay, just as the calls of one busy stream do. They also use up that stripe's 128th of the memory for
+heads, so that its other streams are evicted sooner.

@@ -18,16 +18,21 @@ save more, but a range cannot show that an upload was torn further on, and seale
 Batches that landed objects cover are in the log whatever the fences find. So the checkpoint that is written
 beside the fences is no longer thrown away when data beats one: a second small one follows it.
 
-Five nodes fill their logs without the database and are killed, and one node recovers them all. Single runs on a
-saturated machine, in which the old server was a release build and the new one a development build:
+Five nodes fill their logs without the database and are killed, and one node recovers them all. With `--memory 256MiB`
+and 96 MiB of log, its peak resident memory fell from 547 MiB to 140
+(`cargo test -p freshet-lab --test faults one_node_recovers -- --nocapture`). These are with `--memory 1GiB` and
+553 MiB of log in 2 GiB of objects. Each is a single run on a saturated machine, side by side with a release build
+of the server that had no budget:
 
-| `--memory` | Log | Peak resident memory, before | After | Time, before | After |
-|---|---|---|---|---|---|
-| 256 MiB | 96 MiB | 547 MiB | 140 MiB | | |
-| 1 GiB | 553 MiB, in 2.1 GiB of objects | 3,545 MiB | 346 MiB | 7.9 s | 30.5 s |
+| Slots in a round | Build | Time | Peak resident memory | Without a budget |
+|---|---|---|---|---|
+| As many as fit if each is as large as the largest so far | Release, without LTO | 33.3 s | 326 MiB | 12.8 s, 3,393 MiB |
+| 512, and then the objects that did not fit, by their lengths | Development | 18.3 s | 446 MiB | 9.4 s, 3,777 MiB |
 
-The first row is `cargo test -p freshet-lab --test faults one_node_recovers -- --nocapture`. A long log is slower
-by design, since fewer bytes are in flight; how much of the difference is the build was not measured. An ordinary
+The first version's slowness had been put down in part to its development build. That was wrong: both servers use
+about 8 s of CPU, and the rest is round trips. Objects vary in size with what they carry, so sizing a round by
+the largest left most of the budget idle. A long log still takes twice as long as without a budget, since
+fewer bytes are in flight. An ordinary
 failover has the same round trips as before: the reads, and then the fences beside the upload. The first version
 decoded the batches before it sent the fences, which put that time on the critical path.
 

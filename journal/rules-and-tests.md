@@ -178,6 +178,65 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Changes queue by name | `node/relay/calls.rs` | `submit`, and `attend_to` in `held.rs`, send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
 | A new link ends the old | `node/peer/listen.rs` | Without `earlier.outbox.close()` | `a_first_sending_cannot_arrive_after_the_second` | new |
 
+## Quarantine
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| A recovery is declared | `node/quarantine.rs` | `declare_recovery` declares no job | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
+| So is an adoption | `node/owner/adoption.rs` | `jobs` is empty | `a_shard_that_crashes_its_adopters_is_quarantined_without_those_adopted_beside_it` | old |
+| And a compaction of inherited runs | `node/owner/compaction.rs` | `is_risky` is false | `a_compaction_that_crashes_nodes_is_quarantined_while_its_shard_serves_and_compacts` | old |
+| A log that crashes nodes is deferred | `core/cluster/quarantine.rs` | `must_defer` is false | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
+| It stays until it is replayed | `core/cluster/map.rs` | A deferred log is not among those that are kept | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
+| A replay knows where it ends | `node/owner/deferred.rs` | `reported` is the trim point | `a_log_that_is_damaged_during_its_quarantine_stops_the_shard_and_is_not_cut_short` | old |
+| Suspects are adopted apart | `node/owner/adoption.rs` | Only deferred shards are suspects | `a_shard_that_crashes_its_adopters_is_quarantined_without_those_adopted_beside_it` | old |
+| And one at a time | `node/quarantine.rs` | `declare` takes no lock | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
+| A last attempt is one node's | `core/cluster/quarantine.rs` | `begin` ignores `is_running` | `a_log_that_cannot_even_be_fenced_is_quarantined_and_retried_without_an_operator` | old |
+| A completed job is no crash | `node/quarantine.rs` | `complete` reports nothing | `nodes_that_die_again_and_again_between_jobs_get_nothing_quarantined` | old |
+| Nor is a seal of a live node | `node/quarantine.rs` | `Abandoned` is never sent | `a_sealer_that_is_sealed_alive_does_not_count_as_a_crash` | new |
+| Retries come before quarantine | `core/cluster/quarantine.rs` | `is_quarantined` ignores `retries` | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
+| A retry is one attempt | `core/cluster/quarantine.rs` | `retry` allows two | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
+| A quarantined job is retried | `node/quarantine.rs` | The first wait is a day | `a_log_that_cannot_even_be_fenced_is_quarantined_and_retried_without_an_operator` | old |
+| Clients are told | `core/cluster/quarantine.rs` | `outage` ignores quarantine | `a_shard_that_crashes_its_adopters_is_quarantined_without_those_adopted_beside_it` | old |
+| Newer runs are still compacted | `node/owner/merges.rs` | `suspended` is `None` | `a_compaction_that_crashes_nodes_is_quarantined_while_its_shard_serves_and_compacts` (it never ends) | old |
+
+## Damaged runs
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| Damage is reported | `node/owner/compaction.rs` | Without `ReportDamage` | `a_damaged_stream_object_holds_up_no_compaction_and_its_loss_can_be_accepted` | old |
+| Sound runs are compacted around it | `node/owner/compaction.rs` | `work_around` merges nothing | `runs_stay_few_and_deleted_records_leave_on_both_sides_of_a_damaged_run` | old |
+| Newer deletions are consulted | `node/owner/compaction.rs` | `newer` is empty | `runs_stay_few_and_deleted_records_leave_on_both_sides_of_a_damaged_run` | old |
+| A tombstone outlives the damage | `node/owner/compaction.rs` | `from_oldest` for the last stretch too | `a_stream_that_was_created_in_a_damaged_run_stays_deleted` | new |
+| Later compactions leave it out | `node/owner/damage.rs` | `after` is `None` | `runs_stay_few_and_deleted_records_leave_on_both_sides_of_a_damaged_run` (it never ends) | old |
+| The shard is tried again | `node/owner/damage.rs` | `retry_at` never comes | `damage_goes_away_once_the_object_is_restored_or_its_streams_are_deleted` | old |
+| A damaged stream object is left | `storage/merge/spill.rs` | `run` returns every error | `a_damaged_stream_object_holds_up_no_compaction_and_its_loss_can_be_accepted` | old |
+| A salvage drops what it cannot read | `storage/merge/salvage.rs` | Without `drop_unreadable` | `an_accepted_loss_costs_one_block_and_readers_are_told_of_it` | old |
+| It marks the holes | `storage/merge/salvage.rs` | `mark_holes` adds nothing | `an_accepted_loss_costs_one_block_and_readers_are_told_of_it` | old |
+| It reuses no number | `storage/merge/salvage.rs` | Ignore `may_be_longer` | `a_stream_whose_last_rows_are_lost_reuses_no_sequence_number` | old |
+| The filter narrows the doubt | `storage/run/lost.rs` | `may_include` ignores the filter | `a_stream_whose_last_rows_are_lost_reuses_no_sequence_number` | old |
+| A replaced stream stays gone | `storage/run/scan.rs` | Ignore `follows_lost_row` | `a_stream_that_was_replaced_in_a_lost_table_does_not_come_back` | old |
+| A salvage has a new epoch | `node/owner/handoff.rs` | No handoff, and `strategy` salvages at once | `no_head_in_memory_outlives_a_salvage_that_changes_it` | new |
+| And no cached copies | `node/owner/adoption.rs` | Without `forget` | `no_head_in_memory_outlives_a_salvage_that_changes_it` | new |
+| A fork's readers get past a loss | `node/relay/inherited.rs` | `explain` gives `Damaged` | `readers_of_forks_get_past_a_source_that_was_lost_whole` | new |
+| And lose no more than is gone | `core/stream/fork/rules.rs` | `lend` never gives `Trimmed` | `a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed` | new |
+
+## Long logs, database hosts and floods
+
+| Rule | File | Mutation | Test that fails | |
+|---|---|---|---|---|
+| A recovery waits for no listing | `storage/wal/seal.rs` | The listing is given a day | `a_recovery_does_not_wait_for_a_listing_of_the_log` | old |
+| It takes a stretch at a time | `storage/wal/seal.rs` | `next_stretch` ignores its limit | `a_log_that_is_larger_than_the_budget_is_recovered_as_several_checkpoints` | old |
+| And commits them all | `node/watch/recovery.rs` | Only the last tables are kept | `a_log_that_is_larger_than_the_budget_is_recovered_as_several_checkpoints` | old |
+| A heartbeat shows how far a log went | `node/watch/recovery.rs` | `reported` is the trim point | `a_log_that_is_lost_whole_is_damage_if_a_heartbeat_told_of_it` | new |
+| Other hosts are probed | `meta/postgres/hosts.rs` | `suspect` returns at once | `short_attempts_reach_the_promoted_standby_however_the_old_primary_is_silent` | old |
+| Also when a call is given up | `meta/postgres/lane.rs` | Only an error calls `suspect` | `short_attempts_reach_the_promoted_standby_however_the_old_primary_is_silent` | old |
+| A handshake outlives its caller | `meta/postgres/lane.rs` | `Opening` is never carried on | `a_handshake_that_takes_longer_than_any_attempt_is_finished` | old |
+| Tables have a keyed hash | `node/table_hash.rs` | `key` uses the name's public hash | `names_that_share_a_hash_do_not_share_a_place_in_the_table` | new |
+| One append is no queue | `node/owner/log.rs` | `largest_entry_bytes` stays 0 | `one_append_that_is_slow_to_write_gets_no_other_refused` | new |
+
+Five mutations in these three tables at first failed none of the tests of their subject. Four got new tests. The
+fifth, a call that is given up, was hidden by the handshake's own timeout, which its test now sets out of reach.
+
 ## Not mutated
 
 - "A split includes a checkpoint" and "guarded by both epochs" were replaced: see

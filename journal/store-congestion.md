@@ -27,6 +27,7 @@ added for one symptom ([overload.md](overload.md)), and none knew of the others.
 - **Throttling** cuts the class's rate to what was accepted. The log then cuts fewer, larger batches, and keeps its carry.
 - **No attempt is abandoned for being slow.** Another is sent beside it, and much later if the store is congested.
 - **A log that lags** by half a second accepts only what it makes durable in a second (`owner/lag_limit.rs`).
+  Its largest entry is not counted: at first, one slow append of 8 MiB got a third of all small ones refused.
 - **Jitter.** Each checkpoint's interval is drawn anew, and compactions begin after a random delay and with a slow start.
 
 Removed: both throttles, the cap on GETs, `slowness`, `Window::adapt`, `in_case_of_loss`, the doubling time of a
