@@ -2,11 +2,11 @@
 
 The other checks were written with the server in view. `scripts/promise-check/run` was written from the
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
-OpenSSL for signatures. It takes five and a half minutes after the build, and exits with 1 if anything is
-broken. It has found nine faults in the server or its documents. **All are closed, and every check held in the latest run,
-at `4027dfc`.** `--only` picks a stage, and `--judge` judges a saved record again.
+OpenSSL for signatures. It takes about nine minutes after the build, and exits with 1 if anything is
+broken. It has found twelve faults in the server or its documents: [Findings](#findings) says which are open.
+`--only` picks a stage, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
-Three stages run at once. In both clusters each of four nodes is behind proxies of its own, and the store
+Five stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
 
 - **Outages.** About 450 appends and 200 reads a second, and 108 tails (SSE, long-poll, `/v1/tail`). The node with
@@ -19,9 +19,17 @@ takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them l
   an answer, while shards are pinned at random: over 2,000 changes of owner. Clients use every feature meanwhile.
   In 360 *families* of three names they race to create, fork, append, close, trim, delete, read and list, and
   each family's history must have one order in which a model of the documents gives every answer.
+- **Crowds.** The churn's faults for 150 s, under other clients. About 45,000 producers on two streams go on, repeat
+  old appends, take new epochs and send stale ones, and each knows the answer that it is due. Two streams take bodies of
+  8 MiB. And 48 streams with a TTL of 4 s are kept alive only by one tail each, half of which come back late on purpose.
+- **Mishaps.** The outages' load and large bodies, on a PostgreSQL with a synchronous standby. The primary crashes, falls
+  silent, comes back after it was replaced, and loses its standby. Twice it shows commits that the standby lacks, by
+  cancelled waits and a restart, while a node is dead and shards move, and then fails over. Nodes restart on a wrong
+  `--store`. One shares a core with seven busy loops under a flood. Two are cut from the store, and three are stopped
+  together. Last, an old backup is put back under the running nodes.
 - **Drills.** Single nodes on SQLite and a directory, for what needs a special set-up or would ruin a cluster.
 
-Each of the 109 checks says how many cases it judged, and runs twice: on the record, and on a copy doctored to
+Each check says how many cases it judged, and runs twice: on the record, and on a copy doctored to
 break it (`forgeries.py`). One with no cases, or that misses its forgery, fails. A drill compares answers with
 those written beside them, so its forgery shows little; where it could pass for the wrong reason it has a control.
 When one acknowledged change in a real family was relabelled as refused, the model noticed 100 of 100 deletes, 96
@@ -55,6 +63,8 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 22 | `27b18e3`, built without LTO, on 16 of the cores | 9-13 | **Nothing**, in 107 checks |
 | 23 | `8a08d8e`, built without LTO | 3-6 | **Nothing**, in 109 checks |
 | 24 | `4027dfc`, built without LTO | 2-7 | **Nothing**, in 109 checks |
+| 25 | `a8b2006`, built without LTO, as were all that follow | 80-130 | Finding 12, and the check's mistakes. The churn's proxy starved, so it was not judged. |
+| 26 | `a8b2006` to `5d30336`, a stage or two at a time | 50-130 | Findings 10 to 12, and some times in the churn that then held on quiet cores |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -93,6 +103,12 @@ Run 20 exited with 1 because a forgery reversed the first ten batches, which had
 started, and so broke nothing. Reversing every batch would have mended that, but a check would then pass by noticing
 one stream in 6,660 rather than one in 40. It now reverses the first 160 items that were done. The run was not
 repeated: its record was judged again, and all 52 checks hold with either forgery.
+
+Runs 25 and 26 changed five older checks. The limit of 512 seats has left the documents, so the number of connections is
+now worked out from the table of shares. The client kept only the last of two `Vary` lines. The search of the bucket for
+deleted records also read the new ballast file, which held up every drill for two minutes. A replay now asks again
+after `overloaded`. And `freshet append --close` may end with 7 when every line is stored and only the close is in
+doubt, which `docs/batch.md` has always allowed, and no earlier run had met.
 
 **Where the model was widened**, in runs 9 to 14. The documents were silent on the first three, which harm nothing;
 [the promises](../docs/promises.md) now state them. A producer's first try may be answered as a duplicate. The answer to
@@ -166,6 +182,16 @@ Keeping the order could have cost many more failed items. These are the items of
 So 2.6% were given up before the fix, and 1.9-3.2% after it. The later runs did meet the danger: simulating a late second
 sending of their `unavailable` items puts 20, 11 and 17 streams of runs 18 to 20 out of order, and breaks P1 in 9, 2 and 5 cases.
 
+These were found from run 25 on:
+
+10. **After `accept-loss`, a fork can answer 500 for ever**, where lost records are said to get 410. It happens when its
+    source's rows were lost, in about two of the ten harms. `freshet verify` passes, and the message asks for an operator.
+11. **One body of 8 MiB gets other streams' small appends refused.** On an idle node with 1 GiB, and a store that takes
+    15 MB/s for each request, 501 of 1,400 one-byte appends got 429 at `b56282b`, and none of 1,461 at `a8b2006`. At
+    30 MB/s none did. The large bodies never were.
+12. **With the store down, a read that meets a slow moment of the database waits for the store**, and gets 503 after 9.6 s,
+    while later reads succeed. A hang of 0.15 s is enough, and so is a busy machine. `5d8d5eb` does the same.
+
 ## Each promise
 
 The counts are the cases of run 24, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
@@ -236,9 +262,33 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | `drain`, `weigh`, `move`, `unpin` | O: done on return; pins last, and end with a drain; P3 and P4 with no excuse. C: at random | Holds |
 | Metrics' names, JSON logs, the cap on PUTs, none when idle | D | Holds, 29 |
 
+### Promised since `5d8d5eb`
+
+*W* is the crowds and *M* the mishaps, which are both held to P1 to P5 as the other clusters are.
+
+| Promise | How it is checked | Found |
+|---|---|---|
+| A stream may have any number of producers, and forgets none | W: each answer against what is due; all repeat their last append after every node was killed. D: 4,000 through kills, a trim, a fork, and three lives of a name | Holds |
+| Bodies of 8 MiB of any type; beyond `--max-record-size` they are split, and still one append | W, M: every byte, from tails and replays. D: text is cut between characters; 413 for JSON | Holds |
+| An offset's first half is the number, and its second is ignored | Every stage; D | Holds |
+| A tail is use, through handoffs and failovers; a reader that is cut off counts for 10 s more | W: no 404 within that time of a tail's end; the streams expire once their readers have left | Holds |
+| A wrong `--store` is refused, and destroys nothing | M: one node and all, with logs to recover. D: an empty, an absent and another cluster's directory; `verify` fails | Holds |
+| A node stops when its bucket is swapped | D: within 3 s; the right bucket has all that came before | Holds |
+| Nodes follow a failover of PostgreSQL, even from a silent host, and leave a former primary | M: appends and reads go on, nobody is sealed, and a node that dies just then is replaced within 10 s | Holds |
+| No node acts on a commit that the standby lacks | M: no node exits, nothing is lost, and `verify` passes | Holds |
+| Without the standby, appends go on, `/ready` stays 200, and sessions do not pile up | M | Holds |
+| A backup under running nodes | M: all exit; the latest state is refused, or has every acknowledged record | Holds |
+| A node is never sealed for being busy | M: it gives 429 and is not sealed, while a paused one beside it is within 10 s | Holds |
+| Seals of live nodes are paced, and nodes that are stopped together hand over in turn | M: P4's 10 s all the same; exits within 38 s | Holds |
+| A slow store costs 429s only when the log falls behind, and no seal | D: at 80 and 12 MB/s; nothing that was refused is stored | Finding 11 |
+| Quarantine | D: a proxy kills the node whenever it reads one log, or writes a run; at most 7 deaths, 500, `retry`, and every record | Holds |
+| An accepted loss | D: ten harms, half of them under a running node, with writers meanwhile. Each record is the one that had its number, none is missing without a 410, a tail skips none, and a kill changes nothing | Finding 10 |
+| `--allow-hosts`, `loopback` origins, the sandbox, `Vary: Authorization`, a body that outlasts its token | D | Holds |
+| Connections have a share of `--memory` | D: 825 at 256 MiB, as the table of shares gives | Holds |
+
 ### Not checked
 
-- **They need what the check does not have:** real S3 and its policies, a standby database, Docker and Kubernetes, a
+- **They need what the check does not have:** real S3, its policies and its credentials, a small disk for the 507, Docker and Kubernetes, a
   browser for the console and the chat, XXH3 for `/v1/map`'s hashes, raw HTTP/2 for its limits and reset floods, and
   the peer protocol for a peer without the secret.
 - **They have checks of their own, which are not independent:** stock clients (`scripts/conformance`), the Rust
@@ -247,10 +297,14 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
   `--tls-ports` and TLS between two nodes; the sweep of a crashed merge's copy; the counts in `/stats`; OpenAPI's
   contents; clocks that differ within a cluster; damage and overload in a cluster; times under churn;
   a node cut from a store that also fails many of its PUTs (here it fails 1%), the compound fault of `27b18e3`;
-  a backup that only a moved shard dates; a restore of PostgreSQL, or under several nodes; that no failover happens and
+  a backup that only a moved shard dates; that no failover happens and
   no node starts while the database is down; the 64 empty objects of a sealed epoch; `/ready` just after a pause;
   P4's 10 s and SIGTERM's 38 s for an owner with a large backlog; that a node refuses a format, schema or peer protocol
   of an unknown version; that both halves of a pinned shard stay pinned; that a node's weight and pins end with its epoch.
+- **Of the newer promises, these were left out:** fairness between tenants, and connections without a token; that `--memory`
+  bounds the process and a recovery; a store that throttles; the pace of moves; a node that hangs for 4 s but still beats;
+  quarantine of a compaction, in a cluster, and its own retry after 15 minutes; that compaction goes on around damage, how
+  much a salvage may lose, and a salvage in a cluster; an old copy of the bucket; a failover of PostgreSQL behind PgBouncer.
 
 The forgeries show that the checks can fail, not that this load would provoke every bug. `d7a51e1` fixed a listing that
 failed on a source that had just expired, which runs 9 to 13 had missed because they listed no such stream.

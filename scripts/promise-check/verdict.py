@@ -2,6 +2,7 @@
 
 import gc
 import json
+from contextlib import suppress
 from multiprocessing import get_context
 
 from rig import record
@@ -15,14 +16,14 @@ def examine(index):
     check, forge = list(stage.FORGERIES.items())[index]
     history = stage.History(events)
     cases = list(check(history))
-    broken = [case for case in cases if case]
-    if cases:
+    broken = [json.dumps(case) for case in cases if case]  # Written out before the forgery can change them.
+    with suppress(LookupError, StopIteration, ValueError):  # The record lacks what the forgery would doctor, so it is missed.
         forge(history)
     caught = sum(1 for case in check(stage.History(events)) if case) > len(broken)
     word = "BROKEN" if broken else "UNTESTED" if not cases else "holds" if caught else "BLIND"
     report = f"{word:8} {check.__name__.replace('_', ' ')}: {len(broken)} of {len(cases)}"
     report += f"; forgery {'caught' if caught else 'missed'}"
-    return word == "holds", report + "".join(f"\n           {json.dumps(case)[:900]}" for case in broken[:8])
+    return word == "holds", report + "".join(f"\n           {case[:900]}" for case in broken[:8])
 
 
 def judge(stage, folder):

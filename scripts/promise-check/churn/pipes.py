@@ -69,8 +69,10 @@ def unstarted(ran):
 
 
 def freshet_append_stores_each_line_once_and_in_order(h):
+    """By docs/batch.md a close that may have been done is not retried, so a fault can leave just that in doubt."""
     for e in h.pipe:
-        ended_well = e["code"] in FATES[e["fate"]] or e["code"] == 6 and not e["read"]["lines"]
+        close_in_doubt = e["code"] == 7 and "cannot close" in e["said"] and e["read"]["lines"] == LINES
+        ended_well = e["code"] in FATES[e["fate"]] or close_in_doubt or e["code"] == 6 and not e["read"]["lines"]
         yield unless(ended_well and e["read"]["in_order"] and (e["code"] or e["read"]["lines"] == LINES), e)
 
 

@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 
 from rig.command import freshet
-from rig.script import TEXT
+from rig.script import CREATE, TEXT
 from rig.tokens import Key
 from rig.wire import BROKEN, bearer, call, curl, exchange, fork_of, offset, path, until
 
@@ -96,6 +96,47 @@ async def pages_of_other_origins_are_kept_out(node):
         node.kill()
 
 
+async def without_tokens_only_loopback_pages_and_known_hosts_get_in(node):
+    async def statuses(headers):
+        requests = ((node.port, path("s")), (node.admin, "/cluster"), (node.admin, "/health"), (node.admin, "/ready"))
+        return [(await call(port, "GET", target, headers=headers)).status for port, target in requests]
+
+    await node.start("--allow-hosts=listed.example")
+    await node.send("PUT", "s", b"<script></script>", {"Content-Type": "text/html"})
+    for host, status in (
+        ("localhost:1", 200), ("10.0.0.1", 200), ("[::1]:80", 200), ("listed.example:80", 200),
+        ("evil.example", 403), ("localhost.evil.example", 403), ("127.0.0.1.evil.example", 403), ("a.listed.example", 403),
+    ):
+        node.claim(f"under the name {host}", await statuses({"Host": host}), [status, status, 200, 200])
+    for origin, status in (
+        ("http://localhost:3000", 204), ("http://127.0.0.1", 204), ("http://[::1]:8080", 204),
+        ("https://evil.example", 403), ("http://localhost.evil.example", 403), ("http://localhost@evil.example", 403), ("null", 403),
+    ):
+        await node.expect(f"a plain POST from {origin}", [status], "POST", f"from/{status}", b"x", TEXT | CREATE | {"Origin": origin})
+    await node.expect("those that were refused did nothing", [404], "HEAD", "from/403")
+    order = await call(node.admin, "POST", f"/unpin/{0:016}", headers={"Origin": "http://localhost:3000"})
+    node.claim("another page on loopback gives no orders", order.status, 403)
+    for target in (path("s"), path("s", "offset=-1&live=long-poll"), path("absent"), "/v1/streams"):
+        got = [(await node.get(target)).headers.get(name) for name in ("content-security-policy", "x-content-type-options")]
+        node.claim(f"{target} runs no script", got, ["sandbox; default-src 'none'", "nosniff"])
+    await node.expect("a content type that could be two", [400], "PUT", "two", b"", {"Content-Type": "application/json;,text/html"})
+
+
+async def a_body_that_outlasts_its_token_does_nothing(node):
+    key = await Key(node.folder / "key.pem", node.folder / "keys.json").make()
+    lasting = bearer(await key.token(read="*", write="*"))
+    await node.start("--auth-keys", key.key_set)
+    await node.send("PUT", "s", [0], lasting)
+    node.claim("a read varies with its token", "authorization" in (await node.get(path("s"), lasting)).headers.get("vary", "").lower())
+    for target, body in ((path("s"), b"[1]"), ("/v1/batch", b'[{"append": {"stream": "s", "records": [1]}}]')):
+        brief = bearer(await key.sign({"write": ["s"]}, exp=int(time.time()) + 3))
+        reader, writer = await asyncio.open_connection("127.0.0.1", node.port)
+        asyncio.get_running_loop().call_later(4, writer.write, body[-1:])
+        answer = await exchange(reader, writer, "POST", target, body[:-1], brief | {"Content-Length": len(body)})
+        node.claim(f"{target} answers 401", answer.status, 401)
+    await node.expect("and nothing is stored", [200, "[0]"], "GET", "s", b"", lasting, show=["body"])
+
+
 async def tls_covers_every_port_and_follows_its_files(node):
     async def certify():
         line = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem -subj /CN=localhost"
@@ -130,4 +171,5 @@ async def tls_covers_every_port_and_follows_its_files(node):
 DRILLS = [
     keys_and_secrets_are_handled_as_described, a_reader_that_lags_does_not_outstay_its_token,
     pages_of_other_origins_are_kept_out, tls_covers_every_port_and_follows_its_files,
+    without_tokens_only_loopback_pages_and_known_hosts_get_in, a_body_that_outlasts_its_token_does_nothing,
 ]

@@ -99,6 +99,20 @@ async def numbered_records_and_listings_are_as_described(node):
         node.claim(f"a page has at most 1,000 {query}", refused or len(answer.json()["streams"]) <= 1000)
 
 
+async def a_body_beyond_the_record_size_is_split_or_refused(node):
+    await node.start("--max-record-size=1KiB")
+    text = "aé€😀" * 1000
+    for status in (200, 204):
+        await node.expect("a long text is one append", [status, 0], "POST", "t", text.encode(), TEXT | CREATE | producer_headers("p", 0, 0), show=["freshet-first-seq"])
+    pieces = [record.get("text", "cut inside a character") for record in (await node.get(path("t", "format=records"))).json()]
+    node.claim("cut between characters, within the size", ["".join(pieces) == text, max(len(p.encode()) for p in pieces) <= 1024], [True, True])
+    await node.expect("a JSON value of that size", [204], "POST", "j", ["x" * 1022], CREATE)
+    await node.expect("a larger one", [413], "POST", "j", [0, "x" * 1023])
+    node.claim("also in a batch", await node.batch({"append": {"stream": "j", "records": [0, "x" * 1023]}}), 413)
+    await node.send("POST", "j", [1])
+    await node.expect("an offset's second half is ignored", [200, "[1]"], "GET", "j", query=f"offset={1:016}_{7:016}", show=["body"])
+
+
 async def compression_changes_no_byte(node):
     await node.start()
     for stream, size in (("tiny", 500), ("small", 2_000), ("large", 70_000)):
@@ -154,4 +168,5 @@ async def live_responses_end_as_described(node):
 DRILLS = [
     live_responses_end_as_described, forks_keep_their_finer_points, a_stream_has_at_most_10000_forks,
     numbered_records_and_listings_are_as_described, compression_changes_no_byte,
+    a_body_beyond_the_record_size_is_split_or_refused,
 ]

@@ -4,9 +4,11 @@ import asyncio
 import gzip
 import os
 import sqlite3
+from collections import Counter
 from contextlib import suppress
 from time import monotonic as now
 
+from drills.solo import ON_S3, aws, stand_in_store
 from rig.script import BYTES, CREATE
 from rig.wire import BROKEN, call, curl, head_of, path, until
 
@@ -61,6 +63,33 @@ async def a_flood_gets_429_and_loses_nothing(node):
     await hold_to_account(node, list(zip(records, answers)))
 
 
+async def a_slow_store_refuses_appends_only_when_the_log_falls_behind(node):
+    """A body of 8 MiB takes a tenth of a second at S3's 80 MB/s, and over half a second at 12."""
+    async def append(stream, record):
+        return stream, record, await node.send("POST", stream, record, BYTES | CREATE)
+
+    for mb_per_s, statuses in ((80, [204]), (12, [204, 429])):
+        for file in node.folder.glob("meta.db*"):
+            file.unlink()
+        store, sent = aws(await stand_in_store(f"--bandwidth-mb-s={mb_per_s}")), []
+        await node.start(*ON_S3, "--memory=1GiB", **store)
+        for _ in range(5):
+            sent.append(asyncio.create_task(append("large", os.urandom(8 * MIB))))
+            for _ in range(150):
+                sent.append(asyncio.create_task(append("small", os.urandom(16))))
+                await asyncio.sleep(0.01)
+        sent = await asyncio.gather(*sent)
+        seen = Counter(answer.status for *_, answer in sent)
+        node.claim(f"at {mb_per_s} MB/s appends get {statuses}", set(seen) <= set(statuses) or seen)
+        node.claim("nobody is sealed", "sealed" not in node.log())
+        node.kill()
+        await node.start(*ON_S3, **store)
+        for stream in ("large", "small"):
+            taken = sorted((a.number("freshet-first-seq"), record) for s, record, a in sent if s == stream and a.status == 204)
+            node.claim(f"{stream} has what was acknowledged, and no more", (await node.replay(stream))[0] == b"".join(r for _, r in taken))
+        node.kill()
+
+
 async def stall(port, opening):
     """Sends the beginning of something. Gives the status that comes, if any, and the seconds to that or the close."""
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
@@ -95,7 +124,7 @@ async def slow_clients_are_dropped(node):
 
 
 async def connections_and_sizes_are_bounded(node):
-    await node.start("--memory=64MiB")
+    await node.start("--memory=256MiB")
     zipped = CREATE | {"Content-Encoding": "gzip"}
     await node.expect("a compressed request gets 415", [415], "POST", "s", gzip.compress(b"[0]"), zipped)
     node.claim("so does a batch", (await call(node.port, "POST", "/v1/batch", gzip.compress(b"[]"), zipped)).status, 415)
@@ -106,10 +135,14 @@ async def connections_and_sizes_are_bounded(node):
     looks = [{"inspect": {"stream": "s"}}] * 10_000
     node.claim("a batch may have 10,000 items", len(await node.batch(*looks)), 10_000)
     node.claim("and no more", await node.batch(*looks, looks[0]) in range(400, 500))
-    crowd = [await asyncio.open_connection("127.0.0.1", node.port) for _ in range(600)]
+    node.kill()
+    await node.start("--memory=256MiB")
+    # By docs/operating.md they have 12 MiB and 14% of what is left after 96, and one tenant may fill three quarters.
+    room = int((12 + (256 - 96) * 0.14) * 0.75 * MIB / 32768)
+    crowd = [await asyncio.open_connection("127.0.0.1", node.port) for _ in range(room + 100)]
     await asyncio.sleep(1)
     kept = sum(not reader.at_eof() for reader, _ in crowd)
-    node.claim("connections beyond their share of --memory, about 400, are closed", 380 < kept <= 400 or kept)
+    node.claim(f"connections beyond {room} are closed", abs(kept - room) <= 6 or kept)
     node.claim("the admin port has memory of its own", (await call(node.admin, "GET", "/health")).status, 200)
     for _, writer in crowd:
         writer.close()
@@ -117,5 +150,5 @@ async def connections_and_sizes_are_bounded(node):
 
 DRILLS = [
     slow_clients_are_dropped, without_the_database_appends_go_on_until_429, a_flood_gets_429_and_loses_nothing,
-    connections_and_sizes_are_bounded,
+    connections_and_sizes_are_bounded, a_slow_store_refuses_appends_only_when_the_log_falls_behind,
 ]

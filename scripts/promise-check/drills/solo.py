@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import subprocess
+from contextlib import suppress
 
 from rig.cluster import free_ports
 from rig.command import BINARIES, freshet
@@ -12,6 +13,39 @@ from rig.wire import call, offset, until
 
 ports = free_ports(8000)
 started = []
+ON_S3 = ("--sql=sqlite:meta.db", "--store=s3://freshet")
+
+
+async def stand_in_store(*flags):
+    """Starts one, and returns its port."""
+    port = next(ports)
+    line = [BINARIES / "freshet-lab", "store", f"--listen=127.0.0.1:{port}", *flags]
+    started.append(subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    await asyncio.sleep(1)
+    return port
+
+
+async def meddling_proxy(target, meddle):
+    """Starts a proxy that passes on `meddle(bytes)` in place of the bytes, and returns its port."""
+    async def pump(reader, writer):
+        with suppress(OSError):
+            while data := await reader.read(1 << 16):
+                writer.write(meddle(data))
+        writer.close()
+
+    async def carry(reader, writer):
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", target)
+        with suppress(asyncio.CancelledError):  # At the stage's end.
+            await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
+
+    await asyncio.start_server(carry, "127.0.0.1", port := next(ports))
+    return port
+
+
+def aws(port):
+    """The environment of a node whose store is at that port."""
+    keys = {"AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "any", "AWS_SECRET_ACCESS_KEY": "any"}
+    return keys | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{port}"}
 
 
 class Solo(Script):
@@ -50,7 +84,8 @@ class Solo(Script):
         return (self.folder / "node.log").read_bytes()[self.mark :].decode()
 
     def objects(self, folder=""):
-        return sorted(file for file in (self.bucket / folder).rglob("*") if file.is_file())
+        """`.freshet/` has the ballast and uploads in progress, which are not objects."""
+        return sorted(file for file in (self.bucket / folder).rglob("*") if file.is_file() and ".freshet" not in file.parts)
 
     def command(self, *arguments, **options):
         addresses = {"FRESHET_SERVER": f"http://127.0.0.1:{self.port}", "FRESHET_ADMIN": f"http://127.0.0.1:{self.admin}"}

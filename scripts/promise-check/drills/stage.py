@@ -5,11 +5,11 @@ import shutil
 import traceback
 from types import SimpleNamespace
 
-from drills import backups, clocks, commands, doors, extensions, operating, pressure, storage
+from drills import backups, buckets, clocks, commands, doors, extensions, operating, pressure, producers, quarantine, salvage, storage
 from drills.solo import Solo, started
 from rig.record import Recorder, middle, unless
 
-SUBJECTS = (pressure, storage, clocks, extensions, commands, doors, operating, backups)
+SUBJECTS = (pressure, salvage, quarantine, storage, clocks, extensions, commands, doors, operating, backups, buckets, producers)
 DRILLS = [drill for subject in SUBJECTS for drill in subject.DRILLS]
 
 
@@ -22,11 +22,11 @@ async def conduct(drill, out, turns):
             node.claim("the drill runs to its end", traceback.format_exc(limit=-3))
         node.kill()
     if drill in pressure.DRILLS:
-        shutil.rmtree(node.data)
+        shutil.rmtree(node.data, ignore_errors=True)
 
 
 async def observe(out):
-    turns = asyncio.Semaphore(3)
+    turns = asyncio.Semaphore(4)
     try:
         await asyncio.gather(*(conduct(drill, out, turns) for drill in DRILLS))
     finally:

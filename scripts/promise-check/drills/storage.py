@@ -3,11 +3,9 @@
 import asyncio
 import random
 import shutil
-import subprocess
 from contextlib import suppress
 
-from drills.solo import ports, started
-from rig.command import BINARIES
+from drills.solo import ON_S3, aws, meddling_proxy, stand_in_store
 from rig.script import BYTES
 from rig.wire import fork_of, offset, until
 
@@ -122,24 +120,10 @@ async def an_old_backup_is_refused_and_nothing_is_deleted(node):
 
 
 async def a_store_that_overwrites_is_refused(node):
-    async def pump(reader, writer):
-        with suppress(OSError):
-            while data := await reader.read(1 << 16):
-                writer.write(data.replace(b"if-none-match:", b"xx-none-match:"))
-        writer.close()
-
-    async def forgetful(reader, writer):
-        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", store)
-        await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
-
-    store, proxy = next(ports), next(ports)
-    line = [BINARIES / "freshet-lab", "store", f"--listen=127.0.0.1:{store}", "--put-failure-rate=0"]
-    started.append(subprocess.Popen(line, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    await asyncio.start_server(forgetful, "127.0.0.1", proxy)
-    await asyncio.sleep(1)
-    aws = {"AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "any", "AWS_SECRET_ACCESS_KEY": "any"}
+    store = await stand_in_store("--put-failure-rate=0")
+    proxy = await meddling_proxy(store, lambda data: data.replace(b"if-none-match:", b"xx-none-match:"))
     for port, serves in ((proxy, False), (store, True)):
-        got = await node.start("--sql=sqlite:meta.db", "--store=s3://freshet", AWS_ENDPOINT_URL=f"http://127.0.0.1:{port}", **aws)
+        got = await node.start(*ON_S3, **aws(port))
         blamed = "if-none-match" in node.log().lower() or "overwrit" in node.log()
         node.claim(f"a store that {'honours' if serves else 'ignores'} If-None-Match", [got, blamed], [serves, not serves])
         node.kill()

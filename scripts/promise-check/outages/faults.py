@@ -12,6 +12,9 @@ HOLD = 13  # Longer than P4's 10 s, so that mending a fault cannot be what keeps
 
 
 class Faults:
+    SEAL_NOBODY = ("database_down", "terminate", "drain", "move")
+    HARM_NOBODY = ("drain", "move")  # Nothing that clients see in these is excused.
+
     def __init__(self, cluster, recorder, streams):
         self.cluster, self.recorder, self.streams = cluster, recorder, streams
 
@@ -49,15 +52,14 @@ class Faults:
         mended = now()
         for node in nodes:
             await until(lambda: cluster.ready(node), 30)
-        # An order harms no node, so nothing that its clients see is excused.
-        harmed = [] if fault in (self.drain, self.move) else nodes
+        harmed = [] if self.name in self.HARM_NOBODY else nodes
         owned = {stream: epoch for stream, (node, epoch) in owners.items() if node in harmed}
         self.recorder.note("fault", name=self.name, nodes=harmed, owned=owned, t0=t0, mended=mended)
         self.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
         await asyncio.sleep(3)
         for line in logged:
             self.claim(f"the log says `{line}`", line in self.logged())
-        if fault in (self.database_down, self.terminate, self.drain, self.move):
+        if self.name in self.SEAL_NOBODY:
             self.claim("nobody is sealed", [line for line in self.logged().splitlines() if "sealed a node" in line], [])
 
     def claim(self, says, *outcome):

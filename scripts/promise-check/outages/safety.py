@@ -7,7 +7,7 @@ from itertools import accumulate, pairwise
 from rig.record import grouped, unless
 
 ACKNOWLEDGED = ("stored", "duplicate")
-NO_EFFECT = ("refused", "not_next", "producer_gap")
+NO_EFFECT = ("refused", "not_next", "producer_gap", "stale_producer")
 
 
 class History:
@@ -96,8 +96,8 @@ def p5_what_has_appeared_stays(h):
 
 
 def a_producers_appends_are_stored_in_order(h):
-    for appends in grouped([a for a in h.acks if a["producer"]], "stream"):
-        numbers = sorted({(a["producer"][2], h.number.get(a["values"][0], -1)) for a in appends})
+    for appends in grouped([a | {"id": a["producer"][0]} for a in h.acks if a["producer"]], "stream", "id"):
+        numbers = sorted({(tuple(a["producer"][1:]), h.number.get(a["values"][0], -1)) for a in appends})
         yield from (unless(a[1] < b[1], appends[0]["stream"], a, b) for a, b in pairwise(numbers))
 
 
@@ -135,8 +135,9 @@ def timestamps_never_change_or_go_back(h):
 
 
 def every_answer_is_a_documented_one(h):
-    known = (*ACKNOWLEDGED, *NO_EFFECT, "unknown", "unanswered", "read")
-    return (unless(event["result"] in known, event) for event in h.append + h.read)
+    """Only a client that sends an old epoch on purpose may be told that it is stale."""
+    known = {*ACKNOWLEDGED, *NO_EFFECT, "unknown", "unanswered", "read"} - {"stale_producer"}
+    return (unless(event["result"] in known or event["result"] == event.get("due"), event) for event in h.append + h.read)
 
 
 def scripted_claims_hold(h):

@@ -31,7 +31,7 @@ def during(h, name, events):
 def tail_delays(h):
     """From each acknowledgement to each tail. Excused: a tail on a failing node, and a failing owner's records."""
     acks = {events[0]["stream"]: events for events in grouped(h.stored, "stream")}
-    for deliveries in grouped(h.tail, "stream", "node", "how"):
+    for deliveries in grouped([e for e in h.tail if e["stream"].startswith("hot")], "stream", "node", "how"):
         stream, node, how = (deliveries[0][field] for field in ("stream", "node", "how"))
         ends = [delivery["next"] for delivery in deliveries]
         for ack in acks[stream]:

@@ -59,7 +59,7 @@ class Client:
             self.note(
                 "append", t0=t0, node=node, stream=item["stream"], values=item["records"], producer=None,
                 if_next=None, result=BATCH_RESULTS.get(code, code) or result_of(answer), first=done.get("first"),
-                next=done.get("next"), epoch=done.get("stream_epoch"), item=index, **complaint(answer),
+                next=done.get("next"), epoch=done.get("stream_epoch"), item=index, code=code, **complaint(answer),
             )
 
     async def read(self, node, stream, method):
@@ -75,11 +75,15 @@ class Client:
 
     async def replay(self, node, stream):
         """The whole stream, with its timestamps."""
-        values, times = [], []
+        values, times, deadline = [], [], now() + 60
         while True:
             item = {"read": {"stream": stream, "from": len(values)}}
             answer = await call(self.ports[node], "POST", "/v1/batch", [item])
-            read = answer.json()[0].get("read") if answer.status == 200 else None
+            got = answer.json()[0] if answer.status == 200 else {}
+            if got.get("error", {}).get("code") == "overloaded" and now() < deadline:
+                await asyncio.sleep(0.2)
+                continue
+            read = got.get("read")
             if read:
                 values += read["records"]
                 times += read["timestamps_ms"]

@@ -28,7 +28,8 @@ def free_ports(lowest):
 
 
 class Cluster:
-    def __init__(self, out, lowest_port, flags=()):
+    def __init__(self, out, lowest_port, flags=(), store="s3://freshet"):
+        self.store = store
         self.out, self.flags = out, [*FLAGS, *flags]
         self.nodes, self.services = {}, []
         self.free = free_ports(lowest_port)
@@ -40,20 +41,27 @@ class Cluster:
         self.services.append(subprocess.Popen([*lab, *lab_flags], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
         assert await until(lambda: asyncio.to_thread(state.exists), 60), "freshet-lab did not start"
         self.lab = json.loads(state.read_text())
-        sql, store = (urlsplit(self.lab[url]).port for url in ("sql_url", "store_url"))
-        self.routes = {
-            f"{kind}{node}": (next(self.free), target)
-            for node in NODES
-            for kind, target in (("sql", sql), ("store", store), ("peers", self.peers[node]))
-        }
+        self.routes = {name: (next(self.free), target) for name, target in self.targets().items()}
         self.links = subprocess.Popen(
             [sys.executable, HERE / "links.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         self.services.append(self.links)
         self.order(open=self.routes)
+        await self.prepare()
         for node in nodes:
             self.start(node)
         assert await until(self.whole, 60), "the nodes did not form a cluster"
+
+    def targets(self):
+        """The port that each link leads to."""
+        sql, store = (urlsplit(self.lab[url]).port for url in ("sql_url", "store_url"))
+        return {f"{kind}{n}": port for n in NODES for kind, port in (("sql", sql), ("store", store), ("peers", self.peers[n]))}
+
+    def database_hosts(self, node):
+        return f"127.0.0.1:{self.routes[f'sql{node}'][0]}"
+
+    async def prepare(self):
+        """For a subclass: the links are open, and no node has started."""
 
     def down(self):
         for process in self.nodes.values():
@@ -67,8 +75,8 @@ class Cluster:
         print(json.dumps(order), file=self.links.stdin, flush=True)
         self.links.stdout.readline()
 
-    def freshet(self, command, node, *flags, database="postgres", **options):
-        sql = f"postgres://freshet@127.0.0.1:{self.routes[f'sql{node}'][0]}/{database}"
+    def freshet(self, command, node, *flags, database="postgres", store=None, **options):
+        sql = f"postgres://freshet@{self.database_hosts(node)}/{database}"
         environment = {
             "PATH": os.environ["PATH"],
             "NO_COLOR": "1",
@@ -77,10 +85,10 @@ class Cluster:
             "AWS_ACCESS_KEY_ID": "any",
             "AWS_SECRET_ACCESS_KEY": "any",
         }
-        line = [BINARIES / "freshet", command, "--sql", sql, "--store", "s3://freshet", *flags]
+        line = [BINARIES / "freshet", command, "--sql", sql, "--store", store or self.store, *flags]
         return subprocess.Popen(line, env=environment, stderr=subprocess.STDOUT, **options)
 
-    def start(self, node, database="postgres"):
+    def start(self, node, **places):
         route = {f"peers{node}": self.routes[f"peers{node}"]}
         addresses = {
             "listen": self.ports[node],
@@ -90,7 +98,7 @@ class Cluster:
         }
         flags = [f"--{flag}=127.0.0.1:{port}" for flag, port in addresses.items()]
         with open(self.out / f"node{node}.log", "a") as log:
-            self.nodes[node] = self.freshet("serve", node, *self.flags, *flags, database=database, stdout=log)
+            self.nodes[node] = self.freshet("serve", node, *self.flags, *flags, stdout=log, **places)
         self.order(open=route, pids=[process.pid for process in self.nodes.values()])
 
     def kill(self, *nodes):
@@ -113,9 +121,9 @@ class Cluster:
     async def operate(self, *order):
         return await freshet("cluster", *order, "--admin", self.urls(self.admins))
 
-    async def verify(self):
+    async def verify(self, **places):
         with open(self.out / "verify.log", "w") as log:
-            return await asyncio.to_thread(self.freshet("verify", 0, stdout=log).wait)
+            return await asyncio.to_thread(self.freshet("verify", 0, stdout=log, **places).wait)
 
     async def ready(self, node):
         return (await self.admin(node, "/ready")).status == 200

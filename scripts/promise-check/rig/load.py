@@ -29,9 +29,9 @@ async def start(out, worker, ports):
 
 
 async def read_back(out, ports, recorder):
-    """Replays every stream that a client tried to write, from every node."""
-    client, nodes = Client(ports, recorder), range(len(ports))
-    streams = sorted({append["stream"] for append in record.load(out)["append"]})
+    """Replays, from every node, each stream that a client tried to write and has not replayed itself."""
+    client, nodes, events = Client(ports, recorder), range(len(ports)), record.load(out)
+    streams = sorted({append["stream"] for append in events["append"]} - {final["stream"] for final in events["final"]})
     for start in range(0, len(streams), 32):
         await asyncio.gather(*(client.replay(node, s) for s in streams[start : start + 32] for node in nodes))
 

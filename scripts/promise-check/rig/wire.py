@@ -63,9 +63,11 @@ def prepared(body, headers):
 
 
 def head_of(text):
-    first, *rest = text.decode().strip().split("\r\n")
-    pairs = (line.split(":", 1) for line in rest)
-    return Answer(int(first.split()[1]), {name.lower(): value.strip() for name, value in pairs})
+    """A header that comes on several lines is one list, as in RFC 9110."""
+    (first, *rest), headers = text.decode().strip().split("\r\n"), defaultdict(list)
+    for name, value in (line.split(":", 1) for line in rest):
+        headers[name.lower()].append(value.strip())
+    return Answer(int(first.split()[1]), {name: ", ".join(values) for name, values in headers.items()})
 
 
 async def connect(port):
