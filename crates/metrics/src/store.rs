@@ -112,7 +112,9 @@ impl Meters {
             )?,
         };
         // A share of failures must be zero before the first, and not missing.
-        meters.requests.with_label_values(&["put", "log", "failed"]);
+        for outcome in ["failed", "throttled"] {
+            meters.requests.with_label_values(&["put", "log", outcome]);
+        }
         Ok(meters)
     }
 }
