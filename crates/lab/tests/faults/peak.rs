@@ -7,7 +7,8 @@ use freshet_lab::chaos::{
 
 async fn passes(scenario: PeakScenario) {
     let check = |report: PeakReport| {
-        anyhow::ensure!(report.has_passed(), "{report}");
+        println!("{report}");
+        anyhow::ensure!(report.has_passed(), "the scenario failed, as its report says");
         Ok(())
     };
     scenario.run(Size::Small, None, check).await.unwrap();
