@@ -84,12 +84,15 @@ impl Quarantine {
     /// Declares jobs that are not [suspect](ClusterMap::is_suspect), or one that is.
     ///
     /// The former cost one write to the database, and go ahead even if that fails. A suspect waits
-    /// until no other runs here, and until the map grants it the attempt. `None` means that it is
-    /// suspended, or that another node has its last attempt.
+    /// until the map grants it the attempt, and if it has crashed before, until no other such runs
+    /// here. `None` means that it is suspended, or that another node has its last attempt.
     pub async fn declare(&self, base: &Base, jobs: Vec<Job>) -> Option<Attempt> {
         let suspect = jobs.iter().copied().find(|&job| base.map().is_suspect(job));
         let isolation = match suspect {
             Some(job) if base.map().is_suspended(job) => return None,
+            // A deferred log's first replays run side by side. Its recoverers may have died by
+            // chance, and a failover of one shard after another would take far too long.
+            Some(job) if base.map().crashes(job) == 0 => None,
             Some(Job::Compaction { .. }) => {
                 Some(self.suspect_compaction.clone().lock_owned().await)
             }

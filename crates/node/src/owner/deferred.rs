@@ -1,7 +1,8 @@
 //! Replaying one shard's part of a log whose recovery as a whole has crashed nodes.
 //!
-//! Shards are replayed one at a time, so the data that is to blame takes only its own shard into
-//! quarantine. The log is kept until every shard has been replayed.
+//! Each shard's replay is a job of its own, and is retried alone after a crash, so the data that is
+//! to blame takes only its own shard into quarantine. The log is kept until every shard has been
+//! replayed.
 
 use std::time::Duration;
 

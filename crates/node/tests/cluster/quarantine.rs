@@ -11,6 +11,7 @@ use bytes::Bytes;
 use freshet_core::StreamName;
 use freshet_core::cluster::{ClusterMap, Command, Job, JobEvent};
 use freshet_core::stream::Refusal;
+use freshet_host::Host;
 use freshet_node::Node;
 use freshet_storage::{Listed, Put, Store, StoreError};
 use futures::future::join_all;
@@ -28,6 +29,8 @@ enum Trigger {
     Nothing,
     WritingPoisonToARun,
     Reading(String),
+    /// Nothing does, but each read and write takes this long.
+    Latency(Duration),
 }
 
 /// One node's way to the store.
@@ -35,11 +38,16 @@ struct Tripwire {
     store: Arc<dyn Store>,
     trigger: Arc<Mutex<Trigger>>,
     tripped: AtomicBool,
+    host: Host,
 }
 
 impl Tripwire {
     async fn crash_if(&self, is_fatal: impl FnOnce(&Trigger) -> bool) {
-        let is_fatal = is_fatal(&self.trigger.lock());
+        let trigger = self.trigger.lock().clone();
+        if let Trigger::Latency(latency) = trigger {
+            self.host.sleep(latency).await;
+        }
+        let is_fatal = is_fatal(&trigger);
         if self.tripped.fetch_or(is_fatal, Relaxed) || is_fatal {
             std::future::pending().await
         }
@@ -99,7 +107,7 @@ impl Supervisor {
 
     async fn add_node(&mut self) {
         let (store, trigger) = (self.rig.store.clone(), self.trigger.clone());
-        let wire = Arc::new(Tripwire { store, trigger, tripped: false.into() });
+        let wire = Arc::new(Tripwire { store, trigger, tripped: false.into(), host: self.rig.host.clone() });
         let node = self.rig.try_start_with(wire.clone(), self.rig.database.clone()).await;
         self.nodes.push((node.unwrap(), wire));
     }
@@ -285,4 +293,17 @@ async fn nodes_that_die_again_and_again_between_jobs_get_nothing_quarantined() {
         let map = cluster.node().map();
         assert!(map.shards().iter().all(|it| !map.is_suspect(Job::Adoption(it.id()))));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_deaths_by_chance_during_a_recovery_still_leave_a_failover_within_ten_seconds() {
+    let mut cluster = Supervisor::start(Rig::new(), 1).await;
+    cluster.poison_the_log().await;
+    cluster.supervise_until(|this| this.crashes == 3).await;
+    assert!(cluster.node().map().shards().iter().all(|it| it.deferred.is_none()));
+    cluster.set(Trigger::Latency(Duration::from_millis(200)));
+    let begun = cluster.rig.host.now();
+    cluster.append_to_bystanders(2).await;
+    let outage = cluster.rig.host.now() - begun;
+    assert!(outage < Duration::from_secs(10), "{outage:?}");
 }
