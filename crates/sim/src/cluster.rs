@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use freshet_core::StreamName;
+use freshet_core::stream::{Op, Outcome, Refusal};
 use freshet_host::{Event, Host};
 use freshet_meta::Memory;
 use freshet_node::{Config, Node, World};
 use parking_lot::Mutex;
 
-use crate::plan::Plan;
+use crate::plan::{Plan, Plot};
+use crate::world::cpu::Core;
 use crate::world::executor::{self, Process};
 use crate::world::{Audit, Bucket, Internet, Machine, Place, Sql, Weather, dice};
 
@@ -18,6 +21,8 @@ pub struct Cluster {
     pub weather: Arc<Weather>,
     pub internet: Arc<Internet>,
     pub audit: Arc<Audit>,
+    /// By machine. There are none unless the plot makes work take time.
+    pub cores: Vec<Arc<Core>>,
     state: Mutex<State>,
 }
 
@@ -36,6 +41,16 @@ pub struct Server {
     pub machine: usize,
     pub process: Process,
     pub node: Node,
+    hardware: Machine,
+}
+
+impl Server {
+    /// Answers a client's call. It must run in the server's process.
+    pub async fn call(self, name: StreamName, op: Op) -> Outcome {
+        let node = self.node.clone();
+        let handler = async move { node.call(name, op).await };
+        self.hardware.handle(self.node.host(), handler).await.unwrap_or(Err(Refusal::Overloaded))
+    }
 }
 
 impl Cluster {
@@ -43,7 +58,9 @@ impl Cluster {
         let weather = Arc::<Weather>::default();
         let internet = Internet::new(weather.clone(), plan.network_ms, plan.socket_bytes);
         let audit = Audit::new(Memory::new(executor::now));
-        Arc::new(Self { plan, weather, internet, audit, state: Mutex::default() })
+        let cores = if matches!(plan.plot, Plot::Peak(_)) { plan.machines } else { 0 };
+        let cores = (0..cores).map(|_| Core::new()).collect();
+        Arc::new(Self { plan, weather, internet, audit, cores, state: Mutex::default() })
     }
 
     /// Starts a process on the machine, unless one is running there.
@@ -52,7 +69,10 @@ impl Cluster {
             return;
         }
         let name = format!("m{index}.{}", self.state.lock().hosts.len());
-        let machine = Machine::new(name, self.plan.sloth);
+        let mut machine = Machine::new(name, self.plan.sloth);
+        if let Some(core) = self.cores.get(index) {
+            machine.run_on(core.clone());
+        }
         machine.skew(self.plan.skew);
         let (process, world) = (machine.process, self.world(index, &machine));
         let peer_address = Internet::address(index);
@@ -109,7 +129,12 @@ impl Cluster {
     pub fn servers(&self) -> Vec<Server> {
         let server = |(&index, (machine, node)): (&usize, &(Machine, Option<Node>))| {
             let node = node.clone().filter(|_| !machine.process.is_dead())?;
-            Some(Server { machine: index, process: machine.process, node })
+            Some(Server {
+                machine: index,
+                process: machine.process,
+                node,
+                hardware: machine.clone(),
+            })
         };
         self.state.lock().machines.iter().filter_map(server).collect()
     }

@@ -10,6 +10,7 @@ mod demands;
 mod disaster;
 mod nemesis;
 mod operator;
+mod peak;
 mod plan;
 #[cfg(test)]
 mod regressions;
@@ -23,24 +24,41 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc;
 use std::thread;
 
+use clap::ValueEnum;
 use parking_lot::Mutex;
 
 pub use tally::{Fault, Tally};
 pub use world::trace::Digest;
 
+use crate::peak::Trouble;
 use crate::plan::Plan;
 use crate::world::executor::{self, Process};
 
 /// What a seed reached, or what went wrong in it.
 pub type Verdict = Result<Tally, String>;
 
-pub fn run_seed(seed: u64) -> Verdict {
-    trace_seed(seed).0
+/// A series of seeds.
+#[derive(Clone, Copy, Debug, Default, ValueEnum)]
+pub enum Suite {
+    /// Faults of every kind, on machines and a store that are infinitely fast.
+    #[default]
+    Faults,
+    /// One spell of trouble at peak load, with finite processors and bandwidth.
+    Peak,
 }
 
-/// Also returns the digest of the run, which is the same whenever the seed is.
-pub fn trace_seed(seed: u64) -> (Verdict, Digest) {
-    run_plan(seed, Plan::draw)
+impl Suite {
+    pub fn run(self, seed: u64) -> Verdict {
+        self.trace(seed).0
+    }
+
+    /// Also returns the digest of the run, which is the same whenever the seed is.
+    pub fn trace(self, seed: u64) -> (Verdict, Digest) {
+        run_plan(seed, move || match self {
+            Self::Faults => Plan::draw(),
+            Self::Peak => peak::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
+        })
+    }
 }
 
 fn run_plan(seed: u64, plan: impl FnOnce() -> Plan + Send + 'static) -> (Verdict, Digest) {

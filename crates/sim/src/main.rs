@@ -7,7 +7,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use freshet_sim::{Tally, run_seed, run_seeds};
+use freshet_sim::{Suite, Tally, run_seeds};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -27,6 +27,9 @@ struct Arguments {
     /// Run one seed. Set RUST_LOG, say to `debug`, to see what its nodes and clients do.
     #[arg(long, value_name = "S", conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
+    /// Which series of seeds to run.
+    #[arg(long, value_enum, default_value_t)]
+    suite: Suite,
     /// Also replay each seed twice in other processes, and fail if any of the three runs differs.
     #[arg(long, conflicts_with = "seed")]
     repeat: bool,
@@ -36,7 +39,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, seed, repeat, threads } = Arguments::parse();
+    let Arguments { seeds, from, seed, suite, repeat, threads } = Arguments::parse();
     if seed.is_some() {
         let stamp: fn(&mut Writer) -> fmt::Result = |out| out.write_str(&freshet_sim::stamp());
         let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
@@ -45,7 +48,7 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (first, count) = (seed.unwrap_or(from), seeds.unwrap_or(1));
     let (mut total, mut failures) = (Tally::default(), 0);
-    let run = if repeat { replay::run_and_replay } else { run_seed };
+    let run = |seed| if repeat { replay::run_and_replay(suite, seed) } else { suite.run(seed) };
     run_seeds(first..first + count, threads, run, |seed, verdict| {
         match verdict {
             Ok(tally) => total.add(&tally),
@@ -59,7 +62,8 @@ fn main() -> ExitCode {
         }
     });
     println!("{total}\n{failures} of {count} seeds failed");
-    let unreached = if seed.is_some() { Vec::new() } else { total.never_reached() };
+    let is_exhaustive = seed.is_none() && matches!(suite, Suite::Faults);
+    let unreached = if is_exhaustive { total.never_reached() } else { Vec::new() };
     unreached.iter().for_each(|name| println!("never reached: {name}"));
     if failures == 0 && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

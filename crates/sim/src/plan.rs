@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshet_node::{Config, Tuning};
 use freshet_storage::run::Sizes;
 
+use crate::peak::Trouble;
 use crate::world::{Mishaps, dice};
 use crate::{Fault, nemesis};
 
@@ -21,6 +22,8 @@ pub enum Plot {
     RestoreWhileUp,
     /// A storm after which the cluster is started on a backup.
     RestoreWhileDown,
+    /// One spell of trouble under a heavy load. It is never drawn, since it takes far longer.
+    Peak(Trouble),
 }
 
 impl Plot {

@@ -4,13 +4,14 @@
 use std::io;
 use std::process::Command;
 
-use freshet_sim::{Verdict, trace_seed};
+use freshet_sim::{Suite, Verdict};
 
 /// Runs the seed here and then in two new processes. Their logs must be the same, byte for byte,
 /// and all three runs must have the same digest.
-pub fn run_and_replay(seed: u64) -> Verdict {
-    let (verdict, digest) = trace_seed(seed);
-    let replay = || log_of(seed).map_err(|error| format!("it could not be replayed: {error}"));
+pub fn run_and_replay(suite: Suite, seed: u64) -> Verdict {
+    let (verdict, digest) = suite.trace(seed);
+    let replay =
+        || log_of(suite, seed).map_err(|error| format!("it could not be replayed: {error}"));
     let first = replay()?;
     let second = replay()?;
     if first.len() < 10_000 {
@@ -25,8 +26,9 @@ pub fn run_and_replay(seed: u64) -> Verdict {
     verdict
 }
 
-fn log_of(seed: u64) -> io::Result<String> {
+fn log_of(suite: Suite, seed: u64) -> io::Result<String> {
     let mut sim = Command::new(std::env::current_exe()?);
-    let output = sim.args(["--seed", &seed.to_string()]).env("RUST_LOG", "trace").output()?;
+    sim.args(["--suite", &format!("{suite:?}").to_lowercase(), "--seed", &seed.to_string()]);
+    let output = sim.env("RUST_LOG", "trace").output()?;
     String::from_utf8(output.stdout).map_err(io::Error::other)
 }

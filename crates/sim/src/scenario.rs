@@ -14,7 +14,7 @@ use crate::disaster::Restored;
 use crate::plan::{Plan, Plot};
 use crate::world::executor::{self, Process, sleep};
 use crate::world::{dice, trace};
-use crate::{Fault, Tally, Verdict, demands, disaster, nemesis, operator, tally};
+use crate::{Fault, Tally, Verdict, demands, disaster, nemesis, operator, peak, tally};
 
 /// A seed that lasts longer than this is stuck.
 const LONGEST: Duration = Duration::from_secs(1800);
@@ -119,6 +119,7 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
     match plan.plot {
         Plot::Storm => nemesis::storm(cluster).await,
         Plot::Handoffs => handoffs(workload).await?,
+        Plot::Peak(trouble) => peak::suffer(workload, trouble).await?,
         Plot::Damage => {
             let damage = async {
                 sometime().await;

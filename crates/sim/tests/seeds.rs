@@ -2,17 +2,28 @@
 
 use std::process::Command;
 
-use freshet_sim::{Tally, run_seed, run_seeds};
+use freshet_sim::{Suite, Tally, run_seeds};
 
-#[test]
-fn the_first_seeds_keep_every_promise() {
+/// Returns what the seeds reached.
+fn keep_every_promise(suite: Suite, seeds: u64) -> Tally {
     let (mut total, mut failures) = (Tally::default(), Vec::new());
-    run_seeds(0..500, 8, run_seed, |seed, verdict| match verdict {
+    let run = |seed| suite.run(seed);
+    run_seeds(0..seeds, 8, run, |seed, verdict| match verdict {
         Ok(tally) => total.add(&tally),
         Err(failure) => failures.push(format!("seed {seed}: {failure}")),
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert_eq!(total.never_reached(), [""; 0]);
+    total
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    assert_eq!(keep_every_promise(Suite::Faults, 500).never_reached(), [""; 0]);
+}
+
+#[test]
+fn a_cluster_at_peak_load_recovers_from_each_kind_of_trouble() {
+    keep_every_promise(Suite::Peak, 7);
 }
 
 #[test]

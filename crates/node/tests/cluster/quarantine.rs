@@ -107,7 +107,12 @@ impl Supervisor {
 
     async fn add_node(&mut self) {
         let (store, trigger) = (self.rig.store.clone(), self.trigger.clone());
-        let wire = Arc::new(Tripwire { store, trigger, tripped: false.into(), host: self.rig.host.clone() });
+        let wire = Arc::new(Tripwire {
+            store,
+            trigger,
+            tripped: false.into(),
+            host: self.rig.host.clone(),
+        });
         let node = self.rig.try_start_with(wire.clone(), self.rig.database.clone()).await;
         self.nodes.push((node.unwrap(), wire));
     }

@@ -58,9 +58,8 @@ impl Clients {
         let request = self.transcript.lock().request(&op);
         let place = self.transcript.lock().note(name, executor::now(), request);
         executor::sleep(dice::millis(0..2)).await;
-        let (node, name) = (server.node.clone(), name.clone());
         let asked = op.clone();
-        let outcome = serve(server.process, async move { node.call(name, op).await }).await;
+        let outcome = serve(server.process, server.clone().call(name.clone(), op)).await;
         let outcome = outcome.unwrap_or(UNKNOWN);
         if let (Op::Read(read), Ok(Answer::Read(chunk))) = (asked, &outcome) {
             self.transcript.lock().timestamps.check_start(read.from, chunk);

@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::Timestamp;
-use freshet_host::{Instant, Lane};
+use freshet_host::{Host, Instant, Lane};
 use futures::future::BoxFuture;
 
+use super::cpu::{Core, Scheduler, charge, cost};
 use super::dice;
 use super::executor::{self, Process};
+use super::gate::Gate;
 
 #[derive(Clone)]
 pub struct Machine {
@@ -18,6 +20,8 @@ pub struct Machine {
     sloth: u64,
     /// What its time of day would have been when the seed began.
     origin: Arc<AtomicU64>,
+    /// Without these, work takes no time and every request is begun at once.
+    limits: Option<(Scheduler, Gate)>,
 }
 
 impl Machine {
@@ -25,7 +29,32 @@ impl Machine {
     pub const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
 
     pub fn new(name: String, sloth: u64) -> Self {
-        Self { process: Process::new(name), sloth, origin: Arc::new(Self::ORIGIN.0.into()) }
+        let origin = Arc::new(Self::ORIGIN.0.into());
+        Self { process: Process::new(name), sloth, origin, limits: None }
+    }
+
+    /// Makes all lanes but the vital one share `core`.
+    pub fn run_on(&mut self, core: Arc<Core>) {
+        let scheduler = Scheduler::start(self.process, core);
+        let gate = Gate::start(&scheduler);
+        self.limits = Some((scheduler, gate));
+    }
+
+    /// Handles a client's request as the HTTP server would. Returns `None` if it is refused.
+    pub async fn handle<T: Send + 'static>(
+        &self,
+        host: &Host,
+        handler: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let Some((_, gate)) = &self.limits else { return Some(handler.await) };
+        if !gate.admit().await {
+            return None;
+        }
+        let charged = async {
+            charge(cost::REQUEST);
+            handler.await
+        };
+        Some(host.spawn(Lane::Live, charged).await)
     }
 
     /// Makes its time of day wrong by up to `most`, either way.
@@ -49,6 +78,9 @@ impl freshet_host::Machine for Machine {
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
+        if let Some((scheduler, _)) = self.limits.as_ref().filter(|_| lane != Lane::Vital) {
+            return scheduler.spawn(lane, task);
+        }
         let sloth = match lane {
             Lane::Vital | Lane::Store | Lane::Live => self.sloth,
             Lane::Bulk => 500,

@@ -1,9 +1,12 @@
 //! Everything outside a node: time, chance, the network, the store and the database.
 
 mod audit;
+mod bandwidth;
+pub mod cpu;
 mod database;
 pub mod dice;
 pub mod executor;
+mod gate;
 mod machine;
 mod network;
 mod remote;

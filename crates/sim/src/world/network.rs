@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
+use super::cpu::{charge, cost};
 use super::executor::{self, Process, Sleep};
 use super::{Place, Weather, dice, trace};
 
@@ -133,6 +134,7 @@ impl Socket {
         let mut pipe = self.sends.lock();
         let arrival = executor::now() + self.internet.delay();
         trace::record(bytes);
+        charge(cost::of_bytes(bytes.len()));
         pipe.bytes += bytes.len();
         pipe.packets.push_back((arrival, Bytes::copy_from_slice(bytes)));
         pipe.reader.take().into_iter().for_each(Waker::wake);
@@ -162,6 +164,7 @@ impl AsyncRead for Socket {
         let taken = packet.len().min(buffer.remaining());
         buffer.put_slice(&packet[..taken]);
         packet.advance(taken);
+        charge(cost::of_bytes(taken));
         if packet.is_empty() && taken > 0 {
             pipe.packets.pop_front();
         }

@@ -11,6 +11,7 @@ use freshet_storage::{Listed, Put, Store, StoreError};
 use parking_lot::Mutex;
 
 use super::audit::Audit;
+use super::cpu::{charge, cost};
 use super::remote::Remote;
 use super::{Mishaps, Place, Weather, dice, trace};
 use crate::tally::{self, Fault, befalls};
@@ -38,6 +39,11 @@ impl Bucket {
         *self.remote.weather.store.lock()
     }
 
+    async fn transfer(&self, bytes: usize) {
+        charge(cost::of_bytes(bytes));
+        self.remote.weather.store_bandwidth.transfer(bytes).await;
+    }
+
     async fn call<T: Send + 'static>(
         &self,
         request: impl FnOnce(&Audit) -> Result<T, StoreError> + Send + 'static,
@@ -62,6 +68,7 @@ impl Store for Bucket {
         let (key, body, mishaps) = (key.to_owned(), Bytes::from(body.concat()), self.mishaps());
         trace::record((&key, &body));
         self.audit.putting(&key, &body);
+        self.transfer(body.len()).await;
         self.call(move |audit| {
             let exists = audit.objects.lock().contains_key(&key);
             if mode == Put::IfAbsent
@@ -91,6 +98,7 @@ impl Store for Bucket {
             Ok(object.slice(within(range.start)..within(range.end)))
         };
         let bytes = self.call(read).await?;
+        self.transfer(bytes.len()).await;
         if !bytes.is_empty() && dice::per_mille(self.mishaps().flipped) {
             let mut flips = self.flips.lock();
             let flips = flips.entry(key.to_owned()).or_default();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use super::bandwidth::Bandwidth;
 use super::{dice, executor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,7 @@ pub struct Weather {
     cuts: Mutex<Vec<(Place, Place)>>,
     pub(super) store: Mutex<Mishaps>,
     pub(super) database: Mutex<Mishaps>,
+    pub store_bandwidth: Bandwidth,
 }
 
 impl Weather {
