@@ -75,9 +75,7 @@ impl Cluster {
         }
         machine.skew(self.plan.skew);
         let (process, world) = (machine.process, self.world(index, &machine));
-        let peer_address = Internet::address(index);
-        let config =
-            Config { url: format!("http://{index}"), peer_address, ..self.plan.config(index) };
+        let config = self.config(index);
         let mut state = self.state.lock();
         state.hosts.push(world.host.clone());
         state.machines.insert(index, (machine, None));
@@ -99,6 +97,11 @@ impl Cluster {
                 process.kill();
             }
         });
+    }
+
+    pub fn config(&self, index: usize) -> Config {
+        let peer_address = Internet::address(index);
+        Config { url: format!("http://{index}"), peer_address, ..self.plan.config(index) }
     }
 
     pub fn world(&self, index: usize, machine: &Machine) -> World {

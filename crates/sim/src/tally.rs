@@ -25,6 +25,7 @@ faults! {
     Crash,
     PowerLoss,
     MassCrash,
+    WrongStore,
     Drain,
     Join,
     Pause,

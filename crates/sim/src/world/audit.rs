@@ -75,6 +75,11 @@ impl Audit {
         }
     }
 
+    /// Whether the database has been paired with a bucket.
+    pub fn has_identity(&self) -> bool {
+        at_once(self.memory.identity()).is_some()
+    }
+
     /// The cluster as the database has it.
     pub fn map(&self) -> ClusterMap {
         let news = at_once(self.memory.catch_up(LogPosition(0)));
