@@ -20,7 +20,8 @@ manifests. Neither waits for the map. Its effect on the time of a failover was n
 
 **One shard, not a node's worth.** After two crashes a recovery fences the log and commits no checkpoint.
 Each shard then carries a note of the log, and its new owner replays that shard's entries alone, as its own
-commit. The log stays until no shard has such a note.
+commit. The log stays until no shard has such a note. The first replays run side by side, and retries one
+at a time ([why](simulation.md#one-seed-in-3000-with-quarantine)).
 
 **What failed.** The first version quarantined a job as soon as its budget was spent, and retried it after
 30 s. The simulation refused that: 4 of the 200 seeds of

@@ -208,3 +208,16 @@ Halving bounds the work at twice the backlog, where waiting for it to be small m
 tried. Planned moves took 0.51 to 0.69 s with it, and 0.55 to 0.64 before.
 
 At `5ba70ca`, none of seeds 0 to 99,999 fails.
+
+## One seed in 3,000, with quarantine
+
+**2036: a stream was not served for over 10 s.** Two nodes died by chance while they recovered one log, so
+[quarantine](quarantine.md) had it replayed shard by shard, and one shard at a time: 32 of them, at 0.55 s each.
+The first replays now run side by side, and only a shard that a node has died with is retried alone. A
+poisoned log still costs seven nodes. A test in `crates/node` fails without the fix. **Open:** a third death
+by chance, during those replays, still makes that node's shards fail over one by one.
+
+A storm may now also restart a machine on an empty bucket, where its node must refuse to join. Without the
+checks of the bucket's identity, 20 of 200 seeds fail.
+
+See also [why a seed replays](simulation-replay.md), and [the seeds at peak load](simulation-at-peak.md).
