@@ -55,3 +55,9 @@ like a cut was the evidence, which has changed.
 
 A node that is slow but progressing does not hand over shards for that reason. Placement goes by requests a second, and most of
 a node's CPU goes to the clients that the load balancer sends it, which no move takes away.
+
+## A node that is cut off from everything
+
+It never hears that it has been sealed, so it stayed ready. In `chaos failure-at-peak` the balancer kept sending it
+a quarter of the clients, about 100,000 requests timed out, and delivery p99 was the whole 15 s of the cut. Now a node
+that reaches no peer and can serve no shard of its own fails `/ready` and ends its tails.

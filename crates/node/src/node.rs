@@ -132,7 +132,10 @@ impl Node {
     /// Whether a load balancer should send requests here.
     pub fn is_ready(&self) -> bool {
         let state = self.life.state.borrow();
-        state.epoch.is_some() && !state.draining && self.life.base.pulse.is_steady()
+        state.epoch.is_some()
+            && !state.draining
+            && self.life.base.pulse.is_steady()
+            && !self.life.relay.cut_off.is_certain()
     }
 
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does

@@ -19,7 +19,7 @@ const TOLERANCE: f64 = 0.2;
 const CANDIDATES: usize = 32;
 /// The part of the cluster's requests whose shards may be moving at once. A move delays its shard's
 /// requests for about a tenth of the time that it takes, so under one in a hundred are delayed.
-const MOVING_PART: u64 = 16;
+const MOVING_PART: u64 = 24;
 /// Shards with this many requests a second may always move together: too few wait to matter.
 const LEAST_MOVING_OPS_PER_S: u64 = 100;
 
@@ -104,7 +104,9 @@ pub fn pace(map: &ClusterMap, survey: &Survey, orders: &mut Vec<Order>) {
         Some(Plan::Move(_)) => loads.get(&shard).copied().unwrap_or_default(),
         _ => 0,
     };
-    let limit = (loads.values().sum::<u64>() / MOVING_PART).max(LEAST_MOVING_OPS_PER_S);
+    // Each round costs extra checkpoints, so in a small cluster half of a node's load moves at once.
+    let part = MOVING_PART.min(2 * map.live().count().max(1) as u64);
+    let limit = (loads.values().sum::<u64>() / part).max(LEAST_MOVING_OPS_PER_S);
     let mut moving: u64 = map.shards().iter().map(|shard| traffic(shard.id(), shard.plan)).sum();
     orders.retain(|order| {
         let traffic = traffic(order.range.start, order.plan);

@@ -232,7 +232,7 @@ fn a_node_that_joins_a_busy_cluster_takes_its_load_a_little_at_a_time() {
         orders.iter().filter(|it| is_move(it)).map(|it| it.range.share()).sum::<f64>()
     };
     let first = paced(&fleet);
-    assert!(share(&fleet.orders()) > 0.08 && (0.05..0.063).contains(&share(&first)));
+    assert!(share(&fleet.orders()) > 0.08 && (0.03..0.042).contains(&share(&first)));
     fleet.map.apply(Command::Order(first));
     assert_eq!(share(&paced(&fleet)), 0.0, "more moved before the first had arrived");
 }

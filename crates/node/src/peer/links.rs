@@ -99,6 +99,12 @@ impl Links {
         self.silent_peers(|peer, ticks| !peer.refused && ticks >= UNREACHABLE / 2)
     }
 
+    /// Whether this node has peers, and can reach none of them.
+    pub fn reaches_nobody(&self, map: &ClusterMap) -> bool {
+        let others = self.peers.read().keys().filter(|&&node| node != self.own_epoch()).count();
+        others > 0 && self.unreachable(map).len() >= others
+    }
+
     /// Whether `node` has refused a connection, or failed its probe for half the unreachable timeout.
     pub fn seems_gone(&self, node: NodeEpoch) -> bool {
         self.peers.read().get(&node).is_some_and(|peer| peer.refused)

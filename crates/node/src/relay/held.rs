@@ -12,6 +12,7 @@ use super::Relay;
 use super::calls::{Pending, Queue, Route};
 use super::fates::{Fate, Fates};
 use super::series::Sequel;
+use crate::peer::wire::Errand;
 
 /// Why calls are held.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,7 +42,11 @@ impl Relay {
         let (now, mut hindrance) = (self.base.host.now(), Hindrance::None);
         for mut queues in self.calls.each() {
             queues.by_hash.retain(|queue| {
-                if queue.calls.iter().any(|pending| pending.is_held() || now >= pending.deadline) {
+                if queue
+                    .calls
+                    .iter()
+                    .any(|pending| pending.is_held() || self.is_overdue(pending, now))
+                {
                     hindrance = hindrance.max(self.attend_to(queue, fates, now));
                 }
                 !queue.calls.is_empty()
@@ -49,6 +54,12 @@ impl Relay {
         }
         fates.read_logs(self);
         hindrance
+    }
+
+    /// On a node that is cut off, a tail is better ended, since its client can resume it elsewhere.
+    fn is_overdue(&self, pending: &Pending, now: Instant) -> bool {
+        now >= pending.deadline
+            || self.cut_off.is_certain() && matches!(pending.call.errand, Errand::Follow(_))
     }
 
     fn attend_to(
@@ -62,7 +73,7 @@ impl Relay {
         for _ in 0..queue.calls.len() {
             let mut pending = queue.calls.pop_front().expect("each is put back at most once");
             let is_change = pending.call.errand.is_change();
-            let overdue = (now >= pending.deadline).then_some(Err(Refusal::Unavailable));
+            let overdue = self.is_overdue(&pending, now).then_some(Err(Refusal::Unavailable));
             if let Some(outcome) = self.take_back(&mut pending, &route, fates).or(overdue) {
                 self.complete(pending, outcome);
                 continue;

@@ -1,6 +1,7 @@
 //! The part of a node that takes any request and sees it through to the stream's owner.
 
 mod calls;
+mod cut_off;
 mod fates;
 mod feeds;
 mod forks;
@@ -54,6 +55,7 @@ pub(crate) struct Relay {
     /// The worst that has come up since the calls were last looked over.
     hindrance: Mutex<Hindrance>,
     stirred: Notify,
+    pub cut_off: cut_off::CutOff,
 }
 
 impl Relay {
@@ -70,6 +72,7 @@ impl Relay {
             inbox_memory: MemoryPool::new(base.config.inbox_bytes()),
             hindrance: Mutex::default(),
             stirred: Notify::new(),
+            cut_off: cut_off::CutOff::default(),
             base,
         })
     }
@@ -112,6 +115,10 @@ impl Relay {
         loop {
             let map = maps.borrow_and_update().clone();
             self.follow_members(&map);
+            if self.cut_off.update(&self.base, &self.links, &map) {
+                tracing::warn!("this node is cut off from its peers, and is not ready");
+                self.reset_readers(|_| true);
+            }
             if map.position != known.position {
                 self.reset_readers(|hash| {
                     let (before, now) = (known.shard_of(hash), map.shard_of(hash));

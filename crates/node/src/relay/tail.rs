@@ -42,7 +42,7 @@ impl Tail {
     }
 
     /// The first call answers at once, like a read. Later ones wait for more records or for the
-    /// closing, and outlast any handoff. Nothing is lost if the future is dropped.
+    /// closing, and outlast any handoff, but not this node's being cut off. Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<Chunk, Refusal> {
         loop {
             if let Some(chunk) = self.next_pushed().await {
@@ -99,7 +99,9 @@ impl Tail {
             }
             Ok(other) => unreachable!("a read was answered with {other:?}"),
             Err(Refusal::Unavailable | Refusal::Overloaded)
-                if self.reached.is_some() && !self.relay.is_shut(self.hash) =>
+                if self.reached.is_some()
+                    && !self.relay.is_shut(self.hash)
+                    && !self.relay.cut_off.is_certain() =>
             {
                 self.relay.base.host.sleep_about(RETRY_AFTER).await;
                 Ok(None)

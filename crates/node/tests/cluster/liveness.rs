@@ -4,11 +4,13 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use freshet_core::Timestamp;
-use freshet_host::{Event, Host, Instant, Lane, Machine, RealMachine};
+use freshet_core::stream::{Refusal, Start};
+use freshet_host::{Event, Host, Instant, Lane, Machine, Network, RealMachine};
 use freshet_node::Node;
 use futures::future::BoxFuture;
 use tokio::sync::watch;
 
+use crate::faults::Faults;
 use crate::rig::{Rig, append, create, name_at, read_all};
 
 /// A machine on which only the vital lane runs while `is_starved` is set.
@@ -130,4 +132,29 @@ async fn a_node_whose_log_alone_is_stuck_loses_its_shards_in_time() {
     create(&others[0], &name).await;
     let _stuck = faults.hold("put log/");
     append(&others[0], &name, 0, "stored by the next owner").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_from_everything_sends_its_clients_elsewhere() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+    let black_hole = rig.intercept(&owner, "owner");
+    rig.config.weight = 0;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let relay = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let mut near = black_hole.accept().await.unwrap();
+    let mut far = black_hole.connect("owner").await.unwrap();
+    let mut tail = relay.tail(name, Start::Oldest);
+    tokio::select! {
+        biased;
+        first = tail.next() => assert!(first.is_ok() && relay.is_ready()),
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link broke"),
+    }
+
+    let _database = faults.hold("sql");
+    let ended = rig.host.timeout(Duration::from_secs(3), tail.next()).await;
+    assert_eq!(ended.map(Result::err), Some(Some(Refusal::Unavailable)));
+    assert!(!relay.is_ready());
 }
