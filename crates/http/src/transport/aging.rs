@@ -10,8 +10,10 @@ use std::time::Duration;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
-/// A stream loses its age if nobody asks again, which clients are told to do after a second.
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(3);
+use super::retry_after::LONGEST_RETRY_AFTER;
+
+/// A stream loses its age if nobody asks again for this long after it was told to.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(2);
 /// A stream keeps its age for this long after it is let in, since a producer sends all its refused
 /// appends again together, and they are of use only in order.
 const GRACE: Duration = Duration::from_millis(200);
@@ -39,7 +41,11 @@ impl Aging {
         let known = self.by_path.get(&key).filter(|refused| now < refused.expires);
         let Refused { since, expires } = known.unwrap_or(Refused { since: now, expires: now });
         let has_waited = now - since >= needed;
-        let expires = if has_waited { expires.min(now + GRACE) } else { now + FORGOTTEN_AFTER };
+        let expires = if has_waited {
+            expires.min(now + GRACE)
+        } else {
+            now + LONGEST_RETRY_AFTER + FORGOTTEN_AFTER
+        };
         self.by_path.insert(key, Refused { since, expires });
         has_waited
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use futures::FutureExt;
-use http::header::CONNECTION;
+use http::header::{CONNECTION, RETRY_AFTER};
 use http::request::Parts;
 use http::{HeaderValue, Request, Response, Version};
 use hyper::body::Incoming;
@@ -147,7 +147,10 @@ fn respond<H: Handler>(
     line.note_use();
     let upload = Upload::new(&head, body);
     let Some(exchange) = Exchange::admit(line, tenant, head.uri.path()) else {
-        let refusal = session.handler().refuse(identity, &head).map(|()| Outgoing(None));
+        let mut refusal = session.handler().refuse(identity, &head).map(|()| Outgoing(None));
+        if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
+            *seconds = line.resources.scheduler.retry_after().into();
+        }
         let occupancy = line.occupy(SLOTS_OF_A_REFUSAL);
         return upload.discard().map(move |()| (refusal, occupancy).0).left_future();
     };

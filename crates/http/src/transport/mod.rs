@@ -12,6 +12,7 @@ mod line;
 mod listener;
 mod lobby;
 mod resources;
+mod retry_after;
 pub mod scheduler;
 mod socket;
 mod turns;

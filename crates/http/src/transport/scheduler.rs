@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::aging::Aging;
+use super::retry_after::RetrySchedule;
 
 /// Estimates of processor time in microseconds. Only their proportions need be right.
 pub mod cost {
@@ -45,13 +46,11 @@ pub mod cost {
 
 /// The cost of the work that each thread may begin before other tasks get a turn.
 const QUANTUM: u32 = 1000;
-/// The longest wait that a request is admitted to. A burst of a second's work fits, with room for
-/// the error of the forecast.
-const BURST_DELAY: Duration = Duration::from_millis(1250);
-/// A queue that has not been empty for this long holds no burst, but lasting overload.
-const STANDING_AFTER: Duration = Duration::from_secs(3);
-/// A long standing queue adds delay and no throughput, so it is cut to this, as in CoDel.
-const STANDING_DELAY: Duration = Duration::from_millis(250);
+/// The longest wait that a request is admitted to. The backlog of a failover fits, and since a
+/// refusal is so dear, a queue that lasts is not cut short either.
+const LONGEST_DELAY: Duration = Duration::from_millis(1600);
+/// Refused clients are asked back at this fraction of the rate at which requests are served.
+const RETRIES_SHARE: u32 = 3;
 /// A stream that has been refused for this long, as `Retry-After` asks, may wait a little longer...
 const LEAST_AGE: Duration = Duration::from_secs(1);
 /// ...and one millisecond more for each so many of its further age.
@@ -81,8 +80,7 @@ struct Shared {
 struct Service {
     cost: f32,
     time: Duration,
-    /// For how long there have been waiters without a break.
-    backlogged: Duration,
+    retries: RetrySchedule,
 }
 
 impl Service {
@@ -92,13 +90,11 @@ impl Service {
         let kept = 1.0 - time.div_duration_f32(AVERAGED_OVER);
         self.cost = self.cost * kept + cost as f32;
         self.time = self.time.mul_f32(kept) + time;
-        self.backlogged += time;
     }
 
-    /// By how much the wait behind this backlog would be too long for a new request.
-    fn excess_delay(&self, backlog: u64) -> Duration {
-        let allowed = if self.backlogged < STANDING_AFTER { BURST_DELAY } else { STANDING_DELAY };
-        self.time.mul_f32(backlog as f32 / self.cost.max(1.0)).saturating_sub(allowed)
+    /// How long it takes to serve a flow this much.
+    fn time_for(&self, cost: u64) -> Duration {
+        self.time.mul_f32(cost as f32 / self.cost.max(1.0))
     }
 }
 
@@ -109,7 +105,7 @@ impl Scheduler {
         let round = QUANTUM * threads;
         // Until there is a measurement, the costs are taken at their word.
         let cost = (AVERAGED_OVER * threads).as_micros() as f32;
-        let service = Service { cost, time: AVERAGED_OVER, backlogged: Duration::ZERO }.into();
+        let service = Service { cost, time: AVERAGED_OVER, retries: RetrySchedule::new() }.into();
         let (queue, running_low) = (FairQueue::new(round), Notify::new());
         let shared = Arc::new(Shared { queue, round, running_low, service });
         Self { _pacer: AbortOnDropHandle::new(tokio::spawn(shared.clone().pace())), shared, aging }
@@ -122,8 +118,15 @@ impl Scheduler {
             return true;
         }
         let backlog = queue.backlog(Flow { tenant, class: REQUESTS });
-        let excess = service.lock().excess_delay(backlog);
+        let excess = service.lock().time_for(backlog).saturating_sub(LONGEST_DELAY);
         excess.is_zero() || self.aging.has_waited(path, excess * AGE_PER_DELAY + LEAST_AGE)
+    }
+
+    /// The seconds after which a client that has just been refused should come back.
+    pub fn retry_after(&self) -> u32 {
+        let mut service = self.shared.service.lock();
+        let spacing = service.time_for((cost::REQUEST * RETRIES_SHARE).into());
+        service.retries.next(spacing)
     }
 
     pub async fn take_turn(&self, tenant: Tenant, cost: u32) {
@@ -194,9 +197,8 @@ impl Shared {
             }
             let begun = Instant::now();
             yield_now().await;
-            match self.queue.refill(self.round) {
-                Some(served) => self.service.lock().record(served, begun.elapsed()),
-                None => self.service.lock().backlogged = Duration::ZERO,
+            if let Some(served) = self.queue.refill(self.round) {
+                self.service.lock().record(served, begun.elapsed());
             }
         }
     }
