@@ -71,7 +71,7 @@ async fn a_killed_nodes_streams_come_back_after_a_failover_from_a_silent_primary
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_node_recovers_every_log_of_an_outage_within_its_memory() -> Result<()> {
-    const NODES: usize = 5;
+    const NODES: usize = 6;
     const MEMORY_BYTES: u64 = 256 << 20;
     let node_flags = vec![format!("--memory={MEMORY_BYTES}"), "--threads=2".to_owned()];
     let options = ClusterOptions { nodes: NODES, node_flags, ..ClusterOptions::default() };
@@ -91,10 +91,15 @@ async fn one_node_recovers_every_log_of_an_outage_within_its_memory() -> Result<
         }
         answer.error_for_status()?;
     };
-    try_join_all(streams.urls.iter().map(fill)).await?;
+    // A slow write to the store brings a 429 too, so the logs are full only once they stop growing.
+    let (mut log_bytes, mut is_full) = (0, false);
+    while !is_full {
+        try_join_all(streams.urls.iter().map(fill)).await?;
+        let logs = try_join_all((0..NODES).map(|node| cluster.gauges(node))).await?;
+        let filled: u64 = logs.iter().map(|gauges| gauges.unchecked_bytes).sum();
+        (is_full, log_bytes) = (filled == log_bytes, filled);
+    }
     let ends = streams.ask_all(Method::HEAD, "").await?;
-    let logs = try_join_all((0..NODES).map(|node| cluster.gauges(node))).await?;
-    let log_bytes: u64 = logs.iter().map(|gauges| gauges.unchecked_bytes).sum();
     ensure!(log_bytes > MEMORY_BYTES / 3, "the logs have only {log_bytes} bytes");
 
     cluster.kill_together(&Vec::from_iter(0..NODES)).await?;
