@@ -12,7 +12,7 @@ heartbeat knows of quarantine, and a node that was sealed alive takes its crash 
 | Job | Declared | Crashes before it is suspended |
 |---|---|---|
 | Recovery of a log | Always, unless the node had no shards | 4. After 2 the log is only fenced. |
-| Adoption | If the last owner was sealed | 3, the last of them alone. 1 if it replays a log. |
+| Adoption | If the last owner was sealed | 3, the last of them six at a time. 1 if it replays a log. |
 | Compaction | If the last owner was sealed, and the first input is from before | 2, the second alone |
 
 A normal failover gains one write to the database before the log is read, and one beside the read of the
@@ -20,7 +20,7 @@ manifests. Neither waits for the map. Its effect on the time of a failover was n
 
 **One shard, not a node's worth.** After two crashes a recovery fences the log and commits no checkpoint.
 Each shard then carries a note of the log, and its new owner replays that shard's entries alone, as its own
-commit. The log stays until no shard has such a note. The first replays run side by side, and retries one
+commit. The log stays until no shard has such a note. The first replays run six at a time, and retries one
 at a time ([why](simulation.md#one-seed-in-3000-with-quarantine)).
 
 **What failed.** The first version quarantined a job as soon as its budget was spent, and retried it after
@@ -31,6 +31,14 @@ would be too rare by chance. With a slow store and a kill every 0.8 s, they are 
 only *suspends* a job, which clients see as a slow failover, and it is retried after 1, 4 and 16 s. Only then
 is it quarantined. The simulation's tests pass unchanged. The price is three more deaths for a guilty job: 7
 for a poisoned log, where the first version took 5 (`cargo test -p freshet-node --test cluster quarantine`).
+
+**Suspects go six at a time.** At first they went one by one, and 2 of 2,000 seeds broke P4: two chance deaths
+deferred an innocent log, and each of its shards then took 0.5 to 0.9 s. Now only retries run alone. A crash
+suspends all six for a second, and costs a guilty shard no more deaths than before. With 32 shards on one node,
+the usual store, and a third death during the first replays, the outage after it is 12.3 s one by one, 11.7 s if the
+first replays all run at once (`885c3b4`), and 3.5 s six at a time
+(`cargo test -p freshet-node --test cluster an_innocent_log`). It still grows with the number of shards and the
+length of the log, which every replay reads whole.
 
 **Not built.**
 

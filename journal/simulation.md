@@ -214,8 +214,8 @@ At `5ba70ca`, none of seeds 0 to 99,999 fails.
 **2036: a stream was not served for over 10 s.** Two nodes died by chance while they recovered one log, so
 [quarantine](quarantine.md) had it replayed shard by shard, and one shard at a time: 32 of them, at 0.55 s each.
 The first replays now run side by side, and only a shard that a node has died with is retried alone. A
-poisoned log still costs seven nodes. A test in `crates/node` fails without the fix. **Open:** a third death
-by chance, during those replays, still makes that node's shards fail over one by one.
+poisoned log still costs seven nodes. A test in `crates/node` fails without the fix. A third death
+by chance, during those replays, then made all of that node's shards go one by one, so now only six run at once.
 
 A storm may now also restart a machine on an empty bucket, where its node must refuse to join. Without the
 checks of the bucket's identity, 20 of 200 seeds fail.

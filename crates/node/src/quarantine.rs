@@ -10,7 +10,7 @@ use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Backoff, Instant};
 use futures::future::join;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedMutexGuard};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::base::Base;
 
@@ -23,6 +23,9 @@ const RETRY_BACKOFF: u32 = 4;
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// How often waiting declarations and retries look at the map again.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How many suspect shards are adopted at once, before any is retried alone. A crash makes that many
+/// go one by one, so about the square root of a node's shards keeps both queues short.
+const SUSPECTS_PER_GROUP: usize = 6;
 
 /// The jobs of one process. It outlives node epochs, so that a node that was sealed by mistake can
 /// still take back what looks like its crash.
@@ -31,10 +34,36 @@ pub(crate) struct Quarantine {
     /// The node's current epoch.
     epoch: Mutex<NodeEpoch>,
     reports: Arc<Reports>,
-    /// Held by the one suspect that may run. Compactions have their own lock, since they can take
-    /// minutes, and a failover must not wait for that.
-    suspect_failover: Arc<tokio::sync::Mutex<()>>,
-    suspect_compaction: Arc<tokio::sync::Mutex<()>>,
+    isolation: Isolation,
+}
+
+/// Limits on the suspects that run at once, so that a crash points at few of them.
+struct Isolation {
+    /// Adoptions that have not been retried. Most are innocent, and clients are waiting for them.
+    group: Arc<Semaphore>,
+    /// Recoveries and retried adoptions, one at a time.
+    failover: Arc<Semaphore>,
+    /// Compactions, one at a time. They can take minutes, and a failover must not wait for that.
+    compaction: Arc<Semaphore>,
+}
+
+impl Default for Isolation {
+    fn default() -> Self {
+        let [group, failover, compaction] =
+            [SUSPECTS_PER_GROUP, 1, 1].map(|permits| Arc::new(Semaphore::new(permits)));
+        Self { group, failover, compaction }
+    }
+}
+
+impl Isolation {
+    async fn admit(&self, suspect: Job, retries: u32) -> OwnedSemaphorePermit {
+        let limit = match suspect {
+            Job::Adoption(_) if retries == 0 => &self.group,
+            Job::Adoption(_) | Job::Recovery(_) => &self.failover,
+            Job::Compaction { .. } => &self.compaction,
+        };
+        limit.clone().acquire_owned().await.expect("it is never closed")
+    }
 }
 
 /// The ends of attempts that the command log has yet to hear of, oldest first.
@@ -52,7 +81,7 @@ pub(crate) struct Attempt {
     jobs: Vec<Job>,
     outcome: JobEvent,
     reports: Arc<Reports>,
-    _isolation: Option<OwnedMutexGuard<()>>,
+    _isolation: Option<OwnedSemaphorePermit>,
 }
 
 impl Attempt {
@@ -84,19 +113,16 @@ impl Quarantine {
     /// Declares jobs that are not [suspect](ClusterMap::is_suspect), or one that is.
     ///
     /// The former cost one write to the database, and go ahead even if that fails. A suspect waits
-    /// until the map grants it the attempt, and if it has crashed before, until no other such runs
-    /// here. `None` means that it is suspended, or that another node has its last attempt.
+    /// for its [`Isolation`], and until the map grants it the attempt. `None` means that it is
+    /// suspended, or that another node has its last attempt.
     pub async fn declare(&self, base: &Base, jobs: Vec<Job>) -> Option<Attempt> {
         let suspect = jobs.iter().copied().find(|&job| base.map().is_suspect(job));
         let isolation = match suspect {
             Some(job) if base.map().is_suspended(job) => return None,
-            // A deferred log's first replays run side by side. Its recoverers may have died by
-            // chance, and a failover of one shard after another would take far too long.
-            Some(job) if base.map().crashes(job) == 0 => None,
-            Some(Job::Compaction { .. }) => {
-                Some(self.suspect_compaction.clone().lock_owned().await)
+            Some(job) => {
+                let retries = base.map().retries(job);
+                Some(self.isolation.admit(job, retries).await)
             }
-            Some(_) => Some(self.suspect_failover.clone().lock_owned().await),
             None => None,
         };
         if suspect.is_some() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::StreamName;
-use freshet_core::cluster::{ClusterMap, Command, Job, JobEvent};
+use freshet_core::cluster::{ClusterMap, Command, Job, JobEvent, Plan};
 use freshet_core::stream::Refusal;
 use freshet_host::Host;
 use freshet_node::Node;
@@ -18,6 +18,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::rig::{Rig, append, create, name, read_all, soon};
+use crate::short_store::ShortStore;
 
 /// It does not compress, so it can be seen in the objects that hold it.
 const POISON: &str = "kQ7#xZ2!mW9@";
@@ -131,6 +132,13 @@ impl Supervisor {
         }
     }
 
+    async fn split_every_shard(&self) {
+        let (node, map) = (self.node(), self.node().map());
+        let orders = map.shards().iter().map(|shard| shard.order(Some(Plan::Split)));
+        node.propose(Command::Order(orders.collect())).await.unwrap();
+        self.rig.until("the splits", async || node.gauges().shards == 2 * map.shards().len()).await;
+    }
+
     async fn append_to_bystanders(&self, counter: u64) {
         let node = self.node();
         join_all(self.names[1..].iter().map(|name| append(&node, name, counter, "well"))).await;
@@ -207,6 +215,31 @@ async fn a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_not
         assert_eq!(read_all(&cluster.node(), &name(0)).await.unwrap(), [POISON]);
         assert_eq!(cluster.rig.verify().await.problems, [""; 0]);
     }
+}
+
+/// Nodes die during two recoveries and during the first replays, and then no more.
+#[tokio::test(start_paused = true)]
+async fn an_innocent_log_that_was_deferred_is_served_within_ten_seconds_of_the_last_crash() {
+    let mut rig = Rig::new();
+    ShortStore::install(&mut rig);
+    let mut cluster = Supervisor::start(rig, 1).await;
+    cluster.split_every_shard().await;
+    cluster.poison_the_log().await;
+    cluster.supervise_until(|this| this.crashes == 3).await;
+    cluster.set(Trigger::Nothing);
+    let is_replaying = |node: Node| {
+        let (map, epoch) = (node.map(), node.epoch().unwrap());
+        map.shards().iter().any(|shard| map.is_attempting(epoch, Job::Adoption(shard.id())))
+    };
+    cluster.supervise_until(|this| is_replaying(this.node())).await;
+    cluster.restart_all().await;
+
+    let (node, since) = (cluster.node(), cluster.rig.host.now());
+    let is_served = || node.gauges().shards == node.map().shards().len();
+    cluster.rig.until("all shards", async || is_served()).await;
+    let outage = cluster.rig.host.now() - since;
+    assert!(outage < Duration::from_secs(10), "{outage:?}");
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), [POISON]);
 }
 
 #[tokio::test(start_paused = true)]
