@@ -69,7 +69,7 @@ back within 4 s of each trouble's end (7 s after one cut). These runs were taken
 | Variant | Measured | Limit |
 |---|---|---|
 | `narrow`: delivery p99 over a bare PUT's | 1.95, 1.78. It was 2.91 before a large request counted as several samples. | 2 |
-| `too-narrow`: accepted over due, and p90 of the accepted | 0.68 and 1.4 s. An earlier run had 0.44, and a p99 of 2.9 s. | 0.3, and 2 s |
+| `too-narrow`: accepted over due, and p90 of the accepted | 0.68 and 1.4 s. An earlier run had 0.44, and a p99 of 2.9 s. | 0.3; and 2 s for the p99, which is what the scenario judges |
 | `throttled`: attempts over allowed | 1.13 | 1.2 |
 | `failovers`: added by LISTs of 30 s | -1.0 s. It was +0.6 and +1.2 s before victims were chosen for like shares of the shards. | 0.5 s |
 

@@ -28,8 +28,7 @@ const P99_OVER_BARE_PUT_LIMIT: f64 = 2.0;
 const ATTEMPTS_OVER_ALLOWED_LIMIT: f64 = 1.2;
 /// About half can get through, since the log and the checkpoints share the bandwidth.
 const LEAST_ACCEPTED_SHARE: f64 = 0.3;
-/// Not of the p99, since an append whose predecessor was refused waits up to 2 s for that one.
-const ACCEPTED_P90_LIMIT_MS: f64 = 2_000.0;
+const ACCEPTED_P99_LIMIT_MS: f64 = 2_000.0;
 /// Two failovers differ by about this much, whatever the store does.
 const FAILOVER_SCATTER_S: f64 = 0.5;
 
@@ -110,11 +109,11 @@ impl ShortStoreVariant {
                 let during = during.unwrap_or_default();
                 let refused = during.refused.count() as f64;
                 let share = during.accepted.count() as f64 / during.due as f64;
-                let p90_ms = during.accepted.percentile_ms(90.0);
+                let p99_ms = during.accepted.percentile_ms(99.0);
                 vec![
                     ("appends refused", Some(refused), AtLeast(1.0)),
                     ("accepted over due", Some(share), AtLeast(LEAST_ACCEPTED_SHARE)),
-                    ("p90 of the accepted, ms", p90_ms, AtMost(ACCEPTED_P90_LIMIT_MS)),
+                    ("p99 of the accepted, ms", p99_ms, AtMost(ACCEPTED_P99_LIMIT_MS)),
                 ]
             }
             Self::Throttled => {
