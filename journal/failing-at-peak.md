@@ -7,7 +7,7 @@ light, and their clients never timed out. [docs/peak-load.md](../docs/peak-load.
 ## How `5d8d5eb` fails
 
     git worktree add ../old 5d8d5eb && cargo build --release --manifest-path ../old/Cargo.toml
-    taskset -c 20-31 freshet-lab chaos SCENARIO --server ../old/target/release/freshet
+    taskset -c 0-11 freshet-lab chaos SCENARIO --server ../old/target/release/freshet
 
 The lab was built without LTO. It had 12 cores of a virtual machine whose other 20 were saturated. Each row is one
 run, and every run is here. Those marked * were made before the first two mistakes below were mended.

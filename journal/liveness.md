@@ -2,7 +2,7 @@
 
 ## The problem
 
-At peak load, one real failure got dozens of healthy nodes sealed ([the runs](peak-scenarios.md)). Two of the
+At peak load, one real failure got dozens of healthy nodes sealed ([the runs](failing-at-peak.md)). Two of the
 failure detector's signals measured load as much as failure:
 
 - A node was `Isolated` if a ping on its peer link went unanswered for about two seconds. The ping queued behind the
