@@ -22,8 +22,13 @@ that keeps some of it, so deleting its streams cures the shard. A damaged stream
   that dropped an anchor would look the same to a client, so the simulation fails on any such answer.
 - *Heads in memory* were the trap. One that was loaded before the damage knows more than the salvaged runs, and
   its next append would land inside the skipped numbers, or belong to a stream that no run creates. So the
-  owner first hands the shard to itself, which drops every head, and salvages in the new epoch. From then on, a
-  stream whose row is lost cannot be loaded, and so cannot be written, until the salvage is committed.
+  owner first hands the shard to itself, which drops every head, and salvages in the new epoch.
+- *That was not enough.* We assumed that a row which the salvage loses cannot be loaded in its epoch. But the damage
+  may come between the load and the salvage, and an acknowledged append then became unreadable. So the salvage's epoch
+  is now read-only, and a second handoff ends it. Refusing changes only until the commit would not do, since a reader
+  loads heads too. Relays hold the changes, as in any handoff, so a short salvage costs clients only time.
+  Abandoning a salvage that loses a row of a written stream would keep the shard writable. We did not build it: it must
+  also cover every head in memory at the commit, and could start over without end.
 
 [The operator's guide](../docs/operating.md#damaged-runs) says what cannot be known. The tests are
 `cargo test -p freshet-node --test cluster damage`.
@@ -34,4 +39,6 @@ sampled over five minutes. Within 45 s of the deletion of all those streams, `ru
 
 **Left.** A damaged index costs its whole table, although the directory blocks may be sound: their checksums are
 in the index, and nothing unchecked is served. A salvage reads stream objects one stream at a time, and how
-long that takes on a large shard was not measured.
+long that takes on a large shard was not measured. Expiry, retention and a TTL's touches are still logged in the
+read-only epoch, since they hand out no sequence numbers. If such a stream is lost whole in that same salvage, their
+row belongs to no stream, which `verify` would report.

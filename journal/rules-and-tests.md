@@ -217,7 +217,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | The filter narrows the doubt | `storage/run/lost.rs` | `may_include` ignores the filter | `a_stream_whose_last_rows_are_lost_reuses_no_sequence_number` | old |
 | A replaced stream stays gone | `storage/run/scan.rs` | Ignore `follows_lost_row` | `a_stream_that_was_replaced_in_a_lost_table_does_not_come_back` | old |
 | A salvage has a new epoch | `node/owner/handoff.rs` | No handoff, and `strategy` salvages at once | `no_head_in_memory_outlives_a_salvage_that_changes_it` | new |
-| And no cached copies | `node/owner/adoption.rs` | Without `forget` | `no_head_in_memory_outlives_a_salvage_that_changes_it` | new |
+| Which is read-only | `node/owner/holdings.rs` | No `read_only` | `damage_that_arrives_during_a_salvage_costs_no_new_append` | new |
 | A fork's readers get past a loss | `node/relay/inherited.rs` | `explain` gives `Damaged` | `readers_of_forks_get_past_a_source_that_was_lost_whole` | new |
 | And lose no more than is gone | `core/stream/fork/rules.rs` | `lend` never gives `Trimmed` | `a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed` | new |
 

@@ -72,7 +72,7 @@ pub enum Command {
     },
     /// An operator gives up whatever cannot be read in the shard with this hash.
     AcceptLoss(NameHash),
-    /// The shard's runs have been rewritten without it.
+    /// The shard's salvage is over: its runs have been rewritten without the loss, or cannot be.
     Salvaged(NameHash),
 }
 

@@ -61,7 +61,9 @@ impl Owner {
         let (hash, name) = (job.reply.ticket.hash, &job.call.name);
         let Stripe { holdings, table, bytes, parked } = stripe;
         let holding = match holdings.find(hash) {
-            Some(holding) if holding.epoch == job.call.epoch && holding.open => holding,
+            Some(holding) if holding.epoch == job.call.epoch && holding.takes(&job.call.errand) => {
+                holding
+            }
             Some(holding) if holding.epoch >= job.call.epoch => return job.turn_back(),
             _ if self.is_over(hash, job.call.epoch) => return job.turn_back(),
             _ => {

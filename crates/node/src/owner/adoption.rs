@@ -97,8 +97,7 @@ impl Owner {
             }
             (manifests, ledger) = self.manifests(&shards).await;
         }
-        // A salvage skips the sequence numbers of a stream whose row it cannot read. A head that was
-        // loaded from a cached copy of that row would hand those numbers out.
+        // Readers are not to be shown a head, from a cached row, that the salvage is bound to lose.
         for (shard, manifest) in shards.iter().zip(&manifests) {
             if shard.loss_accepted_in().is_some() {
                 self.base.archive.forget(manifest.tables(), |_| false);
@@ -124,7 +123,8 @@ impl Owner {
                 for (shard, manifest) in shards.iter().zip(manifests) {
                     self.base.host.note(Event::ShardAdopted);
                     let manifest = Arc::unwrap_or_clone(manifest);
-                    let holding = Holding::new(manifest, shard.epoch, &self.base.host);
+                    let mut holding = Holding::new(manifest, shard.epoch, &self.base.host);
+                    holding.read_only = shard.loss_accepted_in().is_some();
                     if let Some(ops_per_s) = self.arrivals.take_load(shard.id()) {
                         holding.meter.start_from(ops_per_s);
                     }

@@ -56,6 +56,11 @@ impl Compaction {
         let (damage, through) = match self.merge(self.runs.clone(), mode).await {
             Ok(damage) => (damage, None),
             Err(error) if !self.is_damage(&error) => return Outcome::Done,
+            // The shard takes no changes until its salvage ends, so one that fails is given up.
+            Err(error) if self.strategy == Strategy::Salvage => {
+                self.owner.base.enact(&Command::Salvaged(self.holding.id())).await;
+                (Some(error), Some(self.inputs()[self.runs.len() - 1].rank()))
+            }
             Err(error) => match self.work_around().await {
                 Ok(through) => (Some(error), through),
                 Err(further) if !self.is_damage(&further) => return Outcome::Done,

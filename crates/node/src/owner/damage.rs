@@ -11,6 +11,8 @@ use freshet_core::cluster::Shard;
 use freshet_core::{Moment, NameHash, StreamEpoch};
 use freshet_host::Instant;
 
+use super::holdings::Holding;
+
 const FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// Each further wait is this many times the last, since a retry rewrites the whole shard.
 const RETRY_BACKOFF: u32 = 4;
@@ -38,6 +40,17 @@ pub(super) enum Strategy {
     Retry,
     /// All of its runs at once, giving up what cannot be read.
     Salvage,
+}
+
+/// Whether the owner must hand the shard to itself, because a salvage is due or is over.
+///
+/// A salvage has a read-only epoch of its own. The handoff before it puts every change into its
+/// inputs, and the one after it drops every head that was loaded from those.
+pub(super) fn needs_new_epoch(shard: &Shard, holding: &Holding) -> bool {
+    match shard.loss_accepted_in() {
+        Some(then) => then == holding.epoch,
+        None => holding.read_only,
+    }
 }
 
 impl Barriers {

@@ -12,6 +12,7 @@ use freshet_storage::run::Manifest;
 
 use super::Owner;
 use super::accept::Job;
+use super::damage::needs_new_epoch;
 use super::departures::Departures;
 use super::holdings::Holding;
 use crate::peer::wire::Update;
@@ -51,8 +52,9 @@ impl Owner {
             for halves in halves {
                 self.base.host.note(Event::ShardSplit);
                 let parent = holdings.get_mut(halves[0].start);
-                let half = |range| {
-                    Holding::new(
+                let half = |range| Holding {
+                    read_only: parent.read_only,
+                    ..Holding::new(
                         Manifest { range, runs: parent.manifest.runs.clone() },
                         parent.epoch,
                         &self.base.host,
@@ -75,12 +77,11 @@ impl Owner {
     }
 
     pub(super) async fn release_as_planned(self: &Arc<Self>, departures: &mut Departures) {
-        let held = self.held_shards();
+        let (held, holdings) = (self.held_shards(), self.holdings());
         let is_draining = self.draining.load(Relaxed) && !held.is_empty();
         let mut heirs = Vec::from_iter(held.iter().filter_map(|shard| match shard.plan {
             Some(Plan::Move(node)) => Some(Heir { shard: shard.id(), node }),
-            // A salvage may change heads, so it needs a new epoch, with none of them in memory.
-            _ if shard.loss_accepted_in() == Some(shard.epoch) => {
+            _ if holdings.find(shard.id()).is_some_and(|it| needs_new_epoch(shard, it)) => {
                 Some(Heir { shard: shard.id(), node: self.epoch })
             }
             _ => None,

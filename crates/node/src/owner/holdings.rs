@@ -12,6 +12,7 @@ use freshet_storage::run::Manifest;
 use parking_lot::Mutex;
 
 use super::Owner;
+use crate::peer::wire::Errand;
 
 /// A shard's load is first reported after this long, and is then an average over about that long.
 const FIRST_REPORT: Duration = Duration::from_millis(500);
@@ -33,6 +34,9 @@ pub(super) struct Holding {
     pub epoch: StreamEpoch,
     /// It takes calls. Once it has stopped, the only way on is to release it.
     pub open: bool,
+    /// This epoch is for a salvage, so changes wait for the next one. A head that is loaded here may
+    /// know a row that the salvage then loses, and would hand out sequence numbers that it skips.
+    pub read_only: bool,
     /// When the shard came to this owner, or last split.
     pub since: Timestamp,
     pub meter: Arc<Meter>,
@@ -48,7 +52,12 @@ impl Holding {
             ops_per_s: 0.0,
         });
         let meter = Arc::new(Meter { ops: AtomicU64::new(0), average });
-        Self { manifest: Arc::new(manifest), epoch, open: true, since: host.wall(), meter }
+        let manifest = Arc::new(manifest);
+        Self { manifest, epoch, open: true, read_only: false, since: host.wall(), meter }
+    }
+
+    pub fn takes(&self, errand: &Errand) -> bool {
+        self.open && !(self.read_only && errand.is_change())
     }
 
     pub fn range(&self) -> HashRange {

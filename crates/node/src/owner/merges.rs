@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_core::cluster::Command;
+use freshet_core::cluster::{Command, Job};
 use freshet_core::{BatchNo, HashRange, Moment};
 use freshet_storage::merge::{Due, Tiers};
 use freshet_storage::run::{Run, Table};
@@ -53,7 +53,7 @@ impl Owner {
             let holdings = changes.borrow_and_update().clone();
             barriers
                 .retain(|shard, epoch| holdings.find(shard).is_some_and(|it| it.epoch == epoch));
-            self.finish_empty_salvages(&holdings.shards);
+            self.end_futile_salvages(&holdings.shards);
             let open = holdings.shards.iter().filter(|holding| holding.open);
             let mut due: Vec<_> =
                 open.map(|holding| (holding, self.choices(holding, &claims, &barriers))).collect();
@@ -140,10 +140,15 @@ impl Owner {
         due.into_iter().map(|due| (due, Strategy::Tiered { after })).collect()
     }
 
-    /// A shard without runs has lost nothing, and has no compaction to say so.
-    fn finish_empty_salvages(&self, holdings: &[Holding]) {
+    /// Ends the salvages that no compaction will carry out, so that their shards take changes again.
+    /// Such a shard has no runs, or its compaction is quarantined.
+    fn end_futile_salvages(&self, holdings: &[Holding]) {
         let map = self.base.map();
-        for shard in holdings.iter().filter(|it| it.manifest.runs.is_empty()).map(Holding::id) {
+        let is_quarantined = |id| {
+            map.quarantined().any(|job| matches!(job, Job::Compaction { shard, .. } if shard == id))
+        };
+        let is_futile = |it: &&Holding| it.manifest.runs.is_empty() || is_quarantined(it.id());
+        for shard in holdings.iter().filter(is_futile).map(Holding::id) {
             if map.shard_of(shard).loss_accepted_in().is_some() {
                 let base = self.base.clone();
                 self.base.host.detach(async move { base.enact(&Command::Salvaged(shard)).await });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_core::cluster::{Command, Damage, Shard};
+use freshet_core::cluster::{Command, Damage, Plan, Shard};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Append, Op, Refusal, Start};
@@ -271,6 +271,63 @@ async fn a_cached_copy_of_a_lost_row_does_not_cost_an_append_during_the_salvage(
 
     let history = scene.restart().await.history(1).await;
     assert_eq!(history.contains(&"during".to_owned()), is_acknowledged, "{history:?}");
+}
+
+/// The head is loaded while its row is sound, and the salvage then finds that row damaged.
+#[tokio::test(start_paused = true)]
+async fn damage_that_arrives_during_a_salvage_costs_no_new_append() {
+    for appends_meanwhile in [true, false] {
+        let (scene, _) = Scene::with_three_runs().await;
+        let last = scene.add_run(&[1], "last").await;
+        drop(scene.node);
+        let (node, faults) = scene.rig.start_faulty().await;
+        let scene = Scene { node, ..scene };
+        let before = scene.shard().epoch;
+        let mark = faults.hold("put marks/");
+        scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
+        scene.rig.until("a new epoch", async || scene.shard().epoch > before).await;
+        scene.rig.host.sleep(Duration::from_secs(1)).await;
+        scene.flip_bit(&last.object_key(), last.offset + u64::from(last.directory)).await;
+        drop(mark);
+        if !appends_meanwhile {
+            scene.node.call(scene.names[1].clone(), Op::Inspect).await.unwrap();
+            scene.until_sound().await;
+        }
+        scene.append(1, "next").await;
+        scene.until_sound().await;
+
+        let skipped = format!("{} lost", 1u64 << 40);
+        let history = scene.restart().await.history(1).await;
+        assert_eq!(history, ["old-1", "middle-1", "new-1", &skipped, "next"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_serves_reads_and_holds_changes_back_across_a_failover_and_a_split() {
+    let (scene, _) = Scene::with_three_runs().await;
+    drop(scene.node);
+    let (node, faults) = scene.rig.start_faulty().await;
+    let scene = Scene { node, ..scene };
+    let (before, output) = (scene.shard(), faults.hold("put runs/"));
+    scene.node.propose(Command::AcceptLoss(before.id())).await.unwrap();
+    scene.rig.until("a new epoch", async || scene.shard().epoch > before.epoch).await;
+    scene.rig.seal(before.owner().unwrap()).await;
+    let is_new = |owner| Some(owner) != before.owner();
+    scene.rig.until("a new owner", async || scene.shard().owner().is_some_and(is_new)).await;
+    assert_eq!(scene.history(1).await, ["old-1", "middle-1", "new-1"]);
+
+    let whole = scene.shard();
+    let split = whole.order(Some(Plan::Split));
+    scene.node.propose(Command::Order(vec![split])).await.unwrap();
+    scene.rig.until("a split", async || scene.shard().range != whole.range).await;
+    for name in &scene.names {
+        assert_eq!(scene.node.call(name.clone(), Op::Delete).await, Err(Refusal::Unavailable));
+    }
+    drop(output);
+    for stream in 0..4 {
+        assert_eq!(scene.append(stream, "next").await, Seq(3));
+    }
+    scene.until_sound().await;
 }
 
 #[tokio::test(start_paused = true)]
