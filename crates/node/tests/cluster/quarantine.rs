@@ -323,6 +323,21 @@ async fn a_compaction_that_crashes_nodes_is_quarantined_while_its_shard_serves_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_salvage_that_crashes_nodes_is_given_up_and_its_shard_takes_changes_again() {
+    let mut cluster = Supervisor::start(Rig::new(), 1).await;
+    append(&cluster.node(), &name(0), 0, POISON).await;
+    cluster.rig.until_trimmed().await;
+    cluster.set(Trigger::WritingPoisonToARun);
+    let hash = cluster.node().seed().hash(&name(0));
+    cluster.node().propose(Command::AcceptLoss(hash)).await.unwrap();
+
+    let job = cluster.supervise_until_quarantine().await;
+    assert!(matches!(job, Job::Compaction { .. }), "{job}");
+    append(&cluster.node(), &name(0), 1, "more").await;
+    assert_eq!(cluster.node().map().shard_of(hash).damage, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_that_die_again_and_again_between_jobs_get_nothing_quarantined() {
     let mut cluster = Supervisor::start(Rig::new(), 2).await;
     for counter in 1..10 {
