@@ -51,11 +51,16 @@ impl Scene {
     /// Three runs, each with a record of every stream. Returns the table of the second.
     async fn with_three_runs() -> (Self, Table) {
         let this = Self::new(|_| {}).await;
-        join_all(this.names.iter().map(|name| create(&this.node, name))).await;
-        this.add_run(&[0, 1, 2, 3], "old").await;
-        let middle = this.add_run(&[0, 1, 2, 3], "middle").await;
-        this.add_run(&[0, 1, 2, 3], "new").await;
+        let middle = this.add_three_runs().await;
         (this, middle)
+    }
+
+    async fn add_three_runs(&self) -> Table {
+        join_all(self.names.iter().map(|name| create(&self.node, name))).await;
+        self.add_run(&[0, 1, 2, 3], "old").await;
+        let middle = self.add_run(&[0, 1, 2, 3], "middle").await;
+        self.add_run(&[0, 1, 2, 3], "new").await;
+        middle
     }
 
     async fn append(&self, stream: usize, body: &str) -> Seq {
@@ -112,7 +117,10 @@ impl Scene {
             Block::Index => table.index.offset,
         };
         self.flip_bit(&table.object_key(), table.offset + u64::from(at)).await;
-        self.restart().await
+        let this = self.restart().await;
+        let is_live = this.manifest().await.tables().any(|it| it.object == table.object);
+        assert!(is_live, "the table was compacted away before it was damaged");
+        this
     }
 
     async fn restart(self) -> Self {
@@ -391,7 +399,9 @@ async fn readers_of_forks_get_past_a_source_that_was_lost_whole() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed() {
-    let (scene, _) = Scene::with_three_runs().await;
+    // Seven runs would be due for a compaction, which might replace the one that is to be damaged.
+    let scene = Scene::new(|config| config.tuning.merge_fan_in = 12).await;
+    scene.add_three_runs().await;
     scene.delete(1).await;
     scene.newest_table().await;
     scene.fork(1, 0).await;
