@@ -3,9 +3,10 @@
 use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, TransactionBehavior};
 use tokio::sync::Mutex;
 
 use crate::{Answered, Unavailable};
@@ -34,7 +35,8 @@ impl Lane {
         let mut connection = Connection::open(path)?;
         connection.busy_timeout(BUSY_TIMEOUT)?;
         connection.set_prepared_statement_cache_capacity(32);
-        connection.execute_batch("pragma journal_mode = wal; pragma fullfsync = on")?;
+        switch_to_wal(&connection)?;
+        connection.execute_batch("pragma fullfsync = on")?;
         match transact(&mut connection, Access::Durable, install)? {
             SCHEMA_VERSION => Ok(Self(Arc::new(Mutex::new(connection)))),
             other => {
@@ -52,6 +54,20 @@ impl Lane {
         let mut connection = self.0.clone().lock_owned().await;
         let done = tokio::task::spawn_blocking(move || transact(&mut connection, access, work));
         done.await.map_err(Unavailable::because)?.map_err(Unavailable::because)
+    }
+}
+
+/// Puts the file in WAL mode. On a new file that upgrades a read lock, and if two connections do so
+/// at once, SQLite fails one without waiting, to avoid a deadlock. So that one tries again.
+fn switch_to_wal(connection: &Connection) -> rusqlite::Result<()> {
+    let began = Instant::now();
+    loop {
+        let switched = connection.execute_batch("pragma journal_mode = wal");
+        let code = switched.as_ref().err().and_then(rusqlite::Error::sqlite_error_code);
+        if code != Some(ErrorCode::DatabaseBusy) || began.elapsed() >= BUSY_TIMEOUT {
+            return switched;
+        }
+        thread::sleep(Duration::from_millis(5));
     }
 }
 
@@ -80,4 +96,22 @@ fn install(sql: &Connection) -> rusqlite::Result<u32> {
         sql.pragma_update(None, "user_version", SCHEMA_VERSION)?;
     }
     version()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn opening_a_new_file_waits_for_another_who_is_making_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("db");
+        let other = Connection::open(&path).unwrap();
+        other.execute_batch("begin immediate").unwrap();
+        let opening = thread::spawn(move || Lane::open(&path).map(drop));
+        // Nothing shows that it is waiting, so it gets the time to fail.
+        thread::sleep(Duration::from_millis(200));
+        other.execute_batch("commit").unwrap();
+        opening.join().unwrap().unwrap();
+    }
 }
