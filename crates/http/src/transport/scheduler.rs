@@ -55,6 +55,8 @@ const RETRIES_SHARE: u32 = 3;
 const LEAST_AGE: Duration = Duration::from_secs(1);
 /// ...and one millisecond more for each so many of its further age.
 const AGE_PER_DELAY: u32 = 12;
+/// But no age buys this much more, or the queue would outgrow its clients' timeouts.
+const MOST_EXTRA_DELAY: Duration = Duration::from_millis(300);
 /// About how far back the rate of service is averaged.
 const AVERAGED_OVER: Duration = Duration::from_millis(500);
 
@@ -119,7 +121,10 @@ impl Scheduler {
         }
         let backlog = queue.backlog(Flow { tenant, class: REQUESTS });
         let excess = service.lock().time_for(backlog).saturating_sub(LONGEST_DELAY);
-        excess.is_zero() || self.aging.has_waited(path, excess * AGE_PER_DELAY + LEAST_AGE)
+        let room = 1.0 - excess.div_duration_f32(MOST_EXTRA_DELAY);
+        let age = Duration::try_from_secs_f32((excess * AGE_PER_DELAY).as_secs_f32() / room);
+        excess.is_zero()
+            || self.aging.has_waited(path, age.unwrap_or(Duration::MAX).saturating_add(LEAST_AGE))
     }
 
     /// The seconds after which a client that has just been refused should come back.
