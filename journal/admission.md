@@ -18,7 +18,7 @@ Two types, in `crates/admission`, both keyed by tenant. Neither has a quota to s
 
 The HTTP port forecasts a tenant's wait from its backlog and the measured rate of service, and refuses on the
 request's head. CoDel's own signal, the wait of the request at the front, comes too late for a burst that is allowed
-a whole second. Its rule for a standing queue is kept: after 3 s the queue is cut to 250 ms.
+a whole second. Its rule for a standing queue, which cut it to 250 ms after 3 s, [was tried and removed](refusals-feed-themselves.md).
 
 | Removed | Now |
 |---|---|

@@ -29,3 +29,27 @@ forgets them.
 
 **What it does badly.** A shard for which no heir was fit waits for the steward, who may be the node
 that is stuck.
+
+## Moving gradually
+
+A node that joined got all of its shards at once, each closed before the node had read anything. Now:
+
+- A shard with traffic is released only when its new owner reports that it is ready, or after 2 s. Getting ready
+  includes reading whole directories, a few megabytes to a GET, so that active streams need no GETs of their own.
+- A shard's measured load moves with it. The requests that had piled up made it look hot, and in the logs of a failover shards
+  were released a second after they had been adopted.
+- Only part of the traffic is on the move at once. Nodes that are stopped together hand over in turn, over up to 16 s.
+
+A move still closes its shard for three round trips to the store, so pacing spreads the delayed requests and does not make them fewer.
+These are from `chaos failure-at-peak --variant busy` on four nodes, in the 15 s after a killed node returned, and from
+`chaos resize --idle-streams-per-node 500000`. All ran on machines of eight cores, which is too few for 80 nodes, and other changes came between the rows.
+
+| On the move at once | After the return: p99, ms; longest unavailable, s | `resize`, growing: p99 over quiet |
+|---|---|---|
+| 1/32 of the cluster's traffic | 283; 0.8 (one run), and still moving 20 s later | 2.1, and not done within 60 s |
+| 1/16 | 287 to 1,245; 0.8 to 10.8 (eight runs) | 3.8, done in 37 s |
+| Half of a node's share | 449 to 1,696; 1.1 to 4.7 (eight runs) | |
+| **A quarter of a node's share, or 1/24** | 276 to 313; 0.7 to 0.9 (three runs; a fourth was still overloaded) | Not run |
+
+`resize` misses its target of 1.5, shrinking too (2.1). The next step is a shorter move: upload the last checkpoint while
+the log is flushed, and send the hot heads over the peer link.

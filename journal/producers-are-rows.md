@@ -68,10 +68,14 @@ as many appends without producers.
 | A hash table | 307 MiB | 158 MiB | 0.6 s | 99, 316 ms | 92, 150 ms |
 
 In three of the four runs the neighbour's p99 was two to three times its control's, and in one a third of it. So it
-is not shown that a neighbour is spared while producers pour in, and that needs a quiet machine. The runs made
+was not shown there that a neighbour is spared while producers pour in. The runs made
 27,000 to 49,000 new producers a second, of the 50,000 asked for. A profile put 28% of the owner's time into
 searching the tree, under the stream's lock, so it is now a hash table. In the first two runs the neighbour also
 shared the load's client.
+
+On a machine of eight cores with nothing else to do, at `cdf7fc0`, the neighbour was spared. In three runs its p99 was
+158, 155 and 151 ms, against its control's 148, 152 and 301. The owner peaked at 303, 289 and 285 MiB, and the first duplicate was
+refused 0.8, 0.5 and 0.5 s after the kill.
 
 With a million IDs of 256 bytes on one node, and retention trimming all records, the peak was 312 MB, and 88 MB on
 the node that took over. There a neighbour's first read took 0.17 s and a listing 0.21 s.
