@@ -42,10 +42,10 @@ class Cluster:
         assert await until(lambda: asyncio.to_thread(state.exists), 60), "freshet-lab did not start"
         self.lab = json.loads(state.read_text())
         self.routes = {name: (next(self.free), target) for name, target in self.targets().items()}
-        self.links = subprocess.Popen(
-            [sys.executable, HERE / "links.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
-        self.services.append(self.links)
+        # A process for each kind, so that large objects or a burst of peers' connections cannot delay the database.
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.links = [subprocess.Popen([sys.executable, HERE / "links.py", kind], **pipes) for kind in ("sql", "store", "peers")]
+        self.services += self.links
         self.order(open=self.routes)
         await self.prepare()
         for node in nodes:
@@ -72,8 +72,10 @@ class Cluster:
             process.wait()
 
     def order(self, **order):
-        print(json.dumps(order), file=self.links.stdin, flush=True)
-        self.links.stdout.readline()
+        for links in self.links:
+            print(json.dumps(order), file=links.stdin, flush=True)
+        for links in self.links:
+            links.stdout.readline()
 
     def freshet(self, command, node, *flags, database="postgres", store=None, **options):
         sql = f"postgres://freshet@{self.database_hosts(node)}/{database}"

@@ -1,4 +1,5 @@
 """TCP proxies that can be cut, as a process that takes JSON orders on its standard input.
+It opens the links whose names begin with its argument.
 
 A cut link holds its bytes and delivers them when it is mended, so writes also arrive very late.
 Cutting `store0` holds both directions, `store0>` only what is sent to it, and `store0<` only its answers.
@@ -10,6 +11,7 @@ import os
 import socket
 import struct
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
@@ -63,18 +65,19 @@ async def carry(name, port, target, reader, writer):
         writer.transport.abort()
         return
     if name.startswith("peers"):
-        names.add(f"peers{dialler(writer.get_extra_info('peername')[1], port)}")
+        names.add(f"peers{await asyncio.to_thread(dialler, writer.get_extra_info('peername')[1], port)}")
     there, back = (names | {f"{name}{way}"} for way in "><")
     await asyncio.gather(pump(there, reader, far_writer), pump(back, far_reader, writer))
 
 
-async def main():
+async def main(kind):
     servers = {}
-    while line := await asyncio.to_thread(sys.stdin.readline):
+    orders = ThreadPoolExecutor(1)  # Its own thread, so that an order never waits behind `dialler`.
+    while line := await asyncio.get_running_loop().run_in_executor(orders, sys.stdin.readline):
         order = json.loads(line)
         state.update(order)
         for name, (port, target) in order.get("open", {}).items():
-            if name not in servers:
+            if name.startswith(kind) and name not in servers:
                 servers[name] = await asyncio.start_server(partial(carry, name, port, target), "127.0.0.1", port)
         for name in servers.keys() & order.get("close", []):
             servers.pop(name).close()
@@ -83,4 +86,4 @@ async def main():
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    asyncio.run(main(sys.argv[1]))
