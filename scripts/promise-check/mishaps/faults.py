@@ -20,7 +20,7 @@ HOGS, FLOODERS = 7, 48
 
 class Mishaps(Faults):
     SEAL_NOBODY = ("primary_crashes", "standby_down", "starve", "terminate_together")
-    HARM_NOBODY = ("primary_crashes", "standby_down")
+    HARM_NOBODY = NEED_REST = ("primary_crashes", "standby_down")
 
     async def run(self):
         everyone = len(NODES)

@@ -14,6 +14,7 @@ HOLD = 13  # Longer than P4's 10 s, so that mending a fault cannot be what keeps
 class Faults:
     SEAL_NOBODY = ("database_down", "terminate", "drain", "move")
     HARM_NOBODY = ("drain", "move")  # Nothing that clients see in these is excused.
+    NEED_REST = ("database_down", "store_down")  # A shard that is just being moved may wait until these end.
 
     def __init__(self, cluster, recorder, streams):
         self.cluster, self.recorder, self.streams = cluster, recorder, streams
@@ -40,6 +41,8 @@ class Faults:
 
     async def inflict(self, fault, count, logged):
         cluster, self.name = self.cluster, fault.__name__
+        if self.name in self.NEED_REST:
+            self.claim("the shards first come to rest within 60 s", await until(cluster.at_rest, 60))
         owners = await cluster.owners(self.streams)
         busiest = Counter(node for node, _ in owners.values())
         nodes = sorted(NODES, key=lambda node: -busiest[node])[:count]

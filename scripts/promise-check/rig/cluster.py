@@ -142,6 +142,15 @@ class Cluster:
     async def whole(self):
         return all([await self.ready(node) and await self.shards_of(node, node) for node in self.nodes])
 
+    async def at_rest(self):
+        """Whether it calls itself balanced, and no shard has moved for a few seconds."""
+        async def epochs():
+            return [shard["stream_epoch"] for shard in (await self.admin(0, "/cluster")).json()["shards"]]
+
+        before = await epochs()
+        await asyncio.sleep(2)
+        return (await self.operate("status")).text.endswith(", balanced") and await epochs() == before
+
     async def owners(self, streams):
         """Each stream's node and stream epoch."""
         found = {stream: (await self.admin(0, f"/owner/{stream}")).json() for stream in streams}
