@@ -23,6 +23,8 @@ async def conduct(drill, out, turns):
         node.kill()
     if drill in pressure.DRILLS:
         shutil.rmtree(node.data, ignore_errors=True)
+    for ballast in list(node.folder.rglob(".freshet")):  # 64 MiB in each bucket, and in each copy of one.
+        shutil.rmtree(ballast)
 
 
 async def observe(out):
