@@ -26,12 +26,15 @@ def inode(port, far_port):
     request = struct.pack("BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1) + which
     with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
         kernel.send(struct.pack("IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0) + request)
-        return struct.unpack_from("I", kernel.recv(4096), 84)[0]
+        answer = kernel.recv(4096)
+        return struct.unpack_from("I", answer, 84)[0] if len(answer) >= 88 else 0
 
 
 def dialler(port, proxy_port):
     """The node that owns a connection. All dial from loopback, so only the kernel knows."""
-    wanted = f"socket:[{inode(port, proxy_port)}]"
+    if not (number := inode(port, proxy_port)):
+        return None  # It has hung up. A search in vain is the dearest, and would make more nodes give up and dial again.
+    wanted = f"socket:[{number}]"
     for node, pid in enumerate(state["pids"]):
         with suppress(OSError):
             for descriptor in os.listdir(f"/proc/{pid}/fd"):
