@@ -11,7 +11,6 @@ import os
 import socket
 import struct
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
@@ -68,15 +67,14 @@ async def carry(name, port, target, reader, writer):
         writer.transport.abort()
         return
     if name.startswith("peers"):
-        names.add(f"peers{await asyncio.to_thread(dialler, writer.get_extra_info('peername')[1], port)}")
+        names.add(f"peers{dialler(writer.get_extra_info('peername')[1], port)}")
     there, back = (names | {f"{name}{way}"} for way in "><")
     await asyncio.gather(pump(there, reader, far_writer), pump(back, far_reader, writer))
 
 
 async def main(kind):
     servers = {}
-    orders = ThreadPoolExecutor(1)  # Its own thread, so that an order never waits behind `dialler`.
-    while line := await asyncio.get_running_loop().run_in_executor(orders, sys.stdin.readline):
+    while line := await asyncio.to_thread(sys.stdin.readline):
         order = json.loads(line)
         state.update(order)
         for name, (port, target) in order.get("open", {}).items():
