@@ -2,8 +2,9 @@
 
 The other checks were written with the server in view. `scripts/promise-check/run` was written from the
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
-OpenSSL for signatures. It takes about nine minutes after the build, and exits with 1 if anything is
-broken. It has found twelve faults in the server or its documents: [Findings](#findings) says which are open.
+OpenSSL for signatures. It takes about seven minutes after the build, and exits with 1 if anything is
+broken. It has found twelve faults in the server or its documents: [Findings](#findings) says how each was closed.
+**No run since the 24th has held in every check**, though none has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
 Five stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
@@ -19,7 +20,7 @@ takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them l
   an answer, while shards are pinned at random: over 2,000 changes of owner. Clients use every feature meanwhile.
   In 360 *families* of three names they race to create, fork, append, close, trim, delete, read and list, and
   each family's history must have one order in which a model of the documents gives every answer.
-- **Crowds.** The churn's faults for 150 s, under other clients. About 45,000 producers on two streams go on, repeat
+- **Crowds.** The churn's faults for 150 s, under other clients. Over 30,000 producers on two streams go on, repeat
   old appends, take new epochs and send stale ones, and each knows the answer that it is due. Two streams take bodies of
   8 MiB. And 48 streams with a TTL of 4 s are kept alive only by one tail each, half of which come back late on purpose.
 - **Mishaps.** The outages' load and large bodies, on a PostgreSQL with a synchronous standby. The primary crashes, falls
@@ -65,6 +66,9 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 24 | `4027dfc`, built without LTO | 2-7 | **Nothing**, in 109 checks |
 | 25 | `a8b2006`, built without LTO, as were all that follow | 80-130 | Finding 12, and the check's mistakes. The churn's proxy starved, so it was not judged. |
 | 26 | `a8b2006` to `5d30336`, a stage or two at a time | 50-130 | Findings 10 to 12, and some times in the churn that then held on quiet cores |
+| 27 | `83c3067` | 55-115 | Findings 10 and 12, and many times: the proxies fell behind for minutes. Two families were left undecided. |
+| 28 | `098fabd` | 40-90 | 5 of 228 tails outlasted their tokens; one tail, by the check's own mistake; two drills, since the disk filled |
+| 29 | `0e0d080`; the outages twice, the first being stopped | 12-63 | 4 of 232 tails outlasted their tokens. In the outages, P3's 2 s and a seal after all were killed: see below. The other 160 checks hold. |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -109,6 +113,19 @@ now worked out from the table of shares. The client kept only the last of two `V
 deleted records also read the new ballast file, which held up every drill for two minutes. A replay now asks again
 after `overloaded`. And `freshet append --close` may end with 7 when every line is stored and only the close is in
 doubt, which `docs/batch.md` has always allowed, and no earlier run had met.
+
+Moves are now gradual, so shards were still moving when the next fault began. After run 27, the faults in which a moving shard
+may wait begin only once the cluster is at rest. After run 28, a tail is excused if its shard was just handed to a failing node.
+
+**The proxies were the weak point of runs 25 to 29.** Nodes that time out dial again, and the search for who dialled is
+dear, so a proxy that fell behind stayed behind. Each kind of link now has its own, and one that has hung up is not sought.
+For runs 28 and 29 the search ran in other threads, which made it slower. In run 29 the peers' proxy then had 2,820 dead
+connections after all nodes were killed, and the stage was stopped. In the second try, just after that same fault, tails were
+up to 6 s late and a node was sealed as `Isolated`. With the search back in its own thread, that fault and its two neighbours
+held twice over. So the proxy is the likely cause, but **no whole run has been made with it as it now is**.
+
+**Tails that outlast their tokens** ended 1.4 to 3.4 s late, against the check's 1 s, and none got a later record. The
+churn runs at a low priority, and at `b56282b` none was late on quiet cores. It has not been run there since.
 
 **Where the model was widened**, in runs 9 to 14. The documents were silent on the first three, which harm nothing;
 [the promises](../docs/promises.md) now state them. A producer's first try may be answered as a duplicate. The answer to
@@ -191,6 +208,9 @@ These were found from run 25 on:
     30 MB/s none did. The large bodies never were.
 12. **With the store down, a read that meets a slow moment of the database waits for the store**, and gets 503 after 9.6 s,
     while later reads succeed. A hang of 0.15 s is enough, and so is a busy machine. `5d8d5eb` does the same.
+
+10 was closed in `a9f6fd4`, and 11 in `d80ce24`: none of 1,564 such appends was refused at `0e0d080`. For 12 only the documents
+changed, and now allow it. Its two checks are as strict as before, so a database that is slow at that moment still fails them.
 
 ## Each promise
 
@@ -280,9 +300,9 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | A backup under running nodes | M: all exit; the latest state is refused, or has every acknowledged record | Holds |
 | A node is never sealed for being busy | M: it gives 429 and is not sealed, while a paused one beside it is within 10 s | Holds |
 | Seals of live nodes are paced, and nodes that are stopped together hand over in turn | M: P4's 10 s all the same; exits within 38 s | Holds |
-| A slow store costs 429s only when the log falls behind, and no seal | D: at 80 and 12 MB/s; nothing that was refused is stored | Finding 11 |
+| A slow store costs 429s only when the log falls behind, and no seal | D: at 80 and 12 MB/s; nothing that was refused is stored | Finding 11; now holds |
 | Quarantine | D: a proxy kills the node whenever it reads one log, or writes a run; at most 7 deaths, 500, `retry`, and every record | Holds |
-| An accepted loss | D: ten harms, half of them under a running node, with writers meanwhile. Each record is the one that had its number, none is missing without a 410, a tail skips none, and a kill changes nothing | Finding 10 |
+| An accepted loss | D: ten harms, half of them under a running node, with writers meanwhile. Each record is the one that had its number, none is missing without a 410, a tail skips none, and a kill changes nothing | Finding 10; now holds |
 | `--allow-hosts`, `loopback` origins, the sandbox, `Vary: Authorization`, a body that outlasts its token | D | Holds |
 | Connections have a share of `--memory` | D: 825 at 256 MiB, as the table of shares gives | Holds |
 
