@@ -13,7 +13,7 @@ the store busy for 15 to 30% of the time. Its clients hang up after 3 s, and try
 
 **The demand.** One trouble lasts 3 to 20 s: a crash, a power loss, a pause, a cut, five times the load, a
 twentieth of the bandwidth, or one core at a fifth of its speed. No healthy node may be sealed. From 10 to 15 s
-after the end, every request must be served, with a median within twice the quiet one and a p99 under 1 s. Then
+after the end, every request must be served, with a median within 1.5 times the quiet one and a p99 under 1 s. Then
 come the checks of any other seed. It is a suite of its own, since a seed costs as much as 25 ordinary ones.
 
 **It bites.** With the probes of `3309b28` ignored, so that a silent link accuses its peer, 8 of the 10 seeds
@@ -24,6 +24,12 @@ were in. Of 350 seeds none sealed a healthy node, and two missed the demand: 282
 that one, eight seconds after all was back to normal, 30 calls were refused within 0.3 s, and one request was
 not served in time. The cause has not been traced. After the owners' backpressure was added, none of 140 failed.
 
+**Open: 8 of 350 seeds fail now** (11, 32, 46, 165, 179, 242, 284 and 312), since the model's admission follows
+the server's 1.6 s queue and the median's limit is 1.5 again. Each is a burst of over 15 s. Ten seconds after it
+every request is served and nobody was sealed, but the median is 1.4 to 3.7 times the quiet one, and the p99
+is 0.5 to 2 s. They are not traced, and may be a cheap way to study
+[the slow recovery of real clusters](refusals-feed-themselves.md).
+
 **Wrong turns.**
 
 - At first 17 of 210 seeds ended with twice their quiet p99, or with requests unserved. I blamed compactions,
@@ -32,7 +38,8 @@ not served in time. The cause has not been traced. After the owners' backpressur
   first bandwidth and none at the second.
 - The median first had to be within 1.5 times the quiet one. Seed 282 missed that by a millisecond. It had been
   back to normal for some seconds, and then the cores' and the store's load rose together, as they do for
-  compactions. A standing queue in front of a node adds 250 ms, which twice the median still catches.
+  compactions. I raised the limit to twice the median, which a review rightly called moving the goal. It is back
+  at 1.5. The doubled bandwidth and the comparison of medians, from the turn above, remain.
 
 **What it cannot see.** The HTTP server does not run here, so its admission is a cruder model
 (`world/gate.rs`). The costs are guesses, and calls to the database cost only their polls. The cluster is

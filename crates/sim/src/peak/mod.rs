@@ -38,7 +38,7 @@ const LAST_ANSWERS: Duration = Duration::from_secs(2);
 const RECOVERY: Duration = Duration::from_secs(10);
 /// Normal is every request served, a median within this many times the quiet one, and a p99 under
 /// [`HIGHEST_P99`]. The p99 of so short a period depends too much on compactions to be compared.
-const SLACK: u32 = 2;
+const SLACK: f64 = 1.5;
 const HIGHEST_P99: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,7 +146,7 @@ async fn endure(cluster: &Arc<Cluster>, load: &Load, trouble: Trouble) -> Result
         Err(format!("{} requests were not served before it", before.unserved))
     } else if unserved > 0 {
         Err(format!("{unserved} requests were not served, {RECOVERY:?} after it"))
-    } else if median > before.median * SLACK || p99 > HIGHEST_P99 {
+    } else if median > before.median.mul_f64(SLACK) || p99 > HIGHEST_P99 {
         Err(format!("{after:.0?} came {RECOVERY:?} after it, and {before:.0?} before"))
     } else {
         Ok(())

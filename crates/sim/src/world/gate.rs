@@ -16,10 +16,7 @@ use super::executor;
 /// Requests that are begun in one round of the live lane.
 const QUANTUM: usize = 40;
 /// The longest that a request waits.
-const BURST_DELAY: Duration = Duration::from_millis(1250);
-/// The same, once the queue has not been empty for [`STANDING_AFTER`].
-const STANDING_DELAY: Duration = Duration::from_millis(250);
-const STANDING_AFTER: Duration = Duration::from_secs(3);
+const LONGEST_DELAY: Duration = Duration::from_millis(1600);
 
 #[derive(Clone)]
 pub struct Gate(mpsc::UnboundedSender<Request>);
@@ -45,14 +42,9 @@ impl Gate {
 }
 
 async fn pace(mut queue: mpsc::UnboundedReceiver<Request>) {
-    let (mut begun, mut last_empty) = (0, Duration::ZERO);
+    let mut begun = 0;
     while let Some(request) = queue.recv().await {
-        let now = executor::now();
-        if queue.is_empty() {
-            last_empty = now;
-        }
-        let limit = if now - last_empty < STANDING_AFTER { BURST_DELAY } else { STANDING_DELAY };
-        if now - request.arrived > limit || request.admit.send(()).is_err() {
+        if executor::now() - request.arrived > LONGEST_DELAY || request.admit.send(()).is_err() {
             charge(cost::REFUSAL);
             continue;
         }
