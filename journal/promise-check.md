@@ -69,6 +69,7 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 27 | `83c3067` | 55-115 | Findings 10 and 12, and many times: the proxies fell behind for minutes. Two families were left undecided. |
 | 28 | `098fabd` | 40-90 | 5 of 228 tails outlasted their tokens; one tail, by the check's own mistake; two drills, since the disk filled |
 | 29 | `0e0d080`; the outages twice, the first being stopped | 12-63 | 4 of 232 tails outlasted their tokens. In the outages, P3's 2 s and a seal after all were killed: see below. The other 160 checks hold. |
+| 30 | `b836a8c` | about 10 | Findings 13 and 14. The other 161 checks hold, those that run 29 missed among them. |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -211,6 +212,16 @@ These were found from run 25 on:
 
 10 was closed in `a9f6fd4`, and 11 in `d80ce24`: none of 1,564 such appends was refused at `0e0d080`. For 12 only the documents
 changed, and now allow it. Its two checks are as strict as before, so a database that is slow at that moment still fails them.
+
+Run 30 found two more, and **both are open**. Neither lost a record.
+
+13. **With the store down, one still stream could not be read**: 18 of the 58 reads of still streams got 503, from
+    50 ms before the outage. They failed in groups, after up to 5.3 s, as callers of one shared load would, so this is
+    not finding 12. The database had come back 5 s earlier. My guess, not traced: a compaction that had waited for it
+    then took the stream's records out of memory.
+14. **One of 48 streams with a TTL of 4 s was still there 16 s after its reader had left.** Shards moved 3 s after the
+    readers left, and a new owner counts the readers of a head that is marked as tailed for 10 s more. That fits the times,
+    but the departure should have been logged by then, and it was not traced.
 
 ## Each promise
 
