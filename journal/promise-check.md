@@ -69,7 +69,7 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 27 | `83c3067` | 55-115 | Findings 10 and 12, and many times: the proxies fell behind for minutes. Two families were left undecided. |
 | 28 | `098fabd` | 40-90 | 5 of 228 tails outlasted their tokens; one tail, by the check's own mistake; two drills, since the disk filled |
 | 29 | `0e0d080`; the outages twice, the first being stopped | 12-63 | 4 of 232 tails outlasted their tokens. In the outages, P3's 2 s and a seal after all were killed: see below. The other 160 checks hold. |
-| 30 | `b836a8c` | about 10 | Findings 13 and 14. The other 161 checks hold, those that run 29 missed among them. |
+| 30 | `b836a8c` | about 10 | Findings 13 to 15. The other 160 checks hold. |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -117,6 +117,8 @@ doubt, which `docs/batch.md` has always allowed, and no earlier run had met.
 
 Moves are now gradual, so shards were still moving when the next fault began. After run 27, the faults in which a moving shard
 may wait begin only once the cluster is at rest. After run 28, a tail is excused if its shard was just handed to a failing node.
+A review found two of these changes less strict than the documents, and they were undone after run 30: the store's outage no
+longer waits for rest, which has not run since, and no such tail is excused, since the record does not show who got the shard.
 
 **The proxies were the weak point of runs 25 to 29.** Nodes that time out dial again, and the search for who dialled is
 dear, so a proxy that fell behind stayed behind. Each kind of link now has its own, and one that has hung up is not sought.
@@ -213,7 +215,7 @@ These were found from run 25 on:
 10 was closed in `a9f6fd4`, and 11 in `d80ce24`: none of 1,564 such appends was refused at `0e0d080`. For 12 only the documents
 changed, and now allow it. Its two checks are as strict as before, so a database that is slow at that moment still fails them.
 
-Run 30 found two more, and **both are open**. Neither lost a record.
+Run 30 found three more, and **all are open**. None lost a record.
 
 13. **With the store down, one still stream could not be read**: 18 of the 58 reads of still streams got 503, from
     50 ms before the outage. They failed in groups, after up to 5.3 s, as callers of one shared load would, so this is
@@ -222,6 +224,9 @@ Run 30 found two more, and **both are open**. Neither lost a record.
 14. **One of 48 streams with a TTL of 4 s was still there 16 s after its reader had left.** Shards moved 3 s after the
     readers left, and a new owner counts the readers of a head that is marked as tailed for 10 s more. That fits the times,
     but the departure should have been logged by then, and it was not traced.
+15. **4 of 543,282 deliveries took 2.1 to 2.3 s**, against P3's 2 s, when the record was judged again without the excuse
+    above. Each was acknowledged within 0.11 s of a fault's start, and its shard moved just afterwards. If it went to the
+    failing node, the documents allow the wait. The check must record each epoch's owner to tell.
 
 ## Each promise
 

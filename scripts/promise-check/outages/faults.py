@@ -14,7 +14,7 @@ HOLD = 13  # Longer than P4's 10 s, so that mending a fault cannot be what keeps
 class Faults:
     SEAL_NOBODY = ("database_down", "terminate", "drain", "move")
     HARM_NOBODY = ("drain", "move")  # Nothing that clients see in these is excused.
-    NEED_REST = ("database_down", "store_down")  # A shard that is just being moved may wait until these end.
+    NEED_REST = ("database_down",)  # A shard that is just being moved may wait until this ends.
 
     def __init__(self, cluster, recorder, streams):
         self.cluster, self.recorder, self.streams = cluster, recorder, streams

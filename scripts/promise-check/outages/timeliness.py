@@ -28,23 +28,14 @@ def during(h, name, events):
     return [(f, e) for f in h.fault if f["name"] == name for e in events if f["t0"] + 0.1 < e["t0"] < f["mended"]]
 
 
-def handed_to_a_failing_node(ack, last_acks):
-    """Its shard moved just afterwards, to an owner that lost it again without acknowledging anything."""
-    own, following, later = (last_acks.get((ack["stream"], ack["epoch"] + n)) for n in range(3))
-    return own - ack["t1"] < 2 and not following and bool(later)
-
-
 def tail_delays(h):
     """From each acknowledgement to each tail. Excused: a tail on a failing node, and a failing owner's records."""
     acks = {events[0]["stream"]: events for events in grouped(h.stored, "stream")}
-    last_acks = {(ack["stream"], ack["epoch"]): ack["t1"] for ack in h.stored}
     for deliveries in grouped([e for e in h.tail if e["stream"].startswith("hot")], "stream", "node", "how"):
         stream, node, how = (deliveries[0][field] for field in ("stream", "node", "how"))
         ends = [delivery["next"] for delivery in deliveries]
         for ack in acks[stream]:
             faults = [f for f in h.fault if overlaps(f, ack["t1"], ack["t1"] + 2)]
-            if any(f["nodes"] for f in faults) and handed_to_a_failing_node(ack, last_acks):
-                continue
             if not any(node in f["nodes"] or ack["epoch"] <= f["owned"].get(stream, -1) for f in faults):
                 index = bisect_right(ends, ack["next"] - 1)
                 yield (deliveries[index]["t1"] if index < len(ends) else inf) - ack["t1"], ack, f"{how} on node {node}"
