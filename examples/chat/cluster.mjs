@@ -44,10 +44,20 @@ export class Cluster {
     sleep(STAYS_DEAD_MS).then(() => this.#launch(node));
   }
 
+  // A young cluster is still spreading its shards. If this one moved, killing its owner would no
+  // longer cut the page off, which is what the example is there to show.
+  async pin(stream) {
+    const { shard, node_epoch: owner } = await (await this.#admin(`owner/${stream}`)).json();
+    await this.#admin(`pin/${shard}/${owner}`, { method: "POST" });
+  }
+
   async #owner(stream) {
-    const { adminUrl } = this.#nodes.find((node) => node.isUp);
-    const { url } = await (await fetch(`${adminUrl}/owner/${stream}`)).json();
+    const { url } = await (await this.#admin(`owner/${stream}`)).json();
     return this.#nodes.find((node) => node.url === url);
+  }
+
+  #admin(path, request) {
+    return fetch(`${this.#nodes.find((node) => node.isUp).adminUrl}/${path}`, request);
   }
 
   // The node takes any free ports, and its log says which.

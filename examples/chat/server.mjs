@@ -21,6 +21,7 @@ async function create(stream) {
   const request = { method: "PUT", headers: { "Content-Type": "application/json" } };
   const response = await fetch(`${cluster.urls()[0]}/v1/stream/${stream}`, request);
   if (!response.ok) throw new Error(await response.text());
+  if (response.status === 201) await cluster.pin(stream);
 }
 
 async function ask(stream, question) {
