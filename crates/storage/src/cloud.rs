@@ -79,15 +79,21 @@ impl From<object_store::Error> for StoreError {
             AlreadyExists { .. } | Precondition { .. } => Self::Exists,
             NotFound { .. } => Self::NotFound,
             other if is_throttling(&other) => Self::Throttled(other.to_string()),
+            // S3 answers 403 for an archived object, and 400 if its encryption key is disabled.
+            other if has_status(&other, &[400, 401, 403]) => Self::Denied(other.to_string()),
             other => Self::Failed(other.to_string()),
         }
     }
 }
 
 fn is_throttling(error: &(dyn Error + 'static)) -> bool {
+    has_status(error, &[429, 503])
+}
+
+fn has_status(error: &(dyn Error + 'static), wanted: &[u16]) -> bool {
     let causes = std::iter::successors(Some(error), |&error| error.source());
     let mut statuses = causes.filter_map(|cause| cause.downcast_ref::<RetryError>()?.status());
-    statuses.any(|status| matches!(status.as_u16(), 429 | 503))
+    statuses.any(|status| wanted.contains(&status.as_u16()))
 }
 
 #[async_trait]

@@ -18,7 +18,7 @@ mod store;
 pub mod verify;
 pub mod wal;
 
-pub use bucket::{Bucket, LogCapacity, Priority, ReadError};
+pub use bucket::{Bucket, LogCapacity, Priority, ReadError, Unreadable};
 pub use cloud::Cloud;
 pub use directory::Directory;
 pub use mint::{Lease, Mint};

@@ -55,6 +55,10 @@ pub enum StoreError {
     /// The store asks for fewer requests, with 503 or 429.
     #[error("{0}")]
     Throttled(String),
+    /// The store will not serve this request, with 403 for instance. That may be about the object or
+    /// about the node's credentials, and one attempt cannot tell which.
+    #[error("{0}")]
+    Denied(String),
     #[error("{0}")]
     Failed(String),
 }

@@ -120,7 +120,9 @@ impl Owner {
                 self.base.host.note(Event::ReadReloaded);
                 None
             }
-            ReadError::Gone(_) | ReadError::Damaged(_) => Some(Refusal::Damaged(error.to_string())),
+            ReadError::Gone(_) | ReadError::Damaged(_) | ReadError::Unreadable(_) => {
+                Some(Refusal::Damaged(error.to_string()))
+            }
         }
     }
 

@@ -4,6 +4,7 @@ mod congestion;
 mod priority;
 mod read;
 mod retry;
+mod unreadable;
 mod write;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ pub use self::congestion::LogCapacity;
 pub use self::priority::Priority;
 pub(crate) use self::read::READS_BEFORE_DAMAGE;
 pub use self::read::ReadError;
+pub use self::unreadable::Unreadable;
 use crate::{Space, Store, StoreError};
 
 /// A node's handle on the store, for requests of one priority class. Cheap to clone.

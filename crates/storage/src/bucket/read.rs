@@ -9,8 +9,8 @@ use freshet_core::Seq;
 use freshet_core::codec::DecodeError;
 use freshet_host::Event;
 
-use super::Bucket;
 use super::congestion::Request;
+use super::{Bucket, Unreadable};
 use crate::{Listed, Store, StoreError, keys};
 
 /// A reader that has had nothing but failures for this long is told so.
@@ -25,6 +25,8 @@ pub enum ReadError {
     Gone(String),
     #[error("{0}")]
     Damaged(String),
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
     #[error("the store does not answer: {0}")]
     Unavailable(String),
     /// An operator has accepted the loss of these records.
@@ -33,9 +35,10 @@ pub enum ReadError {
 }
 
 impl ReadError {
-    /// Whether the bytes are wrong or missing at rest, so that asking again would not help.
+    /// Whether the bytes are wrong, missing or out of reach at rest, so that asking again would not
+    /// help until somebody has mended the object.
     pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Gone(_) | Self::Damaged(_))
+        matches!(self, Self::Gone(_) | Self::Damaged(_) | Self::Unreadable(_))
     }
 }
 
@@ -61,6 +64,21 @@ impl Bucket {
         self.insist(Request::GetUpTo(bytes), call).await
     }
 
+    /// The whole object, or with a `limit` no more than its first bytes. It waits for as long as
+    /// the store is out of order, but not for an object that the store refuses to give.
+    pub async fn try_get(
+        &self,
+        key: &str,
+        bytes: u64,
+        limit: Option<u64>,
+    ) -> Result<Option<Bytes>, Unreadable> {
+        let (request, range) = (Request::GetUpTo(bytes), limit.map(|limit| 0..limit));
+        match self.get_or_diagnose(key, range, request, Duration::MAX).await {
+            Err(ReadError::Unreadable(object)) => Err(object),
+            found => Ok(found.expect("its patience has no end")),
+        }
+    }
+
     /// A part of an object, as `check` decodes it. It returns `None` for bytes that are wrong.
     pub(crate) async fn read<T>(
         &self,
@@ -75,9 +93,7 @@ impl Bucket {
         let patience = if self.priority.is_background() { Duration::MAX } else { READ_PATIENCE };
         let request = Request::Get(range.end - range.start);
         for _ in 0..READS_BEFORE_DAMAGE {
-            let call = |store| get_if_present(store, key.to_owned(), Some(range.clone()));
-            let found = self.retry(request, patience, call).await;
-            let found = found.map_err(|error| ReadError::Unavailable(error.to_string()))?;
+            let found = self.get_or_diagnose(key, Some(range.clone()), request, patience).await?;
             match check(found.ok_or_else(|| ReadError::Gone(key.to_owned()))?) {
                 Some(value) => return Ok(value),
                 None => self.host.note(Event::ChecksumFailed),
@@ -99,7 +115,7 @@ impl Bucket {
     }
 }
 
-async fn get_if_present(
+pub(super) async fn get_if_present(
     store: Arc<dyn Store>,
     key: String,
     range: Option<Range<u64>>,
@@ -118,19 +134,20 @@ mod tests {
     use super::*;
     use crate::Put;
 
-    /// Fails two GETs, loses the next two, and answers the rest.
-    #[derive(Default)]
-    struct Ailing(Mutex<u32>);
+    /// A store that answers GETs as a function of the key and of how many it has had, this one
+    /// included. The function returns `None` to lose the request.
+    struct Scripted<F>(F, Mutex<u32>);
+
+    type Answer = Option<Result<Bytes, StoreError>>;
 
     #[async_trait::async_trait]
-    impl Store for Ailing {
-        async fn get(&self, _: &str, _: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-            *self.0.lock() += 1;
-            let gets = *self.0.lock();
-            match gets {
-                1 | 2 => Err(StoreError::Failed("throttled".to_owned())),
-                3 | 4 => std::future::pending().await,
-                _ => Ok(Bytes::from("block")),
+    impl<F: Fn(&str, u32) -> Answer + Send + Sync + 'static> Store for Scripted<F> {
+        async fn get(&self, key: &str, _: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+            *self.1.lock() += 1;
+            let gets = *self.1.lock();
+            match self.0(key, gets) {
+                Some(answer) => answer,
+                None => std::future::pending().await,
             }
         }
 
@@ -147,11 +164,42 @@ mod tests {
         }
     }
 
+    fn bucket(script: impl Fn(&str, u32) -> Answer + Send + Sync + 'static) -> Bucket {
+        let host = Host::new(RealMachine::on_current_runtime());
+        Bucket::new(Arc::new(Scripted(script, Mutex::new(0))), host)
+    }
+
+    fn block_unless_denied(is_denied: bool) -> Answer {
+        Some(if is_denied { Err(StoreError::Denied("403".into())) } else { Ok("block".into()) })
+    }
+
     #[tokio::test(start_paused = true)]
     async fn reads_that_are_lost_after_failures_keep_no_tail_waiting_for_two_seconds() {
-        let host = Host::new(RealMachine::on_current_runtime());
-        let bucket = Bucket::new(Arc::new(Ailing::default()), host.clone());
-        let read = host.timeout(Duration::from_secs(2), bucket.read("runs/1.1", 0..5, Some));
+        let bucket = bucket(|_, gets| match gets {
+            1 | 2 => Some(Err(StoreError::Failed("throttled".to_owned()))),
+            3 | 4 => None,
+            _ => Some(Ok("block".into())),
+        });
+        let read = bucket.host.timeout(Duration::from_secs(2), bucket.read("runs/1.1", 0..5, Some));
         assert_eq!(read.await, Some(Ok(Bytes::from("block"))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_that_alone_is_denied_is_unreadable() {
+        let bucket = bucket(|key, _| block_unless_denied(key == "runs/1.1"));
+        let object = Unreadable { key: "runs/1.1".into(), error: "403".into() };
+        assert_eq!(bucket.try_get("runs/1.1", 5, None).await, Err(object.clone()));
+        assert_eq!(bucket.read("runs/1.1", 0..5, Some).await, Err(object.into()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn credentials_that_are_refused_for_any_number_of_requests_damage_no_object() {
+        for refused in (1..40).chain([1000]) {
+            let bucket = bucket(move |_, gets| block_unless_denied(gets <= refused));
+            assert_eq!(bucket.try_get("runs/1.1", 5, None).await, Ok(Some("block".into())));
+        }
+        let bucket = bucket(|_, _| block_unless_denied(true));
+        let read = bucket.read("runs/1.1", 0..5, Some).await;
+        assert!(matches!(read, Err(ReadError::Unavailable(_))), "{read:?}");
     }
 }

@@ -34,15 +34,15 @@ impl Bucket {
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let answer = self.retry(request, Duration::MAX, call).await;
-        answer.expect("its patience has no end")
+        let answer = self.retry(request, |_| false, call).await;
+        answer.expect("it never gives up")
     }
 
-    /// Makes attempts until one succeeds, or returns the last error once patience has run out.
+    /// Makes attempts until one succeeds, or returns the first error that it `gives_up` on.
     pub(super) async fn retry<T, F>(
         &self,
         request: Request,
-        patience: Duration,
+        gives_up: impl Fn(&StoreError) -> bool,
         mut call: impl FnMut(Arc<dyn Store>) -> F,
     ) -> Result<T, StoreError>
     where
@@ -72,7 +72,7 @@ impl Bucket {
                 Some(Err(error)) => (error, false),
                 None => (StoreError::Failed("timed out".to_owned()), true),
             };
-            if self.host.now() - since >= patience {
+            if gives_up(&error) {
                 return Err(error);
             }
             repeats += u32::from(is_overdue);

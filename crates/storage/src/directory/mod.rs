@@ -63,9 +63,13 @@ impl Directory {
     ) -> Result<T, StoreError> {
         let files = self.files.clone();
         let done = self.runtime.spawn_blocking(move || work(&files)).await;
-        done.map_err(io::Error::other)
-            .flatten()
-            .map_err(|error| StoreError::Failed(format!("{}: {error}", self.files.root.display())))
+        done.map_err(io::Error::other).flatten().map_err(|error| {
+            let message = format!("{}: {error}", self.files.root.display());
+            match error.kind() {
+                ErrorKind::PermissionDenied => StoreError::Denied(message),
+                _ => StoreError::Failed(message),
+            }
+        })
     }
 }
 

@@ -68,6 +68,8 @@ impl Pacer {
                 self.tally.throttled += 1;
                 self.in_slow_start &= self.tally.accepted == 0;
             }
+            // A denial says nothing of load, and one object's must not slow the reads of others.
+            Some(StoreError::Denied(_)) => {}
             Some(error) if error.is_failure() => self.tally.failed += 1,
             _ => {
                 self.tally.accepted += 1;

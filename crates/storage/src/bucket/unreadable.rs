@@ -1,0 +1,70 @@
+//! Telling an object that the store refuses to give from a store that refuses this node everything.
+//!
+//! An archived object answers 403, and so does every object once the node's credentials have expired.
+//! So a denied GET is followed by a *control*: a GET of an object that is known to be sound. Only an
+//! object that is denied again and again, with an answered control after each denial, is unreadable.
+//! Nothing is remembered, so the next read of an object that has been mended succeeds.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_host::Backoff;
+
+use super::congestion::Request;
+use super::read::get_if_present;
+use super::{Bucket, ReadError};
+use crate::{StoreError, keys};
+
+/// While new credentials spread through a store, it may deny requests at random. At worst, when it
+/// denies half, that looks like an unreadable object for one read in 4 to the power of this.
+const DENIALS_BEFORE_UNREADABLE: u32 = 8;
+
+/// An object that the store refuses to give, though it gives others. It may still be whole.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{key} cannot be read: {error}")]
+pub struct Unreadable {
+    pub key: String,
+    /// The store's latest answer.
+    pub error: String,
+}
+
+impl Bucket {
+    /// A GET that ends with the bytes, with `None` if the object is absent, with
+    /// [`ReadError::Unreadable`], or once `patience` has run out with [`ReadError::Unavailable`].
+    pub(super) async fn get_or_diagnose(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Option<Bytes>, ReadError> {
+        let since = self.host.now();
+        let is_late = || self.host.now() - since >= patience;
+        let get = |key: String, range: Option<Range<u64>>, request| {
+            let gives_up = |error: &_| matches!(error, StoreError::Denied(_)) || is_late();
+            let call = move |store| get_if_present(store, key.clone(), range.clone());
+            self.retry(request, gives_up, call)
+        };
+        let unavailable = |error| ReadError::Unavailable(format!("{key}: {error}"));
+        let mut backoff = Backoff::new(&self.host, "a request to the store");
+        let mut denials = 0;
+        loop {
+            let error = match get(key.to_owned(), range.clone(), request).await {
+                Err(StoreError::Denied(error)) => error,
+                found => return found.map_err(unavailable),
+            };
+            match get(keys::claim(0), None, Request::GetUpTo(0)).await {
+                Ok(_) => denials += 1,
+                Err(error) if is_late() => return Err(unavailable(error)),
+                Err(error) => {
+                    denials = 0;
+                    backoff.wait(error).await;
+                }
+            }
+            if denials == DENIALS_BEFORE_UNREADABLE {
+                return Err(Unreadable { key: key.to_owned(), error }.into());
+            }
+        }
+    }
+}
