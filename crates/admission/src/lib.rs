@@ -12,4 +12,4 @@ mod tenant;
 
 pub use pool::{MemoryPool, Permit, Priority};
 pub use queue::{FairQueue, Flow, Reservation, Turn};
-pub use tenant::Tenant;
+pub use tenant::{Tenant, TenantKey};

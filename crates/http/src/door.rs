@@ -10,7 +10,7 @@ use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use tokio_util::sync::CancellationToken;
 
-use crate::auth::{Access, Identity, Wicket};
+use crate::auth::{Access, Authenticator, Identity, Wicket};
 use crate::origins::preflight;
 use crate::problem::Problem;
 use crate::reply::Reply;
@@ -20,8 +20,9 @@ use crate::{Hosts, Origins, Port, batch, listing, openapi, streams};
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 pub async fn serve(port: Port, node: Node, memory: ClientMemory, closing: CancellationToken) {
     let Port { listener, tls, gate, origins, hosts } = port;
-    let door =
-        Door { node, wicket: Wicket::new(gate), origins, hosts, is_encrypted: tls.is_some() };
+    let cache_bytes = node.config().token_cache_bytes();
+    let wicket = Wicket::new(gate.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)));
+    let door = Door { node, wicket, origins, hosts, is_encrypted: tls.is_some() };
     transport::serve(listener, tls, door, Resources::new(memory), closing).await;
 }
 
@@ -113,7 +114,11 @@ impl Handler for Door {
     }
 
     fn identify(&self, head: &Parts) -> (Tenant, Identity) {
-        self.wicket.identify(head)
+        let identified = self.wicket.identify(head);
+        if identified.missed_cache {
+            freshet_metrics::count_token_cache_miss();
+        }
+        (identified.tenant, identified.identity)
     }
 
     fn refuse(&self, identity: Identity, head: &Parts) -> Response<()> {

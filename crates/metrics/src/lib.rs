@@ -6,6 +6,7 @@
 mod requests;
 mod state;
 mod store;
+mod tokens;
 
 use freshet_node::Node;
 use prometheus::TextEncoder;
@@ -13,6 +14,7 @@ use prometheus::TextEncoder;
 pub use prometheus::TEXT_FORMAT as MEDIA_TYPE;
 pub use requests::{Call, Stopwatch, count_batch, count_refusal, count_response};
 pub use store::Metered;
+pub use tokens::count_token_cache_miss;
 
 /// In seconds. They are closest where a store's answers fall, and end at the promised 2 and 10.
 const LATENCY_BUCKETS: [f64; 18] = [

@@ -4,10 +4,11 @@ use freshet_storage::run::{CacheSizes, Sizes};
 
 use crate::Config;
 
-/// What the process needs whatever its size: the program, its threads, the token cache, the admin
-/// port, [`CLIENT_FLOOR_BYTES`] three times, and one largest request beyond each limit.
+/// What the process needs whatever its size: the program, its threads, the admin port,
+/// [`CLIENT_FLOOR_BYTES`] four times, and one largest request beyond each limit.
 const FIXED_BYTES: usize = 96 << 20;
-/// Added to each of the clients' pools, so that a small node can serve a few large requests.
+/// Added to each of the clients' pools and to the token cache, so that a small node can serve a few
+/// large requests, and many small clients.
 const CLIENT_FLOOR_BYTES: usize = 12 << 20;
 
 /// Declares the shares, in percent, and checks that they add up.
@@ -51,8 +52,10 @@ shares! {
     COMPACTION = 4,
     /// Other nodes' logs: all recoveries together, and the relay's looks into finished logs.
     RECOVERY = 8,
+    /// The cache of verified tokens. It holds more usual ones than [`CONNECTIONS`] holds tails.
+    TOKEN_CACHE = 1,
     /// The allocator's overhead, and short-lived copies, such as log objects on their way up.
-    SLACK = 6,
+    SLACK = 5,
 }
 
 /// A compaction holds its output table, a copy of it, and three windows of each input. With those of
@@ -84,6 +87,10 @@ impl Config {
             uploads: pool(UPLOADS),
             responses: pool(RESPONSES),
         }
+    }
+
+    pub fn token_cache_bytes(&self) -> usize {
+        self.share(TOKEN_CACHE) + CLIENT_FLOOR_BYTES
     }
 
     pub(crate) fn head_bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_admission::Tenant;
+use freshet_admission::{Tenant, TenantKey};
 use freshet_core::cluster::{ClusterMap, Command, JobEvent, Survey, placement};
 use freshet_core::listing::Page;
 use freshet_core::stream::fork::Fork;
@@ -11,7 +11,9 @@ use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Backoff, Host, Lane, Task};
 use freshet_meta::Unavailable;
+use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
+use sha2::Sha256;
 
 use crate::base::{Base, World, until};
 use crate::brake::Fatal;
@@ -119,6 +121,15 @@ impl Node {
 
     pub fn seed(&self) -> HashSeed {
         self.life.base.identity.seed
+    }
+
+    /// The key that maps subjects to tenants. It is derived from the cluster's secret, because a
+    /// tenant travels with its calls to their owners, and so all nodes must agree.
+    pub fn tenant_key(&self) -> TenantKey {
+        let secret = self.life.base.identity.secret.map(u64::to_be_bytes);
+        let mac = Hmac::<Sha256>::new_from_slice(secret.as_flattened()).expect("any key will do");
+        let derived = mac.chain_update(b"tenant key").finalize().into_bytes();
+        TenantKey(*derived.first_chunk().expect("a digest has 32 bytes"))
     }
 
     pub fn host(&self) -> &Host {

@@ -9,6 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::expect::Expect;
+use crate::hostile::{get, http2};
 use crate::node::{AUTH, CLIENTS, Node, eventually, status_of};
 use crate::vault::ALL_RIGHTS;
 
@@ -180,4 +181,35 @@ async fn a_node_listens_beyond_loopback_only_with_keys_or_when_told_outright() {
             assert!(node.vault.read("log").contains(said), "{flag} {more}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_with_many_clients_checks_each_ones_signature_once() {
+    const TOKENS: usize = 30_000;
+    let node = Node::start(&format!("{AUTH} --memory 1GiB")).await;
+    let private = pem::parse(node.vault.read("signing-key.pem")).unwrap();
+    let private = EncodingKey::from_ed_der(private.contents());
+    let header = Header { kid: Some(node.vault.key_id.clone()), ..Header::new(Algorithm::EdDSA) };
+    let mint = |client| {
+        let (subject, scopes) = (format!("{client:036}"), [format!("users/{client:036}/")]);
+        let grant = json!({"read": scopes, "write": scopes});
+        let claims = json!({"exp": u32::MAX, "sub": subject, "freshet": grant});
+        jsonwebtoken::encode(&header, &claims, &private).unwrap()
+    };
+    let tokens = Vec::from_iter((0..TOKENS).map(mint));
+    let gateway = http2(&node, 1 << 16).await;
+    let send = async |token: &String| {
+        let mut request = get("/v1/stream/s");
+        request.headers_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+        let sent = gateway.clone().ready().await.unwrap().send_request(request, true);
+        assert_eq!(sent.unwrap().0.await.unwrap().status(), 403);
+    };
+    for some in [tokens.chunks(100), tokens.chunks(100)].into_iter().flatten() {
+        join_all(some.iter().map(send)).await;
+    }
+    let scrape = node.admin("GET /metrics").bearer_auth(node.vault.token("--metrics"));
+    let metrics = scrape.expect(200).await.text().await.unwrap();
+    let misses =
+        metrics.lines().find_map(|it| it.strip_prefix("freshet_token_cache_misses_total "));
+    assert_eq!(misses.unwrap().parse(), Ok(TOKENS));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use freshet_admission::Tenant;
+use freshet_admission::{Tenant, TenantKey};
 use freshet_node::ClientMemory;
 use http::header::{ORIGIN, X_CONTENT_TYPE_OPTIONS};
 use http::request::Parts;
@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use super::console;
-use crate::auth::{Access, Identity, Wicket};
+use crate::auth::{Access, Authenticator, Identity, Wicket};
 use crate::origins::{own_page, unwelcome};
 use crate::problem::Problem;
 use crate::reply::{Reply, sandbox};
@@ -27,11 +27,16 @@ const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// These are apart from the clients', so that a crowd there does not keep the operators out.
 const MEMORY: ClientMemory =
     ClientMemory { connections: 8 << 20, uploads: 1 << 20, responses: 4 << 20 };
+const TOKEN_CACHE_BYTES: usize = 1 << 20;
 
 /// Serves `routes` for ever. They find the request's [`Access`] among its extensions.
 pub async fn serve(port: Port, routes: Router) {
     let Port { listener, tls, gate, origins, hosts } = port;
-    let guard = Guard { routes, wicket: Wicket::new(gate), origins, hosts };
+    // This port opens before the node knows the cluster's key, and its tenants go to no other node.
+    let mut tenant_key = TenantKey([0; _]);
+    aws_lc_rs::rand::fill(&mut tenant_key.0).expect("the system has random numbers");
+    let wicket = Wicket::new(gate.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)));
+    let guard = Guard { routes, wicket, origins, hosts };
     transport::serve(listener, tls, guard, Resources::new(MEMORY), CancellationToken::new()).await;
 }
 
@@ -51,7 +56,8 @@ impl Handler for Guard {
     }
 
     fn identify(&self, head: &Parts) -> (Tenant, Identity) {
-        self.wicket.identify(head)
+        let identified = self.wicket.identify(head);
+        (identified.tenant, identified.identity)
     }
 
     fn refuse(&self, identity: Identity, _: &Parts) -> Response<()> {

@@ -12,30 +12,46 @@ use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
 
 use super::keys::Key;
-use super::{Claims, Grant, Right};
+use super::{Grant, Right};
 use crate::problem::Problem;
 use crate::transport::Content;
 
 /// How soon a tail notices that its key was retired, or that the clock has jumped.
 const RECHECK_EVERY: Duration = Duration::from_secs(5);
 
-/// A token whose signature has been checked. It holds a secret, so it cannot be printed.
-#[derive(Clone)]
-pub(super) struct Pass {
-    pub token: Arc<[u8]>,
-    pub claims: Claims,
+/// What a token allows, once its signature has been checked.
+pub(super) struct VerifiedToken {
+    pub expires_unix_s: u64,
+    pub grant: Grant,
     pub tenant: Tenant,
     pub key: Arc<Key>,
 }
 
-impl Pass {
-    pub fn time_left(&self) -> Result<Duration, Problem> {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or(Duration::MAX);
-        match Duration::from_secs(self.claims.expires_unix_s).checked_sub(now) {
+/// The time since 1970.
+pub(super) fn unix_time() -> Duration {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or(Duration::MAX)
+}
+
+impl VerifiedToken {
+    /// The error is advice.
+    pub fn time_left_at(&self, now: Duration) -> Result<Duration, &'static str> {
+        match Duration::from_secs(self.expires_unix_s).checked_sub(now) {
             _ if self.key.is_retired() => Err("the token's key was retired; get a new token"),
             left => left.ok_or("the token has expired; get a new one"),
         }
-        .map_err(Problem::unauthorized)
+    }
+}
+
+/// One connection's handle on a verified token, so that its requests share no reference count with
+/// other cores. It holds a secret, so it cannot be printed.
+pub(super) struct Pass {
+    pub token: Box<[u8]>,
+    pub verified: Arc<VerifiedToken>,
+}
+
+impl Pass {
+    pub fn time_left(&self) -> Result<Duration, Problem> {
+        self.verified.time_left_at(unix_time()).map_err(Problem::unauthorized)
     }
 
     async fn lapse(self: Arc<Self>) -> Problem {
@@ -98,7 +114,7 @@ impl Access {
         allows: impl FnOnce(&Grant) -> bool,
         what: std::fmt::Arguments,
     ) -> Result<(), Problem> {
-        if self.0.as_ref().is_none_or(|pass| allows(&pass.claims.grant)) {
+        if self.0.as_ref().is_none_or(|pass| allows(&pass.verified.grant)) {
             return Ok(());
         }
         Err(Problem::new(StatusCode::FORBIDDEN, format_args!("use a token that may {what}")))

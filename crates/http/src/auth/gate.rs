@@ -3,44 +3,24 @@
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use freshet_admission::Tenant;
+use freshet_admission::{Tenant, TenantKey};
 use http::Method;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use parking_lot::{Mutex, RwLock};
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 
-use super::access::Pass;
+use super::access::{Pass, VerifiedToken, unix_time};
+use super::cache::{TokenCache, TokenDigest};
 use super::keys::Keys;
 use super::{Access, BadKeys};
 use crate::problem::Problem;
 
 const MAX_TOKEN_BYTES: usize = 4 << 10;
-/// Of the tokens' text, which makes about 25,000 usual ones.
-const REMEMBERED_BYTES: u64 = 8 << 20;
 
-/// Lets in the holders of tokens that a trusted key has signed.
+/// Lets in the holders of tokens that a trusted key has signed. At first it trusts none.
+#[derive(Default)]
 pub struct Gate {
     keys: RwLock<Keys>,
-    verified: Cache<Arc<[u8]>, Pass, ByLength>,
-}
-
-#[derive(Clone)]
-struct ByLength;
-
-impl Weighter<Arc<[u8]>, Pass> for ByLength {
-    fn weight(&self, token: &Arc<[u8]>, _: &Pass) -> u64 {
-        token.len() as u64
-    }
-}
-
-impl Default for Gate {
-    /// It trusts no key yet.
-    fn default() -> Self {
-        let verified = Cache::with_weighter(1024, REMEMBERED_BYTES, ByLength);
-        Self { keys: RwLock::default(), verified }
-    }
 }
 
 impl Gate {
@@ -48,44 +28,73 @@ impl Gate {
     pub fn trust(&self, key_set: &[u8]) -> Result<(), BadKeys> {
         self.keys.write().replace(key_set)
     }
+}
 
-    fn verify(&self, token: &[u8]) -> Result<Pass, Problem> {
-        if let Some(pass) = self.verified.get(token).filter(|pass| !pass.key.is_retired()) {
-            return Ok(pass);
-        }
+/// Verifies the tokens of one port, and remembers them.
+pub struct Authenticator {
+    gate: Arc<Gate>,
+    tenant_key: TenantKey,
+    cache: TokenCache,
+}
+
+impl Authenticator {
+    pub fn new(gate: Arc<Gate>, tenant_key: TenantKey, cache_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { gate, tenant_key, cache: TokenCache::new(cache_bytes) })
+    }
+
+    /// Sets `missed_cache` if the token has to be decoded and its signature checked.
+    fn verify(&self, token: &[u8], missed_cache: &mut bool) -> Result<Arc<VerifiedToken>, Problem> {
         if token.len() > MAX_TOKEN_BYTES {
             return Err(Problem::unauthorized("use a token of at most 4 KiB"));
         }
-        let (claims, key) = self.keys.read().verify(token).map_err(Problem::unauthorized)?;
-        let pass = Pass { token: token.into(), tenant: claims.tenant(), claims, key };
-        self.verified.insert(pass.token.clone(), pass.clone());
-        Ok(pass)
+        let (digest, now) = (TokenDigest::of(token), unix_time());
+        if let Some(cached) = self.cache.get(digest, now).filter(|it| !it.key.is_retired()) {
+            return Ok(cached);
+        }
+        *missed_cache = true;
+        let (claims, key) = self.gate.keys.read().verify(token).map_err(Problem::unauthorized)?;
+        let tenant = claims.subject.map_or(Tenant::DEFAULT, |it| self.tenant_key.tenant_of(&it));
+        // The copy has none of the spare capacity that parsing left.
+        let grant = claims.grant.clone();
+        let expires_unix_s = claims.expires_unix_s;
+        let verified = Arc::new(VerifiedToken { expires_unix_s, grant, tenant, key });
+        self.cache.insert(digest, verified.clone(), now);
+        Ok(verified)
     }
 }
 
 /// What a request may do, or why its token is no good.
 pub type Identity = Result<Access, Problem>;
 
-/// One connection's way through the gate, if there is one. It keeps its own copy of the last
-/// pass, so that a run of requests with one token writes to nothing that other cores use.
+/// What a request's token has shown.
+pub struct Identified {
+    /// Who pays for the request.
+    pub tenant: Tenant,
+    pub identity: Identity,
+    /// The token was in no cache, so it took a signature check: about five appends' worth of CPU.
+    pub missed_cache: bool,
+}
+
+/// One connection's way through the gate, if there is one. It keeps the last token's pass, so that
+/// a run of requests with one token writes to nothing that other cores use.
 pub struct Wicket {
-    gate: Option<Arc<Gate>>,
+    authenticator: Option<Arc<Authenticator>>,
     last: Mutex<Option<Arc<Pass>>>,
 }
 
 impl Clone for Wicket {
     fn clone(&self) -> Self {
-        Self::new(self.gate.clone())
+        Self::new(self.authenticator.clone())
     }
 }
 
 impl Wicket {
-    pub fn new(gate: Option<Arc<Gate>>) -> Self {
-        Self { gate, last: Mutex::new(None) }
+    pub fn new(authenticator: Option<Arc<Authenticator>>) -> Self {
+        Self { authenticator, last: Mutex::new(None) }
     }
 
     pub fn has_gate(&self) -> bool {
-        self.gate.is_some()
+        self.authenticator.is_some()
     }
 
     /// Who pays for a connection before its first request.
@@ -93,18 +102,18 @@ impl Wicket {
         if self.has_gate() { Tenant::UNAUTHENTICATED } else { Tenant::DEFAULT }
     }
 
-    /// Who pays for the request, and what it may do.
-    pub fn identify(&self, head: &Parts) -> (Tenant, Identity) {
-        let access = self.admit(head);
-        let tenant = match &access {
-            Ok(Access(Some(pass))) => pass.tenant,
+    pub fn identify(&self, head: &Parts) -> Identified {
+        let mut missed_cache = false;
+        let identity = self.admit(head, &mut missed_cache);
+        let tenant = match &identity {
+            Ok(Access(Some(pass))) => pass.verified.tenant,
             _ => self.first_tenant(),
         };
-        (tenant, access)
+        Identified { tenant, identity, missed_cache }
     }
 
-    fn admit(&self, head: &Parts) -> Result<Access, Problem> {
-        let Some(gate) = &self.gate else { return Ok(Access::EVERYTHING) };
+    fn admit(&self, head: &Parts, missed_cache: &mut bool) -> Result<Access, Problem> {
+        let Some(authenticator) = &self.authenticator else { return Ok(Access::EVERYTHING) };
         let in_header = bearer(head);
         let token = in_header.or_else(|| in_query(head)).ok_or_else(|| {
             Problem::unauthorized("send `Authorization: Bearer` and a token from `freshet token`")
@@ -112,15 +121,16 @@ impl Wicket {
         // A gateway's connection carries many people's tokens, so the time must tell nothing.
         let is_same = |pass: &Arc<Pass>| verify_slices_are_equal(&pass.token, token).is_ok();
         let last = self.last.lock().clone();
-        let pass = match last.filter(|pass| is_same(pass) && !pass.key.is_retired()) {
+        let pass = match last.filter(|pass| is_same(pass) && !pass.verified.key.is_retired()) {
             Some(pass) => pass,
             None => {
-                let pass = Arc::new(gate.verify(token)?);
+                let verified = authenticator.verify(token, missed_cache)?;
+                let pass = Arc::new(Pass { token: token.into(), verified });
                 self.last.lock().insert(pass).clone()
             }
         };
         pass.time_left()?;
-        if in_header.is_none() && !pass.claims.grant.only_reads() {
+        if in_header.is_none() && !pass.verified.grant.only_reads() {
             let advice = "URLs end up in logs, so put only a token that can only read in one";
             return Err(Problem::unauthorized(advice));
         }

@@ -34,6 +34,12 @@ impl Grant {
         }
     }
 
+    /// The memory that the scopes take, with the allocator's rounding.
+    pub(super) fn heap_bytes(&self) -> usize {
+        let scopes = self.read.iter().chain(&self.write);
+        scopes.map(|scope| (size_of::<Scope>() + scope.0.len()).next_multiple_of(32)).sum()
+    }
+
     pub(super) fn only_reads(&self) -> bool {
         self.write.is_empty() && !self.admin
     }

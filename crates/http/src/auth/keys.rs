@@ -4,8 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use aws_lc_rs::digest::{SHA256, digest};
-use freshet_admission::Tenant;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, JwkSet};
 use jsonwebtoken::{DecodingKey, Validation};
@@ -27,17 +25,6 @@ pub struct Claims {
     /// Under a name of its own, so that a token meant for another service allows nothing.
     #[serde(rename = "freshet")]
     pub grant: Grant,
-}
-
-impl Claims {
-    /// The same on every node, since it travels with calls to their owners.
-    pub(super) fn tenant(&self) -> Tenant {
-        self.subject.as_ref().map_or(Tenant::DEFAULT, |subject| {
-            let digest = digest(&SHA256, subject.as_bytes());
-            let start = digest.as_ref().first_chunk().expect("a digest has 32 bytes");
-            Tenant::from_hash(u64::from_le_bytes(*start))
-        })
-    }
 }
 
 /// These never quote the file, which may hold a secret.
@@ -65,6 +52,12 @@ impl Key {
         // Expiry is checked at each use, and with no leeway.
         (validation.validate_exp, validation.validate_nbf) = (false, true);
         Some(Self { jwk: jwk.clone(), decoding, validation, retired: false.into() })
+    }
+
+    #[cfg(test)]
+    pub fn for_tests() -> Arc<Self> {
+        let jwk = serde_json::from_str(r#"{"kty": "oct", "k": "AAAA"}"#).unwrap();
+        Arc::new(Self::new(&jwk).unwrap())
     }
 
     pub fn is_retired(&self) -> bool {

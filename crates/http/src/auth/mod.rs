@@ -1,13 +1,14 @@
 //! Who may do what. The [`Gate`] turns a request's token into an [`Access`], which handlers ask.
 
 mod access;
+mod cache;
 mod gate;
 mod grant;
 mod keys;
 
 pub(crate) use access::Access;
 pub use gate::Gate;
-pub(crate) use gate::{Identity, Wicket};
+pub(crate) use gate::{Authenticator, Identity, Wicket};
 pub(crate) use grant::Right;
 pub use grant::{BadScope, Grant, Scope};
 pub use keys::{BadKeys, Claims};

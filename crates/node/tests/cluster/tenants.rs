@@ -140,3 +140,11 @@ async fn a_change_whose_client_has_gone_while_it_was_held_is_never_sent() {
     };
     assert_eq!(read_all(&owner, &name(0)).await.unwrap(), ["xx"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn all_nodes_agree_on_a_subjects_tenant_and_no_other_cluster_can_foresee_it() {
+    let (ours, theirs) = (Rig::new().start(2).await, Rig::new().start(1).await);
+    let tenants = |node: &Node| ["a", "b", "c", "d"].map(|it| node.tenant_key().tenant_of(it));
+    assert_eq!(tenants(&ours[0]), tenants(&ours[1]));
+    assert_ne!(tenants(&ours[0]), tenants(&theirs[0]));
+}

@@ -1,0 +1,16 @@
+//! Clients' tokens: how many took a signature check.
+
+use std::sync::LazyLock;
+
+use prometheus::{IntCounter, register_int_counter};
+
+use crate::SOUND;
+
+static CACHE_MISSES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Requests whose token was in no cache, so that its signature had to be checked.";
+    register_int_counter!("freshet_token_cache_misses_total", help).expect(SOUND)
+});
+
+pub fn count_token_cache_miss() {
+    CACHE_MISSES.inc();
+}
