@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::bare_server::BareServer;
-use super::batched;
-use super::figures::{figures, print_figures};
+use super::batched::{self, BatchedOptions};
+use super::figures::{figures, publish_figures};
 use super::measure::measure;
 use super::options::Timing;
 use super::target::{OwnCluster, Target};
@@ -64,7 +64,8 @@ async fn compare(cluster: &Target, options: &CpuOptions) -> anyhow::Result<()> {
     let (bare, _) = measure(&bare_servers, Plan { workload: Workload::Bare, ..plan() }).await?;
     let (owner, put_per_s) = measure(cluster, routed(cluster, plan(), 0).await?).await?;
     let (relayed, _) = measure(cluster, routed(cluster, plan(), 1).await?).await?;
-    let batch = batched::cpu_s_per_million(cluster, appends_per_s, streams, timing).await?;
+    let batched = BatchedOptions { rate: appends_per_s, streams, producers: 1, timing };
+    let batch = batched::run(cluster, batched).await?.cpu_s_per_million();
 
     let ratios = figures([
         ("appends_per_s", json!(appends_per_s)),
@@ -77,10 +78,7 @@ async fn compare(cluster: &Target, options: &CpuOptions) -> anyhow::Result<()> {
         ("owner_ratio", json!(owner / bare)),
         ("relayed_ratio", json!(relayed / bare)),
     ]);
-    print_figures(&ratios);
-    if json {
-        println!("{}", serde_json::Value::from(ratios));
-    }
+    publish_figures(ratios, json);
     Ok(())
 }
 

@@ -8,6 +8,14 @@ pub fn figures<const N: usize>(named: [(&str, Value); N]) -> Figures {
     named.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
 }
 
+/// Prints the lines, and then the JSON if it is asked for.
+pub fn publish_figures(figures: Figures, json: bool) {
+    print_figures(&figures);
+    if json {
+        println!("{}", Value::from(figures));
+    }
+}
+
 /// Leaves out what is unknown, and what has too much structure for a line.
 pub fn print_figures(figures: &Figures) {
     for (name, value) in figures {

@@ -22,7 +22,7 @@ use serde_json::Value;
 
 use self::cpu::CpuOptions;
 use self::fanout::CrowdOptions;
-use self::figures::{Figures, print_figures};
+use self::figures::{Figures, print_figures, publish_figures};
 use self::options::LoadOptions;
 use self::report::{Report, Timeline};
 use self::scale::ScaleOptions;
@@ -69,6 +69,16 @@ pub enum Bench {
         target: TargetOptions,
         #[command(flatten)]
         load: bulk::BulkOptions,
+    },
+    /// Records at a fixed rate through the Rust client's producers, and what each costs the nodes
+    Batched {
+        /// End with the figures as one line of JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: TargetOptions,
+        #[command(flatten)]
+        load: batched::BatchedOptions,
     },
     /// Reports on a load from the files that its shares saved
     Merge {
@@ -119,11 +129,14 @@ impl Bench {
             Self::Cpu(options) => cpu::run(options).await,
             Self::Bulk { json, target, load } => {
                 let run = async |target: &Target| {
-                    let figures = bulk::run(target, &load).await?;
-                    print_figures(&figures);
-                    if json {
-                        println!("{}", Value::from(figures));
-                    }
+                    publish_figures(bulk::run(target, &load).await?, json);
+                    Ok(())
+                };
+                target.with(run).await
+            }
+            Self::Batched { json, target, load } => {
+                let run = async |target: &Target| {
+                    publish_figures(batched::run(target, load).await?.figures(), json);
                     Ok(())
                 };
                 target.with(run).await

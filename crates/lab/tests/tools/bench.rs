@@ -61,6 +61,13 @@ fn bulk_creates_and_appends_through_the_batch_call() {
 }
 
 #[test]
+fn batched_offers_records_through_several_producers() {
+    let figures =
+        bench("batched --nodes 1 --producers 4 --rate 2000 --warm-up 0s --duration 2s --json");
+    assert_positive(&figures, &["records_per_s", "records_per_node_cpu_s", "ack_p99_ms"]);
+}
+
+#[test]
 fn twenty_nodes_behind_pgbouncer_lose_two_and_every_stream_is_back_within_ten_seconds() {
     let figures = ["idle_sql_statements_per_s", "loaded_postgres_cores", "longest_unavailable_s"];
     assert_positive(&bench("scale --nodes 20 --duration 2s --json"), &figures);
