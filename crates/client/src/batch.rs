@@ -60,7 +60,12 @@ impl Client {
                 Err(failure) => sent.for_each(|job| job.fail(&failure)),
             }
             keep_order(&mut jobs);
-            let Some(first) = jobs.iter().find(|job| job.open) else { break };
+            let Some(first) = jobs.iter().find(|job| job.open) else {
+                if !jobs.iter().any(|job| job.result.as_ref().is_err_and(Error::is_transient)) {
+                    backoff.succeed();
+                }
+                break;
+            };
             // Any other node would only relay to the one that is overloaded.
             failed = (first.result != Err(Refusal::Overloaded.into())).then_some(link);
             if !backoff.pause().await {

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
-use tokio::time::{Instant, sleep};
 
+use crate::retry::{Backoff, RetryBudget};
 use crate::router::Router;
 use crate::{Error, Producer, ProducerConfig, Stream, Token, Trust};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How long a call is retried for, and how long a tail may go without a working connection.
+    /// The time that a record spends in a producer's queue does not count.
     pub patience: Duration,
     /// Whether to go straight to owners, rather than only to the URLs that were given.
     pub direct: bool,
@@ -36,6 +37,7 @@ impl Default for Config {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) router: Arc<Router>,
+    retry_budget: Arc<RetryBudget>,
     patience: Duration,
 }
 
@@ -51,7 +53,7 @@ impl Client {
     ) -> Result<Self, Error> {
         let urls = urls.into_iter().map(Into::into).collect();
         let router = Arc::new(Router::connect(urls, &config).await?);
-        Ok(Self { router, patience: config.patience })
+        Ok(Self { router, retry_budget: Arc::new(RetryBudget::new()), patience: config.patience })
     }
 
     /// A handle on the stream called `name`, which need not exist yet. Nothing is sent.
@@ -65,24 +67,6 @@ impl Client {
     }
 
     pub(crate) fn backoff(&self) -> Backoff {
-        Backoff { pause: Duration::from_millis(20), deadline: Instant::now() + self.patience }
-    }
-}
-
-/// The growing pauses between the attempts of one call.
-pub(crate) struct Backoff {
-    pause: Duration,
-    deadline: Instant,
-}
-
-impl Backoff {
-    /// Waits for the next attempt, or says that there is to be none.
-    pub async fn pause(&mut self) -> bool {
-        if Instant::now() >= self.deadline {
-            return false;
-        }
-        sleep(self.pause.mul_f64(rand::random_range(0.5..1.5))).await;
-        self.pause = (self.pause * 2).min(Duration::from_secs(1));
-        true
+        Backoff::new(self.retry_budget.clone(), self.patience)
     }
 }

@@ -40,6 +40,7 @@ impl Stream {
                 error => return Err(if in_doubt { Error::UNKNOWN } else { error }),
             }
         }
+        backoff.succeed();
         Ok(())
     }
 }

@@ -26,6 +26,7 @@
 
 mod batch;
 mod client;
+mod connection;
 mod credentials;
 mod error;
 mod fork;
@@ -33,6 +34,7 @@ mod handshake;
 mod link;
 mod listing;
 mod producer;
+mod retry;
 mod router;
 mod stream;
 mod tail;

@@ -1,4 +1,4 @@
-//! One HTTP/2 connection to one node, opened when it is needed.
+//! Requests to one node, over HTTP/2 connections that are opened as they are needed.
 
 use std::fmt::Display;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -8,37 +8,34 @@ use bytes::Bytes;
 use freshet_core::batch::MEDIA_TYPE;
 use freshet_core::stream::Refusal;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
-use http::uri::{Authority, Scheme};
+use http::uri::Scheme;
 use http::{Method, Request, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use tokio::net::TcpStream;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
-use tokio_util::either::Either;
 
-use crate::{Config, Error, Token, Trust};
+use crate::connection::{Connection, Endpoint, SILENCE, StreamSlot};
+use crate::{Config, Error, Token};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Pings find a frozen node out long before a request to it would time out.
-const PING_AFTER: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// A node may hold a request for 10 s, and sends something on a tail every 5 s.
-const SILENCE: Duration = Duration::from_secs(15);
-/// What a tail that nobody reads can pile up here.
-const WINDOW_BYTES: u32 = 4 << 20;
-/// As large as can be, so that such tails do not stall the calls that share their connection.
-const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+/// The most requests that wait for this node's answer. Further ones wait here, with no timeout
+/// running. A tail counts only until its answer begins.
+const MAX_UNANSWERED: usize = 1024;
 
 pub struct Link {
-    scheme: Scheme,
-    address: Authority,
+    endpoint: Endpoint,
     token: Option<Token>,
-    trust: Trust,
-    sender: Mutex<Option<SendRequest<Full<Bytes>>>>,
+    /// There is more than one only if tails have filled the first.
+    connections: Mutex<Vec<Connection>>,
+    window: Semaphore,
     answering: AtomicBool,
+}
+
+/// The body of a successful response, as it arrives.
+pub struct Body {
+    frames: Incoming,
+    _slot: StreamSlot,
 }
 
 /// A request that brought no answer.
@@ -51,18 +48,19 @@ pub struct Failure {
 impl Link {
     pub fn new(url: &str, config: &Config) -> Option<Self> {
         let uri = url.parse::<Uri>().ok()?.into_parts();
+        let scheme = uri.scheme.filter(|scheme| [Scheme::HTTP, Scheme::HTTPS].contains(scheme))?;
+        let tls = (scheme == Scheme::HTTPS).then(|| config.trust.clone());
         Some(Self {
-            scheme: uri.scheme.filter(|scheme| [Scheme::HTTP, Scheme::HTTPS].contains(scheme))?,
-            address: uri.authority?,
+            endpoint: Endpoint { address: uri.authority?, tls },
             token: config.token.clone(),
-            trust: config.trust.clone(),
-            sender: Mutex::new(None),
+            connections: Mutex::default(),
+            window: Semaphore::new(MAX_UNANSWERED),
             answering: AtomicBool::new(true),
         })
     }
 
     pub fn is_encrypted(&self) -> bool {
-        self.scheme == Scheme::HTTPS
+        self.endpoint.tls.is_some()
     }
 
     pub fn is_answering(&self) -> bool {
@@ -70,7 +68,7 @@ impl Link {
     }
 
     /// Makes a batch call, and returns the body of a successful response as it arrives.
-    pub async fn open(&self, method: Method, path: &str, body: Bytes) -> Result<Incoming, Failure> {
+    pub async fn open(&self, method: Method, path: &str, body: Bytes) -> Result<Body, Failure> {
         self.send(method, path, &[(CONTENT_TYPE.as_str(), MEDIA_TYPE)], body).await
     }
 
@@ -81,22 +79,26 @@ impl Link {
         path: &str,
         headers: &[(&str, &str)],
         body: Bytes,
-    ) -> Result<Incoming, Failure> {
+    ) -> Result<Body, Failure> {
+        let scheme = if self.is_encrypted() { Scheme::HTTPS } else { Scheme::HTTP };
         let mut request = (headers.iter())
             .fold(Request::builder(), |request, &(name, value)| request.header(name, value))
             .method(method)
-            .uri(format!("{}://{}{path}", self.scheme, self.address))
+            .uri(format!("{scheme}://{}{path}", self.endpoint.address))
+            .header("prefer", format!("wait={}", SILENCE.as_secs()))
             .body(Full::new(body))
             .map_err(|error| Failure {
                 error: Error::Rejected { status: 400, message: error.to_string() },
                 in_doubt: false,
             })?;
+        let _in_window = self.window.acquire().await.expect("never closed");
         if let Some(token) = &self.token {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }
-        let sender = self.within(CONNECT_TIMEOUT, self.sender()).await;
-        let mut sender = sender.map_err(|failure| Failure { in_doubt: false, ..failure })?;
-        let (head, body) = self.within(SILENCE, sender.send_request(request)).await?.into_parts();
+        let slot = self.within(CONNECT_TIMEOUT, self.reserve()).await;
+        let mut slot = slot.map_err(|failure| Failure { in_doubt: false, ..failure })?;
+        let (head, frames) = self.within(SILENCE, slot.send(request)).await?.into_parts();
+        let body = Body { frames, _slot: slot };
         self.answering.store(true, Relaxed);
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {
             return Ok(body);
@@ -119,13 +121,13 @@ impl Link {
     }
 
     /// Adds the next piece of `body` to `bytes`, or says that there is none.
-    pub async fn receive(&self, body: &mut Incoming, bytes: &mut Vec<u8>) -> Result<bool, Failure> {
-        let frame = self.within(SILENCE, async { body.frame().await.transpose() }).await?;
+    pub async fn receive(&self, body: &mut Body, bytes: &mut Vec<u8>) -> Result<bool, Failure> {
+        let frame = self.within(SILENCE, async { body.frames.frame().await.transpose() }).await?;
         let piece = frame.and_then(|frame| frame.into_data().ok());
         Ok(piece.map(|piece| bytes.extend_from_slice(&piece)).is_some())
     }
 
-    async fn whole(&self, mut body: Incoming) -> Result<Vec<u8>, Failure> {
+    async fn whole(&self, mut body: Body) -> Result<Vec<u8>, Failure> {
         let mut bytes = Vec::new();
         while self.receive(&mut body, &mut bytes).await? {}
         Ok(bytes)
@@ -134,7 +136,8 @@ impl Link {
     /// Keeps requests away from the node until it has answered again.
     pub fn broken(&self, why: impl Display) -> Failure {
         self.answering.store(false, Relaxed);
-        Failure { error: Error::Unreachable(format!("{}: {why}", self.address)), in_doubt: true }
+        let error = Error::Unreachable(format!("{}: {why}", self.endpoint.address));
+        Failure { error, in_doubt: true }
     }
 
     async fn within<T, E: Display>(
@@ -146,31 +149,15 @@ impl Link {
         done.map_err(|error| self.broken(error))
     }
 
-    async fn sender(&self) -> std::io::Result<SendRequest<Full<Bytes>>> {
-        let mut kept = self.sender.lock().await;
-        if let Some(sender) = kept.as_ref().filter(|sender| !sender.is_closed()) {
-            return Ok(sender.clone());
+    async fn reserve(&self) -> std::io::Result<StreamSlot> {
+        let mut connections = self.connections.lock().await;
+        connections.retain(|connection| !connection.is_closed());
+        if let Some(slot) = connections.iter().find_map(Connection::reserve) {
+            return Ok(slot);
         }
-        let usual_port = if self.is_encrypted() { 443 } else { 80 };
-        let (host, port) = (self.address.host(), self.address.port_u16().unwrap_or(usual_port));
-        let socket = TcpStream::connect(format!("{host}:{port}")).await?;
-        socket.set_nodelay(true)?;
-        let socket = if self.is_encrypted() {
-            Either::Left(self.trust.encrypt(host, socket).await?)
-        } else {
-            Either::Right(socket)
-        };
-        let (sender, connection) = Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .keep_alive_interval(PING_AFTER)
-            .keep_alive_timeout(PING_TIMEOUT)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(256 << 10)
-            .handshake(TokioIo::new(socket))
-            .await
-            .map_err(std::io::Error::other)?;
-        tokio::spawn(connection);
-        Ok(kept.insert(sender).clone())
+        let connection = Connection::open(&self.endpoint).await?;
+        let slot = connection.reserve().expect("a new connection is empty");
+        connections.push(connection);
+        Ok(slot)
     }
 }

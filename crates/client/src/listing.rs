@@ -32,7 +32,7 @@ impl Client {
                 .and_then(|body| serde_json::from_slice(&body).map_err(|error| link.broken(error)));
             match page.map_err(|failure| failure.error) {
                 Err(error) if error.is_transient() && backoff.pause().await => {}
-                page => return page,
+                page => return page.inspect(|_| backoff.succeed()),
             }
         }
     }

@@ -70,6 +70,11 @@ impl View {
         groups.into_values()
     }
 
+    /// The URL of the stream's owner, unless the client does not know it or may not use it.
+    pub fn owner_url(&self, name: &StreamName) -> Option<&str> {
+        Some(&self.nodes[self.owner(name)?].0)
+    }
+
     /// The node to ask about `name`. It is not `failed` if any other is answering.
     pub fn pick(&self, name: &StreamName, failed: Option<&Arc<Link>>) -> Arc<Link> {
         let fit =

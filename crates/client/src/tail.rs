@@ -9,10 +9,9 @@ use freshet_core::{StreamId, StreamName};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use http::Method;
-use hyper::body::Incoming;
 
-use crate::client::Backoff;
-use crate::link::Link;
+use crate::link::{Body, Link};
+use crate::retry::Backoff;
 use crate::{Client, Error};
 
 type News = (StreamName, Result<Chunk, Error>);
@@ -115,7 +114,9 @@ impl Tail {
             Err(error) if error.is_transient() => return Err(error),
             said => said,
         };
-        self.backoff = None;
+        if let Some(backoff) = self.backoff.take() {
+            backoff.succeed();
+        }
         let news = place.advance(said);
         self.unended -= usize::from(place.ended);
         Ok(news.map(|news| (place.follow.name.clone(), news)))
@@ -135,7 +136,7 @@ impl Tail {
 /// The answer to one request, as it arrives.
 struct Feed {
     link: Arc<Link>,
-    body: Incoming,
+    body: Body,
     arrived: Vec<u8>,
     taken: usize,
 }

@@ -2,6 +2,7 @@
 
 mod outbox;
 mod pump;
+mod window;
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -31,6 +32,11 @@ pub struct ProducerConfig {
     pub retention: Option<Retention>,
     /// How long a record waits for others to share its request.
     pub linger: Duration,
+    /// How many calls may be in flight to one node. Records queue behind them, and then go together.
+    pub max_in_flight: usize,
+    /// A call that takes longer shows a backlog at its node, and fewer are then kept in flight. It
+    /// should be well above an append's usual latency.
+    pub slow_call: Duration,
     /// How much may be unacknowledged before [`Producer::append`] waits.
     pub buffer_bytes: u32,
     /// Once a record has failed, fail every later one until [`Producer::flush`] has reported it,
@@ -47,6 +53,8 @@ impl ProducerConfig {
             or_create: None,
             retention: None,
             linger,
+            max_in_flight: 32,
+            slow_call: Duration::from_millis(500),
             buffer_bytes,
             halt_on_failure: false,
         }

@@ -39,6 +39,8 @@ enum State {
     },
     /// It arrived before its predecessor, and goes again once that is acknowledged.
     Early,
+    /// It is to go with the next call that has room.
+    Due,
     Stored,
     /// Counts only at the front, since an earlier append may yet succeed.
     Failed(Error),
@@ -63,11 +65,11 @@ impl Outbox {
     }
 
     pub fn has_something_to_send(&self) -> bool {
-        self.is_repeating() || !self.records.is_empty() && self.has_room()
+        self.first_due().is_some() || !self.records.is_empty() && self.has_room()
     }
 
-    fn is_repeating(&self) -> bool {
-        self.appends.front().is_some_and(|append| matches!(append.state, State::Early))
+    fn first_due(&self) -> Option<usize> {
+        self.appends.iter().position(|append| matches!(append.state, State::Due))
     }
 
     fn has_room(&self) -> bool {
@@ -75,32 +77,31 @@ impl Outbox {
         self.appends.len() < WINDOW && self.appends.iter().all(well)
     }
 
-    /// Gives `send` the counter and the records of each append that is to go now.
-    pub fn drain(&mut self, mut send: impl FnMut(u64, Bodies)) {
-        if self.is_repeating() {
-            for (counter, append) in (self.front..).zip(&mut self.appends) {
-                if matches!(append.state, State::Early) {
-                    append.state = State::Sent { leading: counter == self.front };
-                    send(counter, append.bodies.clone());
-                }
-            }
+    /// The counter and the records of the append that is to be sent now, if any may be.
+    pub fn next_append(&mut self) -> Option<(u64, Bodies)> {
+        let index = self.first_due().or_else(|| self.join_records())?;
+        let append = &mut self.appends[index];
+        append.state = State::Sent { leading: index == 0 };
+        Some((self.front + index as u64, append.bodies.clone()))
+    }
+
+    /// Makes a new append of as many waiting records as fit, and returns its place in `appends`.
+    fn join_records(&mut self) -> Option<usize> {
+        if self.records.is_empty() || !self.has_room() {
+            return None;
         }
-        while !self.records.is_empty() && self.has_room() {
-            let mut bytes = 0;
-            let fits = |record: &&Record| {
-                let had_room = bytes < APPEND_BYTES;
-                bytes += record.body.len();
-                had_room && bytes <= Bodies::MAX_APPEND_BYTES
-            };
-            let count =
-                self.records.iter().take(Bodies::MAX_APPEND_RECORDS).take_while(fits).count();
-            let (bodies, waiters): (Vec<_>, _) =
-                self.records.drain(..count).map(|record| (record.body, record.waiter)).unzip();
-            let bodies = Bodies::new(&bodies).expect("records are checked when they are taken");
-            send(self.front + self.appends.len() as u64, bodies.clone());
-            let state = State::Sent { leading: self.appends.is_empty() };
-            self.appends.push_back(Pending { bodies, waiters, state });
-        }
+        let mut bytes = 0;
+        let fits = |record: &&Record| {
+            let had_room = bytes < APPEND_BYTES;
+            bytes += record.body.len();
+            had_room && bytes <= Bodies::MAX_APPEND_BYTES
+        };
+        let count = self.records.iter().take(Bodies::MAX_APPEND_RECORDS).take_while(fits).count();
+        let (bodies, waiters): (Vec<_>, _) =
+            self.records.drain(..count).map(|record| (record.body, record.waiter)).unzip();
+        let bodies = Bodies::new(&bodies).expect("records are checked when they are taken");
+        self.appends.push_back(Pending { bodies, waiters, state: State::Due });
+        Some(self.appends.len() - 1)
     }
 
     /// Takes the result of the append with this counter. After a failure the outbox is empty.
@@ -126,6 +127,11 @@ impl Outbox {
         };
         while self.appends.pop_front_if(|append| matches!(append.state, State::Stored)).is_some() {
             self.front += 1;
+        }
+        let is_early = |append: &Pending| matches!(append.state, State::Early);
+        if self.appends.front().is_some_and(is_early) {
+            let early = self.appends.iter_mut().filter(|append| is_early(append));
+            early.for_each(|append| append.state = State::Due);
         }
         if let Some(Pending { state: State::Failed(error), .. }) = self.appends.front() {
             let error = error.clone();
@@ -157,9 +163,7 @@ mod tests {
     }
 
     fn sent(outbox: &mut Outbox) -> Vec<u64> {
-        let mut counters = Vec::new();
-        outbox.drain(|counter, _| counters.push(counter));
-        counters
+        std::iter::from_fn(|| outbox.next_append()).map(|(counter, _)| counter).collect()
     }
 
     /// An outbox with `N` appends of one record in flight.
@@ -202,6 +206,17 @@ mod tests {
         assert!(sent(&mut outbox).is_empty());
         outbox.answer(0, stored(0));
         assert_eq!(sent(&mut outbox), [1, 2, 3]);
+    }
+
+    #[test]
+    fn an_append_that_goes_again_takes_in_none_of_the_records_that_came_since() {
+        let (mut outbox, _) = flying::<2>();
+        outbox.answer(1, gap());
+        push(&mut outbox);
+        push(&mut outbox);
+        outbox.answer(0, stored(0));
+        assert_eq!(outbox.next_append(), Some((1, Bodies::new(&["x"]).unwrap())));
+        assert_eq!(outbox.next_append(), Some((2, Bodies::new(&["x", "x"]).unwrap())));
     }
 
     #[test]

@@ -1,8 +1,14 @@
-//! The task behind a producer: sorts records into outboxes, and turns outboxes into requests.
+//! The task behind a producer: sorts records into outboxes, and turns outboxes into calls.
+//!
+//! Each node has a window of calls in flight, like Kafka's `max.in.flight.requests.per.connection`.
+//! What queues behind a full window is only the names of streams. Their records stay in the outboxes
+//! until a call has room for them, so the longer a node takes, the more streams share a call and
+//! the more records share an append: a backlog makes records cheaper.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
+use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::batch::Item;
@@ -12,14 +18,29 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::outbox::Outbox;
+use super::window::Window;
 use super::{ProducerConfig, Record};
 use crate::{Client, Error};
 
-/// A request is sent once it has this much. Several small ones keep more of a node's cores busy.
-const REQUEST_ITEMS: usize = 1024;
-const REQUEST_BYTES: usize = 1 << 20;
+/// A call takes no more once it has this much. Several small ones keep more of a node's cores busy.
+const CALL_ITEMS: usize = 1024;
+const CALL_BYTES: usize = 1 << 20;
 
-type Flight = (Vec<Item>, Vec<Result<Answer, Error>>);
+/// A node's URL. `None` stands for all owners that are unknown, and are reached through any node.
+type Owner = Option<String>;
+
+/// The calls that are in flight to one node, and the streams that wait for the next.
+struct Destination {
+    window: Window,
+    queue: VecDeque<StreamName>,
+}
+
+struct SettledCall {
+    owner: Owner,
+    took: Duration,
+    items: Vec<Item>,
+    results: Vec<Result<Answer, Error>>,
+}
 
 pub struct Pump {
     client: Client,
@@ -27,39 +48,41 @@ pub struct Pump {
     id: ProducerId,
     next_epoch: u64,
     outboxes: HashMap<StreamName, Outbox>,
-    /// Every outbox that has something to send is among these.
-    due: Vec<StreamName>,
-    flights: JoinSet<Flight>,
+    /// Every outbox that has something to send is among these, or in a destination's queue.
+    lingering: Vec<StreamName>,
+    /// Only those that have a call in flight.
+    destinations: HashMap<Owner, Destination>,
+    calls: JoinSet<SettledCall>,
 }
 
 impl Pump {
     pub fn new(client: Client, config: ProducerConfig) -> Self {
         let id = format!("{:020x}", rand::random::<u128>() >> 48);
         let id = ProducerId::new(&id).expect("20 bytes fit");
-        let (outboxes, due, flights) = Default::default();
-        Self { client, config, id, next_epoch: 0, outboxes, due, flights }
+        let (outboxes, lingering, destinations, calls) = Default::default();
+        Self { client, config, id, next_epoch: 0, outboxes, lingering, destinations, calls }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, Record)>) {
-        let (mut lingering, mut arrivals) = (pin!(sleep(self.config.linger)), Vec::new());
+        let (mut linger, mut arrivals) = (pin!(sleep(self.config.linger)), Vec::new());
         let mut open = true;
         loop {
-            let was_quiet = self.due.is_empty();
+            let was_quiet = self.lingering.is_empty();
             tokio::select! {
                 biased;
-                () = &mut lingering, if !was_quiet => self.dispatch(),
-                Some(flight) = self.flights.join_next() => match flight {
-                    Ok(flight) => self.land(flight),
+                () = &mut linger, if !was_quiet => self.enqueue(),
+                Some(call) = self.calls.join_next() => match call {
+                    Ok(call) => self.finish(call),
                     Err(_) => return,
                 },
-                count = inbox.recv_many(&mut arrivals, REQUEST_ITEMS), if open => {
+                count = inbox.recv_many(&mut arrivals, CALL_ITEMS), if open => {
                     open = count > 0;
                     arrivals.drain(..).for_each(|(name, record)| self.take(name, record));
                 }
                 else => return,
             }
-            if was_quiet && !self.due.is_empty() {
-                lingering.as_mut().reset(Instant::now() + self.config.linger);
+            if was_quiet && !self.lingering.is_empty() {
+                linger.as_mut().reset(Instant::now() + self.config.linger);
             }
         }
     }
@@ -77,63 +100,89 @@ impl Pump {
         let was_due = outbox.has_something_to_send();
         outbox.push(record);
         if !was_due && outbox.has_something_to_send() {
-            self.due.push(name);
+            self.lingering.push(name);
         }
     }
 
-    fn dispatch(&mut self) {
-        let mut items = Vec::with_capacity(self.due.len());
-        for name in self.due.drain(..) {
-            let Some(outbox) = self.outboxes.get_mut(&name) else { continue };
-            let epoch = outbox.epoch;
-            outbox.drain(|counter, bodies| {
-                let append = Append {
-                    content_type: self.config.content_type.clone(),
-                    bodies,
-                    stamp: Some(Stamp { producer: self.id.clone(), epoch, counter }),
-                    or_create: self.config.or_create,
-                    retention: self.config.retention,
-                    ..Append::default()
-                };
-                items.push(Item { name: name.clone(), op: Op::Append(append) });
+    /// Queues the streams that have lingered, each at its owner's window.
+    fn enqueue(&mut self) {
+        let view = self.client.router.view();
+        for names in view.group(std::mem::take(&mut self.lingering), |name| name) {
+            let owner = view.owner_url(&names[0]).map(str::to_owned);
+            let mut destination = self.destinations.remove(&owner).unwrap_or_else(|| Destination {
+                window: Window::new(&self.config),
+                queue: VecDeque::new(),
+            });
+            destination.queue.extend(names);
+            self.fill(owner, destination);
+        }
+    }
+
+    /// Starts calls until the window is full or the queue is empty, and keeps `destination` if it
+    /// is still in use.
+    fn fill(&mut self, owner: Owner, mut destination: Destination) {
+        while destination.window.has_room() {
+            let items = self.next_call(&mut destination.queue);
+            if items.is_empty() {
+                break;
+            }
+            destination.window.start_call();
+            let (client, owner) = (self.client.clone(), owner.clone());
+            self.calls.spawn(async move {
+                let sent = Instant::now();
+                let results = client.settle(&items).await;
+                SettledCall { owner, took: sent.elapsed(), items, results }
             });
         }
-        for group in self.client.router.view().group(items, |item| &item.name) {
-            let (mut request, mut bytes) = (Vec::new(), 0);
-            for item in group {
-                if request.len() == REQUEST_ITEMS || bytes >= REQUEST_BYTES {
-                    self.launch(std::mem::take(&mut request));
-                    bytes = 0;
-                }
-                bytes += item.op.bytes();
-                request.push(item);
-            }
-            self.launch(request);
+        if !destination.window.is_empty() {
+            self.destinations.insert(owner, destination);
         }
     }
 
-    fn launch(&mut self, items: Vec<Item>) {
-        let client = self.client.clone();
-        self.flights.spawn(async move {
-            let results = client.settle(&items).await;
-            (items, results)
-        });
+    /// Takes an append from each queued stream in turn, until they make a full call.
+    fn next_call(&mut self, queue: &mut VecDeque<StreamName>) -> Vec<Item> {
+        let (mut items, mut bytes) = (Vec::with_capacity(queue.len().min(CALL_ITEMS)), 0);
+        while items.len() < CALL_ITEMS
+            && bytes < CALL_BYTES
+            && let Some(name) = queue.pop_front()
+        {
+            let Some(outbox) = self.outboxes.get_mut(&name) else { continue };
+            let Some((counter, bodies)) = outbox.next_append() else { continue };
+            if outbox.has_something_to_send() {
+                queue.push_back(name.clone());
+            }
+            let op = Op::Append(Append {
+                content_type: self.config.content_type.clone(),
+                bodies,
+                stamp: Some(Stamp { producer: self.id.clone(), epoch: outbox.epoch, counter }),
+                or_create: self.config.or_create,
+                retention: self.config.retention,
+                ..Append::default()
+            });
+            bytes += op.bytes();
+            items.push(Item { name, op });
+        }
+        items
     }
 
-    fn land(&mut self, (items, results): Flight) {
+    fn finish(&mut self, SettledCall { owner, took, items, results }: SettledCall) {
         for (Item { name, op }, result) in items.into_iter().zip(results) {
             // The outbox that sent the append may have failed since.
             if let Op::Append(Append { stamp: Some(stamp), .. }) = op
                 && let Entry::Occupied(mut outbox) = self.outboxes.entry(name)
                 && outbox.get().epoch == stamp.epoch
             {
+                let was_due = outbox.get().has_something_to_send();
                 outbox.get_mut().answer(stamp.counter, result);
                 if outbox.get().is_empty() {
                     outbox.remove();
-                } else if outbox.get().has_something_to_send() {
-                    self.due.push(outbox.key().clone());
+                } else if !was_due && outbox.get().has_something_to_send() {
+                    self.lingering.push(outbox.key().clone());
                 }
             }
         }
+        let mut destination = self.destinations.remove(&owner).expect("it has this call in flight");
+        destination.window.finish_call(took);
+        self.fill(owner, destination);
     }
 }

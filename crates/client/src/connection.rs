@@ -1,0 +1,175 @@
+//! One HTTP/2 connection, with a failure detector that tells a frozen node from a busy one.
+//!
+//! A busy node pushes back by not reading from a connection, so it leaves pings unanswered just as
+//! a frozen one does. Hanging up on it would put every open call in doubt, to be sent again. So when
+//! a connection falls silent we dial a second one, which only a node that is running can answer.
+
+use std::future::pending;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::uri::Authority;
+use http::{Request, Response};
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper::rt::Executor;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
+use tokio_util::sync::CancellationToken;
+
+use crate::Trust;
+
+/// The most requests that are open on one connection. It is below a node's limit, beyond which
+/// hyper would queue a request unsent while its timeout ran.
+const MAX_STREAMS: usize = 1024;
+/// How long a node may say nothing about a request. It may hold one for 10 s, and sends something
+/// on a tail every 5 s.
+pub const SILENCE: Duration = Duration::from_secs(15);
+/// After this much silence with a request open, hyper sends a ping.
+const PING_AFTER: Duration = Duration::from_secs(1);
+/// After this much, the ping is overdue and we dial a second connection.
+const PROBE_AFTER: Duration = Duration::from_secs(2);
+/// After this much on both connections, the node counts as frozen.
+const FROZEN_AFTER: Duration = Duration::from_secs(4);
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// What a tail that nobody reads can pile up here.
+const WINDOW_BYTES: u32 = 4 << 20;
+/// As large as can be, so that such tails do not stall the calls that share their connection.
+const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
+
+type Sender = SendRequest<Full<Bytes>>;
+
+/// Where a node listens.
+#[derive(Clone)]
+pub struct Endpoint {
+    pub address: Authority,
+    /// Present if the node speaks TLS.
+    pub tls: Option<Trust>,
+}
+
+pub struct Connection {
+    sender: Sender,
+    free_streams: Arc<Semaphore>,
+}
+
+/// Room for one request on a connection. It is to be kept until the response has been read.
+pub struct StreamSlot {
+    sender: Sender,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Connection {
+    pub async fn open(endpoint: &Endpoint) -> io::Result<Self> {
+        let detector = FailureDetector {
+            endpoint: endpoint.clone(),
+            heard: Arc::default(),
+            free_streams: Arc::new(Semaphore::new(MAX_STREAMS)),
+        };
+        let (tasks, free_streams) = (Tasks::default(), detector.free_streams.clone());
+        let sender = dial(endpoint, detector.heard.clone(), tasks.clone()).await?;
+        tokio::spawn(async move {
+            detector.watch().await;
+            tasks.0.cancel();
+        });
+        Ok(Self { sender, free_streams })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+
+    /// None, if the connection is full.
+    pub fn reserve(&self) -> Option<StreamSlot> {
+        let permit = self.free_streams.clone().try_acquire_owned().ok()?;
+        Some(StreamSlot { sender: self.sender.clone(), _permit: permit })
+    }
+}
+
+impl StreamSlot {
+    pub async fn send(
+        &mut self,
+        request: Request<Full<Bytes>>,
+    ) -> hyper::Result<Response<Incoming>> {
+        self.sender.send_request(request).await
+    }
+}
+
+struct FailureDetector {
+    endpoint: Endpoint,
+    /// Set whenever bytes arrive from the node, on the connection or on a probe.
+    heard: Arc<AtomicBool>,
+    free_streams: Arc<Semaphore>,
+}
+
+impl FailureDetector {
+    /// Returns when the node has frozen, or when the connection has no user left.
+    async fn watch(self) {
+        // Counted in checks and not read off the clock, so that a pause of this process is no silence.
+        let mut silence = Duration::ZERO;
+        let mut probe = JoinSet::new();
+        while silence < FROZEN_AFTER && Arc::strong_count(&self.free_streams) > 1 {
+            sleep(CHECK_EVERY).await;
+            silence += CHECK_EVERY;
+            let is_idle = self.free_streams.available_permits() == MAX_STREAMS;
+            if self.heard.swap(false, Relaxed) || is_idle {
+                silence = Duration::ZERO;
+                probe.shutdown().await;
+            } else if silence >= PROBE_AFTER && probe.is_empty() {
+                probe.spawn(keep_open(self.endpoint.clone(), self.heard.clone()));
+            }
+        }
+    }
+}
+
+/// Holds a connection open until it is aborted. A node that runs sends its settings unasked.
+async fn keep_open(endpoint: Endpoint, heard: Arc<AtomicBool>) {
+    let tasks = Tasks::default();
+    let _closing = tasks.0.clone().drop_guard();
+    let _sender = dial(&endpoint, heard, tasks).await;
+    pending().await
+}
+
+async fn dial(endpoint: &Endpoint, heard: Arc<AtomicBool>, tasks: Tasks) -> io::Result<Sender> {
+    let Endpoint { address, tls } = endpoint;
+    let usual_port = if tls.is_some() { 443 } else { 80 };
+    let (host, port) = (address.host(), address.port_u16().unwrap_or(usual_port));
+    let socket = TcpStream::connect(format!("{host}:{port}")).await?;
+    socket.set_nodelay(true)?;
+    let socket = match tls {
+        Some(trust) => Either::Left(trust.encrypt(host, socket).await?),
+        None => Either::Right(socket),
+    };
+    let socket =
+        InspectReader::new(socket, move |bytes| _ = heard.fetch_or(!bytes.is_empty(), Relaxed));
+    let (sender, connection) = Builder::new(tasks.clone())
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_AFTER)
+        .keep_alive_timeout(SILENCE)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(256 << 10)
+        .handshake(TokioIo::new(socket))
+        .await
+        .map_err(io::Error::other)?;
+    tasks.execute(connection);
+    Ok(sender)
+}
+
+/// Runs hyper's tasks for one connection. Cancelling them closes it, and fails its open requests.
+#[derive(Clone, Default)]
+struct Tasks(CancellationToken);
+
+impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Tasks {
+    fn execute(&self, task: F) {
+        tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
+    }
+}

@@ -1,0 +1,139 @@
+//! When a call is sent again: exponential backoff for each call, and a retry budget for the client.
+//!
+//! Backoff alone lets retries grow with the number of calls that are failing, which keeps an
+//! overloaded cluster overloaded. The budget ties them to successes, as Finagle's `RetryBudget` and
+//! gRPC's retry throttling do. Unlike those, it delays a retry instead of failing its call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// The tokens that a retry takes. A success earns one.
+const RETRY_TOKENS: usize = 10;
+/// The most tokens that can be saved, which is what a client starts with.
+const MAX_TOKENS: usize = 100 * RETRY_TOKENS;
+/// How often a retry may go without tokens, so that a client finds out when the trouble is over.
+const FREE_RETRY_EVERY: Duration = Duration::from_millis(100);
+
+/// A token bucket that all of a client's retries draw from.
+pub struct RetryBudget {
+    tokens: Semaphore,
+    free_retries: Mutex<Interval>,
+}
+
+impl RetryBudget {
+    pub fn new() -> Self {
+        let mut free_retries = interval(FREE_RETRY_EVERY);
+        free_retries.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self { tokens: Semaphore::new(MAX_TOKENS), free_retries: Mutex::new(free_retries) }
+    }
+
+    fn deposit(&self, tokens: usize) {
+        let room = MAX_TOKENS.saturating_sub(self.tokens.available_permits());
+        self.tokens.add_permits(tokens.min(room));
+    }
+
+    /// Waits until one retry may go.
+    async fn withdraw(&self) {
+        tokio::select! {
+            biased;
+            Ok(tokens) = self.tokens.acquire_many(RETRY_TOKENS as u32) => tokens.forget(),
+            _ = async { self.free_retries.lock().await.tick().await } => {}
+        }
+    }
+}
+
+/// The waits between the attempts of one call.
+pub struct Backoff {
+    budget: Arc<RetryBudget>,
+    pause: Duration,
+    deadline: Instant,
+    has_retried: bool,
+}
+
+impl Backoff {
+    pub fn new(budget: Arc<RetryBudget>, patience: Duration) -> Self {
+        let deadline = Instant::now() + patience;
+        Self { budget, pause: FIRST_PAUSE, deadline, has_retried: false }
+    }
+
+    /// Waits for the next attempt, or says that there is to be none.
+    ///
+    /// A call that is still waiting for the budget at its deadline makes a last attempt anyway, so
+    /// that it never fails for lack of tokens alone.
+    pub async fn pause(&mut self) -> bool {
+        if Instant::now() >= self.deadline {
+            return false;
+        }
+        sleep(self.pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+        _ = timeout_at(self.deadline, self.budget.withdraw()).await;
+        self.has_retried = true;
+        true
+    }
+
+    /// Credits the budget for a call that got through.
+    ///
+    /// A retry that succeeds is refunded, as in the AWS SDKs' retry quota. So only retries that fail
+    /// are rationed, and thousands of tails can resume at once after a failover.
+    pub fn succeed(self) {
+        self.budget.deposit(1 + if self.has_retried { RETRY_TOKENS } else { 0 });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    fn calls(count: usize, budget: &Arc<RetryBudget>) -> impl Iterator<Item = Backoff> {
+        (0..count).map(|_| Backoff::new(budget.clone(), PATIENCE))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_keep_failing_share_ten_retries_a_second_and_each_lasts_its_patience() {
+        let (budget, start) = (Arc::new(RetryBudget::new()), Instant::now());
+        let retries = join_all(calls(1000, &budget).map(async |mut backoff| {
+            let mut retries = 0;
+            while backoff.pause().await {
+                retries += 1;
+            }
+            assert!((PATIENCE..PATIENCE + 2 * LONGEST_PAUSE).contains(&start.elapsed()));
+            retries
+        }));
+        let retries: usize = retries.await.into_iter().sum();
+        // The savings, the free retries, and each call's last attempt.
+        assert!((1690..1710).contains(&retries), "{retries}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ten_successes_earn_a_retry() {
+        let budget = Arc::new(RetryBudget::new());
+        budget.tokens.forget_permits(MAX_TOKENS);
+        calls(500, &budget).for_each(Backoff::succeed);
+        let start = Instant::now();
+        join_all((0..50).map(|_| budget.withdraw())).await;
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        join_all((0..2).map(|_| budget.withdraw())).await;
+        assert_eq!(start.elapsed(), FREE_RETRY_EVERY);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retries_that_succeed_are_not_rationed() {
+        let (budget, start) = (Arc::new(RetryBudget::new()), Instant::now());
+        join_all(calls(10_000, &budget).map(async |mut backoff| {
+            assert!(backoff.pause().await);
+            backoff.succeed();
+        }))
+        .await;
+        assert!(start.elapsed() < 2 * FIRST_PAUSE);
+    }
+}

@@ -1,0 +1,136 @@
+//! What the client sends to a node that is slow, refuses, stops reading or freezes.
+
+mod node;
+
+use std::time::Duration;
+
+use freshet_client::{Config, ContentType, Error, Producer, ProducerConfig, Start, StreamName};
+use futures::StreamExt;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::node::{Call, Condition, MAX_STREAMS, Node};
+
+/// Long enough for the client to send whatever it is going to.
+const SETTLE: Duration = Duration::from_millis(200);
+
+async fn producer(node: &Node, config: Config, max_in_flight: usize) -> Producer {
+    let usual = ProducerConfig::of(ContentType::JSON);
+    node.client(config).await.producer(ProducerConfig { max_in_flight, ..usual })
+}
+
+async fn append(producer: &Producer, name: &str) {
+    producer.append(&StreamName::new(name).unwrap(), "1").await.unwrap();
+}
+
+/// Appends one record, and returns the call that it goes in.
+async fn send(producer: &Producer, node: &mut Node, name: &str) -> Call {
+    append(producer, name).await;
+    node.next_call().await
+}
+
+#[tokio::test]
+async fn records_that_queue_behind_a_full_window_go_in_one_call_with_one_append_for_each_stream() {
+    let mut node = Node::start().await;
+    let producer = producer(&node, Config::default(), 2).await;
+    let first = send(&producer, &mut node, "a").await;
+    let _second = send(&producer, &mut node, "b").await;
+    for name in ["a", "c", "a", "c", "a"] {
+        append(&producer, name).await;
+        assert!(timeout(SETTLE, node.next_call()).await.is_err(), "sent beyond the window");
+    }
+    first.acknowledge();
+    assert_eq!(node.next_call().await.appends(), [("a", 1, 3), ("c", 0, 2)]);
+}
+
+#[tokio::test]
+async fn a_refused_call_goes_again_unchanged_and_before_what_has_queued() {
+    let mut node = Node::start().await;
+    let producer = producer(&node, Config::default(), 1).await;
+    let refused = send(&producer, &mut node, "a").await;
+    let items = refused.items.clone();
+    append(&producer, "a").await;
+    refused.refuse();
+    let again = node.next_call().await;
+    assert_eq!(again.items, items);
+    again.acknowledge();
+    assert_eq!(node.next_call().await.appends(), [("a", 1, 1)]);
+}
+
+#[tokio::test]
+async fn time_in_the_queue_does_not_use_up_a_records_patience() {
+    let mut node = Node::start().await;
+    let patience = Duration::from_secs(2);
+    let producer = producer(&node, Config { patience, ..Config::default() }, 1).await;
+    let slow = send(&producer, &mut node, "a").await;
+    append(&producer, "b").await;
+    sleep(patience + SETTLE).await;
+    slow.acknowledge();
+    node.next_call().await.refuse();
+    tokio::select! {
+        call = node.next_call() => call.acknowledge(),
+        result = producer.flush() => panic!("not retried: {result:?}"),
+    }
+    assert_eq!(producer.flush().await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_node_that_refuses_everything_gets_few_retries_and_no_call_is_dropped() {
+    const CALLS: usize = 300;
+    let mut node = Node::start().await;
+    let stream = node.client(Config::default()).await.stream("a").unwrap();
+    let start = Instant::now();
+    let appends = join_all((0..CALLS).map(|_| stream.append(ContentType::JSON, &["1"])));
+    let answering = async {
+        for _ in 0..CALLS + 110 {
+            node.next_call().await.refuse();
+        }
+        // The client had saved up for 100 retries, and gets ten more each second.
+        assert!(start.elapsed() >= Duration::from_millis(800), "{:?}", start.elapsed());
+        for _ in 0..CALLS {
+            node.next_call().await.acknowledge();
+        }
+    };
+    let (results, ()) = tokio::join!(appends, answering);
+    assert!(results.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn a_node_that_stops_reading_is_waited_for_and_is_told_for_how_long() {
+    let mut node = Node::start().await;
+    let stream = node.client(Config::default()).await.stream("a").unwrap();
+    node.condition.send_replace(Condition::PushingBack);
+    let answering = async {
+        sleep(Duration::from_secs(6)).await;
+        node.condition.send_replace(Condition::Well);
+        let call = node.next_call().await;
+        assert_eq!(call.headers["prefer"], "wait=15");
+        call.acknowledge();
+    };
+    // An append with no producer is never sent twice, so it would fail if the client hung up.
+    let (result, ()) = tokio::join!(stream.append(ContentType::JSON, &["1"]), answering);
+    assert!(result.is_ok(), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_frozen_node_is_given_up_long_before_a_request_would_time_out() {
+    let node = Node::start().await;
+    let stream = node.client(Config::default()).await.stream("a").unwrap();
+    node.condition.send_replace(Condition::Frozen);
+    let result = timeout(Duration::from_secs(8), stream.append(ContentType::JSON, &["1"])).await;
+    assert_eq!(result, Ok(Err(Error::UNKNOWN)));
+}
+
+#[tokio::test]
+async fn more_tails_than_a_connection_has_streams_all_open_and_hold_up_no_append() {
+    const TAILS: u32 = MAX_STREAMS + 100;
+    let mut node = Node::start().await;
+    let stream = node.client(Config::default()).await.stream("a").unwrap();
+    for _ in 0..TAILS {
+        tokio::spawn(stream.tail(Start::Oldest).count());
+    }
+    let opened = timeout(Duration::from_secs(10), node.tails.wait_for(|&tails| tails == TAILS));
+    assert!(opened.await.is_ok(), "some tails wait for a stream");
+    let answering = async { node.next_call().await.acknowledge() };
+    assert!(tokio::join!(stream.append(ContentType::JSON, &["1"]), answering).0.is_ok());
+}

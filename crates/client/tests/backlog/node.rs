@@ -1,0 +1,155 @@
+//! A stand-in for a node, which shows a test each batch call and answers it when the test says.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use freshet_client::{Ack, Answer, Client, Config, Item, Op, Seq};
+use freshet_core::StreamEpoch;
+use freshet_core::batch::{self, Routes};
+use freshet_core::stream::Outcome;
+use http::{HeaderMap, Request, Response, StatusCode};
+use http_body_util::{BodyExt, Either, Full, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::server::conn::http2::Builder;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot, watch};
+
+/// A real node's limit on the requests that are open on one connection.
+pub const MAX_STREAMS: u32 = 2048;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Condition {
+    Well,
+    /// It reads nothing from the first connection, and serves new ones.
+    PushingBack,
+    /// It reads from none. The kernel still accepts them.
+    Frozen,
+}
+
+pub struct Node {
+    address: SocketAddr,
+    calls: mpsc::UnboundedReceiver<Call>,
+    /// How many tails have been opened. None of them ever delivers or ends.
+    pub tails: watch::Receiver<u32>,
+    pub condition: watch::Sender<Condition>,
+}
+
+pub struct Call {
+    pub headers: HeaderMap,
+    pub items: Vec<Item>,
+    reply: oneshot::Sender<Response<Vec<u8>>>,
+}
+
+#[derive(Clone)]
+struct Handler {
+    calls: mpsc::UnboundedSender<Call>,
+    tails: watch::Sender<u32>,
+}
+
+type Endless = StreamBody<futures::stream::Pending<Result<Frame<Bytes>, Infallible>>>;
+
+impl Node {
+    pub async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let (call_sender, calls) = mpsc::unbounded_channel();
+        let (tail_counter, tails) = watch::channel(0);
+        let (condition, current) = watch::channel(Condition::Well);
+        let handler = Handler { calls: call_sender, tails: tail_counter };
+        tokio::spawn(async move {
+            for number in 0.. {
+                let (socket, _) = listener.accept().await.unwrap();
+                tokio::spawn(handler.clone().serve(socket, number == 0, current.clone()));
+            }
+        });
+        Self { address, calls, tails, condition }
+    }
+
+    pub async fn client(&self, config: Config) -> Client {
+        let config = Config { direct: false, ..config };
+        Client::connect_with([format!("http://{}", self.address)], config).await.unwrap()
+    }
+
+    pub async fn next_call(&mut self) -> Call {
+        self.calls.recv().await.unwrap()
+    }
+}
+
+impl Handler {
+    async fn serve(self, socket: TcpStream, first: bool, mut now: watch::Receiver<Condition>) {
+        let reads = |now: &Condition| match now {
+            Condition::Well => true,
+            Condition::PushingBack => !first,
+            Condition::Frozen => false,
+        };
+        let service = service_fn(move |request| self.clone().respond(request));
+        let mut connection = Builder::new(TokioExecutor::new())
+            .max_concurrent_streams(MAX_STREAMS)
+            .serve_connection(TokioIo::new(socket), service);
+        while now.wait_for(reads).await.is_ok() {
+            tokio::select! {
+                biased;
+                _ = now.wait_for(|now| !reads(now)) => {}
+                _ = &mut connection => return,
+            }
+        }
+    }
+
+    async fn respond(
+        self,
+        request: Request<Incoming>,
+    ) -> Result<Response<Either<Full<Bytes>, Endless>>, oneshot::error::RecvError> {
+        let (head, body) = request.into_parts();
+        let body = body.collect().await.unwrap().to_bytes();
+        let response = match head.uri.path() {
+            "/v1/map" => Response::new(serde_json::to_vec(&Routes::default()).unwrap()),
+            "/v1/tail" => {
+                self.tails.send_modify(|tails| *tails += 1);
+                let endless = StreamBody::new(futures::stream::pending());
+                return Ok(Response::new(Either::Right(endless)));
+            }
+            _ => {
+                let (reply, response) = oneshot::channel();
+                let items = batch::decode(&body).unwrap();
+                _ = self.calls.send(Call { headers: head.headers, items, reply });
+                response.await?
+            }
+        };
+        Ok(response.map(|body| Either::Left(body.into())))
+    }
+}
+
+impl Call {
+    /// Each append's stream, counter and number of records.
+    pub fn appends(&self) -> Vec<(&str, u64, usize)> {
+        let appends = self.items.iter().map(|Item { name, op }| match op {
+            Op::Append(append) => {
+                let counter = append.stamp.as_ref().map_or(0, |stamp| stamp.counter);
+                (name.as_str(), counter, append.bodies.iter().count())
+            }
+            _ => panic!("not an append"),
+        });
+        appends.collect()
+    }
+
+    pub fn acknowledge(self) {
+        let ack = |(_, _, records)| {
+            let records = Some(Seq(0)..Seq(records as u64));
+            let epoch = StreamEpoch(1);
+            Ack { records, duplicate: false, highest_counter: None, closed_at: None, epoch }
+        };
+        let acks = self.appends().into_iter().map(ack);
+        let outcomes: Vec<Outcome> = acks.map(|ack| Ok(Answer::Appended(ack))).collect();
+        let mut body = Vec::new();
+        batch::encode(&outcomes, &mut body);
+        _ = self.reply.send(Response::new(body));
+    }
+
+    pub fn refuse(self) {
+        let refusal = Response::builder().status(StatusCode::TOO_MANY_REQUESTS).body(Vec::new());
+        _ = self.reply.send(refusal.unwrap());
+    }
+}
