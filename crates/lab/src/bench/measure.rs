@@ -25,7 +25,7 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
         Some(url) => StoreMeter::connect(url).await.inspect_err(unmetered).ok(),
         None => None,
     };
-    let is_balanced = plan.manners != Manners::Patient && !target.admin_urls.is_empty();
+    let is_balanced = plan.clients != [Manners::Patient] && !target.admin_urls.is_empty();
     let mut load = Load::prepare(plan, &target.urls).await?;
     if is_balanced {
         load.route_to_checked(&target.urls, &target.admin_urls)?;

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use clap::Args;
 
 use super::target::Target;
-use crate::load::{Http, Manners, Plan, Share, Sizes, Workload};
+use crate::load::{Clients, Http, IMPATIENT_TIMEOUT, Manners, Plan, Share, Sizes, Workload};
 
 /// Quantities are for the whole cluster and for all shares together.
 #[derive(Args, Clone, Debug)]
@@ -32,8 +32,11 @@ pub struct LoadOptions {
     /// Most appends in flight on one stream
     #[arg(long, default_value_t = 512)]
     pub pipeline: usize,
-    /// Make the clients impatient: they give up on an append after this long, as in 3s, back off
-    /// with jitter, honour Retry-After, and are spread over the nodes as by a load balancer
+    /// The kind of client, spread over the nodes as by a load balancer [default: ones that wait
+    /// for ever and retry at once; with --timeout, impatient]
+    #[arg(long, value_enum)]
+    pub clients: Option<Clients>,
+    /// After how long impatient clients give up on an append [default: 3s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub timeout: Option<Duration>,
     /// Version of HTTP; with 1.1, every tailer and append in flight takes a connection
@@ -83,9 +86,10 @@ impl LoadOptions {
             sizes: self.sizes,
             pipeline: self.pipeline,
             http: self.http,
-            manners: self
-                .timeout
-                .map_or(Manners::Patient, |timeout| Manners::Impatient { timeout }),
+            clients: match self.clients.or(self.timeout.map(|_| Clients::Impatient)) {
+                Some(clients) => clients.manners(self.timeout.unwrap_or(IMPATIENT_TIMEOUT)),
+                None => vec![Manners::Patient],
+            },
             tokens: target.tokens.clone(),
             share: self.share,
             workers: self.workers,

@@ -95,6 +95,7 @@ impl Report {
             ("longest_unavailable_ms", json!(tally.longest_unavailable.as_millis())),
             ("longest_wait_ms", json!(tally.longest_wait.as_millis())),
             ("retries", json!(tally.retries)),
+            ("clients", json!(tally.clients())),
             ("conversations", json!(tally.conversations)),
             ("records_replayed", json!(tally.records_replayed)),
             ("wrong_answers", json!(tally.wrong_answers)),
@@ -139,6 +140,9 @@ impl fmt::Display for Report {
         line("longest wait", format!("{} ms", tally.longest_wait.as_millis()))?;
         if !tally.retries.is_empty() {
             line("retries", format!("{:?}", tally.retries))?;
+        }
+        for clients in tally.clients() {
+            line("clients", clients.to_string())?;
         }
         if let (Some(cpu), Some(resident)) = (self.cpu_s_per_million(), self.resident_mib()) {
             line("nodes", format!("{cpu:.1} CPU-seconds per million {work}, {resident:?} MiB"))?;

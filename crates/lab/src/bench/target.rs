@@ -20,7 +20,7 @@ pub struct TargetOptions {
     /// Drive these nodes, each given as http://host:port
     #[arg(long, value_delimiter = ',', conflicts_with_all = OWN_CLUSTER_ONLY)]
     urls: Vec<String>,
-    /// The admin ports of --urls, in order. With --timeout, a node gets requests only while /ready
+    /// The admin ports of --urls, in order. With --clients, a node gets requests only while /ready
     #[arg(long, value_delimiter = ',', requires = "urls")]
     admin_urls: Vec<String>,
     /// Tokens for --urls that may read and write every stream. The load's threads take one each

@@ -1,9 +1,11 @@
 //! Whether an answer is right.
 //!
-//! Each stream has one producer, which sends one record per append. So the producer's counter is
-//! also the number that the record must get, and there is exactly one right content for a stream.
+//! Each stream has one producer, which sends its records in order. So the number that each must get
+//! is known, and there is exactly one right content for a stream.
 
-use super::content::{Content, claimed_number};
+use std::ops::Range;
+
+use super::content::{Content, Framing, claimed_number};
 
 /// A duplicate must state its original's numbers if it is among this many latest appends.
 const REMEMBERED_APPENDS: u64 = 32;
@@ -62,9 +64,10 @@ pub struct Ack {
 
 impl Ack {
     /// Judges the answer by what was known `before` the request and is known `now`.
-    pub fn check(self, counter: u64, before: Known, now: Known) -> Result<(), Wrong> {
+    pub fn check(self, records: Range<u64>, before: Known, now: Known) -> Result<(), Wrong> {
+        let Range { start: counter, end } = records;
         let numbers = (self.first, self.count, self.next);
-        let numbered = numbers == (Some(counter), Some(1), Some(counter + 1));
+        let numbered = numbers == (Some(counter), Some(end - counter), Some(end));
         let forgotten = numbers == (None, None, None) && now.sent - counter > REMEMBERED_APPENDS;
         match self.stream_epoch {
             _ if self.duplicate && (numbered || forgotten) => Ok(()),
@@ -103,10 +106,23 @@ impl Position {
     }
 }
 
-/// Checks that `body` is exactly the records from `start` up to `stated_end`.
-pub fn records(content: Content, start: u64, stated_end: u64, body: &[u8]) -> Result<(), Wrong> {
+/// Checks that `body` is exactly the records in the `stated` range.
+pub fn records(
+    content: Content,
+    framing: Framing,
+    stated: Range<u64>,
+    body: &[u8],
+) -> Result<(), Wrong> {
+    let Range { start, end: stated_end } = stated;
     let (mut expected, mut rest, mut record) = (start, body, Vec::new());
+    if framing == Framing::Json && !body.is_empty() {
+        let elements = body.strip_prefix(b"[").and_then(|rest| rest.strip_suffix(b"]"));
+        rest = elements.ok_or(Wrong::Altered(start))?;
+    }
     while !rest.is_empty() {
+        if framing == Framing::Json && expected > start {
+            rest = rest.strip_prefix(b",").ok_or(Wrong::Altered(expected))?;
+        }
         record.clear();
         content.write(expected, &mut record);
         rest = rest.strip_prefix(record.as_slice()).ok_or_else(|| match claimed_number(rest) {
@@ -136,7 +152,7 @@ mod tests {
     }
 
     fn read_5_to_8(body: &[u8]) -> Result<(), Wrong> {
-        records(content(), 5, 8, body)
+        records(content(), Framing::Text, 5..8, body)
     }
 
     fn known(acknowledged: u64, sent: u64) -> Known {
@@ -166,19 +182,23 @@ mod tests {
 
     #[test]
     fn any_altered_or_missing_byte_is_caught() {
-        let right = body(&[5, 6, 7]);
-        for at in 0..right.len() {
-            let mut altered = right.clone();
-            altered[at] ^= 1;
-            assert!(read_5_to_8(&altered).is_err(), "altered at {at}");
-            assert!(read_5_to_8(&right[..at]).is_err(), "cut at {at}");
+        let array = Framing::Json.body(content(), 5..8);
+        for (framing, right) in [(Framing::Text, body(&[5, 6, 7])), (Framing::Json, array)] {
+            let read = |body: &[u8]| records(content(), framing, 5..8, body);
+            assert_eq!(read(&right), Ok(()));
+            for at in 0..right.len() {
+                let mut altered = right.clone();
+                altered[at] ^= 1;
+                assert!(read(&altered).is_err(), "altered at {at}");
+                assert!(read(&right[..at]).is_err(), "cut at {at}");
+            }
         }
     }
 
     #[test]
     fn another_streams_record_is_caught() {
         let foreign = Content::new(7, 8, Sizes::Small).record(5);
-        assert_eq!(records(content(), 5, 6, &foreign), Err(Wrong::Altered(5)));
+        assert_eq!(records(content(), Framing::Text, 5..6, &foreign), Err(Wrong::Altered(5)));
     }
 
     #[test]
@@ -206,7 +226,7 @@ mod tests {
     fn an_acknowledgement_must_state_its_own_numbers_and_a_current_epoch() {
         let (first, count, next, stream_epoch) = (Some(5), Some(1), Some(6), Some(3));
         let right = Ack { duplicate: false, first, count, next, stream_epoch };
-        assert_eq!(right.check(5, known(5, 6), known(5, 9)), Ok(()));
+        assert_eq!(right.check(5..6, known(5, 6), known(5, 9)), Ok(()));
         for wrong in [
             Ack { first: Some(6), next: Some(7), ..right },
             Ack { first: Some(6), next: Some(7), duplicate: true, ..right },
@@ -215,15 +235,15 @@ mod tests {
             Ack { stream_epoch: None, ..right },
             Ack { stream_epoch: Some(2), ..right },
         ] {
-            assert!(wrong.check(5, known(5, 6), known(5, 9)).is_err(), "{wrong:?}");
+            assert!(wrong.check(5..6, known(5, 6), known(5, 9)).is_err(), "{wrong:?}");
         }
     }
 
     #[test]
     fn only_an_old_duplicate_may_go_without_numbers() {
         let ack = Ack { duplicate: true, first: None, count: None, next: None, stream_epoch: None };
-        assert!(ack.check(0, known(0, 1), known(0, 32)).is_err());
-        assert!(ack.check(0, known(0, 1), known(0, 33)).is_ok());
-        assert!(Ack { duplicate: false, ..ack }.check(0, known(0, 1), known(0, 33)).is_err());
+        assert!(ack.check(0..1, known(0, 1), known(0, 32)).is_err());
+        assert!(ack.check(0..1, known(0, 1), known(0, 33)).is_ok());
+        assert!(Ack { duplicate: false, ..ack }.check(0..1, known(0, 1), known(0, 33)).is_err());
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! A reader works out what it should have got, so nothing that was sent needs to be kept.
 
+use std::ops::Range;
+
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -31,6 +33,11 @@ impl Content {
     pub fn new(seed: u64, stream: u64, sizes: Sizes) -> Self {
         let spread = Xoshiro256PlusPlus::seed_from_u64(stream).next_u64();
         Self { key: seed ^ spread, sizes }
+    }
+
+    /// A random number that is the stream's own.
+    pub fn key(&self) -> u64 {
+        self.key
     }
 
     /// Adds a record to `out`: one line of JSON with its number, a random ID and some prose, so
@@ -64,6 +71,30 @@ impl Content {
         let mut record = Vec::new();
         self.write(number, &mut record);
         record
+    }
+}
+
+/// How a body holds its records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    /// One after another. An append has only one.
+    Text,
+    /// As an array.
+    Json,
+}
+
+impl Framing {
+    pub fn body(self, content: Content, records: Range<u64>) -> Vec<u8> {
+        if self == Self::Text {
+            return content.record(records.start);
+        }
+        let mut body = Vec::with_capacity(192);
+        for record in records {
+            body.push(if body.is_empty() { b'[' } else { b',' });
+            content.write(record, &mut body);
+        }
+        body.push(b']');
+        body
     }
 }
 

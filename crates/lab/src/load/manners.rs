@@ -1,8 +1,10 @@
-//! How a load's clients behave when a request fails or is slow: how long they wait, and where they
-//! try next.
+//! The kinds of client in a load, and how each behaves when a request fails or is slow: how long it
+//! waits, and where it tries next.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
+
+use clap::ValueEnum;
 
 use super::Setback;
 
@@ -11,22 +13,85 @@ const SHORT_PAUSE: Duration = Duration::from_millis(50);
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 
-/// The retry policy of a load's clients.
+/// How long the impatient clients wait, unless told otherwise.
+pub const IMPATIENT_TIMEOUT: Duration = Duration::from_secs(3);
+const STOCK_TIMEOUT: Duration = Duration::from_secs(30);
+/// The defaults of npm's `@durable-streams/client`: `maxInFlight`, and its backoff's `multiplier`
+/// and `maxDelay`.
+const STOCK_IN_FLIGHT: usize = 5;
+const STOCK_BACKOFF_GROWTH: f64 = 1.3;
+const STOCK_LONGEST_BACKOFF: Duration = Duration::from_secs(60);
+
+/// The choice of `--clients`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Clients {
+    /// 512 appends in flight on a stream, each cancelled after 3 s and sent again.
+    Impatient,
+    /// As npm's producer: 5 in flight, waits 30 s, and loses its records on a 429 or 503.
+    Stock,
+    /// The Rust client's producer.
+    Batching,
+    /// Each of the three writes a third of every tenant's streams, over its own connections.
+    #[default]
+    Mix,
+}
+
+impl Clients {
+    /// The kinds of client that this stands for. The impatient ones give up after `timeout`.
+    pub fn manners(self, timeout: Duration) -> Vec<Manners> {
+        let impatient = Manners::Impatient { timeout };
+        match self {
+            Self::Impatient => vec![impatient],
+            Self::Stock => vec![Manners::Stock],
+            Self::Batching => vec![Manners::Batching],
+            Self::Mix => vec![impatient, Manners::Stock, Manners::Batching],
+        }
+    }
+}
+
+/// One kind of client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Manners {
     /// Clients that show what the cluster itself can do. They wait for any node that is alive,
     /// and after a failure go on to the next node almost at once.
     Patient,
-    /// Clients as applications have them. They give up on an append or a create after `timeout`,
-    /// back off exponentially with jitter, honour every `Retry-After`, and retry on another node.
+    /// Clients that give up on an append or a create after `timeout`, back off exponentially with
+    /// jitter, honour every `Retry-After`, and retry on another node.
     Impatient { timeout: Duration },
+    /// A model of npm's `IdempotentProducer` on JSON streams, with a `fetch` that retries broken
+    /// connections. A 429 or 503 loses its records. The load counts them as lost and then sends
+    /// them again itself, so that the stream still has exactly one right content.
+    Stock,
+    /// The Rust client's producer writes. Creates and reads are as with `Stock`.
+    Batching,
 }
 
 impl Manners {
+    /// What reports call this kind.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Patient => "patient",
+            Self::Impatient { .. } => "impatient",
+            Self::Stock => "stock",
+            Self::Batching => "batching",
+        }
+    }
+
+    /// Whether records queue in the client while the server makes it wait.
+    pub(super) fn queues(self) -> bool {
+        matches!(self, Self::Stock | Self::Batching)
+    }
+
+    /// The most appends in flight on one stream, if the plan allows `pipeline`.
+    pub(super) fn window(self, pipeline: usize) -> usize {
+        if self == Self::Stock { pipeline.min(STOCK_IN_FLIGHT) } else { pipeline }
+    }
+
     pub(super) fn timeout(self) -> Option<Duration> {
         match self {
             Self::Patient => None,
             Self::Impatient { timeout } => Some(timeout),
+            Self::Stock | Self::Batching => Some(STOCK_TIMEOUT),
         }
     }
 
@@ -36,7 +101,7 @@ impl Manners {
             // Three times what a handoff may take.
             Self::Patient => Duration::from_secs(30),
             // These clients are for measuring outages, so they must outlast one.
-            Self::Impatient { .. } => Duration::from_secs(300),
+            _ => Duration::from_secs(300),
         }
     }
 
@@ -55,6 +120,11 @@ impl Manners {
                 let backoff = (FIRST_BACKOFF * 2u32.pow(streak.min(8))).min(LONGEST_BACKOFF);
                 retry_after.unwrap_or_default() + backoff.mul_f64(rand::random())
             }
+            (Self::Stock | Self::Batching, _) => {
+                let growth = STOCK_BACKOFF_GROWTH.powi(streak.min(32) as i32);
+                let backoff = FIRST_BACKOFF.mul_f64(growth).min(STOCK_LONGEST_BACKOFF);
+                retry_after.unwrap_or_default().max(backoff.mul_f64(rand::random()))
+            }
         }
     }
 
@@ -62,7 +132,7 @@ impl Manners {
     pub(super) fn another(self, node: usize, nodes: usize) -> usize {
         match self {
             Self::Patient => node + 1,
-            Self::Impatient { .. } => node + rand::random_range(1..nodes.max(2)),
+            _ => node + rand::random_range(1..nodes.max(2)),
         }
     }
 
@@ -71,7 +141,7 @@ impl Manners {
         match self {
             Self::Patient => 0,
             // A hash spreads a lost node's clients over all the others, and keeps each in one place.
-            Self::Impatient { .. } => {
+            _ => {
                 let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(preferred);
                 hash as usize % serving.max(1)
             }

@@ -1,10 +1,12 @@
 //! An open-loop load of appends and tailers that checks every answer.
 //!
-//! A load is prepared, begun, measured for a while and finished. Each worker is a thread with its
-//! own runtime, streams, connections and tally, so the generator scales with cores and machines.
+//! A load is prepared, begun, measured for a while and finished. Each thread has its own runtime,
+//! and on it a worker for each kind of client, with its own streams, connections and tally. So the
+//! generator scales with cores and machines.
 
 pub(crate) mod arrivals;
 mod balancer;
+mod batching;
 mod channel;
 mod check;
 pub(crate) mod content;
@@ -18,26 +20,32 @@ mod reader;
 mod script;
 pub(crate) mod sse;
 mod stream;
+mod summary;
 mod surge;
 mod tally;
 mod worker;
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
+use freshet_client::Token;
+use futures::future::join_all;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::sync::{Barrier, SetOnce, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::balancer::{Backend, Balancer};
 pub use self::content::Content;
 pub use self::latencies::Latencies;
-pub use self::manners::Manners;
+pub use self::manners::{Clients, IMPATIENT_TIMEOUT, Manners};
 pub use self::plan::{Crowd, Http, Plan, Share, Sizes, Workload};
 pub use self::protocol::Setback;
 use self::script::{Part, Script};
 use self::stream::{CROWDED, Stream};
+pub use self::summary::ClientSummary;
 pub use self::tally::{Second, Tally};
 use self::worker::Worker;
 
@@ -54,6 +62,7 @@ struct Shared {
     all_stopped: Barrier,
     /// An answer was wrong, or the load was dropped. The workers leave at once.
     failed: CancellationToken,
+    due: AtomicU64,
     acknowledged: AtomicU64,
     /// One moment on both clocks.
     origin: (Instant, SystemTime),
@@ -85,6 +94,9 @@ impl Load {
     /// Creates the streams and attaches the tailers, on the nodes at these `http://host:port`s.
     pub async fn prepare(plan: Plan, urls: &[String]) -> anyhow::Result<Self> {
         ensure!(plan.workers > 0 && plan.pipeline > 0, "a load needs a worker and a pipeline");
+        // A pool of HTTP/1.1 connections needs more than the usual soft limit of 1,024 files.
+        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let parts = parts(&plan);
         let balancer = Balancer::new(urls)?;
         let shared = Arc::new(Shared {
@@ -94,13 +106,14 @@ impl Load {
             start: SetOnce::new(),
             measured_from: OnceLock::new(),
             stopped: CancellationToken::new(),
-            all_stopped: Barrier::new(parts.len()),
+            all_stopped: Barrier::new(parts.iter().map(Vec::len).sum()),
             failed: CancellationToken::new(),
+            due: AtomicU64::new(0),
             acknowledged: AtomicU64::new(0),
             origin: (Instant::now(), SystemTime::now()),
         });
         let mut load = Self { shared, balancer, tallies: Vec::new() };
-        let readiness: Vec<_> = parts.into_iter().map(|part| load.spawn_worker(part)).collect();
+        let readiness: Vec<_> = parts.into_iter().map(|parts| load.spawn_thread(parts)).collect();
         for ready in readiness {
             if ready?.await.is_err() {
                 load.finish().await?.verdict()?;
@@ -110,7 +123,10 @@ impl Load {
         Ok(load)
     }
 
-    fn spawn_worker(&mut self, part: Part) -> anyhow::Result<oneshot::Receiver<()>> {
+    fn spawn_thread(
+        &mut self,
+        parts: Vec<(Manners, Part)>,
+    ) -> anyhow::Result<oneshot::Receiver<()>> {
         let ((ready, is_ready), (done, tally)) = (oneshot::channel(), oneshot::channel());
         let shared = self.shared.clone();
         let Plan { tokens, share, workers, .. } = &shared.plan;
@@ -122,10 +138,7 @@ impl Load {
             let mut builder = tokio::runtime::Builder::new_current_thread();
             let runtime = builder.enable_all().build_local(Default::default());
             runtime.expect("a runtime for the worker").block_on(async {
-                let worker = Worker::start(shared.clone(), token);
-                let script = Script::play(worker.clone(), part, || _ = ready.send(()));
-                shared.failed.run_until_cancelled(script).await;
-                _ = done.send(std::mem::take(&mut *worker.tally()));
+                _ = done.send(play(&shared, parts, token, ready).await);
             });
             leaving.disarm();
         })?;
@@ -172,6 +185,11 @@ impl Load {
         self.shared.acknowledged.load(Ordering::Relaxed)
     }
 
+    /// How many records have become due and are not acknowledged.
+    pub fn backlog(&self) -> u64 {
+        self.shared.due.load(Ordering::Relaxed).saturating_sub(self.acknowledged())
+    }
+
     /// Lets the load run for this long, or until an answer is wrong.
     pub async fn run_for(&self, duration: Duration) {
         self.shared.failed.run_until_cancelled(tokio::time::sleep(duration)).await;
@@ -216,14 +234,44 @@ impl Drop for Load {
     }
 }
 
-fn parts(plan: &Plan) -> Vec<Part> {
-    let streams = |worker| Part::Streams(plan.share.part(worker, plan.workers));
+/// Plays one thread's parts side by side, and says when all of them are `ready`.
+async fn play(
+    shared: &Arc<Shared>,
+    parts: Vec<(Manners, Part)>,
+    token: Option<Token>,
+    ready: oneshot::Sender<()>,
+) -> Tally {
+    let (unready, ready) = (Cell::new(parts.len()), Cell::new(Some(ready)));
+    let one_is_ready = || {
+        unready.update(|count| count - 1);
+        if unready.get() == 0 {
+            _ = ready.take().map(|ready| ready.send(()));
+        }
+    };
+    let play_part = async |(manners, part): (Manners, Part)| {
+        let worker = Worker::start(shared.clone(), manners, token.clone()).await;
+        shared.failed.run_until_cancelled(Script::play(worker.clone(), part, one_is_ready)).await;
+        let own = std::mem::take(&mut *worker.tally());
+        Tally { by_client: [(manners.name().to_owned(), own.clone())].into(), ..own }
+    };
+    let mut total = Tally::default();
+    join_all(parts.into_iter().map(play_part)).await.into_iter().for_each(|tally| total += tally);
+    total
+}
+
+/// What each thread has to do.
+fn parts(plan: &Plan) -> Vec<Vec<(Manners, Part)>> {
+    let streams = |worker| {
+        let share = plan.share.part(worker, plan.workers);
+        let part = |kind| Part::Streams(share.part(kind, plan.clients.len()));
+        plan.clients.iter().enumerate().map(|(kind, &manners)| (manners, part(kind))).collect()
+    };
     let mut parts = Vec::from_iter((0..plan.workers).map(streams));
     // The crowd stays on one machine, so that one clock times all of it.
     if let Some(crowd) = plan.crowd.filter(|_| plan.share.index == 0) {
         let stream = Arc::new(Stream::new(plan, CROWDED, crowd.readers));
-        let readers = |worker| Share::WHOLE.part(worker, crowd.workers);
-        parts.extend((0..crowd.workers).map(|n| Part::Crowd(crowd, stream.clone(), readers(n))));
+        let readers = |n| Part::Crowd(crowd, stream.clone(), Share::WHOLE.part(n, crowd.workers));
+        parts.extend((0..crowd.workers).map(|n| vec![(plan.clients[0], readers(n))]));
     }
     parts
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_client::Token;
+use futures::future::OptionFuture;
 use http::header::AUTHORIZATION;
 use http::uri::Authority;
 use http::{HeaderMap, HeaderValue, Request, StatusCode};
@@ -25,18 +26,36 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than a probe's, so that a frozen node is found out by the probe.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The most HTTP/1.1 connections that a load's stock producers keep. A scenario has two loads, and
+/// a process may often open only 20,000 files.
+const HTTP1_POOL: usize = 4_096;
+
+/// Which of a node's connections a request goes over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// Those of the plan's version of HTTP. Another is opened whenever all are full.
+    Usual,
+    /// A bounded pool of HTTP/1.1 connections. What finds it full goes the usual way, since a wait
+    /// for the generator's own pool would be counted against the server.
+    Http1,
+    /// One that carries only probes, and so is not held up when the node makes a client wait.
+    Probe,
+}
+
 /// The nodes that requests may go to.
 pub struct Nodes {
     all: RefCell<Vec<Rc<Node>>>,
     http: Http,
     manners: Manners,
     authorization: Option<HeaderValue>,
+    /// This worker's part of [`HTTP1_POOL`].
+    http1_pool: usize,
 }
 
 impl Nodes {
-    pub fn new(plan: &Plan, token: Option<&Token>) -> Self {
-        let authorization = token.map(Token::header);
-        Self { all: RefCell::default(), http: plan.http, manners: plan.manners, authorization }
+    pub fn new(plan: &Plan, manners: Manners, token: Option<&Token>) -> Self {
+        let (authorization, http1_pool) = (token.map(Token::header), HTTP1_POOL / plan.workers);
+        Self { all: RefCell::default(), http: plan.http, manners, authorization, http1_pool }
     }
 
     /// Sends later requests to these nodes. Requests under way carry on where they are.
@@ -44,8 +63,8 @@ impl Nodes {
         let old = self.all.take();
         let node = |Backend { address, is_ready }: &Backend| {
             let kept = old.iter().find(|node| node.address == *address).cloned();
-            let new = || Node::watched(address.clone(), self.http, self.authorization.clone());
-            let node = kept.unwrap_or_else(new);
+            let node = kept.unwrap_or_else(|| Node::watched(address.clone(), self));
+            node.http1_limit.set(self.http1_pool.div_ceil(backends.len()));
             node.is_ready.set(*is_ready);
             node
         };
@@ -81,58 +100,30 @@ impl Nodes {
 
 pub struct Node {
     address: Authority,
-    http: Http,
     authorization: Option<HeaderValue>,
     /// What the balancer's health check says.
     is_ready: Cell<bool>,
     answering: Cell<bool>,
     heard_lately: Cell<bool>,
-    idle: RefCell<Vec<Channel>>,
-    /// Held while connecting, so that a burst opens only the connections that it needs.
-    connecting: Mutex<()>,
+    /// One for each [`Route`].
+    pools: [Pool; 3],
+    http1_limit: Cell<usize>,
     connections: RefCell<JoinSet<()>>,
 }
 
-impl Node {
-    fn watched(address: Authority, http: Http, authorization: Option<HeaderValue>) -> Rc<Self> {
-        let node = Rc::new(Self {
-            address,
-            http,
-            authorization,
-            is_ready: Cell::new(true),
-            answering: Cell::new(true),
-            heard_lately: Cell::new(false),
-            idle: RefCell::default(),
-            connecting: Mutex::new(()),
-            connections: RefCell::default(),
-        });
-        spawn_local(watch(Rc::downgrade(&node)));
-        node
-    }
+/// The channels of one route to one node.
+struct Pool {
+    http: Http,
+    idle: RefCell<Vec<Channel>>,
+    /// How many requests hold a channel, or are waiting for a new one.
+    leases: Cell<usize>,
+    /// Held while connecting, so that a burst opens only the connections that it needs.
+    connecting: Mutex<()>,
+}
 
-    fn is_in_service(&self) -> bool {
-        self.answering.get() && self.is_ready.get()
-    }
-
-    pub async fn send(self: Rc<Self>, mut request: Request<Bytes>) -> Result<Reply, Setback> {
-        let mut lease = match self.idle_channel().await {
-            Some(channel) => Lease { channel: Some(channel), node: self },
-            // In a task of its own, so that a request that times out does not end a connection
-            // attempt for which others are waiting.
-            None => spawn_local(self.lease_new_channel()).await.map_err(|_| Setback::Unsent)??,
-        };
-        let Lease { channel, node } = &mut lease;
-        if let Some(authorization) = &node.authorization {
-            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
-        }
-        let sending = channel.as_mut().expect("just leased").send(&node.address, request);
-        let (head, body) = sending.await.inspect_err(|_| *channel = None)?.into_parts();
-        node.heard_lately.set(true);
-        Ok(Reply { status: head.status, headers: head.headers, body, lease })
-    }
-
-    async fn lease_new_channel(self: Rc<Self>) -> Result<Lease, Setback> {
-        Ok(Lease { channel: Some(self.new_channel().await?), node: self })
+impl Pool {
+    fn new(http: Http) -> Self {
+        Self { http, idle: RefCell::default(), leases: Cell::new(0), connecting: Mutex::new(()) }
     }
 
     async fn idle_channel(&self) -> Option<Channel> {
@@ -143,18 +134,70 @@ impl Node {
             }
         }
     }
+}
 
-    async fn new_channel(&self) -> Result<Channel, Setback> {
+impl Node {
+    fn watched(address: Authority, nodes: &Nodes) -> Rc<Self> {
+        let node = Rc::new(Self {
+            address,
+            authorization: nodes.authorization.clone(),
+            is_ready: Cell::new(true),
+            answering: Cell::new(true),
+            heard_lately: Cell::new(false),
+            pools: [nodes.http, Http::V1, nodes.http].map(Pool::new),
+            http1_limit: Cell::new(0),
+            connections: RefCell::default(),
+        });
+        let route = if nodes.manners.queues() { Route::Probe } else { Route::Usual };
+        spawn_local(watch(Rc::downgrade(&node), route));
+        node
+    }
+
+    fn is_in_service(&self) -> bool {
+        self.answering.get() && self.is_ready.get()
+    }
+
+    fn pool(&self, route: Route) -> &Pool {
+        &self.pools[route as usize]
+    }
+
+    pub async fn send(
+        self: Rc<Self>,
+        route: Route,
+        mut request: Request<Bytes>,
+    ) -> Result<Reply, Setback> {
+        let is_full =
+            route == Route::Http1 && self.pool(route).leases.get() >= self.http1_limit.get();
+        let mut lease = Lease::new(self, if is_full { Route::Usual } else { route });
+        lease.channel = lease.node.pool(lease.route).idle_channel().await;
+        if lease.channel.is_none() {
+            // In a task of its own, so that a request that times out does not end a connection
+            // attempt for which others are waiting.
+            lease = spawn_local(lease.with_new_channel()).await.map_err(|_| Setback::Unsent)??;
+        }
+        let Lease { channel, node, .. } = &mut lease;
+        if let Some(authorization) = &node.authorization {
+            request.headers_mut().insert(AUTHORIZATION, authorization.clone());
+        }
+        let sending = channel.as_mut().expect("just leased").send(&node.address, request);
+        let (head, body) = sending.await.inspect_err(|_| *channel = None)?.into_parts();
+        node.heard_lately.set(true);
+        Ok(Reply { status: head.status, headers: head.headers, body, lease })
+    }
+
+    async fn new_channel(&self, pool: &Pool) -> Result<Channel, Setback> {
         let was_answering = self.answering.get();
-        let _turn = self.connecting.lock().await;
+        // An HTTP/1.1 connection serves only the request that opens it, so none waits for another.
+        let _turn =
+            OptionFuture::from((pool.http == Http::V2).then(|| pool.connecting.lock())).await;
         if was_answering && !self.answering.get() {
             return Err(Setback::Unsent);
         }
-        if let Some(channel) = self.idle_channel().await {
+        if let Some(channel) = pool.idle_channel().await {
             return Ok(channel);
         }
         let Ok(Ok((mut channels, connection))) =
-            timeout(CONNECT_TIMEOUT, channel::connect(&self.address, self.http)).await
+            timeout(CONNECT_TIMEOUT, channel::connect(&self.address, pool.http)).await
         else {
             self.answering.set(false);
             return Err(Setback::Unsent);
@@ -163,12 +206,12 @@ impl Node {
         while connections.try_join_next().is_some() {}
         connections.spawn_local(connection);
         let channel = channels.pop().ok_or(Setback::Unsent);
-        self.idle.borrow_mut().append(&mut channels);
+        pool.idle.borrow_mut().append(&mut channels);
         channel
     }
 }
 
-async fn watch(node: Weak<Node>) {
+async fn watch(node: Weak<Node>, route: Route) {
     loop {
         sleep(PROBE_AFTER_SILENCE).await;
         let Some(node) = node.upgrade() else { return };
@@ -176,11 +219,11 @@ async fn watch(node: Weak<Node>) {
             continue;
         }
         let probe = Request::head("/").body(Bytes::new()).expect("a fixed request");
-        match timeout(PROBE_TIMEOUT, node.clone().send(probe)).await {
+        match timeout(PROBE_TIMEOUT, node.clone().send(route, probe)).await {
             Ok(Ok(_any_status)) => node.answering.set(true),
             Err(_) if !node.heard_lately.get() => {
                 node.answering.set(false);
-                node.idle.take();
+                node.pools.iter().for_each(|pool| drop(pool.idle.take()));
                 node.connections.borrow_mut().abort_all();
             }
             _ => {}
@@ -188,16 +231,31 @@ async fn watch(node: Weak<Node>) {
     }
 }
 
-/// A channel in use, which goes back to its node when this is dropped.
+/// A channel in use, which goes back to its pool when this is dropped.
 struct Lease {
-    /// None once a request has failed on it.
+    /// None until one is found, and once a request has failed on it.
     channel: Option<Channel>,
     node: Rc<Node>,
+    route: Route,
+}
+
+impl Lease {
+    fn new(node: Rc<Node>, route: Route) -> Self {
+        node.pool(route).leases.update(|count| count + 1);
+        Self { channel: None, node, route }
+    }
+
+    async fn with_new_channel(mut self) -> Result<Self, Setback> {
+        self.channel = Some(self.node.new_channel(self.node.pool(self.route)).await?);
+        Ok(self)
+    }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.node.idle.borrow_mut().extend(self.channel.take());
+        let pool = self.node.pool(self.route);
+        pool.leases.update(|count| count - 1);
+        pool.idle.borrow_mut().extend(self.channel.take());
     }
 }
 

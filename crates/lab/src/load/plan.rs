@@ -31,7 +31,8 @@ pub struct Plan {
     /// For each stream, the node that gets its appends. Otherwise the streams take turns.
     pub entry_nodes: Option<Arc<[usize]>>,
     pub http: Http,
-    pub manners: Manners,
+    /// The kinds of client, which each write an equal part of every worker's streams.
+    pub clients: Vec<Manners>,
     /// The workers take one each, in turn. None, for a cluster that asks for no tokens.
     pub tokens: Vec<Token>,
     /// How many streams each worker creates, or reads back, at a time.
@@ -57,7 +58,7 @@ impl Plan {
             crowd: None,
             entry_nodes: None,
             http: Http::V2,
-            manners: Manners::Patient,
+            clients: vec![Manners::Patient],
             tokens: Vec::new(),
             setup_concurrency: 512,
             share: Share::WHOLE,

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -14,15 +13,18 @@ use tokio::task::spawn_local;
 use tokio::time::sleep_until;
 
 use super::check::Wrong;
-use super::nodes::Node;
+use super::nodes::{Node, Route};
 use super::protocol::{self, Failure};
-use super::stream::{Sent, Stream};
+use super::stream::{Append, Stream};
 use super::worker::Worker;
-use super::{Manners, Plan, Setback, Workload};
+use super::{Manners, Setback, Workload, batching};
+
+/// One stock producer in this many speaks HTTP/1.1.
+const HTTP1_ONE_IN: u64 = 4;
 
 pub async fn create(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
     let began = Instant::now();
-    let request = || protocol::create(worker.uri(stream));
+    let request = || protocol::create(worker.uri(stream), worker.framing());
     let create = async |node| worker.in_time(worker.send(node, request())).await;
     let reply = worker.insist("a create", stream.entry_node, create).await?;
     if worker.shared.measures(began) {
@@ -52,7 +54,7 @@ pub async fn close(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
 /// Makes `records` more appends due. A stream has a task only while it has appends outstanding.
 pub fn schedule(worker: &Rc<Worker>, stream: &Arc<Stream>, records: u32, due: Instant) {
     let mut ledger = stream.ledger();
-    (0..records).for_each(|_| ledger.schedule(due, stream.tailers));
+    (0..records).for_each(|_| ledger.schedule(due, stream.tailers, worker.manners));
     if std::mem::replace(&mut ledger.has_producer, true) {
         stream.more_due.notify_one();
     } else {
@@ -63,12 +65,12 @@ pub fn schedule(worker: &Rc<Worker>, stream: &Arc<Stream>, records: u32, due: In
 
 /// Makes one attempt at the record whose last attempt failed, or else at a new one.
 pub async fn try_once(worker: &Worker, stream: &Stream, due: Instant) -> Result<(), Wrong> {
-    let counter = stream.ledger().retake_or_schedule(due);
-    let attempt = Attempt { counter, node: stream.entry_node };
-    match attempt.make(worker, stream, worker.uri(stream)).await {
-        Ok(()) => Ok(()),
-        Err(failed) => worker.absorb(failed.failure, 0).map(drop),
-    }
+    let began = Instant::now();
+    let append = stream.ledger().retake_or_schedule(due);
+    let attempt = Attempt { append, node: stream.entry_node };
+    let outcome = attempt.make(worker, stream, worker.uri(stream)).await;
+    worker.note_unavailable(began.elapsed());
+    outcome.or_else(|failed| worker.absorb(failed.failure, 0).map(drop))
 }
 
 /// Sends a stream's appends until none is outstanding.
@@ -76,7 +78,11 @@ pub async fn try_once(worker: &Worker, stream: &Stream, due: Instant) -> Result<
 /// Failed appends go out again together, in order and ahead of new ones. Retrying each on its
 /// own would shuffle them, and waiting for each in turn would never catch up on a busy stream.
 pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
-    let Plan { manners, pipeline, .. } = *worker.plan();
+    if let Some(producer) = &worker.producer {
+        return Box::pin(batching::produce(worker, producer, stream)).await;
+    }
+    let manners = worker.manners;
+    let pipeline = manners.window(worker.plan().pipeline);
     let uri = worker.uri(stream);
     let mut node = stream.entry_node;
     let mut window = pipeline;
@@ -86,17 +92,19 @@ pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
     let mut stall = Stall::begin();
     loop {
         while paused_until.is_none() && in_flight.len() < window {
-            let new = || stream.ledger().next_to_send();
-            let Some(counter) = to_resend.pop_first().or_else(new) else { break };
-            let (attempt, uri) = (Attempt { counter, node }, uri.clone());
+            let new = || stream.ledger().next_to_send(Instant::now());
+            let Some(append) = to_resend.pop_first().or_else(new) else { break };
+            let (attempt, uri) = (Attempt { append, node }, uri.clone());
             in_flight.push(async move { (attempt, attempt.make(worker, stream, uri).await) });
         }
-        if in_flight.is_empty() && paused_until.is_none() {
+        let lingering = || stream.ledger().lingers_until().filter(|_| in_flight.len() < window);
+        let wake_at = paused_until.or_else(lingering);
+        if in_flight.is_empty() && wake_at.is_none() {
             stream.ledger().has_producer = false;
             return Ok(());
         }
 
-        let pause = OptionFuture::from(paused_until.map(|end| sleep_until(end.into())));
+        let pause = OptionFuture::from(wake_at.map(|end| sleep_until(end.into())));
         let (attempt, outcome) = tokio::select! {
             biased;
             Some(ended) = in_flight.next() => ended,
@@ -124,7 +132,7 @@ pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
             paused_until = Some(Instant::now() + pause);
             stall.pauses += 1;
         }
-        to_resend.insert(attempt.counter);
+        to_resend.insert(attempt.append);
         match setback {
             // The rest wait at the same node, and would hold up every retry that is sent elsewhere.
             Some(Setback::TimedOut) => {
@@ -133,6 +141,8 @@ pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
             }
             // Slow start, as in TCP: the window doubles with each round of acknowledgements.
             Some(Setback::Throttled) if manners != Manners::Patient => window = 1,
+            // npm's producer waits for the earlier appends before it sends this one again.
+            Some(Setback::Overtook) if manners == Manners::Stock => window = 1,
             _ => {}
         }
     }
@@ -161,10 +171,10 @@ impl Stall {
     }
 }
 
-/// One request with one record.
+/// One request to append.
 #[derive(Clone, Copy)]
 struct Attempt {
-    counter: u64,
+    append: Append,
     node: usize,
 }
 
@@ -181,13 +191,23 @@ impl Attempt {
             return Err(Failed { failure, lost_at_ejected_node: Duration::ZERO });
         };
         let sent = Instant::now();
-        worker.note_second(sent, |second| second.attempts += 1);
-        let outcome = worker.in_time(self.append(worker, stream, uri, node.clone())).await;
-        let now = Instant::now();
-        let Err(failure) = outcome else {
-            worker.note_second(now, |second| second.accepted.record(now - sent));
-            return Ok(());
+        worker.note_second(sent, |second| {
+            second.attempts += self.append.count;
+            second.offered += u64::from(!worker.manners.queues());
+        });
+        let failure = match worker.in_time(self.send(worker, stream, uri, node.clone())).await {
+            Ok(stream_epoch) => {
+                worker.acknowledge(stream, self.append, sent, stream_epoch);
+                return Ok(());
+            }
+            Err(failure) => failure,
         };
+        let now = Instant::now();
+        if worker.manners == Manners::Stock && failure.setback().is_some_and(Setback::is_refusal) {
+            let lost = stream.ledger().lose_from(self.append);
+            worker.note_second(now, |second| second.lost += lost);
+            worker.tally().lost += lost;
+        }
         if failure.setback() == Some(Setback::Throttled) {
             worker.note_second(now, |second| second.refused.record(now - sent));
         }
@@ -195,19 +215,25 @@ impl Attempt {
         Err(Failed { failure, lost_at_ejected_node: lost })
     }
 
-    async fn append(
+    /// Returns the stream epoch that the acknowledgement states.
+    async fn send(
         self,
         worker: &Worker,
         stream: &Stream,
         uri: Uri,
         node: Rc<Node>,
-    ) -> Result<(), Failure> {
-        let Self { counter, .. } = self;
-        let before = stream.known();
-        let request = protocol::append(uri, counter, stream.content.record(counter));
-        let mut reply = match worker.send_to(node, request).await {
+    ) -> Result<Option<u64>, Failure> {
+        let Append { counter, first, .. } = self.append;
+        let (before, framing) = (stream.known(), worker.framing());
+        let body = framing.body(stream.content, self.append.records());
+        let request = protocol::append(uri, counter, framing, body);
+        // The key's lower half has chosen the stream's node.
+        let is_http1 = (stream.content.key() >> 32).is_multiple_of(HTTP1_ONE_IN);
+        let route =
+            if worker.manners == Manners::Stock && is_http1 { Route::Http1 } else { Route::Usual };
+        let mut reply = match worker.send_to(node, route, request).await {
             Err(Failure::Retry { setback: Setback::Overtook, .. })
-                if counter <= before.acknowledged =>
+                if first <= before.acknowledged =>
             {
                 let claim = format!("append {counter} was told of a gap after an acknowledged one");
                 return Err(Wrong::Protocol(claim).into());
@@ -215,19 +241,10 @@ impl Attempt {
             outcome => outcome?,
         };
         reply.whole_body().await?;
-        let (ack, now) = (protocol::ack(&reply), Instant::now());
+        let ack = protocol::ack(&reply);
         if worker.plan().workload != Workload::Bare {
-            ack.check(counter, before, stream.known())?;
+            ack.check(self.append.records(), before, stream.known())?;
         }
-
-        let Sent { due, first_sent } = stream.ledger().acknowledge(counter, ack.stream_epoch);
-        worker.shared.acknowledged.fetch_add(1, Ordering::Relaxed);
-        worker.note_second(due, |second| second.ack.record(now - due));
-        let mut tally = worker.tally();
-        tally.longest_wait = tally.longest_wait.max(now - first_sent);
-        if worker.shared.measures(due) {
-            tally.ack.record(now - due);
-        }
-        Ok(())
+        Ok(ack.stream_epoch)
     }
 }

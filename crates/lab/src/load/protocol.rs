@@ -9,9 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Manners;
 use super::check::{Ack, Position, Wrong};
+use super::content::Framing;
 use super::nodes::Reply;
-
-const TEXT: HeaderValue = HeaderValue::from_static("text/plain");
 
 static PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
 static PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
@@ -23,6 +22,7 @@ static CLOSED: HeaderName = HeaderName::from_static("stream-closed");
 static FIRST_SEQ: HeaderName = HeaderName::from_static("freshet-first-seq");
 static RECORD_COUNT: HeaderName = HeaderName::from_static("freshet-record-count");
 static STREAM_EPOCH: HeaderName = HeaderName::from_static("freshet-stream-epoch");
+static REFUSAL_REASON: HeaderName = HeaderName::from_static("refusal-reason");
 
 /// A reason to send a request again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,8 +38,15 @@ pub enum Setback {
     Throttled,
     /// 409: an append arrived too long before its predecessor.
     Overtook,
-    /// An impatient client gave up waiting, or was told 408.
+    /// The client gave up waiting, or was told 408.
     TimedOut,
+}
+
+impl Setback {
+    /// Whether the server turned the request away.
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Throttled)
+    }
 }
 
 /// Why a request did not succeed.
@@ -104,17 +111,24 @@ fn request(method: Method, uri: Uri, body: Bytes) -> Request<Bytes> {
     request
 }
 
-pub fn create(stream: Uri) -> Request<Bytes> {
+fn content_type(framing: Framing) -> HeaderValue {
+    match framing {
+        Framing::Text => const { HeaderValue::from_static("text/plain") },
+        Framing::Json => const { HeaderValue::from_static("application/json") },
+    }
+}
+
+pub fn create(stream: Uri, framing: Framing) -> Request<Bytes> {
     let mut request = request(Method::PUT, stream, Bytes::new());
-    request.headers_mut().insert(CONTENT_TYPE, TEXT);
+    request.headers_mut().insert(CONTENT_TYPE, content_type(framing));
     request
 }
 
-pub fn append(stream: Uri, counter: u64, record: Vec<u8>) -> Request<Bytes> {
-    let length = record.len();
-    let mut request = request(Method::POST, stream, record.into());
+pub fn append(stream: Uri, counter: u64, framing: Framing, body: Vec<u8>) -> Request<Bytes> {
+    let length = body.len();
+    let mut request = request(Method::POST, stream, body.into());
     let headers = request.headers_mut();
-    headers.insert(CONTENT_TYPE, TEXT);
+    headers.insert(CONTENT_TYPE, content_type(framing));
     headers.insert(CONTENT_LENGTH, length.into());
     headers.insert(&PRODUCER_ID, HeaderValue::from_static("load"));
     headers.insert(&PRODUCER_EPOCH, HeaderValue::from_static("0"));
@@ -159,6 +173,12 @@ pub async fn refusal(mut reply: Reply, manners: Manners) -> Failure {
             Wrong::Protocol(format!("got {status} {:?}: {explanation}", reply.headers)).into()
         }
     }
+}
+
+/// The reason that a 429 or 503 names, or else its status. None for any other answer.
+pub fn refusal_reason(reply: &Reply) -> Option<&str> {
+    matches!(reply.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+        .then(|| text(&reply.headers, &REFUSAL_REASON).unwrap_or(reply.status.as_str()))
 }
 
 pub fn ack(reply: &Reply) -> Ack {

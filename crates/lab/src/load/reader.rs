@@ -60,7 +60,7 @@ impl Reader {
     pub async fn tail(mut self) {
         let sse = rand::random_bool(self.worker.plan().sse_fraction);
         let mode = if sse { Mode::Sse } else { Mode::LongPoll };
-        let (manners, first_choice) = (self.worker.plan().manners, self.choice);
+        let (manners, first_choice) = (self.worker.manners, self.choice);
         let mut streak = 0;
         while !self.position.closed {
             let from = self.position.next;
@@ -131,7 +131,7 @@ impl Reader {
         before: Known,
     ) -> Result<(), Wrong> {
         let (from, now) = (self.position.next, Instant::now());
-        check::records(self.stream.content, from, to.next, body)?;
+        check::records(self.stream.content, self.worker.framing(), from..to.next, body)?;
         to.check(before, self.stream.known())?;
         (self.position, self.offset) = (to, offset);
         if self.is_tailer {

@@ -9,6 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -64,7 +65,9 @@ impl Script {
                         Share::WHOLE,
                     )
                 });
-                script.seats.replace(seats.buffered(plan.setup_concurrency).collect().await);
+                script
+                    .seats
+                    .replace(seats.buffered(script.worker.setup_concurrency()).collect().await);
                 Arrivals::zipf(plan, share)
             }
             Part::Crowd(crowd, stream, share) => {
@@ -98,7 +101,7 @@ impl Script {
             let ordinals = share.of(stream.tailers.into());
             let mut attaching = stream::iter(ordinals)
                 .map(|_| Reader::attach(worker, &stream))
-                .buffer_unordered(worker.plan().setup_concurrency);
+                .buffer_unordered(worker.setup_concurrency());
             while let Some(reader) = attaching.next().await {
                 tailers.push(spawn_local(reader?.tail()));
             }
@@ -133,6 +136,10 @@ impl Script {
             }
             if plan.workload != Workload::Creates {
                 worker.note_second(due, |second| second.due += u64::from(burst.records));
+                worker.shared.due.fetch_add(burst.records.into(), Ordering::Relaxed);
+            }
+            if worker.manners.queues() {
+                worker.note_second(Instant::now(), |it| it.offered += u64::from(burst.records));
             }
             if let Some(surge) = &surge {
                 surge.offer(due);
@@ -172,7 +179,7 @@ impl Script {
             }
             producer::close(worker, &old).await?;
             let unaware = |_| Wrong::Stuck("a tailer was never told of the close".into());
-            timeout(plan.manners.stuck_after(), join_all(tailers)).await.map_err(unaware)?;
+            timeout(worker.manners.stuck_after(), join_all(tailers)).await.map_err(unaware)?;
             Reader::replay(worker, &old).await
         };
         worker.judge(&old, ending.await);
@@ -193,7 +200,7 @@ impl Script {
             }
             self.worker.judge(&stream, producer::produce(&self.worker, &stream).await);
         };
-        let at_once = self.worker.plan().setup_concurrency;
+        let at_once = self.worker.setup_concurrency();
         stream::iter(self.streams()).for_each_concurrent(at_once, resend).await;
     }
 
@@ -201,7 +208,7 @@ impl Script {
     async fn settle(&self) {
         let mut owing = self.streams();
         let (mut least_owed, mut last_progress) = (usize::MAX, Instant::now());
-        let stuck_after = self.worker.plan().manners.stuck_after();
+        let stuck_after = self.worker.manners.stuck_after();
         while !owing.is_empty() && last_progress.elapsed() < stuck_after {
             sleep(LOOK_AGAIN).await;
             owing.retain(|stream| stream.ledger().unsettled() > 0);
@@ -223,7 +230,7 @@ impl Script {
         let replay = async |stream: Arc<Stream>| {
             self.worker.judge(&stream, Reader::replay(&self.worker, &stream).await);
         };
-        let at_once = self.worker.plan().setup_concurrency;
+        let at_once = self.worker.setup_concurrency();
         stream::iter(self.streams()).for_each_concurrent(at_once, replay).await;
     }
 }

@@ -4,6 +4,8 @@
 //! Clients that retry until they succeed turn a burst into a backlog, which takes as long to work
 //! off as the burst lasted. Here each arrival borrows an idle stream and sends that stream's next
 //! record. If that fails, the stream's next borrower sends the same record with the same counter.
+//!
+//! Batching clients are the exception: their producer takes every record, for each stream in turn.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -31,6 +33,10 @@ impl Surge {
     /// Sends one append, unless every stream is waiting for an answer already.
     pub fn offer(self: &Rc<Self>, due: Instant) {
         let Some(stream) = self.idle.borrow_mut().pop_front() else { return };
+        if self.worker.producer.is_some() {
+            producer::schedule(&self.worker, &stream, 1, due);
+            return self.idle.borrow_mut().push_back(stream);
+        }
         let surge = self.clone();
         stream.ledger().has_producer = true;
         spawn_local(async move {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{Latencies, Setback};
+use super::{ClientSummary, Latencies, Setback};
 
 /// One fault tends to show on many streams, and a few examples say enough.
 const WRONG_ANSWERS_KEPT: usize = 20;
@@ -34,6 +34,12 @@ pub struct Tally {
     /// the balancer had by then taken out of service.
     pub longest_unavailable: Duration,
     pub retries: BTreeMap<Setback, u64>,
+    /// The 429s and 503s, by the reason that they name, or else by their status.
+    pub refusals: BTreeMap<String, u64>,
+    /// The records that stock producers lost to a 429 or 503.
+    pub lost: u64,
+    /// The part of each kind of client in all this, by [its name](super::Manners::name).
+    pub by_client: BTreeMap<String, Tally>,
     pub conversations: u64,
     pub records_replayed: u64,
     pub wrong_answers: Vec<String>,
@@ -48,11 +54,16 @@ pub struct Second {
     pub ack: Latencies<2>,
     /// Of those appends, from then until a tailer had them.
     pub delivery: Latencies<2>,
-    /// How many requests to append were sent, retries included.
+    /// How many records were sent, retries included.
     pub attempts: u64,
-    /// The requests to append that were answered with success, each from when it was sent.
+    /// How many records the clients wanted to send: the attempts, or for clients that queue their
+    /// records, the arrivals that the generator got round to.
+    pub offered: u64,
+    /// How many records stock producers lost.
+    pub lost: u64,
+    /// The records that were acknowledged and never lost, each from when its request was sent.
     pub accepted: Latencies<2>,
-    /// The same for those that were answered with 429.
+    /// The same for the requests that were answered with 429.
     pub refused: Latencies<2>,
     /// The requests of any kind that failed.
     pub setbacks: BTreeMap<Setback, u64>,
@@ -66,16 +77,25 @@ impl AddAssign for Second {
         self.ack += other.ack;
         self.delivery += other.delivery;
         self.attempts += other.attempts;
+        self.offered += other.offered;
+        self.lost += other.lost;
         self.accepted += other.accepted;
         self.refused += other.refused;
-        add_counts(&mut self.setbacks, other.setbacks);
+        add_by_key(&mut self.setbacks, other.setbacks);
         self.unavailable = self.unavailable.max(other.unavailable);
     }
 }
 
-fn add_counts(sums: &mut BTreeMap<Setback, u64>, counts: BTreeMap<Setback, u64>) {
-    for (setback, count) in counts {
-        *sums.entry(setback).or_default() += count;
+impl Second {
+    /// How many requests of any kind got a 429 or 503.
+    pub fn refusals(&self) -> u64 {
+        self.setbacks.iter().filter(|(setback, _)| setback.is_refusal()).map(|(_, n)| n).sum()
+    }
+}
+
+fn add_by_key<K: Ord, V: AddAssign + Default>(sums: &mut BTreeMap<K, V>, more: BTreeMap<K, V>) {
+    for (key, value) in more {
+        *sums.entry(key).or_default() += value;
     }
 }
 
@@ -105,11 +125,17 @@ impl Tally {
                 "delivery_p99_ms": second.delivery.percentile_ms(99.0),
                 "attempts": second.attempts,
                 "accepted": second.accepted.count(),
+                "lost": second.lost,
                 "setbacks": second.setbacks,
                 "unavailable_ms": second.unavailable.as_millis(),
             })
         };
         self.timeline.iter().map(figures).collect()
+    }
+
+    /// What each kind of client saw.
+    pub fn clients(&self) -> Vec<ClientSummary> {
+        self.by_client.iter().map(|(kind, tally)| ClientSummary::new(kind, tally)).collect()
     }
 
     pub(super) fn second(&mut self, unix_second: u64) -> &mut Second {
@@ -133,12 +159,13 @@ impl AddAssign for Tally {
         self.crowd_delivery += other.crowd_delivery;
         self.crowd_spread += other.crowd_spread;
         self.lag += other.lag;
-        for (unix_second, second) in other.timeline {
-            *self.second(unix_second) += second;
-        }
+        add_by_key(&mut self.timeline, other.timeline);
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.longest_unavailable = self.longest_unavailable.max(other.longest_unavailable);
-        add_counts(&mut self.retries, other.retries);
+        add_by_key(&mut self.retries, other.retries);
+        add_by_key(&mut self.refusals, other.refusals);
+        self.lost += other.lost;
+        add_by_key(&mut self.by_client, other.by_client);
         self.conversations += other.conversations;
         self.records_replayed += other.records_replayed;
         other.wrong_answers.into_iter().for_each(|wrong| self.note_wrong(wrong));

@@ -1,35 +1,50 @@
-//! What the tasks on one of a load's threads have in common: connections, a tally, and the way
-//! to send a request.
+//! What the clients of one kind on one of a load's threads have in common: connections, a tally,
+//! and the way to send a request.
 
 use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshet_client::Token;
+use freshet_client::{Producer, Token};
 use http::{Request, Uri};
 use tokio::time::{sleep, timeout};
 
 use super::check::Wrong;
-use super::nodes::{Node, Nodes, Reply};
+use super::content::Framing;
+use super::nodes::{Node, Nodes, Reply, Route};
 use super::protocol::{self, Failure};
-use super::stream::Stream;
-use super::{Plan, Second, Setback, Shared, Tally};
+use super::stream::{Append, Sent, Stream};
+use super::{Manners, Plan, Second, Setback, Shared, Tally, batching};
 
 pub struct Worker {
     pub shared: Arc<Shared>,
+    pub manners: Manners,
     pub nodes: Nodes,
+    /// The Rust client's, which writes the streams of batching clients.
+    pub producer: Option<Producer>,
     tally: RefCell<Tally>,
 }
 
 impl Worker {
-    /// Makes this thread's worker, whose nodes follow those of the load.
-    pub fn start(shared: Arc<Shared>, token: Option<Token>) -> Rc<Self> {
+    /// Makes a worker, whose nodes follow those of the load.
+    pub async fn start(shared: Arc<Shared>, manners: Manners, token: Option<Token>) -> Rc<Self> {
         let mut backends = shared.backends.clone();
-        let nodes = Nodes::new(&shared.plan, token.as_ref());
+        let nodes = Nodes::new(&shared.plan, manners, token.as_ref());
         nodes.replace(&backends.borrow_and_update());
-        let worker = Rc::new(Self { shared, nodes, tally: RefCell::default() });
+        let (mut tally, mut producer) = (Tally::default(), None);
+        if manners == Manners::Batching {
+            match batching::connect(&shared, token).await {
+                Ok(connected) => producer = Some(connected),
+                Err(error) => {
+                    tally.note_wrong(format!("the Rust client could not connect: {error}"));
+                    shared.failed.cancel();
+                }
+            }
+        }
+        let worker = Rc::new(Self { shared, manners, nodes, producer, tally: tally.into() });
         let follower = worker.clone();
         tokio::task::spawn_local(async move {
             while backends.changed().await.is_ok() {
@@ -41,6 +56,16 @@ impl Worker {
 
     pub fn plan(&self) -> &Plan {
         &self.shared.plan
+    }
+
+    /// npm's producer keeps the records of an append apart only on a JSON stream.
+    pub fn framing(&self) -> Framing {
+        if self.manners == Manners::Stock { Framing::Json } else { Framing::Text }
+    }
+
+    /// How many streams to create, or read back, at a time.
+    pub fn setup_concurrency(&self) -> usize {
+        self.plan().setup_concurrency.div_ceil(self.plan().clients.len())
     }
 
     pub fn tally(&self) -> RefMut<'_, Tally> {
@@ -63,21 +88,48 @@ impl Worker {
         tally.longest_unavailable = tally.longest_unavailable.max(time);
     }
 
+    /// Enters an acknowledgement in the ledger and the tally. Its request was made at `sent`.
+    pub fn acknowledge(&self, stream: &Stream, append: Append, sent: Instant, epoch: Option<u64>) {
+        let now = Instant::now();
+        self.shared.acknowledged.fetch_add(append.count, Ordering::Relaxed);
+        for record in append.records() {
+            let Sent { due, first_sent, was_lost } = stream.ledger().acknowledge(record, epoch);
+            if !was_lost {
+                self.note_second(now, |second| second.accepted.record(now - sent));
+            }
+            self.note_second(due, |second| second.ack.record(now - due));
+            let mut tally = self.tally();
+            tally.longest_wait = tally.longest_wait.max(now - first_sent);
+            if self.shared.measures(due) {
+                tally.ack.record(now - due);
+            }
+        }
+    }
+
     pub fn uri(&self, stream: &Stream) -> Uri {
         protocol::stream_uri(&self.plan().stream_name(stream.number))
     }
 
     /// Sends a request once, to the preferred node if that is answering. Only a 2xx is `Ok`.
     pub async fn send(&self, preferred: usize, request: Request<Bytes>) -> Result<Reply, Failure> {
-        self.send_to(self.nodes.pick(preferred).ok_or(Setback::Unsent)?, request).await
+        self.send_to(self.nodes.pick(preferred).ok_or(Setback::Unsent)?, Route::Usual, request)
+            .await
     }
 
-    pub async fn send_to(&self, node: Rc<Node>, request: Request<Bytes>) -> Result<Reply, Failure> {
-        let reply = node.send(request).await?;
+    pub async fn send_to(
+        &self,
+        node: Rc<Node>,
+        route: Route,
+        request: Request<Bytes>,
+    ) -> Result<Reply, Failure> {
+        let reply = node.send(route, request).await?;
+        if let Some(reason) = protocol::refusal_reason(&reply) {
+            *self.tally().refusals.entry(reason.to_owned()).or_default() += 1;
+        }
         if reply.status.is_success() {
             Ok(reply)
         } else {
-            Err(Box::pin(protocol::refusal(reply, self.plan().manners)).await)
+            Err(Box::pin(protocol::refusal(reply, self.manners)).await)
         }
     }
 
@@ -86,7 +138,7 @@ impl Worker {
         &self,
         request: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        match self.plan().manners.timeout() {
+        match self.manners.timeout() {
             Some(limit) => timeout(limit, request).await.map_err(|_| Setback::TimedOut)?,
             None => request.await,
         }
@@ -102,7 +154,7 @@ impl Worker {
                     *second.setbacks.entry(setback).or_default() += 1;
                 });
                 *self.tally().retries.entry(setback).or_default() += 1;
-                Ok(self.plan().manners.pause(setback, retry_after, streak))
+                Ok(self.manners.pause(setback, retry_after, streak))
             }
         }
     }
@@ -114,7 +166,7 @@ impl Worker {
         mut node: usize,
         mut attempt: impl AsyncFnMut(usize) -> Result<T, Failure>,
     ) -> Result<T, Wrong> {
-        let manners = self.plan().manners;
+        let manners = self.manners;
         let attempts = async {
             let mut streak = 0;
             loop {

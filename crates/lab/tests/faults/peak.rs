@@ -4,6 +4,11 @@
 use freshet_lab::chaos::{
     FailureVariant, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant, Size,
 };
+use freshet_lab::load::Clients;
+
+fn options() -> PeakOptions {
+    PeakOptions { clients: Clients::Impatient, ..PeakOptions::default() }
+}
 
 async fn passes(scenario: PeakScenario) {
     let check = |report: PeakReport| {
@@ -15,7 +20,7 @@ async fn passes(scenario: PeakScenario) {
 }
 
 fn failure(variant: FailureVariant) -> PeakScenario {
-    PeakScenario::FailureAtPeak { variant: Some(variant), options: PeakOptions::default() }
+    PeakScenario::FailureAtPeak { variant: Some(variant), options: options() }
 }
 
 #[tokio::test]
@@ -30,11 +35,11 @@ async fn the_loss_of_a_third_of_the_nodes_gets_no_survivor_sealed() {
 
 #[tokio::test]
 async fn a_cluster_grows_and_shrinks_under_load_and_seals_nobody() {
-    passes(PeakScenario::Resize(PeakOptions::default())).await;
+    passes(PeakScenario::Resize(options())).await;
 }
 
 fn short_store(variant: ShortStoreVariant) -> PeakScenario {
-    PeakScenario::ShortStore { variant: Some(variant), options: PeakOptions::default() }
+    PeakScenario::ShortStore { variant: Some(variant), options: options() }
 }
 
 #[tokio::test]
@@ -49,10 +54,10 @@ async fn failovers_need_no_prompt_listing_and_no_key_that_takes_many_writes() {
 
 #[tokio::test]
 async fn bursts_beyond_capacity_lose_nothing_and_get_nobody_sealed() {
-    passes(PeakScenario::Bursts(PeakOptions::default())).await;
+    passes(PeakScenario::Bursts(options())).await;
 }
 
 #[tokio::test]
 async fn no_flood_of_one_tenants_gets_a_request_of_anothers_refused() {
-    passes(PeakScenario::NoisyNeighbour(PeakOptions::default())).await;
+    passes(PeakScenario::NoisyNeighbour(options())).await;
 }

@@ -204,7 +204,7 @@ async fn an_impatient_client_outlasts_a_408_a_503_and_an_answer_that_never_comes
         (Fault::Silence, Setback::TimedOut, timeout),
     ] {
         for http in [Http::V1, Http::V2] {
-            let plan = Plan { manners: Manners::Impatient { timeout }, http, ..plan() };
+            let plan = Plan { clients: vec![Manners::Impatient { timeout }], http, ..plan() };
             let tally = run(plan, &[serve(fault).await]).await;
             tally.verdict().unwrap();
             assert_eq!(tally.records_replayed, tally.ack.count());

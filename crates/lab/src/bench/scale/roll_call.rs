@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use http::{Request, StatusCode};
 use tokio::time::{sleep, timeout};
 
+use crate::load::content::Framing;
 use crate::load::protocol::{self, stream_uri};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -40,7 +41,9 @@ impl RollCall {
             }
         }
         let roll = Self { http, survivors, streams: streams.into_values().collect() };
-        let create = |n: usize| roll.insist(n, protocol::create(stream_uri(&roll.streams[n])));
+        let create = |n: usize| {
+            roll.insist(n, protocol::create(stream_uri(&roll.streams[n]), Framing::Text))
+        };
         try_join_all((0..lost).map(create)).await?;
         try_join_all((0..lost).map(|n| roll.append(n, 0))).await?;
         Ok(roll)
@@ -58,7 +61,7 @@ impl RollCall {
 
     async fn append(&self, stream: usize, counter: u64) -> anyhow::Result<()> {
         let name = &self.streams[stream];
-        let append = protocol::append(stream_uri(name), counter, b"here".to_vec());
+        let append = protocol::append(stream_uri(name), counter, Framing::Text, b"here".to_vec());
         let answer = self.insist(stream, append).await?;
         let next = answer.headers().get("stream-next-offset").and_then(|it| it.to_str().ok());
         let next = next.and_then(protocol::offset);

@@ -21,6 +21,11 @@ const FINE_STEP: Duration = Duration::from_secs(5);
 const MOST_FINE_STEPS: usize = 4;
 const CLOSE_ENOUGH: f64 = 0.05;
 
+/// The rate that takes the part `wanted` of the nodes' CPU, as a multiple of one that takes `used`.
+pub fn rate_factor(used: f64, wanted: f64) -> f64 {
+    (wanted / used).powf(ECONOMY_OF_SCALE)
+}
+
 impl Trial {
     /// Adjusts the load until the nodes use the part `cpu` of their cores, on average.
     ///
@@ -50,7 +55,7 @@ impl Trial {
         let acknowledged = (self.load.acknowledged() - before) as f64 / time.as_secs_f64();
         // Nodes that other programs keep from their cores use little CPU too, and need no more load.
         let largest_step = if acknowledged < KEEPING_UP * rate { 1.0 } else { LARGEST_STEP };
-        let step = (cpu / used).powf(ECONOMY_OF_SCALE).clamp(1.0 / LARGEST_STEP, largest_step);
+        let step = rate_factor(used, cpu).clamp(1.0 / LARGEST_STEP, largest_step);
         self.load.set_rate((rate * step).min(highest_rate).max(LOWEST_RATE));
         Ok(used)
     }

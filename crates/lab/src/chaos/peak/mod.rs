@@ -1,7 +1,7 @@
 //! Trouble at peak load: scenarios that ask whether a busy cluster gets over a fault by itself.
 //!
 //! The other scenarios keep a light load's whole history, to catch wrong answers. These run a
-//! [`Load`](crate::load::Load) of impatient clients, which checks each answer as it comes, against
+//! [`Load`](crate::load::Load) of real kinds of client, which checks each answer as it comes, against
 //! pinned nodes that hold millions of streams. A scenario starts a `trial`, sets the load by
 //! `calibration`, divides the run into phases, and adds its own targets to the `report`.
 //!
@@ -17,12 +17,17 @@ mod trial;
 
 use std::path::PathBuf;
 
+use crate::load::Clients;
+
 pub use self::report::PeakReport;
 pub use self::scenarios::{FailureVariant, PeakScenario, ShortStoreVariant};
 
 /// Changes to a scenario's cluster and load, for experiments.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct PeakOptions {
+    /// The kind of client that makes the load
+    #[arg(long, value_enum, default_value_t)]
+    pub clients: Clients,
     /// How many nodes to start with [default: as many as the scenario wants and the cores allow]
     #[arg(long)]
     pub nodes: Option<usize>,

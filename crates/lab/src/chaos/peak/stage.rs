@@ -1,7 +1,6 @@
 //! What a trial is set up from: its nodes, their cores, and the shape of their load.
 
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
@@ -9,9 +8,8 @@ use super::PeakOptions;
 use super::report::PeakReport;
 use crate::chaos::Size;
 use crate::cluster::{ClusterOptions, Cores};
-use crate::load::{Manners, Plan, Sizes};
+use crate::load::{Clients, IMPATIENT_TIMEOUT, Plan, Sizes};
 
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
 const TENANTS: usize = 4;
 
 /// How many nodes a scenario wants.
@@ -27,6 +25,7 @@ pub enum Nodes {
 pub struct Stage {
     pub name: String,
     pub size: Size,
+    pub clients: Clients,
     pub cluster: ClusterOptions,
     pub load: Plan,
     pub idle_streams: u64,
@@ -82,7 +81,7 @@ impl Stage {
             tailers: per_node(200, 8_000),
             zipf_exponent: 0.6,
             sizes: Sizes::Mixed,
-            manners: Manners::Impatient { timeout: CLIENT_TIMEOUT },
+            clients: options.clients.manners(IMPATIENT_TIMEOUT),
             workers: size.pick(2, other_cores.count().clamp(2, 8)),
             setup_concurrency: size.pick(512, 2_048),
             ..Plan::for_nodes(nodes)
@@ -91,6 +90,7 @@ impl Stage {
         Ok(Self {
             name: name.to_owned(),
             size,
+            clients: options.clients,
             cluster,
             load,
             idle_streams: idle_streams * nodes as u64,

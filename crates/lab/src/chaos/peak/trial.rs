@@ -1,4 +1,4 @@
-//! An aged cluster under a load of impatient clients, and the record of what was done to it when.
+//! An aged cluster under load, and the record of what was done to it when.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
 use super::ageing::IdleStreams;
-use super::report::{PeakReport, PhaseKind, Record};
+use super::report::{PeakReport, PhaseKind, PhaseStart, RECOVERY_LIMIT, Record};
 use super::seals::{self, Injury};
 use super::stage::Stage;
 use crate::chaos::Size;
@@ -16,6 +16,8 @@ use crate::load::{Load, Plan, Tally};
 
 /// A cluster that has not answered everything by this time after the end has collapsed.
 const FINISH_WITHIN: Duration = Duration::from_secs(45);
+/// A recovery is watched for this much longer than it may take, to see that it lasts.
+const STAYS_NORMAL_FOR: Duration = Duration::from_secs(6);
 
 pub struct Trial {
     pub size: Size,
@@ -26,6 +28,8 @@ pub struct Trial {
     /// What the load was calibrated to, if it was.
     pub(super) wanted_cpu: Option<f64>,
     idle: IdleStreams,
+    /// What the ordinary clients saw, if others have replaced them since.
+    earlier: Tally,
     /// The nodes that are hurt just now, and since when.
     harms: BTreeMap<usize, (Harm, SystemTime)>,
     /// The nodes that have left for good.
@@ -63,14 +67,34 @@ impl Trial {
         record.announce("opening streams");
         let load = open(load, &cluster.state()).await?;
         load.begin();
-        let (harms, retired, wanted_cpu) = Default::default();
-        Ok(Self { size, cluster, load, cores_per_node, wanted_cpu, idle, harms, retired, record })
+        let (earlier, harms, retired, wanted_cpu) = Default::default();
+        Ok(Self {
+            size,
+            cluster,
+            load,
+            cores_per_node,
+            wanted_cpu,
+            idle,
+            earlier,
+            harms,
+            retired,
+            record,
+        })
     }
 
     /// Prepares a further load on the same nodes, which the scenario begins and finishes itself.
     /// If its plan has no tokens, it gets the ordinary clients'.
     pub async fn open_load(&self, plan: Plan) -> Result<Load> {
         open(plan, &self.serving()).await
+    }
+
+    /// Replaces the ordinary clients with others, whose use of the CPU is not calibrated.
+    pub async fn replace_load(&mut self, plan: Plan) -> Result<()> {
+        let new = self.open_load(plan).await?;
+        new.begin();
+        self.earlier += finish(std::mem::replace(&mut self.load, new)).await?;
+        self.wanted_cpu = None;
+        self.earlier.verdict()
     }
 
     /// The cluster without the nodes that have retired.
@@ -89,7 +113,7 @@ impl Trial {
 
     /// Lets the load run until the next phase, if begun at once, will be `length` after this one.
     pub async fn run_phase_for(&self, length: Duration) -> Result<()> {
-        let start = self.record.phases.last().map_or(0, |&(_, _, start)| start);
+        let start = self.record.phases.last().map_or(0, |phase| phase.unix_second);
         let in_last_second = Duration::from_secs(start) + length - Duration::from_millis(900);
         self.run_for(in_last_second.saturating_sub(unix_time())).await
     }
@@ -99,7 +123,7 @@ impl Trial {
     }
 
     /// Says that the ordinary clients will ask for more than can be done. No time is promised then,
-    /// so how long a stream was unavailable is reported and not judged.
+    /// so how long a stream was unavailable is not held to P4's limit.
     pub fn expect_refusals(&mut self) {
         self.record.expects_refusals = true;
     }
@@ -128,10 +152,22 @@ impl Trial {
         &mut self,
         end_trouble: impl AsyncFnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
+        self.recover_within(|_| Some(RECOVERY_LIMIT), end_trouble).await
+    }
+
+    /// The same with a `limit` that is worked out as the trouble ends. With none, the time that
+    /// latency takes is only reported.
+    pub async fn recover_within(
+        &mut self,
+        limit: impl FnOnce(&Self) -> Option<Duration>,
+        end_trouble: impl AsyncFnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         self.begin_phase("  afterwards", PhaseKind::Recovery).await;
+        let limit = limit(self);
+        self.record.phases.last_mut().expect("just begun").recovery_limit = limit;
         end_trouble(self).await?;
-        // Longer than a recovery may take, to see that it lasts.
-        self.run_phase_for(self.size.seconds(3, 16)).await
+        let length = limit.unwrap_or(RECOVERY_LIMIT) + STAYS_NORMAL_FOR;
+        self.run_phase_for(self.size.pick(Duration::from_secs(3), length)).await
     }
 
     async fn begin_phase(&mut self, name: &str, kind: PhaseKind) {
@@ -139,7 +175,12 @@ impl Trial {
         let next_second = now.as_secs() + 1;
         sleep(Duration::from_secs(next_second) - now).await;
         self.record.announce(name.trim());
-        self.record.phases.push((name.to_owned(), kind, next_second));
+        self.record.phases.push(PhaseStart {
+            name: name.to_owned(),
+            kind,
+            unix_second: next_second,
+            recovery_limit: None,
+        });
     }
 
     pub async fn hurt(&mut self, nodes: &[usize], harm: Harm) -> Result<()> {
@@ -200,8 +241,8 @@ impl Trial {
         self.phase("reading back").await;
         let mut outcomes = vec![outcome, self.mend().await];
         let state = self.serving();
-        let Self { mut cluster, load, idle, mut record, .. } = self;
-        let tally = finish(load).await?;
+        let Self { mut cluster, load, idle, earlier: mut tally, mut record, .. } = self;
+        tally += finish(load).await?;
         if tally.wrong_answers.is_empty() {
             let (sample, bucket) = tokio::join!(idle.read_back(&state), verify(&cluster));
             outcomes.extend([sample, bucket]);

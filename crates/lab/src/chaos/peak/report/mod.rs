@@ -11,11 +11,12 @@ use serde::Serialize;
 pub use self::phase::{PeakPhase, PhaseKind};
 use super::seals::{Injury, Seal};
 use crate::chaos::Size;
-use crate::load::Tally;
+use crate::load::{ClientSummary, Tally};
 
 /// P4's limit, which holds at every size and load.
-const UNAVAILABLE_LIMIT_S: f64 = 10.0;
-const RECOVERY_LIMIT_S: f64 = 10.0;
+pub const UNAVAILABLE_LIMIT_S: f64 = 10.0;
+/// How soon after some trouble latency must be normal, unless a scenario says otherwise.
+pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// How far below the wanted part of their CPU the nodes may be. A lighter load would prove less.
 const CPU_TOLERANCE: f64 = 0.05;
 
@@ -24,14 +25,22 @@ pub struct Record {
     scenario: String,
     size: Size,
     pub began: SystemTime,
-    /// Each begins at this second of Unix time, and lasts until the next.
-    pub phases: Vec<(String, PhaseKind, u64)>,
+    pub phases: Vec<PhaseStart>,
     pub injuries: Vec<Injury>,
     /// The part of their CPU that the nodes used while all was quiet, and the part that was wanted.
     pub cpu: Option<(f64, Option<f64>)>,
     pub figures: BTreeMap<&'static str, f64>,
     pub failures: Vec<String>,
     pub expects_refusals: bool,
+}
+
+/// The beginning of a phase, which lasts until the next.
+pub struct PhaseStart {
+    pub name: String,
+    pub kind: PhaseKind,
+    pub unix_second: u64,
+    /// Of a recovery that is judged: how soon latency must be normal.
+    pub recovery_limit: Option<Duration>,
 }
 
 impl Record {
@@ -71,6 +80,9 @@ pub struct PeakReport {
     /// From an append's first send to its acknowledgement, with nothing left out.
     pub longest_wait_s: f64,
     pub phases: Vec<PeakPhase>,
+    pub clients: Vec<ClientSummary>,
+    /// What a scenario has to say besides its figures.
+    pub notes: Vec<String>,
     pub seals: Vec<SealLine>,
     pub figures: BTreeMap<&'static str, f64>,
     pub targets: Vec<Target>,
@@ -126,6 +138,8 @@ impl PeakReport {
             longest_unavailable_s: from_quiet.map(|phase| phase.unavailable_s).fold(0.0, f64::max),
             longest_wait_s: tally.longest_wait.as_secs_f64(),
             phases,
+            clients: tally.clients(),
+            notes: Vec::new(),
             seals: seal_lines,
             figures: record.figures,
             targets: Vec::new(),
@@ -157,11 +171,11 @@ impl PeakReport {
             limit,
             !expects_refusals,
         );
-        let recoveries = self.phases.iter().filter(|phase| phase.kind == PhaseKind::Recovery);
-        let slowest =
-            recoveries.map(|phase| phase.back_after_s).reduce(|one, other| Some(one?.max(other?)));
-        if let Some(slowest) = slowest {
-            self.target("latency back to normal after, s", slowest, AtMost(RECOVERY_LIMIT_S));
+        for [trouble, recovery] in self.phases.clone().array_windows() {
+            if let Some(limit_s) = recovery.back_within_s {
+                let name = format!("{}: latency back to normal after, s", trouble.name.trim());
+                self.target(&name, recovery.back_after_s, AtMost(limit_s));
+            }
         }
         match cpu {
             Some((used, Some(wanted))) => {

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 
-use super::Record;
+use super::{PhaseStart, Record};
 use crate::load::{Second, Setback, Tally};
 
 /// Latency is normal while its p99 is within this factor of the quiet phase's.
@@ -39,19 +39,24 @@ pub struct PeakPhase {
     /// Of a recovery: the first second whose latency was normal, and from which that of the rest of
     /// the phase, taken together, was too. None if there was no such second.
     pub back_after_s: Option<f64>,
+    /// The limit on that, if it has one.
+    pub back_within_s: Option<f64>,
+    /// Records that stock producers lost.
+    pub lost: u64,
 }
 
 pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
     let last = tally.timeline.last_key_value().map_or(0, |(second, _)| second + 1);
-    let ends = record.phases.iter().skip(1).map(|&(_, _, start)| start).chain([last]);
+    let ends = record.phases.iter().skip(1).map(|phase| phase.unix_second).chain([last]);
     let spans = record.phases.iter().zip(ends);
     let spans = Vec::from_iter(
-        spans.map(|((name, kind, start), end)| (name, *kind, *start..end.max(start + 1))),
+        spans.map(|(phase, end)| (phase, phase.unix_second..end.max(phase.unix_second + 1))),
     );
-    let quiet = spans.iter().find(|(_, kind, _)| *kind == PhaseKind::Quiet);
-    let quiet = quiet.map(|(_, _, seconds)| tally.during(undisturbed(seconds))).unwrap_or_default();
+    let quiet = spans.iter().find(|(phase, _)| phase.kind == PhaseKind::Quiet);
+    let quiet = quiet.map(|(_, seconds)| tally.during(undisturbed(seconds))).unwrap_or_default();
 
-    let phase = |(name, kind, seconds): (&String, PhaseKind, Range<u64>)| {
+    let phase = |(start, seconds): (&PhaseStart, Range<u64>)| {
+        let kind = start.kind;
         let all = tally.during(seconds.clone());
         let timed = match kind {
             PhaseKind::Quiet | PhaseKind::Recovery => undisturbed(&seconds),
@@ -60,7 +65,7 @@ pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
         let latencies = tally.during(timed.clone());
         let is_recovery = kind == PhaseKind::Recovery;
         PeakPhase {
-            name: name.clone(),
+            name: start.name.clone(),
             kind,
             start_s: record.seconds_to(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.start)),
             accepted_per_s: all.accepted.count() as f64 / (seconds.end - seconds.start) as f64,
@@ -70,6 +75,8 @@ pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
             unavailable_s: all.unavailable.as_secs_f64(),
             setbacks: all.setbacks,
             back_after_s: is_recovery.then(|| back_after_s(tally, &timed, &quiet)).flatten(),
+            back_within_s: start.recovery_limit.map(|limit| limit.as_secs_f64()),
+            lost: all.lost,
             unix_seconds: seconds,
         }
     };

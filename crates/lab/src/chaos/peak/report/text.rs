@@ -14,6 +14,8 @@ impl fmt::Display for PeakReport {
         write!(f, "   from  {:<26} accepted/s   p99, ms: ack  delivery", "phase")?;
         writeln!(f, "  x quiet  unavailable")?;
         self.phases.iter().try_for_each(|phase| writeln!(f, "  {phase}"))?;
+        some_of(f, &self.clients)?;
+        self.notes.iter().try_for_each(|note| writeln!(f, "  {note}"))?;
         some_of(f, &self.seals)?;
         for (name, value) in &self.figures {
             writeln!(f, "  {}: {}", name.replace('_', " "), rounded(*value))?;
@@ -37,6 +39,9 @@ impl fmt::Display for PeakPhase {
             (PhaseKind::Recovery, Some(seconds)) => write!(f, "  back after {seconds} s")?,
             (PhaseKind::Recovery, None) => write!(f, "  not back")?,
             _ => {}
+        }
+        if self.lost > 0 {
+            write!(f, "  lost {}", self.lost)?;
         }
         self.setbacks.iter().try_for_each(|(setback, count)| write!(f, "  {setback:?} {count}"))
     }

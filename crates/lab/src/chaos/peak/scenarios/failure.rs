@@ -5,12 +5,23 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::chaos::Size;
-use crate::chaos::peak::report::{Limit, PeakReport};
+use crate::chaos::peak::calibration::rate_factor;
+use crate::chaos::peak::report::{Limit, PeakReport, RECOVERY_LIMIT};
 use crate::chaos::peak::stage::Stage;
 use crate::chaos::peak::trial::{Harm, Trial};
+use crate::load::Clients;
 
 /// The longest that a stream may be unavailable while the survivors have room for the load.
 const UNAVAILABLE_LIMIT_S: f64 = 4.0;
+/// A nearly full cluster may take this many times what its spare capacity needs for the backlog.
+const BACKLOG_ALLOWANCE: f64 = 1.5;
+
+/// Impatient clients alone can keep a nearly full cluster overloaded with their retries. This is
+/// the longest that they made a stream unavailable when nodes refused everybody early.
+const IMPATIENT_UNAVAILABLE_LIMIT_S: f64 = 26.0;
+/// Once their load falls to this part of the nodes' CPU, the overload must end by itself in time.
+const EASED_CPU: f64 = 0.6;
+const EASED_RECOVERY_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FailureVariant {
@@ -18,7 +29,7 @@ pub enum FailureVariant {
     Busy,
     /// At 50%: a third of the nodes are killed at once, and return.
     ThirdLost,
-    /// The faults of `busy` at 85%, where the survivors may have to refuse some appends.
+    /// The faults of `busy` at 85%, where the survivors fall behind.
     NearlyFull,
 }
 
@@ -48,11 +59,15 @@ impl FailureVariant {
 
     pub(super) async fn run(self, mut stage: Stage) -> Result<PeakReport> {
         stage.cluster.cuttable = self != Self::ThirdLost;
+        let is_retry_storm = self == Self::NearlyFull && stage.clients == Clients::Impatient;
         let mut trial = Trial::start(stage).await?;
-        let outcome = self.play(&mut trial).await;
+        let outcome = self.play(&mut trial, is_retry_storm).await;
+        let limit_s = match self {
+            Self::NearlyFull => is_retry_storm.then_some(IMPATIENT_UNAVAILABLE_LIMIT_S),
+            Self::Busy | Self::ThirdLost => Some(UNAVAILABLE_LIMIT_S),
+        };
         let judge = async |report: &mut PeakReport| {
-            if self != Self::NearlyFull {
-                let limit = Limit::AtMost(UNAVAILABLE_LIMIT_S);
+            if let Some(limit) = limit_s.map(Limit::AtMost) {
                 report.target("longest unavailable, s", report.longest_unavailable_s, limit);
             }
             Ok(())
@@ -60,29 +75,50 @@ impl FailureVariant {
         trial.finish(outcome, judge).await
     }
 
-    async fn play(self, trial: &mut Trial) -> Result<()> {
+    async fn play(self, trial: &mut Trial, is_retry_storm: bool) -> Result<()> {
         trial.calibrate(self.cpu()).await?;
         trial.be_quiet().await?;
         let (size, nodes) = (trial.size, trial.cluster.state().nodes.len());
-        if self == Self::ThirdLost {
-            let third = Vec::from_iter(0..(nodes / 3).max(1));
-            return fail(trial, "kill a third", &third, Harm::Kill, size.seconds(4, 15)).await;
+        let third = Vec::from_iter(0..(nodes / 3).max(1));
+        let faults = match self {
+            Self::ThirdLost => vec![("kill a third", third, Harm::Kill, size.seconds(4, 15))],
+            Self::Busy | Self::NearlyFull => vec![
+                ("kill -9", vec![0], Harm::Kill, size.seconds(3, 15)),
+                ("pause", vec![1 % nodes], Harm::Pause, size.seconds(6, 20)),
+                ("cut", vec![2 % nodes], Harm::Cut, size.seconds(6, 15)),
+            ],
+        };
+        let recovery_limit = |trial: &Trial| match self {
+            Self::NearlyFull if is_retry_storm => None,
+            Self::NearlyFull => Some(self.backlog_limit(trial)),
+            Self::Busy | Self::ThirdLost => Some(RECOVERY_LIMIT),
+        };
+        // The small size's load is too light for a storm, so it keeps P4's limit.
+        if is_retry_storm && size == Size::Full {
+            trial.expect_refusals();
         }
-        fail(trial, "kill -9", &[0], Harm::Kill, size.seconds(3, 15)).await?;
-        fail(trial, "pause", &[1 % nodes], Harm::Pause, size.seconds(6, 20)).await?;
-        fail(trial, "cut", &[2 % nodes], Harm::Cut, size.seconds(6, 15)).await
+        for (name, victims, harm, time) in faults {
+            trial.phase(name).await;
+            trial.hurt(&victims, harm).await?;
+            trial.run_phase_for(time).await?;
+            trial.recover_within(recovery_limit, Trial::mend).await?;
+        }
+        if is_retry_storm {
+            let ease = async |trial: &mut Trial| {
+                trial.load.set_rate(trial.load.rate() * rate_factor(self.cpu(), EASED_CPU));
+                Ok(())
+            };
+            trial.phase("the load falls to 60%").await;
+            trial.recover_within(|_| Some(EASED_RECOVERY_LIMIT), ease).await?;
+        }
+        Ok(())
     }
-}
 
-async fn fail(
-    trial: &mut Trial,
-    name: &str,
-    victims: &[usize],
-    harm: Harm,
-    time: Duration,
-) -> Result<()> {
-    trial.phase(name).await;
-    trial.hurt(victims, harm).await?;
-    trial.run_phase_for(time).await?;
-    trial.recover(Trial::mend).await
+    /// How soon latency must be normal, given the backlog of this moment. Shards must move back
+    /// even if there is no backlog, so it is never less than the usual limit.
+    fn backlog_limit(self, trial: &Trial) -> Duration {
+        let spare_per_s = trial.load.rate() * (rate_factor(self.cpu(), 1.0) - 1.0);
+        let needed_s = trial.load.backlog() as f64 / spare_per_s;
+        Duration::from_secs_f64((BACKLOG_ALLOWANCE * needed_s).floor()).max(RECOVERY_LIMIT)
+    }
 }

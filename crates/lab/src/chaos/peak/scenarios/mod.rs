@@ -27,7 +27,7 @@ pub enum PeakScenario {
         #[command(flatten)]
         options: PeakOptions,
     },
-    /// Two and three times the appends that the nodes can take. The excess is refused promptly.
+    /// Two and three times the appends that the nodes can take. Clients that wait are never refused.
     Bursts(PeakOptions),
     /// The store is short of bandwidth, throttles, or is slow to list.
     ShortStore {
