@@ -36,7 +36,10 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | Marks show that a database is behind. | A release that no mark covers yet can come back in a snapshot, or in its heir's map, without its tables. | The database keeps a fingerprint of its log, and states it with every answer: see `restored-logs.md`. |
 | Whoever may read a stream may fork it. | Each fork grows the source's head. | At most 10,000 at a time. |
 | A few producers stay in the head, and the rest are rows behind the filters. | If each run chooses its own few, an evicted producer may be in a head that no filter knows of, and its retry is stored again. | A stream's first few are inline for ever, and each log entry says which side its producer is on: see `producers-are-rows.md`. |
-| Marks show that a database and a bucket belong together. | An empty prefix has no marks, and passes. A node then recovers an empty log, and commits that. | The bucket holds the cluster's identity: see `bucket-identity.md`. |
+| Marks show that a database and a bucket belong together. | An empty prefix has no marks, and passes. A node then recovers an empty log, and commits that. | The bucket holds the database's claim: see `copies.md`. |
+| Peers compare claims, so a copy never reaches the original's nodes. | Its clients can: they are routed by the copied map. | `adopt-copy` seals the map's nodes. Not closed for a copy that keeps the original's names: see `copies.md`. |
+| A starting node exits if it is outbid. | A slow node of the same cluster can outbid it, for the database's previous incarnation. | The incarnation is read again after the chain: see `copies.md`. |
+| A node looks for the next claim after each mark. | A database that is restored under running nodes has no next claim yet. | Nothing is decided on a ledger whose incarnation lacks the claim: see `copies.md`. |
 | With a synchronous standby, what a node reads survives a failover. | A commit whose wait was cancelled, or cut short by a restart, is visible and not on the standby. | Whoever reads news waits for the standby too: see `database-failover.md`. |
 | A checkpoint every 5 s bounds the work of a failover. | Without the database there are no checkpoints, and one node may recover every log. | Logs are read in stretches, within one budget: see `recovery-memory.md`. |
 | A stream with a TTL lives while it is tailed. | Only the owner's memory knew of the readers, and only while they were there. A handoff, or the end of an SSE response, left a stream that looked unused since its last entry. | Their arrival and departure are logged: see `ttl-and-tails.md`. |

@@ -20,19 +20,19 @@ None but the last was built.
 ## The design
 
 A database loses history only by a failover, a restart on other files, or a reload. Every ledger now states the database's
-*incarnation*: in PostgreSQL, a hash of when the server started and of the transaction that inserted the cluster's row.
-A node lists the marks once for each incarnation that it meets. So a failover waits for a LIST only just after the
+*incarnation*: in PostgreSQL, a hash of when the server started, of the transaction that inserted the cluster's row, and of the database's OID.
+The marks are listed when the bucket is [claimed](copies.md) for a new incarnation. So a failover waits for a LIST only just after the
 database itself has restarted or failed over.
 
-One listing is enough only if no mark that somebody acts on can land after it. So whoever saves a mark now asks the database
-again before it serves or deletes. If the incarnation is the same, the mark landed before any restore. If not, the node
-lists the marks itself. The old order, which checked beside the PUT, had that race too
+One listing is enough only if no mark that somebody acts on can land after it. So whoever saves a mark now looks for the next claim, and
+asks the database again, before it serves or deletes. If neither has changed, the mark landed before any restore. If not, the node
+decides anew. The old order, which checked beside the PUT, had that race too
 (`nothing_is_deleted_on_a_mark_that_lands_after_a_restore`).
 
 ## A wrong step
 
 A node used to list a second time after it had joined. That looked redundant, and without it the simulation lost records in 3 of
-1,000 seeds; in the one that was traced, two clusters had started in one bucket at once. The [bucket's identity](bucket-identity.md)
+1,000 seeds; in the one that was traced, two clusters had started in one bucket at once. The [chain of claims](copies.md)
 now settles that with a conditional PUT, and the same regressions pass.
 
 ## What it does not notice

@@ -218,6 +218,8 @@ poisoned log still costs seven nodes. A test in `crates/node` fails without the 
 by chance, during those replays, then made all of that node's shards go one by one, so now only six run at once.
 
 A storm may now also restart a machine on an empty bucket, where its node must refuse to join. Without the
-checks of the bucket's identity, 20 of 200 seeds fail.
+checks of the bucket's identity, 20 of 200 seeds fail. It also restarts the database, starts nodes on [copies](copies.md) of the bucket, and
+runs drills that delete every stream on copies of both. In one plot, nodes with a copy of the database try to take the real bucket, and
+one of the two databases must have every record in the end.
 
 See also [why a seed replays](simulation-replay.md), and [the seeds at peak load](simulation-at-peak.md).

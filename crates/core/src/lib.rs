@@ -13,7 +13,8 @@ pub mod stream;
 
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{
-    BatchNo, LogPosition, Moment, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId, Timestamp,
+    BatchNo, Generation, LogPosition, Moment, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId,
+    Timestamp,
 };
 pub use portion::portion;
 pub use record::{Bodies, RecordTooLarge, Span};

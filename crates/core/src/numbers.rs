@@ -50,6 +50,10 @@ counter! {
     NodeEpoch
 }
 counter! {
+    /// A claim's place in the bucket's chain of claims: 1, 2, 3, ...
+    Generation
+}
+counter! {
     /// How many owners a shard has had.
     StreamEpoch
 }

@@ -26,20 +26,33 @@ pub struct Homes {
     /// The bucket: s3://BUCKET[/PREFIX] or a directory [default: freshet-data/bucket]
     #[arg(long, env = "FRESHET_STORE", value_name = "URL", hide_env_values = true)]
     store: Option<String>,
+    /// The name that the database knows the bucket by, if this node reaches it at another address
+    /// [default: from --store and the endpoint]
+    #[arg(long, env = "FRESHET_STORE_NAME", value_name = "NAME")]
+    store_name: Option<String>,
+}
+
+/// [`Homes`] with the defaults filled in.
+#[derive(Clone)]
+pub struct Locations {
+    pub sql: String,
+    pub store: String,
+    pub store_name: Option<String>,
 }
 
 impl Homes {
     /// The database and the bucket. Half of a cluster's pair must not meet half of the local one.
-    pub fn resolve(&self) -> anyhow::Result<(&str, &str)> {
-        match (&self.sql, &self.store) {
+    pub fn resolve(&self) -> anyhow::Result<Locations> {
+        let (sql, store) = match (&self.sql, &self.store) {
             // The bucket's URL is logged and quoted in errors, so it must hold no secret.
             (_, Some(store)) if store.contains("://") && store.contains(['@', '?']) => {
                 bail!("give --store no credentials or options; they go in the AWS_ variables")
             }
-            (Some(sql), Some(store)) => Ok((sql, store)),
-            (None, None) => Ok((LOCAL_SQL, LOCAL_STORE)),
+            (Some(sql), Some(store)) => (&**sql, &**store),
+            (None, None) => (LOCAL_SQL, LOCAL_STORE),
             _ => bail!("give both --sql and --store, or neither to keep the data in freshet-data/"),
-        }
+        };
+        Ok(Locations { sql: sql.into(), store: store.into(), store_name: self.store_name.clone() })
     }
 }
 

@@ -1,7 +1,9 @@
 //! The `freshet` command.
 
+mod adopt_copy;
 mod allocator;
 mod aws;
+mod bucket_name;
 mod cli;
 mod flags;
 mod listen;
@@ -39,6 +41,8 @@ enum Command {
     Token(tokens::Token),
     /// Check every checksum in the bucket and that no stream has a gap, and list what is unreferenced
     Verify(verify::Verify),
+    /// Make a cluster of its own out of a copy of a database and a copy of its bucket
+    AdoptCopy(adopt_copy::AdoptCopy),
     /// Print a script that completes this command in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -57,6 +61,7 @@ fn main() -> ExitCode {
         Some(Command::Key(command)) => command.run(),
         Some(Command::Token(flags)) => flags.run(),
         Some(Command::Verify(flags)) => verify::run(flags),
+        Some(Command::AdoptCopy(flags)) => adopt_copy::run(flags),
         Some(Command::Client(command)) => return cli::run(*command),
         Some(Command::Completions { shell }) => {
             return cli::print_completions(shell, Cli::command());

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::info;
 
 use crate::allocator::govern_pages;
-use crate::flags::Serve;
+use crate::flags::{Locations, Serve};
 use crate::listen::{listen, use_all_allowed_files};
 use crate::security::Side;
 use crate::store::{self, Access};
@@ -31,7 +31,7 @@ pub fn run(flags: Serve) -> anyhow::Result<()> {
 
 async fn live(flags: Serve) -> anyhow::Result<()> {
     let mut stop = StopSignals::new()?;
-    let homes = flags.homes.resolve()?;
+    let locations = flags.homes.resolve()?;
     flags.security.check_exposure("--listen", flags.listen)?;
     flags.security.check_exposure("--admin-listen", flags.admin_listen)?;
     let locks = flags.security.load()?;
@@ -52,7 +52,7 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
     tokio::spawn(admin.clone().serve(operators));
     info!(%url, %admin_url, "joining");
     let node = tokio::select! {
-        node = join(homes, peers, flags.threads(), config) => node?,
+        node = join(locations, peers, flags.threads(), config) => node?,
         () = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
@@ -85,22 +85,23 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
 }
 
 async fn join(
-    (sql, store): (&str, &str),
+    locations: Locations,
     peers: Arc<dyn Network>,
     threads: usize,
     config: Config,
 ) -> anyhow::Result<Node> {
     let host = Host::new(RealMachine::with_lanes(threads)?);
     // The store's connections belong to the lane on which it is opened.
-    let location = store.to_owned();
-    let store = async move { store::open(&location, Access::ReadWrite).await };
+    let sql = locations.sql.clone();
+    let store = async move { store::open(&locations, Access::Node).await };
+    let (store, bucket_name) = host.spawn(Lane::Store, store).await?;
     let world = World {
-        store: host.spawn(Lane::Store, store).await?,
+        store,
         host,
         network: peers,
-        database: freshet_meta::open(sql).await.context("cannot use --sql")?,
+        database: freshet_meta::open(&sql).await.context("cannot use --sql")?,
     };
-    Ok(Node::start(world, config).await?)
+    Ok(Node::start(world, Config { bucket_name, ..config }).await?)
 }
 
 /// SIGTERM and SIGINT, caught from the moment this is made.

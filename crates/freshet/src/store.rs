@@ -1,46 +1,62 @@
 //! Opening the store that `--store` names.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use freshet_metrics::Metered;
 use freshet_storage::{Cloud, Directory, Store};
+use object_store::aws::AmazonS3ConfigKey;
 
-use crate::aws;
+use crate::flags::Locations;
+use crate::{aws, bucket_name};
 
 /// How often a directory's free space is measured.
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Access {
-    ReadOnly,
-    ReadWrite,
+    /// For a command, which leaves the upkeep of a directory to the nodes.
+    Brief,
+    Node,
 }
+
+/// A store, and the [name](bucket_name) of its bucket.
+type Named = (Arc<dyn Store>, String);
 
 /// Opens `s3://bucket/prefix` or a directory. Its background tasks run on the current runtime.
-pub async fn open(location: &str, access: Access) -> anyhow::Result<Arc<dyn Store>> {
-    let store = match location.split_once("://") {
+pub async fn open(locations: &Locations, access: Access) -> anyhow::Result<Named> {
+    let Locations { sql, store: location, store_name } = locations;
+    let opened = match location.split_once("://") {
         Some(("s3", path)) => s3(path).await,
-        Some(("file", path)) => directory(path, access).await,
-        None => directory(location, access).await,
+        Some(("file", path)) => directory(path, sql, access).await,
+        None => directory(location, sql, access).await,
         Some(_) => bail!("give --store as s3://bucket/prefix or as a directory, not as {location}"),
     };
-    store.context("cannot use --store")
+    let (store, name) = opened.context("cannot use --store")?;
+    Ok((store, store_name.clone().unwrap_or(name)))
 }
 
-async fn s3(path: &str) -> anyhow::Result<Arc<dyn Store>> {
-    Ok(Arc::new(Metered(Cloud::s3(aws::client_settings().await, path)?)))
+async fn s3(path: &str) -> anyhow::Result<Named> {
+    let settings = aws::client_settings().await;
+    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+        .iter()
+        .find_map(|key| settings.get_config_value(key));
+    let name = bucket_name::of_s3(path, endpoint.as_deref());
+    Ok((Arc::new(Metered(Cloud::s3(settings, path)?)), name))
 }
 
-async fn directory(path: &str, access: Access) -> anyhow::Result<Arc<dyn Store>> {
+async fn directory(path: &str, sql: &str, access: Access) -> anyhow::Result<Named> {
+    let name =
+        bucket_name::of_directory(path.as_ref(), freshet_meta::sqlite_path(sql).map(Path::new))?;
     let directory = Directory::new(path)?;
-    if access == Access::ReadWrite {
+    if access == Access::Node {
         // On a full disk, this makes the room that SQLite needs to open its file.
         maintain(&directory).await;
         tokio::spawn(keep_maintaining(directory.clone()));
     }
-    Ok(Arc::new(Metered(directory)))
+    Ok((Arc::new(Metered(directory)), name))
 }
 
 async fn keep_maintaining(directory: Directory) {

@@ -23,15 +23,15 @@ pub struct Verify {
 
 #[tokio::main]
 pub async fn run(flags: Verify) -> anyhow::Result<()> {
-    let (sql, store) = flags.homes.resolve()?;
-    let store = store::open(store, Access::ReadOnly).await?;
-    let database = freshet_meta::open_existing(sql).await.context("cannot use --sql")?;
+    let locations = flags.homes.resolve()?;
+    let (store, name) = store::open(&locations, Access::Brief).await?;
+    let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
     let host = Host::new(RealMachine::with_lanes(std::thread::available_parallelism()?.get())?);
 
     let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
     let bar = ProgressBar::new(STEPS).with_style(style);
     let progress = |part: f64| bar.inc((part * STEPS as f64) as u64);
-    let found = freshet_node::verify(host, store, database, progress).await?;
+    let found = freshet_node::verify(host, store, database, &name, progress).await?;
     bar.finish_and_clear();
 
     if flags.json {

@@ -1,8 +1,7 @@
 //! What peers say. Requests go to a real node, from a stranger or from one that knows the secret.
 
 use bytes::Bytes;
-use freshet_core::codec;
-use freshet_meta::Database;
+use freshet_meta::{Database, Pairing, Wanted};
 use freshet_node::wire::{Response, Update};
 use freshet_storage::frame;
 use hmac::{Hmac, KeyInit, Mac};
@@ -69,14 +68,14 @@ fn call(as_a_peer: bool, bytes: &[u8]) -> Vec<u8> {
 }
 
 async fn greet(solo: &Solo, connection: &mut DuplexStream) {
-    let identity = solo.database.identify(Bytes::new()).await.unwrap();
-    let (_version, _cluster, _seed, secret): (u8, u64, u64, [u64; 4]) =
-        codec::decode(&identity).unwrap();
-    let hello = [u64::from_be_bytes(*b"freshet3"), 0, solo.node.epoch().unwrap().0, 0, 0, 0];
-    let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 24 + 32]);
+    let Pairing { claim, peer_secret: secret, .. } =
+        solo.database.ledger(&Wanted::Epochs).await.unwrap().pairing;
+    let (magic, epoch) = (u64::from_be_bytes(*b"freshet4"), solo.node.epoch().unwrap());
+    let hello = [magic, 0, epoch.0, 0, 0, 0, claim.generation.0, claim.nonce];
+    let (hello, mut welcome) = (hello.map(u64::to_be_bytes).concat(), [0; 40 + 32]);
     connection.write_all(&hello).await.unwrap();
     connection.read_exact(&mut welcome).await.unwrap();
     let proof = Hmac::<Sha256>::new_from_slice(&secret.map(u64::to_be_bytes).concat()).unwrap();
-    let proof = proof.chain_update(b"dialer").chain_update(hello).chain_update(&welcome[..24]);
+    let proof = proof.chain_update(b"dialer").chain_update(hello).chain_update(&welcome[..40]);
     connection.write_all(&proof.finalize().into_bytes()).await.unwrap();
 }

@@ -48,6 +48,8 @@ events! {
     /// Another node finished the same recovery first.
     RecoveryOvertaken,
     Rejoined,
+    /// The database is new or has restarted, or a copy of it has tried to take the bucket.
+    BucketClaimed,
     CommitSentAgain,
     Checkpointed,
     Merged,

@@ -11,7 +11,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch, ObjectId};
+use freshet_core::{BatchNo, Generation, LogPosition, NameHash, NodeEpoch, ObjectId};
+
+use crate::{Incarnation, Pairing};
 
 /// The call failed. It may have taken effect, or may take effect later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +39,10 @@ pub trait Database: Send + Sync + 'static {
 
     /// Makes the schema if need be, and returns the cluster's identity: `fresh`, if it had none.
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes>;
+
+    /// Replaces the pairing, if the present one's claim is of generation `after` and the database is
+    /// the incarnation that the new one's claim names. The ledger shows whether it did.
+    async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()>;
 
     /// The commands after `after`. If some have been dropped, the snapshot and those after that.
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp>;
@@ -143,6 +149,7 @@ pub enum Wanted {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Ledger {
     pub incarnation: Incarnation,
+    pub pairing: Pairing,
     pub end: LogPosition,
     /// Of the log up to `end`.
     pub fingerprint: Fingerprint,
@@ -151,11 +158,6 @@ pub struct Ledger {
     /// In no particular order.
     pub tables: Vec<TableRow>,
 }
-
-/// Names one unbroken life of the database. It changes with every restore and failover, and may
-/// change at other times, so while it stays the same the database has lost nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Incarnation(pub u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EpochRow {
@@ -218,6 +220,16 @@ impl EpochRow {
 }
 
 impl Ledger {
+    /// The generation of the database's latest claim on its bucket.
+    pub fn generation(&self) -> Generation {
+        self.pairing.claim.generation
+    }
+
+    /// Whether that claim was made for this very incarnation, which has therefore passed the marks.
+    pub fn has_claim(&self) -> bool {
+        self.pairing.has_bucket() && self.pairing.claim.incarnation == self.incarnation
+    }
+
     pub fn epoch(&self, node: NodeEpoch) -> Option<&EpochRow> {
         self.epochs.binary_search_by_key(&node, |row| row.node).ok().map(|at| &self.epochs[at])
     }

@@ -3,6 +3,7 @@
 mod columns;
 mod database;
 mod memory;
+mod pairing;
 mod postgres;
 mod sqlite;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 pub use database::*;
 pub use memory::{Backup, Memory};
+pub use pairing::{Claim, Incarnation, Pairing};
 pub use postgres::Postgres;
 pub use sqlite::Sqlite;
 
@@ -46,7 +48,8 @@ pub async fn open_existing(url: &str) -> Result<Arc<dyn Database>, OpenError> {
     }
 }
 
-fn sqlite_path(url: &str) -> Option<&str> {
+/// The file that a `sqlite:` URL names.
+pub fn sqlite_path(url: &str) -> Option<&str> {
     let path = url.strip_prefix("sqlite:").filter(|path| !path.is_empty())?;
     Some(path.strip_prefix("//").unwrap_or(path))
 }

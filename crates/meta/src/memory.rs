@@ -6,10 +6,11 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch};
 use parking_lot::Mutex;
 
 use crate::database::*;
+use crate::{Incarnation, Pairing};
 
 /// Every call takes effect when it is first polled, and none fails.
 pub struct Memory {
@@ -25,6 +26,7 @@ pub struct Backup(State);
 struct State {
     incarnation: Incarnation,
     identity: Option<Bytes>,
+    pairing: Pairing,
     snapshot: Option<(LogPosition, Bytes)>,
     /// `commands` starts just after this.
     dropped: LogPosition,
@@ -56,6 +58,12 @@ impl Memory {
     pub fn restore(&self, backup: Backup) {
         let mut state = self.state.lock();
         *state = State { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
+    }
+
+    /// Makes it another incarnation, as a restart does. Every new `Memory` is the same one, so two that
+    /// may meet one bucket need this too.
+    pub fn restart_as(&self, incarnation: Incarnation) {
+        self.state.lock().incarnation = incarnation;
     }
 
     fn write(&self, seen: LogPosition, change: impl FnOnce(&mut State) -> Written) -> Written {
@@ -99,6 +107,15 @@ impl Database for Memory {
 
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         Ok(self.state.lock().identity.get_or_insert(fresh).clone())
+    }
+
+    async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
+        let mut state = self.state.lock();
+        if state.pairing.claim.generation == after && state.incarnation == pairing.claim.incarnation
+        {
+            state.pairing = pairing.clone();
+        }
+        Ok(())
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
@@ -202,7 +219,8 @@ impl Database for Memory {
             Wanted::Everything => (all(), state.tables_where(|_| true)),
         };
         let State { incarnation, fingerprint, .. } = *state;
-        Ok(Ledger { incarnation, end: state.end(), fingerprint, epochs, tables })
+        let (pairing, end) = (state.pairing.clone(), state.end());
+        Ok(Ledger { incarnation, pairing, end, fingerprint, epochs, tables })
     }
 
     async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {

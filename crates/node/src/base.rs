@@ -4,20 +4,19 @@ use std::sync::Arc;
 
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
-use freshet_core::{HashSeed, NameHash, StreamName};
-use freshet_host::{Host, Network, watch};
+use freshet_core::{Generation, HashSeed, NameHash, NodeEpoch, StreamName};
+use freshet_host::{Backoff, Host, Lane, Network, watch};
 use freshet_meta::Database;
 use freshet_storage::run::Archive;
 use freshet_storage::wal::RecoveryBudget;
-use freshet_storage::{Bucket, Store};
+use freshet_storage::{Bucket, Store, claim};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
-use crate::brake::{Brake, Fatal};
+use crate::brake::{Brake, Fatal, Mismatch};
 use crate::catalog::Catalog;
+use crate::claims::Claims;
 use crate::follower::Follower;
-use crate::marks::CheckedIncarnation;
-use crate::pairing::Pairing;
 use crate::pulse::Pulse;
 use crate::quarantine::Quarantine;
 use crate::relay::Reviews;
@@ -49,14 +48,38 @@ pub(crate) async fn until<T, R>(
 /// Drawn by a cluster's first node, and kept in its database.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Identity {
-    pub cluster: u64,
     pub seed: HashSeed,
-    /// Whoever can read the database is a peer.
-    pub secret: [u64; 4],
 }
 
 impl Versioned for Identity {
-    const VERSION: u8 = 1;
+    const VERSION: u8 = 2;
+}
+
+/// What to do if neither the database nor the bucket has been used.
+#[derive(Clone, Copy)]
+pub(crate) enum IfEmpty {
+    CreateCluster,
+    Fail,
+}
+
+impl Identity {
+    async fn load(catalog: &Catalog, bucket: &Bucket, if_empty: IfEmpty) -> Result<Self, Fatal> {
+        if let Some(stored) = catalog.identity().await {
+            return Ok(Self::from_bytes(&stored)?);
+        }
+        // In this order: a claim is made only for a database that has its identity.
+        let is_bucket_used = claim::is_superseded(bucket, Generation(0)).await;
+        let stored = match (catalog.identity().await, if_empty) {
+            (Some(stored), _) => stored,
+            (None, _) if is_bucket_used => return Err(Mismatch::OtherCluster.into()),
+            (None, IfEmpty::Fail) => return Err(Mismatch::NoCluster.into()),
+            (None, IfEmpty::CreateCluster) => {
+                tracing::info!("the database and the bucket are unused; creating a new cluster");
+                catalog.identify(Self { seed: HashSeed(bucket.host().random()) }.to_bytes()).await
+            }
+        };
+        Ok(Self::from_bytes(&stored)?)
+    }
 }
 
 pub(crate) struct Base {
@@ -73,7 +96,7 @@ pub(crate) struct Base {
     pub reviews: Reviews,
     pub pulse: Pulse,
     pub quarantine: Quarantine,
-    pub checked_incarnation: CheckedIncarnation,
+    pub claims: Claims,
 }
 
 impl Base {
@@ -82,18 +105,18 @@ impl Base {
         store: Arc<dyn Store>,
         database: Arc<dyn Database>,
         config: Config,
-        pairing: Pairing,
+        if_empty: IfEmpty,
     ) -> Result<Arc<Self>, Fatal> {
         let brake = Brake::default();
         let follower = Follower::new(host.clone(), database.clone(), brake.clone());
         let catalog = Catalog::new(host.clone(), database, follower.maps(), brake.clone());
         let bucket = Bucket::new(store, host.clone());
-        let identity = pairing.establish(&catalog, &bucket).await?;
+        let identity = Identity::load(&catalog, &bucket, if_empty).await?;
         let archive = Arc::new(Archive::new(bucket.clone(), config.cache_sizes()));
         let reviews = Reviews::default();
         Ok(Arc::new(Self {
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
-            checked_incarnation: CheckedIncarnation::default(),
+            claims: Claims::default(),
             hasher: TableHasher::new(&host),
             pulse: Pulse::new(host.clone()),
             config,
@@ -109,12 +132,30 @@ impl Base {
         }))
     }
 
+    /// Runs `work` for a process that is no member of the cluster, with the map kept up to date.
+    pub async fn run_unjoined<T>(
+        self: &Arc<Self>,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Fatal> {
+        let this = self.clone();
+        let _follower = self.host.spawn(Lane::Live, async move { this.follower.run().await });
+        self.brake.guard(work).await
+    }
+
     pub fn map(&self) -> Arc<ClusterMap> {
         self.follower.map()
     }
 
     pub fn hash(&self, name: &StreamName) -> NameHash {
         self.identity.seed.hash(name)
+    }
+
+    /// Returns once the epoch is sealed, by whomever.
+    pub async fn seal(&self, epoch: NodeEpoch) {
+        let mut backoff = Backoff::new(&self.host, "sealing a node epoch");
+        while let Err(error) = self.catalog.seal(epoch).await {
+            backoff.wait(error).await;
+        }
     }
 
     /// Proposes a command, once, and waits for a map that shows it. Only time is lost if that fails.

@@ -3,7 +3,6 @@
 use freshet_core::codec::DecodeError;
 use freshet_host::watch;
 use freshet_storage::checkpoint::ForeignEntry;
-use freshet_storage::mark::Mismatch;
 
 use crate::base::until;
 
@@ -19,6 +18,54 @@ pub enum Fatal {
     Unconditional,
     #[error("cannot read what the database holds: {0}")]
     Unreadable(#[from] DecodeError),
+}
+
+/// Why a database and a bucket may not be used together.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    #[error(
+        "the bucket belongs to another cluster than the database, which has never had one; point \
+         --sql at that cluster's database, or --store at an empty prefix"
+    )]
+    OtherCluster,
+    #[error(
+        "this is not the bucket of the database's cluster: its object {0} is missing, or is not \
+         the database's. Check --store, and that its volume is mounted. Nothing has been recovered \
+         or deleted"
+    )]
+    WrongBucket(String),
+    #[error(
+        "this is not the bucket of the database's cluster, but looks like a copy of it: the \
+         database goes with {recorded}, and this is {given}. Check --sql and --store. If both are \
+         copies, run `freshet adopt-copy` with them first. If it is the very same bucket at a new \
+         address, add --store-name '{recorded}'"
+    )]
+    OtherName { given: String, recorded: String },
+    #[error("neither the database nor the bucket holds a cluster; check --sql and --store")]
+    NoCluster,
+    #[error(
+        "the database is behind the bucket ({0}): it was lost or restored from an older backup, or \
+         another copy of it has used the bucket since. Nothing has been deleted; point --sql at \
+         its latest state"
+    )]
+    Behind(String),
+    #[error(
+        "the bucket is in use by running nodes with another copy of this database. Nothing has \
+         been recovered or deleted. Check --sql and --store; to move to this database, stop those \
+         nodes before copying theirs"
+    )]
+    BucketInUse,
+    #[error(
+        "the database already goes with {0}. If that is the original bucket, point --store at its \
+         copy; if it is the copy, just start the nodes"
+    )]
+    SameBucket(String),
+    #[error(
+        "this database is no copy: it is the one that uses {0}. Point --sql at its copy. To move \
+         the cluster itself to this bucket, stop every node, copy the bucket again, and restart \
+         the database first"
+    )]
+    OriginalDatabase(String),
 }
 
 impl Fatal {

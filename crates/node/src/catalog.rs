@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Member, Report, Survey};
 use freshet_core::codec::Versioned;
-use freshet_core::{LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_host::{Backoff, Event, Host, Instant, Lane, watch};
 use freshet_meta::{
-    Answered, Commit, Database, EpochRow, Ledger, Snapshot, TableRow, Unavailable, Wanted, Written,
+    Answered, Commit, Database, EpochRow, Ledger, Pairing, Snapshot, TableRow, Unavailable, Wanted,
+    Written,
 };
 use parking_lot::Mutex;
 
@@ -111,6 +112,10 @@ impl Catalog {
 
     pub async fn identify(&self, fresh: Bytes) -> Bytes {
         insist(&self.host, || self.database.identify(fresh.clone())).await
+    }
+
+    pub async fn pair(&self, after: Generation, pairing: &Pairing) {
+        insist(&self.host, || self.database.pair(after, pairing)).await;
     }
 
     pub async fn join(&self, member: Member) -> NodeEpoch {

@@ -12,6 +12,8 @@ pub struct Config {
     pub url: String,
     /// Where its peers do.
     pub peer_address: String,
+    /// What the database knows the bucket by. It is the same on all nodes, and differs for a copy.
+    pub bucket_name: String,
     pub weight: u16,
     /// What the shares in [`crate::memory`] divide: `--memory`, less what the process needs anyway.
     pub memory_bytes: usize,
@@ -54,6 +56,7 @@ impl Default for Config {
         Self {
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
+            bucket_name: "bucket".to_owned(),
             weight: 1,
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,

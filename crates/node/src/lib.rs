@@ -7,9 +7,12 @@
 //! Relays reach owners over [`peer`] links.
 
 mod admission;
+mod adopt_copy;
 mod base;
 mod brake;
+mod bucket_check;
 mod catalog;
+mod claims;
 mod config;
 mod follower;
 mod heirs;
@@ -18,7 +21,6 @@ mod marks;
 mod memory;
 mod node;
 mod owner;
-mod pairing;
 mod peer;
 mod pulse;
 mod quarantine;
@@ -29,8 +31,9 @@ mod table_hash;
 mod verify;
 mod watch;
 
+pub use adopt_copy::adopt_copy;
 pub use base::World;
-pub use brake::Fatal;
+pub use brake::{Fatal, Mismatch};
 pub use config::{Config, Tuning};
 pub use memory::ClientMemory;
 pub use node::{Gauges, Node};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::Member;
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Event, Lane, Network, watch};
+use freshet_host::{Event, Lane, Network, watch};
 use freshet_meta::Wanted;
 use tokio::sync::Notify;
 
@@ -69,6 +69,9 @@ impl Life {
         let base = self.base.clone();
         let _jobs =
             self.base.host.spawn(Lane::Live, async move { base.quarantine.run(&base).await });
+        let relay = self.relay.clone();
+        let claims = async move { relay.base.watch_claims(|| relay.links.own_epoch()).await };
+        let _claims = self.base.host.spawn(Lane::Live, claims);
         let life = async {
             tokio::select! {
                 biased;
@@ -90,7 +93,7 @@ impl Life {
             let epoch = self.serve_epoch(probation).await;
             self.state.send_modify(|state| state.epoch = None);
             tracing::warn!(%epoch, "this node's epoch is over; joining again");
-            self.seal(epoch).await;
+            self.base.seal(epoch).await;
             // Its peers have most likely seen to that. A cluster of one has none.
             _burial = host.spawn(Lane::Bulk, recover(self.base.clone(), epoch));
             host.note(Event::Rejoined);
@@ -104,8 +107,7 @@ impl Life {
 
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let (base, config) = (&self.base, &self.base.config);
-        let ((), (ledger, _)) =
-            futures::join!(base.check_bucket(), base.trusted_ledger(&Wanted::Epochs));
+        futures::join!(base.check_bucket(), base.trusted_ledger(&Wanted::Epochs));
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
@@ -131,11 +133,17 @@ impl Life {
         let (network, listener) = (self.network.clone(), owner.clone());
         let _peers =
             base.host.spawn(Lane::Vital, async move { peer::listen(&*network, &listener).await });
-        let mark = owner.save_mark().await;
-        let (conditional, ()) = futures::join!(
-            mark.is_safe_from_overwriting(&base.bucket),
-            base.confirm_marks(&ledger)
-        );
+        let conditional = loop {
+            let (ledger, _) = base.trusted_ledger(&Wanted::Objects(epoch, Vec::new())).await;
+            let mark = owner.save_mark(&ledger).await;
+            let (conditional, is_confirmed) = futures::join!(
+                mark.is_safe_from_overwriting(&base.bucket),
+                base.confirm_claim(&ledger)
+            );
+            if is_confirmed {
+                break conditional;
+            }
+        };
         // If this epoch has been finished meanwhile, the mark was not overwritten but swept away.
         if !conditional && base.catalog.ledger(&Wanted::Epochs).await.epoch(epoch).is_some() {
             return base.brake.pull(Fatal::Unconditional).await;
@@ -153,16 +161,9 @@ impl Life {
         epoch
     }
 
-    async fn seal(&self, epoch: NodeEpoch) {
-        let mut backoff = Backoff::new(&self.base.host, "sealing this node's epoch");
-        while let Err(error) = self.base.catalog.seal(epoch).await {
-            backoff.wait(error).await;
-        }
-    }
-
     async fn bury(&self, epoch: NodeEpoch) {
         self.state.send_modify(|state| state.epoch = None);
-        self.seal(epoch).await;
+        self.base.seal(epoch).await;
         recover(self.base.clone(), epoch).await;
     }
 }

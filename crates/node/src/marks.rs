@@ -1,56 +1,22 @@
 //! Holding the database against the marks in the bucket, so that an old backup destroys nothing.
 //!
 //! The check takes a LIST, which can last half a minute, so it must not be on the path of a failover.
-//! A database can lose history only by becoming another [`Incarnation`], so a node lists the marks
-//! once for each incarnation that it meets. That listing sees every mark that anybody has acted on,
-//! because a node that saves a mark [confirms](Base::confirm_marks) it before it acts.
+//! A database can lose history only by becoming another incarnation, so it is enough to check when
+//! the bucket is [claimed](crate::claims) for that. Starts and sweeps, which can wait, check too.
 
 use std::sync::Arc;
 
+use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Fingerprint};
-use freshet_core::{LogPosition, NodeEpoch};
-use freshet_meta::{Incarnation, Ledger, Wanted};
+use freshet_meta::{Ledger, Wanted};
 use freshet_storage::mark::{Manifests, Mark};
 use futures::future::join_all;
 
 use crate::base::Base;
+use crate::brake::{Fatal, Mismatch};
 use crate::follower::check_history;
 
-/// The incarnation of the database that last passed the marks. It is locked during a check.
-#[derive(Default)]
-pub(crate) struct CheckedIncarnation(tokio::sync::Mutex<Option<Incarnation>>);
-
 impl Base {
-    /// Reads the ledger from a database that has passed the marks, and returns it with a map that has
-    /// come as far. Stops the node if the database has lost anything.
-    pub async fn trusted_ledger(&self, wanted: &Wanted) -> (Ledger, Arc<ClusterMap>) {
-        loop {
-            let ledger = self.catalog.ledger(wanted).await;
-            let mut checked = self.checked_incarnation.0.lock().await;
-            if *checked != Some(ledger.incarnation) {
-                // If the database has changed again meanwhile, the listing was too early for it.
-                if self.check_marks().await != ledger.incarnation {
-                    continue;
-                }
-                *checked = Some(ledger.incarnation);
-            }
-            drop(checked);
-            let map = self.map_of(&ledger).await;
-            return (ledger, map);
-        }
-    }
-
-    /// To be called between saving marks and acting on them, with the ledger on which the action was
-    /// decided. If the database is still that incarnation, the marks landed before any restore, and
-    /// every check after a restore will see them. If not, it is held to them now.
-    pub async fn confirm_marks(&self, decided_on: &Ledger) {
-        let now = self.catalog.ledger(&Wanted::Objects(NodeEpoch::default(), Vec::new())).await;
-        if now.incarnation != decided_on.incarnation {
-            self.check_marks().await;
-        }
-        self.map_of(&now).await;
-    }
-
     /// The map, once it has come as far as the ledger. Stops the node if they are of different logs.
     pub async fn map_of(&self, ledger: &Ledger) -> Arc<ClusterMap> {
         let map = self.follower.reach(ledger.end).await;
@@ -58,24 +24,28 @@ impl Base {
         map
     }
 
-    /// Reads the ledger, and stops the node if it falls short of any of `marks`, or is of another
-    /// log than the map.
-    pub async fn checked_ledger(&self, marks: &[Mark], wanted: &Wanted) -> Ledger {
-        let ledger = self.catalog.ledger(wanted).await;
-        let check = marks.iter().try_for_each(|mark| mark.check(self.identity.cluster, &ledger));
-        self.brake.unless(check).await;
-        // No mark is further on than the ledger, or that check would have failed.
-        let map = self.map_of(&ledger).await;
-        self.brake.unless(marks.iter().try_for_each(|mark| mark.check_fingerprint(&map))).await;
-        ledger
+    /// Stops the node unless the database passes `marks`, which were listed before `ledger` was read.
+    pub async fn check_marks(&self, marks: &[Mark], ledger: &Ledger) {
+        let map = self.map_of(ledger).await;
+        match marks.iter().find(|mark| !mark.is_passed_by(ledger, &map)) {
+            Some(mark) if ledger.pairing.has_bucket() => self.brake.pull(Fatal::behind(mark)).await,
+            Some(_) => self.brake.pull(Mismatch::OtherCluster).await,
+            None => {}
+        }
+    }
+
+    /// Lists the marks, and stops the node unless the database passes them.
+    pub async fn check_all_marks(&self) {
+        let marks = Mark::list(&self.bucket).await;
+        self.check_marks(&marks, &self.catalog.ledger(&Wanted::Epochs).await).await;
     }
 
     /// Makes sure that the marks cover every commit in the ledger. To be done before deleting on
     /// the strength of another node's commit, which that node may not have marked yet.
     pub async fn vouch(&self, marks: &[Mark], ledger: &Ledger) {
-        let (cluster, position) = (self.identity.cluster, LogPosition(0));
+        let (generation, position) = (ledger.generation(), LogPosition(0));
         let wanted = ledger.epochs.iter().map(|row| Mark {
-            cluster,
+            generation,
             node: row.node,
             commits: row.commits,
             position,
@@ -90,13 +60,8 @@ impl Base {
         // Every start lists the marks, so the ones that these outdo cannot wait for a sweep.
         let outdone = marks.iter().filter(|mark| {
             let is_behind = ledger.epoch(mark.node).is_some_and(|row| mark.commits < row.commits);
-            mark.position == position && is_behind
+            mark.position == position && (is_behind || mark.generation < generation)
         });
         self.bucket.delete(&outdone.map(Mark::to_string).collect::<Vec<_>>()).await;
-    }
-
-    /// Stops the node unless the database is this bucket's, and has lost nothing.
-    async fn check_marks(&self) -> Incarnation {
-        self.checked_ledger(&Mark::list(&self.bucket).await, &Wanted::Epochs).await.incarnation
     }
 }

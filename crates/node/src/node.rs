@@ -15,10 +15,10 @@ use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
 
-use crate::base::{Base, World, until};
+use crate::base::{Base, IfEmpty, World, until};
 use crate::brake::Fatal;
+use crate::claims::Claimant;
 use crate::life::Life;
-use crate::pairing::Pairing;
 use crate::relay::{Series, Tail};
 use crate::{Config, Streams};
 
@@ -60,7 +60,8 @@ impl Node {
     /// Waits for the database and the store, and returns once the node has joined.
     pub async fn start(world: World, config: Config) -> Result<Self, Fatal> {
         let World { host, network, store, database } = world;
-        let base = Base::open(host, store, database, config, Pairing::CreateIfNew).await?;
+        let base = Base::open(host, store, database, config, IfEmpty::CreateCluster).await?;
+        base.run_unjoined(base.claim_bucket(Claimant::Starting)).await?;
         let life = Life::new(base, network);
         let running = life.base.host.spawn(Lane::Live, life.clone().run());
         life.base.brake.guard(until(&life.state, |state| state.epoch.as_ref().map(drop))).await?;
@@ -126,7 +127,7 @@ impl Node {
     /// The key that maps subjects to tenants. It is derived from the cluster's secret, because a
     /// tenant travels with its calls to their owners, and so all nodes must agree.
     pub fn tenant_key(&self) -> TenantKey {
-        let secret = self.life.base.identity.secret.map(u64::to_be_bytes);
+        let secret = self.life.base.claims.pairing().peer_secret.map(u64::to_be_bytes);
         let mac = Hmac::<Sha256>::new_from_slice(secret.as_flattened()).expect("any key will do");
         let derived = mac.chain_update(b"tenant key").finalize().into_bytes();
         TenantKey(*derived.first_chunk().expect("a digest has 32 bytes"))

@@ -13,8 +13,7 @@ use freshet_storage::{ReadError, Store};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
-use crate::base::Base;
-use crate::pairing::Pairing;
+use crate::base::{Base, IfEmpty};
 use crate::{Config, Fatal};
 
 const PARALLEL_SHARDS: usize = 8;
@@ -39,20 +38,21 @@ pub async fn verify(
     host: Host,
     store: Arc<dyn Store>,
     database: Arc<dyn Database>,
+    bucket_name: &str,
     progress: impl Fn(f64),
 ) -> Result<Verification, Fatal> {
-    let base = Base::open(host, store, database, Config::default(), Pairing::ReadOnly).await?;
-    let followed = base.clone();
-    let _follower = base.host.spawn(Lane::Live, async move { followed.follower.run().await });
-    base.brake.guard(verify_all(&base, progress)).await
+    let config = Config { bucket_name: bucket_name.to_owned(), ..Config::default() };
+    let base = Base::open(host, store, database, config, IfEmpty::Fail).await?;
+    base.check_pairing(&base.catalog.ledger(&Wanted::Epochs).await.pairing).await?;
+    base.run_unjoined(verify_all(&base, progress)).await
 }
 
 async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
     let listings =
         (Inventory::take(&base.bucket), list_stream_objects(&base.bucket, HashRange::ALL));
     let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
-    base.checked_ledger(&inventory.marks, &Wanted::Epochs).await;
     let (map, ledger) = snapshot(base).await;
+    base.check_marks(&inventory.marks, &ledger).await;
 
     let mut findings = Findings::default();
     let manifests = manifests(base, &map, &ledger, HashRange::ALL).await;

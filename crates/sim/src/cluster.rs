@@ -33,6 +33,7 @@ struct State {
     /// Of every process that ever ran.
     hosts: Vec<Host>,
     fatal: Option<String>,
+    spare_machines: usize,
 }
 
 /// A node that takes requests, or would if it were not paused.
@@ -105,18 +106,36 @@ impl Cluster {
     }
 
     pub fn world(&self, index: usize, machine: &Machine) -> World {
-        let (audit, weather, place) = (&self.audit, &self.weather, Place::Machine(index));
+        self.world_with(index, machine, &self.audit, &self.audit)
+    }
+
+    /// A world with the database of `sql`, and the bucket of `store`.
+    pub fn world_with(
+        &self,
+        index: usize,
+        machine: &Machine,
+        sql: &Arc<Audit>,
+        store: &Arc<Audit>,
+    ) -> World {
+        let (weather, place) = (&self.weather, Place::Machine(index));
         World {
             host: Host::new(machine.clone()),
             network: self.internet.attach(index, machine.process),
-            store: Arc::new(Bucket::new(audit.clone(), weather.clone(), place, self.plan.store_ms)),
-            database: Arc::new(Sql::new(audit.clone(), weather.clone(), place, self.plan.sql_ms)),
+            store: Arc::new(Bucket::new(store.clone(), weather.clone(), place, self.plan.store_ms)),
+            database: Arc::new(Sql::new(sql.clone(), weather.clone(), place, self.plan.sql_ms)),
         }
     }
 
     /// Every machine that may ever run a node.
     pub fn machines(&self) -> RangeInclusive<usize> {
         0..=self.plan.joiner()
+    }
+
+    /// A machine that is none of those, and has not been used yet.
+    pub fn spare_machine(&self) -> usize {
+        let mut state = self.state.lock();
+        state.spare_machines += 1;
+        self.plan.joiner() + state.spare_machines
     }
 
     /// Whatever is running on the machine, joined or not.

@@ -76,8 +76,10 @@ pub async fn release(workload: &Arc<Workload>) -> Result<(), String> {
 /// `freshet verify`, run beside the cluster, finds nothing wrong.
 pub async fn verification(cluster: &Cluster) -> Result<(), String> {
     let machine = Machine::new("verify".into(), 0);
-    let World { host, store, database, .. } = cluster.world(cluster.plan.joiner() + 1, &machine);
-    match freshet_node::verify(host, store, database, |_| {}).await {
+    let World { host, store, database, .. } = cluster.world(cluster.spare_machine(), &machine);
+    match freshet_node::verify(host, store, database, &cluster.plan.config.bucket_name, |_| {})
+        .await
+    {
         Ok(verification) if verification.clean => Ok(()),
         Ok(verification) => Err(format!("verification found {:?}", verification.problems)),
         Err(fatal) => Err(format!("verification stopped: {fatal}")),

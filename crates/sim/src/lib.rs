@@ -6,6 +6,7 @@
 mod calm;
 mod clients;
 mod cluster;
+mod copies;
 mod demands;
 mod disaster;
 mod nemesis;

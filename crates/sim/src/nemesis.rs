@@ -4,17 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Command;
-use freshet_meta::Memory;
-use freshet_node::{Fatal, Node, World};
-use futures::FutureExt;
 use futures::future::join_all;
 
 use crate::cluster::Cluster;
-use crate::operator;
-use crate::plan::Plot;
 use crate::tally::{self, Fault};
 use crate::world::executor::{self, Process, sleep};
-use crate::world::{Audit, Bucket, Machine, Place, dice};
+use crate::world::{Place, dice};
+use crate::{copies, operator};
 
 /// What a storm is made of.
 pub const BLOWS: &[Fault] = &[
@@ -35,6 +31,9 @@ pub const BLOWS: &[Fault] = &[
     Fault::ClockJump,
     Fault::Reweigh,
     Fault::WrongStore,
+    Fault::CopiedStore,
+    Fault::Drill,
+    Fault::DatabaseRestart,
 ];
 
 /// Those that the other nodes must get over within the promised time, even while they last.
@@ -89,9 +88,12 @@ pub async fn strike(
                 (0..cluster.plan.machines).filter(|_| dice::percent(share)).collect();
             crash(cluster, &victims, over).await;
         }
-        Fault::WrongStore => {
-            crash(cluster, &[victim], run_on_wrong_store(cluster, victim, over)).await;
+        Fault::WrongStore | Fault::CopiedStore => {
+            let astray = copies::wrong_store(cluster, fault == Fault::WrongStore, over);
+            crash(cluster, &[victim], astray).await;
         }
+        Fault::Drill => copies::drill(cluster, over).await,
+        Fault::DatabaseRestart => copies::restart_database(&cluster.audit),
         Fault::Drain => drain(cluster, victim, over).await,
         Fault::Join => cluster.start(cluster.plan.joiner()),
         Fault::Pause | Fault::FrozenPause => {
@@ -124,28 +126,6 @@ async fn crash(cluster: &Arc<Cluster>, victims: &[usize], over: impl Future<Outp
     victims.iter().for_each(|&victim| cluster.kill(victim));
     over.await;
     victims.iter().for_each(|&victim| cluster.start(victim));
-}
-
-/// Until `over` ends, the machine runs a node whose store is an empty bucket, as after a typo. That
-/// node must never join.
-async fn run_on_wrong_store(cluster: &Cluster, victim: usize, over: impl Future<Output = ()>) {
-    // A database that is unused, or is restored to that state, may rightly pair with any bucket.
-    if !cluster.audit.has_identity() || cluster.plan.plot == Plot::RestoreWhileUp {
-        return over.await;
-    }
-    let machine = Machine::new(format!("m{victim}.x"), cluster.plan.sloth);
-    let (empty, weather) = (Audit::new(Memory::new(executor::now)), cluster.weather.clone());
-    let store =
-        Arc::new(Bucket::new(empty, weather, Place::Machine(victim), cluster.plan.store_ms));
-    let (world, config) =
-        (World { store, ..cluster.world(victim, &machine) }, cluster.config(victim));
-    let start = async move {
-        let refusal = Node::start(world, config).await.err();
-        assert!(matches!(refusal, Some(Fatal::Mismatch(_))), "a wrong store gave {refusal:?}");
-    };
-    machine.process.spawn(0, start.boxed());
-    over.await;
-    machine.process.kill();
 }
 
 /// Like an orchestrator, it kills a process that is still there when its time is up.

@@ -22,6 +22,8 @@ pub enum Plot {
     RestoreWhileUp,
     /// A storm after which the cluster is started on a backup.
     RestoreWhileDown,
+    /// A storm in which nodes with a copy of the database try to take the bucket.
+    Rival,
     /// One spell of trouble under a heavy load. It is never drawn, since it takes far longer.
     Peak(Trouble),
 }
@@ -78,7 +80,8 @@ pub struct Plan {
 impl Plan {
     pub fn draw() -> Self {
         let plot = match dice::below(100) {
-            0..72 => Plot::Storm,
+            0..66 => Plot::Storm,
+            66..72 => Plot::Rival,
             72..84 => Plot::Handoffs,
             84..92 => Plot::Damage,
             92..96 => Plot::RestoreWhileUp,

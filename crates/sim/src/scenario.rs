@@ -14,7 +14,7 @@ use crate::disaster::Restored;
 use crate::plan::{Plan, Plot};
 use crate::world::executor::{self, Process, sleep};
 use crate::world::{dice, trace};
-use crate::{Fault, Tally, Verdict, demands, disaster, nemesis, operator, peak, tally};
+use crate::{Fault, Tally, Verdict, copies, demands, disaster, nemesis, operator, peak, tally};
 
 /// A seed that lasts longer than this is stuck.
 const LONGEST: Duration = Duration::from_secs(1800);
@@ -137,6 +137,18 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
                 disaster::restore(cluster, backup)
             };
             return Ok(Some(join(nemesis::storm(cluster), restore).await.1));
+        }
+        Plot::Rival => {
+            let rival = async {
+                sometime().await;
+                copies::rival(cluster, sleep(plan.storm)).await
+            };
+            let ((), copy) = join(nemesis::storm(cluster), rival).await;
+            cluster.weather.end_mishaps();
+            disaster::shut_down(cluster).await;
+            cluster.excuse_fatal();
+            // One of the two databases must start, and have every record.
+            disaster::start_or_fall_back(cluster, copy.memory.backup()).await;
         }
         Plot::RestoreWhileDown => {
             let ((), backup) = join(nemesis::storm(cluster), backup).await;

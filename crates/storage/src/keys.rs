@@ -1,17 +1,17 @@
 //! The layout of the bucket. Numbers that are listed in order are padded.
 //!
 //! ```text
-//! identity/{cluster}, identity/claim-{number}         whose bucket this is
+//! claims/{generation}                                 whose bucket this is
 //! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
-//! marks/{cluster}-{node epoch}-{commits}-{position}-{fingerprint}
+//! marks/{generation}-{node epoch}-{commits}-{position}-{fingerprint}
 //!                                                     how far the database has been
 //! ```
 
-use freshet_core::{BatchNo, NameHash, NodeEpoch, ObjectId, StreamId};
+use freshet_core::{BatchNo, Generation, NameHash, NodeEpoch, ObjectId, StreamId};
 
-pub const IDENTITY: &str = "identity/";
+pub const CLAIMS: &str = "claims/";
 pub const LOG: &str = "log/";
 pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
@@ -51,12 +51,8 @@ impl Log {
     }
 }
 
-pub(crate) fn cluster_object(cluster: u64) -> String {
-    format!("{IDENTITY}{cluster:016x}")
-}
-
-pub(crate) fn claim(number: u32) -> String {
-    format!("{IDENTITY}claim-{number}")
+pub fn claim(generation: Generation) -> String {
+    format!("{CLAIMS}{:012}", generation.0)
 }
 
 pub fn run_object(object: ObjectId) -> String {

@@ -3,12 +3,12 @@
 
 mod bucket;
 pub mod checkpoint;
+pub mod claim;
 mod cloud;
 pub mod collect;
 mod compression;
 mod directory;
 pub mod frame;
-pub mod identity;
 pub mod keys;
 pub mod mark;
 pub mod merge;

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
 use freshet_core::cluster::suspicion::STALL;
-use freshet_core::{BatchNo, LogPosition, NodeEpoch};
+use freshet_core::{BatchNo, Generation, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::keys::Log;
 use freshet_storage::mark::{Manifests, Mark};
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 const LOG: Log = Log { node: NodeEpoch(2), window: 4 };
 const MARK: Mark = Mark {
-    cluster: 1,
+    generation: Generation(1),
     node: NodeEpoch(2),
     commits: 3,
     position: LogPosition(4),

@@ -2,6 +2,7 @@
 
 mod appends;
 mod bad_input;
+mod copies;
 mod credentials;
 mod disk;
 #[path = "../expect/mod.rs"]

@@ -5,9 +5,11 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch};
+use freshet_core::{BatchNo, Generation, LogPosition, NameHash, NodeEpoch};
 use freshet_meta::Written::{Behind, Refused};
-use freshet_meta::{CatchUp, Commit, EpochRow, Ledger, Snapshot, TableRow, Wanted};
+use freshet_meta::{
+    CatchUp, Claim, Commit, EpochRow, Incarnation, Ledger, Pairing, Snapshot, TableRow, Wanted,
+};
 
 use crate::rig::{Rig, START, bytes, done, epoch, join, row, step};
 
@@ -88,9 +90,9 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
         trim: BatchNo(20),
         floor: 200,
     };
-    let incarnation = db.ledger(&Wanted::Epochs).await?.incarnation;
+    let Ledger { incarnation, pairing, .. } = db.ledger(&Wanted::Epochs).await?;
     let (epochs, tables) = (vec![last], vec![row(1, 2)]);
-    let sealed = Ledger { incarnation, end: LogPosition(3), fingerprint, epochs, tables };
+    let sealed = Ledger { incarnation, pairing, end: LogPosition(3), fingerprint, epochs, tables };
     for lost in
         [EpochRow { commits: 3, ..last }, EpochRow { seal_fingerprint: Fingerprint(7), ..last }]
     {
@@ -151,6 +153,26 @@ pub async fn the_ledger_selects_by_shard_and_by_object_with_all_64_bits(rig: &Ri
     let shared = vec![rows[0].clone(), rows[3].clone()];
     assert_eq!(select(objects).await?, (vec![epochs[0]], shared));
     assert_eq!(select(Wanted::Shards(NodeEpoch(7), vec![])).await?, (vec![], vec![]));
+    Ok(())
+}
+
+pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &Rig) -> Result<()> {
+    let db = rig.node().await?;
+    let Ledger { incarnation, pairing: none, .. } = db.ledger(&Wanted::Epochs).await?;
+    let pairing = |generation, incarnation| Pairing {
+        claim: Claim { generation: Generation(generation), incarnation, nonce: u64::MAX },
+        bucket_name: "s3://it's".to_owned(),
+        peer_secret: [1, 2, 3, u64::MAX],
+    };
+    let pair = async |after, pairing: Pairing| -> Result<_> {
+        db.pair(Generation(after), &pairing).await?;
+        Ok(db.ledger(&Wanted::Epochs).await?.pairing)
+    };
+    assert_eq!(pair(0, pairing(1, Incarnation(!incarnation.0))).await?, none);
+    assert_eq!(pair(0, pairing(2, incarnation)).await?, pairing(2, incarnation));
+    assert_eq!(pair(0, pairing(3, incarnation)).await?, pairing(2, incarnation));
+    assert_eq!(pair(2, pairing(4, incarnation)).await?, pairing(4, incarnation));
+    assert!(db.ledger(&Wanted::Epochs).await?.has_claim());
     Ok(())
 }
 

@@ -29,6 +29,7 @@ for_every_database! {
     contract::an_epoch_commits_in_turn_until_it_is_sealed_and_finished,
     contract::a_database_that_lost_history_changes_nothing,
     contract::the_ledger_selects_by_shard_and_by_object_with_all_64_bits,
+    contract::a_pairing_is_replaced_only_in_turn_and_for_this_incarnation,
     contract::a_heartbeat_ages_until_the_next,
     races::nodes_that_start_together_agree_on_one_identity,
     races::the_log_has_no_gaps_while_many_append_and_drop,

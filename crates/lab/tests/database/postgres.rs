@@ -227,3 +227,20 @@ async fn the_incarnation_outlasts_writes_and_vacuums_but_no_kind_of_restore() ->
     assert_ne!(incarnation().await?, second);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_is_made_from_a_template_is_another_incarnation() -> Result<()> {
+    let (server, _db, _logs) = start().await?;
+    let open = async |name| {
+        freshet_meta::open(&format!("postgres://freshet@{}/{name}", server.address())).await
+    };
+    server.query("create database original").await?;
+    let original = open("original").await?;
+    original.identify(bytes("cluster")).await?;
+    let incarnation = original.ledger(&Wanted::Epochs).await?.incarnation;
+    drop(original);
+
+    server.query("create database copy template original").await?;
+    assert_ne!(open("copy").await?.ledger(&Wanted::Epochs).await?.incarnation, incarnation);
+    Ok(())
+}

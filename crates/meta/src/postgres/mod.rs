@@ -12,7 +12,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{LogPosition, NodeEpoch};
+use freshet_core::codec::Versioned;
+use freshet_core::{Generation, LogPosition, NodeEpoch};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
@@ -20,12 +21,12 @@ use self::hosts::Hosts;
 use self::lane::Lane;
 use self::literal::Literal;
 use self::server::Server;
-use crate::OpenError;
 use crate::columns::count;
 use crate::database::*;
+use crate::{Incarnation, OpenError, Pairing};
 
 /// Of the tables and of the functions.
-const SCHEMA_VERSION: u32 = 5;
+const SCHEMA_VERSION: u32 = 6;
 
 /// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
 pub struct Postgres {
@@ -95,6 +96,13 @@ impl Database for Postgres {
             fresh = fresh.sql(),
         );
         parse_identity(&self.durable.write(&sql).await?)
+    }
+
+    async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
+        let (after, generation) = (count(after.0), count(pairing.claim.generation.0));
+        let incarnation = pairing.claim.incarnation.0.cast_signed();
+        let sql = call("pair", &[&after, &incarnation, &generation, &pairing.to_bytes()]);
+        self.durable.write(&sql).await.map(drop)
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
@@ -169,6 +177,7 @@ impl Database for Postgres {
             match (get(row, 0)?, &get::<Vec<i64>>(row, 1)?[..]) {
                 ("end", &[end, fingerprint, incarnation]) => {
                     ledger.incarnation = Incarnation(incarnation.cast_unsigned());
+                    ledger.pairing = Pairing::from_column(get(row, 3)?)?;
                     ledger.end = LogPosition(end.cast_unsigned());
                     ledger.fingerprint = Fingerprint(fingerprint as u32);
                 }

@@ -1,5 +1,18 @@
 -- The reads. All statements of a stable function see the snapshot of the query that called it.
 
+-- A physical restore or a failover brings a server that started at another time. A logical restore
+-- inserts the cluster's row anew, which is otherwise never written again. A database that is made
+-- with another as its template has the same of both, and differs in its OID.
+create function freshet.incarnation() returns bigint stable language plpgsql as $$
+begin
+    return (
+        select hashtextextended(concat_ws(
+            '/', extract(epoch from pg_postmaster_start_time()), cluster.xmin, pg_database.oid
+        ), 0)
+        from freshet.cluster, pg_database where datname = current_database()
+    );
+end $$;
+
 create function freshet.catch_up(
     _after bigint,
     out _end bigint, out _fingerprint integer, out _snapshot bytea, out _commands bytea[]
@@ -27,13 +40,9 @@ create function freshet.ledger(
 stable language plpgsql as $$
 begin
     perform freshet.make_durable();
-    -- The incarnation. A physical restore or a failover brings a server that started at another time.
-    -- A logical restore inserts the cluster's row anew, which is otherwise never written again.
     return query
-        select 'end', array[last, fingerprint, hashtextextended(
-            extract(epoch from pg_postmaster_start_time())::text || '/' || cluster.xmin::text, 0
-        )], null::boolean, null::bytea
-        from freshet.log, freshet.cluster;
+        select 'end', array[last, fingerprint, freshet.incarnation()], null::boolean, pairing.body
+        from freshet.log, freshet.pairing;
     return query
         select 'epoch', array[node, commits, trim, floor, seal_fingerprint], sealed, null::bytea
         from freshet.epochs

@@ -1,4 +1,4 @@
--- The tables. All but the first are rewritten without end, so each leaves room in its pages for
+-- The tables. All but the first two are rewritten without end, so each leaves room in its pages for
 -- updates in place, or is vacuumed early, or both. None lets vacuum truncate it, because that
 -- locks readers out.
 
@@ -8,6 +8,13 @@ create table freshet.cluster (
     version  integer not null,
     identity bytea   not null
 );
+
+-- One row, apart from the other because that must never be written again: see `incarnation`.
+create table freshet.pairing (
+    generation bigint not null,
+    body       bytea
+);
+insert into freshet.pairing values (0, null);
 
 -- One row. Whoever appends holds its lock until commit, so positions have no gaps and become
 -- visible in order.

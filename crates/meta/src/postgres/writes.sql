@@ -49,6 +49,14 @@ begin
     end if;
 end $$;
 
+create function freshet.pair(_after bigint, _incarnation bigint, _generation bigint, _body bytea)
+returns void language plpgsql as $$
+begin
+    perform freshet.make_durable();
+    update freshet.pairing set generation = _generation, body = _body
+    where generation = _after and freshet.incarnation() = _incarnation;
+end $$;
+
 create function freshet.propose(_seen bigint, _command bytea)
 returns text language plpgsql as $$
 begin

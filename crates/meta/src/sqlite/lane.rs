@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 
 use crate::{Answered, Unavailable};
 
-const SCHEMA_VERSION: u32 = 3;
+const SCHEMA_VERSION: u32 = 4;
 /// How long to wait for another process that has the same file open.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::{LogPosition, NodeEpoch};
+use freshet_core::codec::Versioned;
+use freshet_core::{Generation, LogPosition, NodeEpoch};
 use rusqlite::Connection;
 
 use self::lane::{Access, Lane};
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
-use self::rows::{fingerprint, incarnation, select, tables};
-use crate::OpenError;
+use self::rows::{file_id, fingerprint, incarnation, select, tables};
 use crate::columns::count;
 use crate::database::*;
+use crate::{OpenError, Pairing};
 
 /// Needs a tokio runtime.
 pub struct Sqlite {
@@ -25,6 +26,7 @@ pub struct Sqlite {
     writer: Lane,
     urgent: Lane,
     bulk: Lane,
+    file_id: u64,
 }
 
 impl Sqlite {
@@ -33,7 +35,9 @@ impl Sqlite {
         let path = path.into();
         let opened = tokio::task::spawn_blocking(move || {
             let lane = || Lane::open(&path).map_err(|error| OpenError::Sqlite(error.to_string()));
-            Ok(Self { writer: lane()?, urgent: lane()?, bulk: lane()? })
+            let (writer, urgent, bulk) = (lane()?, lane()?, lane()?);
+            let file_id = file_id(&path).map_err(|error| OpenError::Sqlite(error.to_string()))?;
+            Ok(Self { writer, urgent, bulk, file_id })
         });
         opened.await.map_err(|error| OpenError::Sqlite(error.to_string()))?
     }
@@ -60,6 +64,18 @@ impl Database for Sqlite {
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         let keep = "update cluster set identity = coalesce(identity, ?) returning identity";
         let work = move |sql: &Connection| sql.query_one(keep, [&fresh[..]], |row| bytes(row, 0));
+        self.writer.run(Access::Durable, work).await
+    }
+
+    async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
+        let (claim, body, file_id) = (pairing.claim, pairing.to_bytes(), self.file_id);
+        let work = move |sql: &_| {
+            if incarnation(sql, file_id)? == claim.incarnation {
+                let replace = "update pairing set generation = ?, body = ? where generation = ?";
+                change(sql, replace, (count(claim.generation.0), &body[..], count(after.0)))?;
+            }
+            Ok(())
+        };
         self.writer.run(Access::Durable, work).await
     }
 
@@ -167,8 +183,8 @@ impl Database for Sqlite {
     }
 
     async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
-        let wanted = wanted.clone();
-        let work = move |sql: &_| {
+        let (wanted, file_id) = (wanted.clone(), self.file_id);
+        let work = move |sql: &Connection| {
             let (mut only, mut found) = (None, Vec::new());
             match wanted {
                 Wanted::Shards(node, shards) => {
@@ -188,10 +204,13 @@ impl Database for Sqlite {
                 Wanted::Everything => found = tables(sql, "true", [])?,
             }
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
-            let incarnation = incarnation(sql)?;
-            Ok(Ledger { incarnation, end, fingerprint, epochs: epochs(sql, only)?, tables: found })
+            let (incarnation, epochs) = (incarnation(sql, file_id)?, epochs(sql, only)?);
+            let pairing = sql.query_one("select body from pairing", [], |row| row.get(0))?;
+            let ledger =
+                |pairing| Ledger { incarnation, pairing, end, fingerprint, epochs, tables: found };
+            Ok(Pairing::from_column(pairing).map(ledger))
         };
-        self.bulk.run(Access::Read, work).await
+        self.bulk.run(Access::Read, work).await?
     }
 
     async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {

@@ -1,11 +1,15 @@
 //! The statements that SQLite's transactions share.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::SystemTime;
+use std::{fs, io};
 
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
 use freshet_core::{LogPosition, NodeEpoch};
 use rusqlite::{Connection, Params, Result, Row};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::columns::count;
 use crate::{EpochRow, Incarnation, TableKey, TableRow};
@@ -24,10 +28,20 @@ pub fn change(sql: &Connection, statement: &str, arguments: impl Params) -> Resu
     Ok(sql.prepare_cached(statement)?.execute(arguments)? > 0)
 }
 
-/// Restoring a backup into an open database raises the version of its schema.
-pub fn incarnation(sql: &Connection) -> Result<Incarnation> {
+/// Tells a file from its copies, and stays the same when it is renamed.
+pub fn file_id(path: &Path) -> io::Result<u64> {
+    let file = fs::metadata(path)?;
+    // Inodes are used again, so the time of birth counts too, where the file system keeps one.
+    let born =
+        file.created().ok().and_then(|born| born.duration_since(SystemTime::UNIX_EPOCH).ok());
+    let parts = [file.dev(), file.ino(), born.unwrap_or_default().as_nanos() as u64];
+    Ok(xxh3_64(parts.map(u64::to_le_bytes).as_flattened()))
+}
+
+/// A copy is another file, and restoring a backup into an open database raises its schema's version.
+pub fn incarnation(sql: &Connection, file_id: u64) -> Result<Incarnation> {
     let version: i64 = sql.query_row("pragma schema_version", [], |row| row.get(0))?;
-    Ok(Incarnation(version.cast_unsigned()))
+    Ok(Incarnation(file_id.wrapping_add_signed(version)))
 }
 
 pub fn bytes(row: &Row, column: usize) -> Result<Bytes> {

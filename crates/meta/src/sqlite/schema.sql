@@ -9,7 +9,14 @@ create table cluster (
 ) strict;
 insert into cluster values (0, 0, 0, null);
 
--- One row, apart from the other so that an append does not rewrite the map.
+-- One row.
+create table pairing (
+    generation integer not null,
+    body       blob
+) strict;
+insert into pairing values (0, null);
+
+-- One row, apart from the first so that an append does not rewrite the map.
 create table snapshot (
     at  integer not null,
     map blob

@@ -108,15 +108,15 @@ impl Owner {
         let filters = self.warm(&manifests);
         self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
         let mark = async {
-            self.save_mark().await;
-            self.base.confirm_marks(&ledger).await;
+            self.save_mark(&ledger).await;
+            self.base.confirm_claim(&ledger).await
         };
-        join(mark, filters).await;
+        let (is_confirmed, ()) = join(mark, filters).await;
 
         // That vouches for the map as it is now, which may have leapt so far ahead that nothing
         // shows whether it is of the same log.
         let then = self.base.map().fingerprint_at(given_by.position);
-        let is_sound = then == Some(given_by.fingerprint());
+        let is_sound = is_confirmed && then == Some(given_by.fingerprint());
         self.change_holdings(|holdings| {
             holdings.arriving.retain(|arriving| shards.iter().all(|s| s.range != arriving.range));
             if is_sound {

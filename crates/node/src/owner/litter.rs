@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::ObjectId;
 use freshet_host::Event;
-use freshet_meta::Wanted;
+use freshet_meta::{Ledger, Wanted};
 use freshet_storage::collect::{list_stream_objects, orphaned_stream_objects};
 use freshet_storage::keys;
 use freshet_storage::mark::Mark;
@@ -62,10 +62,27 @@ impl Owner {
 
     async fn tidy(&self) {
         let base = &self.base;
-        let Pile { mut keys, mut objects } = std::mem::take(&mut *self.litter.pile.lock());
+        let Pile { mut keys, objects } = std::mem::take(&mut *self.litter.pile.lock());
         if keys.is_empty() && objects.is_empty() {
             return;
         }
+        let unreferenced = loop {
+            let (unreferenced, ledger) = self.mark_unreferenced(objects.clone()).await;
+            if base.confirm_claim(&ledger).await {
+                break unreferenced;
+            }
+        };
+        keys.extend(unreferenced.into_iter().map(keys::run_object));
+        base.bucket.delete(&keys).await;
+    }
+
+    /// Finds those of `objects` that no shard refers to, and saves the marks that deleting them needs.
+    /// Returns them with the ledger that says so.
+    async fn mark_unreferenced(
+        &self,
+        mut objects: BTreeSet<ObjectId>,
+    ) -> (BTreeSet<ObjectId>, Ledger) {
+        let base = &self.base;
         let ledger =
             self.own_ledger(Wanted::Objects(self.epoch, objects.iter().copied().collect())).await;
         for row in &ledger.tables {
@@ -74,12 +91,12 @@ impl Owner {
         let shared_below = self.litter.shared_below.load(Relaxed);
         if objects.iter().any(|object| object.node != self.epoch || object.serial < shared_below) {
             let marks = Mark::list(&base.bucket).await;
-            base.vouch(&marks, &base.checked_ledger(&marks, &Wanted::Epochs).await).await;
+            let (epochs, _) = base.trusted_ledger(&Wanted::Epochs).await;
+            base.check_marks(&marks, &epochs).await;
+            base.vouch(&marks, &epochs).await;
         }
-        base.in_own_bucket(self.save_mark()).await;
-        base.confirm_marks(&ledger).await;
-        keys.extend(objects.into_iter().map(keys::run_object));
-        base.bucket.delete(&keys).await;
+        base.in_own_bucket(self.save_mark(&ledger)).await;
+        (objects, ledger)
     }
 
     pub(super) async fn sweep_stream_objects(self: Arc<Self>) {

@@ -14,12 +14,13 @@ pub(super) struct Marks {
 }
 
 impl Owner {
-    /// Saves how far this node has seen the database get, and then drops its older mark.
-    pub async fn save_mark(&self) -> Mark {
-        let (cluster, map) = (self.base.identity.cluster, self.base.map());
+    /// Saves how far this node has seen the database get, and then drops its older mark. The mark
+    /// is made under the claim of `decided_on`, the ledger on which the node means to act.
+    pub async fn save_mark(&self, decided_on: &Ledger) -> Mark {
+        let (generation, map) = (decided_on.generation(), self.base.map());
         let (position, fingerprint) = (map.position, map.fingerprint());
         let mark =
-            Mark { cluster, node: self.epoch, commits: self.commits(), position, fingerprint };
+            Mark { generation, node: self.epoch, commits: self.commits(), position, fingerprint };
         if *self.marks.latest.lock() == Some(mark) {
             return mark;
         }

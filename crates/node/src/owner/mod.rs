@@ -49,7 +49,7 @@ use tokio::sync::Notify;
 use self::holdings::Holdings;
 use crate::admission::TrafficClass;
 use crate::base::Base;
-use crate::pairing::keep_checking_bucket;
+use crate::bucket_check::keep_checking_bucket;
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Ticket};
 use crate::stripes::Stripes;

@@ -1,4 +1,7 @@
 //! How two nodes prove to each other that they know the cluster's secret, without sending it.
+//!
+//! A copy of the database knows the secret too, and its map lists the original's nodes. So they also
+//! compare their claims on the bucket, which are equal only if they use the same database.
 
 use std::io;
 use std::sync::Arc;
@@ -6,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::NodeEpoch;
 use freshet_host::{Connection, Network};
+use freshet_meta::{Claim, Pairing};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,16 +27,17 @@ impl Purpose {
     /// The first word of a connection. Its last byte is the version of the peer protocol.
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
-            Self::Link => *b"freshet3",
-            Self::Probe => *b"fprobe_2",
+            Self::Link => *b"freshet4",
+            Self::Probe => *b"fprobe_3",
         })
     }
 }
 
-/// The magic, the dialer's epoch, the epoch that it wants, its process, and two random numbers.
-type Hello = [u64; 6];
-/// The listener's epoch, and two random numbers.
-type Welcome = [u64; 3];
+/// The magic, the dialer's epoch, the epoch that it wants, its process, two random numbers, and the
+/// generation and nonce of its claim.
+type Hello = [u64; 8];
+/// The listener's epoch, two random numbers, and the generation and nonce of its claim.
+type Welcome = [u64; 5];
 
 /// This process as the calling end of connections.
 pub(super) struct Dialer {
@@ -61,15 +66,19 @@ impl Dialer {
         let mut connection = self.network.connect(&address).await?;
 
         let (own, random) = (self.epoch.load(Relaxed), || base.host.random());
-        let hello = [purpose.magic(), own, node.0, self.process, random(), random()];
+        let pairing = base.claims.pairing();
+        let [generation, nonce] = claim_words(pairing.claim);
+        let hello =
+            [purpose.magic(), own, node.0, self.process, random(), random(), generation, nonce];
         connection.write_all(&words(&hello)).await?;
         let welcome = read_words(&mut connection).await?;
-        let genuine = check(&mut connection, proof(base, b"listener", hello, welcome)).await?;
+        let genuine = check(&mut connection, proof(&pairing, b"listener", hello, welcome)).await?;
         if !genuine || welcome[0] != node.0 {
             return Ok(None);
         }
-        let proof = proof(base, b"dialer", hello, welcome).finalize().into_bytes();
+        let proof = proof(&pairing, b"dialer", hello, welcome).finalize().into_bytes();
         connection.write_all(&proof).await?;
+        compare_claims(base, hello, welcome)?;
         Ok(Some(connection))
     }
 }
@@ -85,19 +94,35 @@ pub(super) async fn welcome(
     let purpose = purpose.ok_or_else(|| {
         io::Error::other("the caller does not speak this version of the peer protocol")
     })?;
-    let welcome = [own.0, base.host.random(), base.host.random()];
+    let pairing = base.claims.pairing();
+    let [generation, nonce] = claim_words(pairing.claim);
+    let welcome = [own.0, base.host.random(), base.host.random(), generation, nonce];
     let mut reply = words(&welcome);
-    reply.extend(proof(base, b"listener", hello, welcome).finalize().into_bytes());
+    reply.extend(proof(&pairing, b"listener", hello, welcome).finalize().into_bytes());
     connection.write_all(&reply).await?;
-    if check(connection, proof(base, b"dialer", hello, welcome)).await? && wanted == own.0 {
-        Ok((purpose, process))
+    if check(connection, proof(&pairing, b"dialer", hello, welcome)).await? && wanted == own.0 {
+        compare_claims(base, hello, welcome).map(|()| (purpose, process))
     } else {
         Err(io::Error::other("the caller does not know the cluster's secret"))
     }
 }
 
-fn proof(base: &Base, role: &[u8], hello: Hello, welcome: Welcome) -> Hmac<Sha256> {
-    let mac = Hmac::new_from_slice(&words(&base.identity.secret)).expect("any key will do");
+fn claim_words(claim: Claim) -> [u64; 2] {
+    [claim.generation.0, claim.nonce]
+}
+
+/// Claims also differ for a moment after the database has restarted, until the node that is behind has
+/// asked it again. So this is an error to retry, and no sign that the peer has gone.
+fn compare_claims(base: &Base, hello: Hello, welcome: Welcome) -> io::Result<()> {
+    if hello.last_chunk::<2>() == welcome.last_chunk() {
+        return Ok(());
+    }
+    base.claims.refresh();
+    Err(io::Error::other("the peer has another claim on the bucket"))
+}
+
+fn proof(pairing: &Pairing, role: &[u8], hello: Hello, welcome: Welcome) -> Hmac<Sha256> {
+    let mac = Hmac::new_from_slice(&words(&pairing.peer_secret)).expect("any key will do");
     mac.chain_update(role).chain_update(words(&hello)).chain_update(words(&welcome))
 }
 

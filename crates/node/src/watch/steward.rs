@@ -126,15 +126,18 @@ impl Watch {
     async fn sweep(&self) {
         let base = &self.base;
         let inventory = base.in_own_bucket(Inventory::take(&base.bucket)).await;
-        let ledger = base.checked_ledger(&inventory.marks, &Wanted::Everything).await;
-        let orphans = inventory.orphans(&ledger, &*base.map_of(&ledger).await);
+        let (ledger, map) = base.trusted_ledger(&Wanted::Everything).await;
+        base.check_marks(&inventory.marks, &ledger).await;
+        let orphans = inventory.orphans(&ledger, &map);
         // A sealed node would count its own mark among the orphans, and that may be the last one.
         if orphans.count() == 0 || ledger.epoch(self.owner.epoch).is_none_or(|own| own.sealed) {
             return;
         }
-        futures::join!(base.vouch(&inventory.marks, &ledger), self.owner.save_mark());
+        futures::join!(base.vouch(&inventory.marks, &ledger), self.owner.save_mark(&ledger));
         base.check_bucket().await;
-        base.confirm_marks(&ledger).await;
+        if !base.confirm_claim(&ledger).await {
+            return;
+        }
         orphans.clear(&base.bucket).await;
         (0..orphans.count()).for_each(|_| base.host.note(Event::OrphanCollected));
         tracing::info!(objects = orphans.count(), "swept the bucket");

@@ -21,8 +21,8 @@ async fn neither_the_database_nor_a_start_grows_with_the_streams() {
 
         rig.config.weight = 0;
         let (_relay, faults) = rig.start_faulty().await;
-        assert_eq!(faults.calls("get"), faults.calls("get identity/"));
-        assert_eq!(faults.calls("get").len(), 3);
+        assert_eq!(faults.calls("get"), faults.calls("get claims/"));
+        assert_eq!(faults.calls("get").len(), 4);
         (ledger.end.0, ledger.tables.iter().map(|row| row.table.len()).sum::<usize>())
     };
     let (few, many) = (footprint(500).await, footprint(10_000).await);

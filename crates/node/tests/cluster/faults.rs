@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::{LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Snapshot, TableRow,
-    Wanted, Written,
+    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Pairing, Snapshot,
+    TableRow, Wanted, Written,
 };
 use freshet_storage::{Listed, Put, Store, StoreError};
 use tokio::sync::watch;
@@ -153,6 +153,10 @@ impl Database for Faults {
 
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         self.pass("sql identify", self.database.identify(fresh)).await
+    }
+
+    async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
+        self.pass("sql pair", self.database.pair(after, pairing)).await
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {

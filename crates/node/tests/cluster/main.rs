@@ -4,6 +4,7 @@
 mod answers;
 mod cold;
 mod congestion;
+mod copies;
 mod damage;
 mod database;
 mod fates;
@@ -37,8 +38,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_host::Event;
 use freshet_meta::{CatchUp, Database, Snapshot};
-use freshet_node::Fatal;
-use freshet_storage::mark::Mismatch;
+use freshet_node::{Fatal, Mismatch};
 use futures::future::join_all;
 
 use crate::rig::{Rig, append, create, is_behind, name, read_all, stamped};
@@ -184,7 +184,7 @@ async fn a_bucket_of_another_cluster_is_refused() {
     let _nodes = first.start(1).await;
     let mut second = Rig::new();
     second.store = first.store.clone();
-    assert!(matches!(second.try_start().await, Err(Fatal::Mismatch(Mismatch::OtherCluster(_)))));
+    assert!(matches!(second.try_start().await, Err(Fatal::Mismatch(Mismatch::OtherCluster))));
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::cluster::Tenure;
-use freshet_meta::Database;
-use freshet_node::{Fatal, Node, verify};
-use freshet_storage::mark::Mismatch;
-use freshet_storage::{Cloud, Put, Store};
+use freshet_meta::{Database, Wanted};
+use freshet_node::{Fatal, Mismatch, Node};
+use freshet_storage::{Cloud, Store};
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, name_at, read_all, soon, stamped};
@@ -21,21 +20,12 @@ async fn all_keys(store: &dyn Store) -> Vec<String> {
     store.list("", "".."~").await.unwrap().into_iter().map(|object| object.key).collect()
 }
 
-async fn copy_of(store: &dyn Store) -> Arc<dyn Store> {
-    let copy = empty_store();
-    for key in all_keys(store).await {
-        let body = store.get(&key, None).await.unwrap();
-        copy.put(&key, vec![body], Put::Overwrite).await.unwrap();
-    }
-    copy
-}
-
 fn is_wrong_bucket(fatal: Fatal) -> bool {
     matches!(fatal, Fatal::Mismatch(Mismatch::WrongBucket(_)))
 }
 
 fn is_other_cluster(fatal: Fatal) -> bool {
-    matches!(fatal, Fatal::Mismatch(Mismatch::OtherCluster(_)))
+    matches!(fatal, Fatal::Mismatch(Mismatch::OtherCluster))
 }
 
 /// A rig whose records stay in the log, where only a recovery can find them.
@@ -77,7 +67,7 @@ async fn an_empty_database_is_left_empty_beside_a_bucket_that_is_in_use() {
 
 #[tokio::test(start_paused = true)]
 async fn a_first_start_that_crashes_at_any_step_is_finished_in_the_same_bucket_only() {
-    for step in ["put identity/", "sql identify", "put identity/claim"] {
+    for step in ["sql identify", "put claims/", "sql pair"] {
         let rig = Rig::new();
         let faults = Faults::new(rig.store.clone(), rig.database.clone());
         let crash = faults.hold_answers(step);
@@ -86,7 +76,7 @@ async fn a_first_start_that_crashes_at_any_step_is_finished_in_the_same_bucket_o
             _ = rig.try_start_with(faults.clone(), faults.clone()) => panic!("it passed {step}"),
             () = crash.caught(1) => {}
         }
-        if rig.database.identity().await.unwrap().is_some() {
+        if rig.database.ledger(&Wanted::Epochs).await.unwrap().pairing.has_bucket() {
             let started = rig.try_start_with(empty_store(), rig.database.clone()).await;
             assert!(started.err().is_some_and(is_wrong_bucket), "after {step}");
         }
@@ -113,7 +103,7 @@ async fn of_two_first_nodes_with_different_stores_only_one_joins() {
 async fn of_two_new_databases_only_one_gets_the_bucket() {
     let (rig, other) = (Rig::new(), Rig::new());
     let faults = Faults::new(rig.store.clone(), other.database.clone());
-    let overtaken = faults.hold("put identity/claim");
+    let overtaken = faults.hold("put claims/");
     let (loser, winner) =
         tokio::join!(other.try_start_with(faults.clone(), faults.clone()), async {
             overtaken.caught(1).await;
@@ -131,8 +121,7 @@ async fn verify_fails_unless_given_a_pair_and_writes_to_neither() {
     let (used, empty) = (Rig::new(), Rig::new());
     drop(used.start(1).await);
     let refusal = async |bucket: &Rig, sql: &Rig| {
-        let (store, database) = (bucket.store.clone(), sql.database.clone());
-        verify(used.host.clone(), store, database, |_| {}).await.unwrap_err()
+        used.try_verify(bucket.store.clone(), sql.database.clone()).await.unwrap_err()
     };
     assert!(is_wrong_bucket(refusal(&empty, &used).await));
     assert!(is_other_cluster(refusal(&used, &empty).await));
@@ -213,7 +202,7 @@ async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
 async fn no_sweep_deletes_from_the_bucket_of_another_cluster() {
     let (mut rig, other) = (Rig::new(), Rig::new());
     write_a_record(&other.start(2).await[1]).await;
-    // Without its marks, only its identity shows whose it is.
+    // Without its marks, only its claim shows whose it is.
     other.store.delete(&other.keys("marks/").await).await.unwrap();
     let before = all_keys(&*other.store).await;
 
@@ -228,7 +217,7 @@ async fn no_sweep_deletes_from_the_bucket_of_another_cluster() {
 async fn a_log_that_ends_before_its_last_heartbeat_is_not_taken_for_whole() {
     let rig = without_checkpoints();
     let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
-    let old_copy = copy_of(&*rig.store).await;
+    let old_copy = rig.copy().await.store;
     let (name, epoch) = (write_a_record(&owner).await, owner.epoch().unwrap());
     rig.until("a heartbeat", async || sealer.survey()[&epoch].report.durable.0 >= 2).await;
 

@@ -11,10 +11,9 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
-use freshet_meta::{Database, Memory};
-use freshet_node::{Config, Fatal, Node, Verification, World, verify};
-use freshet_storage::mark::Mismatch;
-use freshet_storage::{Cloud, Store};
+use freshet_meta::{Database, Incarnation, Memory};
+use freshet_node::{Config, Fatal, Mismatch, Node, Verification, World, verify};
+use freshet_storage::{Cloud, Put, Store};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -54,12 +53,11 @@ pub struct Rig {
 impl Rig {
     pub fn new() -> Self {
         let host = Host::new(RealMachine::on_current_runtime());
-        let clock = host.clone();
         Self {
+            database: new_database(&host),
             host,
             config: Config { checkpoint_every: Duration::from_millis(200), ..Config::default() },
             store: Arc::new(Cloud::in_memory()),
-            database: Arc::new(Memory::new(move || clock.now().0)),
             listeners: Listeners::default(),
         }
     }
@@ -137,8 +135,35 @@ impl Rig {
     }
 
     pub async fn verify(&self) -> Verification {
-        verify(self.host.clone(), self.store.clone(), self.database.clone(), |_| {}).await.unwrap()
+        self.try_verify(self.store.clone(), self.database.clone()).await.unwrap()
     }
+
+    pub async fn try_verify(
+        &self,
+        store: Arc<dyn Store>,
+        database: Arc<Memory>,
+    ) -> Result<Verification, Fatal> {
+        verify(self.host.clone(), store, database, &self.config.bucket_name, |_| {}).await
+    }
+
+    /// A rig on the same network, with copies of the database and the bucket as they are now.
+    pub async fn copy(&self) -> Self {
+        let (database, store) = (new_database(&self.host), Arc::new(Cloud::in_memory()));
+        database.restore(self.database.backup());
+        for key in self.keys("").await {
+            let body = self.store.get(&key, None).await.unwrap();
+            store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+        }
+        let (host, config) = (self.host.clone(), self.config.clone());
+        Self { host, config, store, database, listeners: self.listeners.clone() }
+    }
+}
+
+fn new_database(host: &Host) -> Arc<Memory> {
+    let clock = host.clone();
+    let database = Memory::new(move || clock.now().0);
+    database.restart_as(Incarnation(host.random() / 2));
+    Arc::new(database)
 }
 
 /// Fails a test that would otherwise wait for ever.

@@ -42,13 +42,17 @@ impl Stream {
         streams
     }
 
+    pub fn name(number: usize) -> StreamName {
+        StreamName::new(&format!("s{number}")).expect("a valid name")
+    }
+
     fn draw(plan: &Plan, earlier: &[Self]) -> Self {
         let number = earlier.len();
         let idle = Habit::Idle { seconds: dice::within(1..5) };
         let habits = [Habit::Kept, Habit::Kept, Habit::Trimmed, Habit::Churned, Habit::Churned];
         let habit =
             if dice::percent(15) { dice::pick(&[idle, Habit::Dated]) } else { dice::pick(&habits) };
-        let name = StreamName::new(&format!("s{number}")).expect("a valid name");
+        let name = Self::name(number);
         let is_fork = number > 0 && dice::percent(plan.forks_percent);
         // Either a hot stream, or the next link of a chain.
         let source = is_fork.then(|| dice::pick(&[dice::below(number.min(3)), number - 1]));

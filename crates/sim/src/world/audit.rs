@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
-use freshet_meta::{Database, Memory, TableRow, Wanted};
+use freshet_meta::{Database, Memory, Pairing, TableRow, Wanted};
 use freshet_storage::keys::{self, Log};
 use parking_lot::Mutex;
 
@@ -75,9 +75,8 @@ impl Audit {
         }
     }
 
-    /// Whether the database has been paired with a bucket.
-    pub fn has_identity(&self) -> bool {
-        at_once(self.memory.identity()).is_some()
+    pub fn pairing(&self) -> Pairing {
+        at_once(self.memory.ledger(&Wanted::Epochs)).pairing
     }
 
     /// The cluster as the database has it.

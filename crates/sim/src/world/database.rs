@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::{LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Snapshot, TableRow,
-    Unavailable, Wanted, Written,
+    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Pairing, Snapshot,
+    TableRow, Unavailable, Wanted, Written,
 };
 use futures::FutureExt;
 
@@ -55,6 +55,11 @@ impl Database for Sql {
 
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         self.call(async move |memory| memory.identify(fresh).await).await
+    }
+
+    async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
+        let pairing = pairing.clone();
+        self.call(async move |memory| memory.pair(after, &pairing).await).await
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_core::Generation;
 use freshet_host::Backoff;
 
 use super::congestion::Request;
@@ -54,7 +55,7 @@ impl Bucket {
                 Err(StoreError::Denied(error)) => error,
                 found => return found.map_err(unavailable),
             };
-            match get(keys::claim(0), None, Request::GetUpTo(0)).await {
+            match get(keys::claim(Generation(1)), None, Request::GetUpTo(0)).await {
                 Ok(_) => denials += 1,
                 Err(error) if is_late() => return Err(unavailable(error)),
                 Err(error) => {

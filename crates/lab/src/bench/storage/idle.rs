@@ -87,13 +87,14 @@ pub async fn run(IdleOptions { streams, samples, watch, rig }: IdleOptions) -> R
 async fn watch_idle(rig: &mut Rig, watch: Duration) -> Result<()> {
     let read = async |rig: &Rig| {
         let Stats { put, get, head, list, delete, .. } = rig.stats().await?;
-        anyhow::Ok((rig.cluster.view(0).await?.position, put + get + head + list + delete))
+        anyhow::Ok((rig.cluster.view(0).await?.position, get, put + head + list + delete))
     };
     for spoiled in 0..WATCHES {
-        let (position, before) = read(rig).await?;
+        let (position, gets_before, before) = read(rig).await?;
         wait("Watching the idle cluster", watch).await;
-        let (later_position, after) = read(rig).await?;
-        rig.note("idle_store_requests", after - before);
+        let (later_position, gets_after, after) = read(rig).await?;
+        rig.note("idle_store_gets", gets_after - gets_before);
+        rig.note("idle_other_store_requests", after - before);
         rig.note("idle_watched_s", watch.as_secs_f64());
         rig.note("idle_watches_with_moves", spoiled + u64::from(later_position != position));
         if later_position == position {

@@ -1,0 +1,25 @@
+//! `freshet adopt-copy`: makes a cluster of its own out of a copied database and a copied bucket.
+
+use anyhow::Context;
+use clap::Args;
+use freshet_host::{Host, RealMachine};
+
+use crate::flags::Homes;
+use crate::store::{self, Access};
+
+#[derive(Args)]
+pub struct AdoptCopy {
+    #[command(flatten)]
+    homes: Homes,
+}
+
+#[tokio::main]
+pub async fn run(flags: AdoptCopy) -> anyhow::Result<()> {
+    let locations = flags.homes.resolve()?;
+    let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
+    let (store, name) = store::open(&locations, Access::Brief).await?;
+    let host = Host::new(RealMachine::on_current_runtime());
+    freshet_node::adopt_copy(host, store, database, &name).await?;
+    println!("The database now goes with {name}. Start nodes with the same --sql and --store.");
+    Ok(())
+}

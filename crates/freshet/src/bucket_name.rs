@@ -1,0 +1,63 @@
+//! The name by which a database knows its bucket.
+//!
+//! It should differ for every copy of the bucket, and be the same on every node. An address does not
+//! always do both, so these functions leave out what is known to vary, and `--store-name` does the rest.
+
+use std::io;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use reqwest::Url;
+
+/// Names `bucket/prefix` at an endpoint, which is `None` for AWS's default one.
+pub fn of_s3(path: &str, endpoint: Option<&str>) -> String {
+    let path = path.trim_matches('/');
+    match endpoint.and_then(site) {
+        Some(site) => format!("s3://{path}@{site}"),
+        None => format!("s3://{path}"),
+    }
+}
+
+/// The endpoint's host and port, if they say which store it is. AWS's do not, since a bucket's name
+/// is unique there. Nor does a loopback address, which is a sidecar or a proxy of the node's own.
+fn site(endpoint: &str) -> Option<String> {
+    let url = Url::parse(endpoint).ok()?;
+    let host = url.host_str()?;
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    let is_loopback = host == "localhost" || address.is_ok_and(|address| address.is_loopback());
+    let site = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
+    (!is_loopback && !host.ends_with(".amazonaws.com")).then_some(site)
+}
+
+/// Names a directory by its full path, or if it lies in the folder of a SQLite file, by its path from
+/// there. So that folder can be moved or copied as a whole.
+pub fn of_directory(directory: &Path, sqlite_file: Option<&Path>) -> io::Result<String> {
+    let directory = resolve(directory)?;
+    let sqlite_file = sqlite_file.map(resolve).transpose()?;
+    let within = sqlite_file.and_then(|file| directory.strip_prefix(file.parent()?).ok());
+    let name = within.map_or_else(|| directory.clone(), |within| Path::new(".").join(within));
+    Ok(name.display().to_string())
+}
+
+/// The full path without symbolic links, of which the last parts need not exist yet.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (path.canonicalize(), path.parent(), path.file_name()) {
+        (Err(_), Some(parent), Some(name)) => Ok(resolve(parent)?.join(name)),
+        (resolved, ..) => resolved,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_endpoint_is_part_of_the_name_only_if_it_says_which_store_it_is() {
+        let private = "https://bucket.vpce-1a2b.s3.us-east-1.vpce.amazonaws.com";
+        for endpoint in [private, "http://127.0.0.1:9001", "http://[::1]:9", "http://localhost"] {
+            assert_eq!(of_s3("logs/prod/", Some(endpoint)), of_s3("logs/prod", None));
+        }
+        assert_eq!(of_s3("logs", Some("http://minio-b:9000/")), "s3://logs@minio-b:9000");
+    }
+}

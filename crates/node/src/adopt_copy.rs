@@ -1,0 +1,30 @@
+//! Making a cluster of its own out of a copy of a database and a copy of its bucket.
+
+use std::sync::Arc;
+
+use freshet_host::Host;
+use freshet_meta::{Database, Wanted};
+use freshet_storage::Store;
+
+use crate::base::{Base, IfEmpty};
+use crate::claims::Claimant;
+use crate::{Config, Fatal};
+
+/// Pairs the copied database with the bucket called `bucket_name`, under a new secret for peers.
+pub async fn adopt_copy(
+    host: Host,
+    store: Arc<dyn Store>,
+    database: Arc<dyn Database>,
+    bucket_name: &str,
+) -> Result<(), Fatal> {
+    let config = Config { bucket_name: bucket_name.to_owned(), ..Config::default() };
+    let base = Base::open(host, store, database, config, IfEmpty::Fail).await?;
+    base.run_unjoined(async {
+        base.claim_bucket(Claimant::AdoptCopy).await;
+        // The nodes in the copied map are the original's. Clients are sent to no sealed node.
+        for row in base.catalog.ledger(&Wanted::Epochs).await.epochs {
+            base.seal(row.node).await;
+        }
+    })
+    .await
+}

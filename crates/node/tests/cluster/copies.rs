@@ -1,0 +1,278 @@
+//! Copies of the database and of the bucket, beside the running original.
+
+use std::time::Duration;
+
+use freshet_core::cluster::Command;
+use freshet_core::codec::Versioned;
+use freshet_core::stream::{Answer, Op};
+use freshet_core::{Generation, LogPosition, StreamName};
+use freshet_meta::{Database, Incarnation, Pairing, Wanted};
+use freshet_node::{Fatal, Mismatch, Node, adopt_copy};
+use freshet_storage::{Put, keys};
+use futures::future::join_all;
+
+use crate::faults::Faults;
+use crate::rig::{Rig, append, create, is_behind, name, name_at, read_all, soon};
+
+const COPY: &str = "copy";
+
+/// A cluster that has written its streams, and has nothing left to do.
+struct Production {
+    rig: Rig,
+    nodes: Vec<Node>,
+    names: Vec<StreamName>,
+}
+
+impl Production {
+    async fn start(nodes: usize) -> Self {
+        let rig = Rig::new();
+        let (nodes, names) = (rig.start(nodes).await, Vec::from_iter((0..30).map(name)));
+        for name in &names {
+            create(&nodes[0], name).await;
+            append(&nodes[0], name, 0, "precious").await;
+        }
+        rig.host.sleep(Duration::from_secs(30)).await;
+        Self { rig, nodes, names }
+    }
+
+    async fn assert_served_by(&self, node: &Node) {
+        for name in &self.names {
+            assert_eq!(read_all(node, name).await.unwrap(), ["precious"]);
+        }
+    }
+
+    /// The running nodes have every record, and so has a node that starts after they have died.
+    async fn assert_unharmed(mut self) {
+        self.rig.host.sleep(Duration::from_secs(30)).await;
+        assert!(self.nodes.iter().all(Node::is_ready));
+        self.assert_served_by(&self.nodes[0]).await;
+        self.nodes.clear();
+        self.assert_served_by(&self.rig.start(1).await[0]).await;
+        assert_eq!(self.rig.verify().await.problems, [""; 0]);
+    }
+}
+
+impl Rig {
+    async fn copy_elsewhere(&self) -> Self {
+        let mut copy = self.copy().await;
+        copy.config.bucket_name = COPY.to_owned();
+        copy
+    }
+
+    /// Starts a node with this rig's bucket, and the database of another.
+    async fn start_with_database_of(&self, other: &Self) -> Result<Node, Fatal> {
+        soon(self.try_start_with(self.store.clone(), other.database.clone())).await
+    }
+
+    async fn adopt_with_database_of(&self, other: &Self) -> Result<(), Fatal> {
+        let (store, database) = (self.store.clone(), other.database.clone());
+        soon(adopt_copy(self.host.clone(), store, database, &self.config.bucket_name)).await
+    }
+
+    async fn pairing(&self) -> Pairing {
+        self.database.ledger(&Wanted::Epochs).await.unwrap().pairing
+    }
+
+    fn restart_database(&self) {
+        self.database.restart_as(Incarnation(self.host.random() / 2));
+    }
+}
+
+fn refusal<T>(result: Result<T, Fatal>) -> Mismatch {
+    match result.err() {
+        Some(Fatal::Mismatch(mismatch)) => mismatch,
+        other => panic!("it was not refused: {other:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleting_streams_at_a_drill_leaves_them_in_production() {
+    for is_adopted in [true, false] {
+        let production = Production::start(3).await;
+        let mut drill = production.rig.copy().await;
+        if is_adopted {
+            drill.config.bucket_name = COPY.to_owned();
+            assert!(matches!(refusal(drill.try_start().await), Mismatch::OtherName { .. }));
+            drill.adopt_with_database_of(&drill).await.unwrap();
+            let epochs = drill.database.ledger(&Wanted::Epochs).await.unwrap().epochs;
+            assert!(epochs.iter().all(|row| row.sealed));
+            assert_ne!(
+                drill.pairing().await.peer_secret,
+                production.rig.pairing().await.peer_secret
+            );
+        }
+        let node = drill.try_start().await.unwrap();
+        let deletions = production.names.iter().map(|name| node.call(name.clone(), Op::Delete));
+        assert!(join_all(deletions).await.iter().all(|answer| *answer == Ok(Answer::Deleted)));
+        production.assert_unharmed().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drill_that_has_run_for_long_is_refused_on_the_bucket_of_production() {
+    for is_adopted in [true, false] {
+        let mut production = Production::start(1).await;
+        let mut drill = production.rig.copy().await;
+        if is_adopted {
+            drill.config.bucket_name = COPY.to_owned();
+            drill.adopt_with_database_of(&drill).await.unwrap();
+        }
+        drop(drill.start(1).await);
+        // That is further than a map remembers fingerprints.
+        for _ in 0..1100 {
+            let command = Command::Order(Vec::new()).to_bytes();
+            drill.database.propose(LogPosition(0), command).await.unwrap();
+        }
+        // Production has a claim of the same generation as the drill's, and nobody to object.
+        production.nodes.clear();
+        production.rig.restart_database();
+        drop(production.rig.start(1).await);
+
+        let before = production.rig.keys("").await;
+        let started = production.rig.start_with_database_of(&drill).await;
+        assert!(matches!(refusal(started), Mismatch::WrongBucket(_)));
+        assert_eq!(production.rig.keys("").await, before);
+        production.nodes = production.rig.start(1).await;
+        production.assert_unharmed().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_joins_production_with_a_copy_of_its_bucket() {
+    let production = Production::start(1).await;
+    let copy = production.rig.copy_elsewhere().await;
+    let before = copy.keys("").await;
+    let (given, recorded) = (COPY.to_owned(), production.rig.config.bucket_name.clone());
+    let started = copy.start_with_database_of(&production.rig).await;
+    assert_eq!(refusal(started), Mismatch::OtherName { given, recorded });
+    assert_eq!(copy.keys("").await, before);
+    production.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_production_keeps_its_bucket_from_a_current_copy_of_its_database() {
+    let production = Production::start(5).await;
+    let copy = production.rig.copy().await;
+    let epochs = Vec::from_iter(production.nodes.iter().map(Node::epoch));
+    assert_eq!(refusal(production.rig.start_with_database_of(&copy).await), Mismatch::BucketInUse);
+    assert_eq!(Vec::from_iter(production.nodes.iter().map(Node::epoch)), epochs);
+    production.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_production_silent_a_current_copy_of_its_database_takes_over_every_record() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (original, faults) = rig.start_faulty().await;
+    let (copy, silence) = (rig.copy().await, faults.hold("get claims/"));
+    create(&original, &name(0)).await;
+    append(&original, &name(0), 0, "after the copy").await;
+
+    let successor = rig.start_with_database_of(&copy).await.unwrap();
+    append(&successor, &name(0), 1, "after the takeover").await;
+    drop(silence);
+    assert!(is_behind(soon(original.stopped()).await));
+    assert!(rig.try_start().await.is_err_and(is_behind));
+    let records = read_all(&successor, &name(0)).await.unwrap();
+    assert_eq!(records, ["after the copy", "after the takeover"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn adopt_copy_changes_nothing_unless_it_is_given_two_copies() {
+    let production = Production::start(1).await;
+    let (original, copy) = (&production.rig, production.rig.copy_elsewhere().await);
+    let pairing = original.pairing().await;
+    let adopted = copy.adopt_with_database_of(original).await;
+    assert!(matches!(refusal(adopted), Mismatch::OriginalDatabase(_)));
+    let adopted = original.adopt_with_database_of(&copy).await;
+    assert!(matches!(refusal(adopted), Mismatch::SameBucket(_)));
+    assert_eq!([original.pairing().await, copy.pairing().await], [pairing.clone(), pairing]);
+
+    copy.adopt_with_database_of(&copy).await.unwrap();
+    copy.restart_database();
+    let adopted = original.adopt_with_database_of(&copy).await;
+    assert!(matches!(refusal(adopted), Mismatch::WrongBucket(_)));
+    production.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_the_database_costs_one_claim_and_no_node_its_epoch() {
+    let mut production = Production::start(5).await;
+    let (rig, epochs) = (&production.rig, Vec::from_iter(production.nodes.iter().map(Node::epoch)));
+    rig.restart_database();
+    rig.until("a claim", async || rig.pairing().await.claim.generation == Generation(2)).await;
+
+    // It has the new claim, which the youngest nodes hear of only when it greets them.
+    let newcomer = rig.try_start().await.unwrap();
+    for owner in &production.nodes {
+        let call = newcomer.call(name_at(owner), Op::Inspect);
+        assert!(rig.host.timeout(Duration::from_millis(200), call).await.is_some());
+    }
+    assert_eq!(rig.keys(keys::CLAIMS).await.len(), 2);
+    assert_eq!(Vec::from_iter(production.nodes.iter().map(Node::epoch)), epochs);
+    production.nodes.push(newcomer);
+    production.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_cluster_asks_the_store_for_the_next_claim_three_times_a_second_and_nothing_else() {
+    let (rig, mut nodes) = (Rig::new(), Vec::new());
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    for _ in 0..8 {
+        nodes.push(rig.try_start_with(faults.clone(), faults.clone()).await.unwrap());
+    }
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let count = || {
+        let all = ["get", "put", "list", "delete"].map(|calls| faults.calls(calls).len());
+        (faults.calls("get claims/").len(), all.iter().sum::<usize>())
+    };
+    let before = count();
+    rig.host.sleep(Duration::from_secs(20)).await;
+    assert_eq!(count(), (before.0 + 60, before.1 + 60));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_that_is_torn_or_was_never_recorded_is_skipped() {
+    let mut production = Production::start(1).await;
+    production.nodes.clear();
+    let rig = &production.rig;
+    let faults = Faults::new(rig.store.clone(), rig.copy().await.database);
+    let crash = faults.hold("sql pair");
+    tokio::select! {
+        biased;
+        _ = rig.try_start_with(faults.clone(), faults.clone()) => panic!("it was recorded"),
+        () = crash.caught(1) => {}
+    }
+    rig.store.put(&keys::claim(Generation(3)), vec!["torn".into()], Put::IfAbsent).await.unwrap();
+
+    production.nodes = rig.start(1).await;
+    assert_eq!(rig.pairing().await.claim.generation, Generation(4));
+    production.assert_unharmed().await;
+}
+
+/// The owner does not watch for claims, so only its look after the mark can stop it.
+#[tokio::test(start_paused = true)]
+async fn nothing_is_deleted_on_a_mark_that_lands_after_a_copy_has_claimed_the_bucket() {
+    let (mut rig, mut watchers) = (Rig::new(), Vec::new());
+    rig.config.weight = 0;
+    for _ in 0..3 {
+        let faults = Faults::new(rig.store.clone(), rig.database.clone());
+        watchers.push((rig.try_start_with(faults.clone(), faults.clone()).await.unwrap(), faults));
+    }
+    rig.config.weight = 1;
+    let (owner, faults) = rig.start_faulty().await;
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let _blind = Vec::from_iter(watchers.iter().map(|(_, faults)| faults.hold("get claims/")));
+    let (copy, mark) = (rig.copy().await, faults.hold("put marks/"));
+    create(&owner, &name(0)).await;
+    append(&owner, &name(0), 0, "precious").await;
+    mark.caught(1).await;
+
+    let rival = Faults::new(rig.store.clone(), copy.database.clone());
+    let recovery = rival.hold("get log/");
+    let successor = rig.try_start_with(rival.clone(), rival).await.unwrap();
+    drop(mark);
+    assert!(is_behind(soon(owner.stopped()).await));
+    drop(recovery);
+    assert_eq!(read_all(&successor, &name(0)).await.unwrap(), ["precious"]);
+}
