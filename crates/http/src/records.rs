@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use freshet_core::stream::{Chunk, ContentType, Op};
-use freshet_core::{Bodies, RecordTooLarge, Span};
+use freshet_core::{Bodies, RecordTooLarge, Span, portion};
 use serde::Deserializer;
 use serde::de::{SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -14,6 +14,8 @@ use crate::problem::Problem;
 
 /// Without this, a body of one-digit numbers would take eight times its size to split.
 const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
+/// With a number or a time for each, a whole chunk of the smallest records would grow twentyfold.
+const MOST_LABELS: usize = 1 << 16;
 
 /// A JSON array is a record for each element. Any other body is one record, unless it is empty or
 /// is larger than `record_bytes`.
@@ -94,15 +96,25 @@ impl<'a> Visitor<'a> for Elements {
     }
 }
 
-/// About the size of the chunk's body.
+/// An upper bound on the size of what [`join`] makes of the chunk.
 pub fn size(chunk: &Chunk) -> usize {
-    chunk.spans.iter().map(Span::bytes).sum()
+    // Packed, each record has at least two bytes before it, which leaves room for the commas.
+    "[]".len() + chunk.spans.iter().map(Span::bytes).sum::<usize>()
+}
+
+pub fn base64_size(record: &[u8]) -> usize {
+    record.len().div_ceil(3) * 4
+}
+
+/// Cuts the chunk short if it has too many records to give each a label, and says whether it did.
+pub fn shorten(chunk: &mut Chunk) -> bool {
+    let fit = portion(&chunk.spans, MOST_LABELS, |span| span.bodies.count() as usize).count();
+    chunk.spans.drain(fit..).count() > 0
 }
 
 /// JSON records as an array, and others end to end.
 pub fn join(chunk: &Chunk) -> Bytes {
-    // Packed, each record has at least two bytes before it, which leaves room for the commas.
-    let mut body = Vec::with_capacity(size(chunk) + 2);
+    let mut body = Vec::with_capacity(size(chunk));
     if chunk.info.settings.content_type.is_json() {
         body.push(b'[');
         for (index, record) in chunk.bodies().enumerate() {
@@ -114,6 +126,32 @@ pub fn join(chunk: &Chunk) -> Bytes {
         chunk.bodies().for_each(|record| body.extend_from_slice(record));
     }
     body.into()
+}
+
+#[cfg(test)]
+pub mod testing {
+    use freshet_core::stream::{Info, Settings};
+    use freshet_core::{NodeEpoch, Seq, StreamEpoch, StreamId, Timestamp};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::select;
+
+    use super::*;
+
+    /// Chunks that grow the most when they are encoded: long numbers, short records, and escapes.
+    pub fn awkward_chunk() -> impl Strategy<Value = Chunk> {
+        let content_type = select(&["application/json", "text/plain", "image/png"]);
+        (content_type, vec("[\x01\n\"1é]{0,40}|1|\x01{40}", 0..20)).prop_map(|(name, records)| {
+            let (start, timestamp) = (Seq(u64::MAX - 100), Timestamp(u64::MAX));
+            let settings =
+                Settings { content_type: ContentType::new(name).unwrap(), ..Settings::default() };
+            let id = StreamId { node: NodeEpoch(u64::MAX), serial: u64::MAX };
+            let epoch = StreamEpoch(u64::MAX);
+            let info = Info { id, settings, first: start, next: start + 50, closed: false, epoch };
+            let bodies = Bodies::new(&records).unwrap();
+            Chunk { info, start, spans: vec![Span { first: start, timestamp, bodies }] }
+        })
+    }
 }
 
 #[cfg(test)]

@@ -95,3 +95,60 @@ async fn the_reads_of_batch_tails_do_not_pile_up_and_one_that_had_to_wait_misses
     assert_eq!(next, RECORDS);
     assert_unharmed(&node).await;
 }
+
+/// Its stream `text` is closed, and has one record of 8 MiB that is this byte over and over.
+async fn node_with_text_of(byte: u8) -> Node {
+    let node = small_node().await;
+    let create = node.ask("PUT /v1/stream/text").header("stream-closed", "true");
+    create.header("content-type", "text/plain").body(vec![byte; 8 << 20]).expect(201).await;
+    node
+}
+
+#[tokio::test]
+async fn records_that_grow_sixfold_when_they_are_encoded_are_never_held_at_that_size() {
+    for (byte, query) in
+        [(b'\n', "live=sse"), (1, "live=sse&format=records"), (1, "format=records")]
+    {
+        let node = node_with_text_of(byte).await;
+        let (sender, mut responses) = (http2(&node, 0).await, Vec::new());
+        for _ in 0..8 {
+            let request = get(&format!("/v1/stream/text?offset=-1&{query}"));
+            let sent = sender.clone().ready().await.unwrap().send_request(request, true);
+            responses.push(sent.unwrap().0.await.unwrap());
+        }
+        assert_eq!(responses[0].status(), 200);
+        drop((responses, sender));
+        assert_unharmed(&node).await;
+    }
+}
+
+#[tokio::test]
+async fn an_event_of_many_frames_arrives_whole() {
+    let node = node_with_text_of(b'\n').await;
+    let events = node.ask("GET /v1/stream/text?offset=-1&live=sse").expect(200).await;
+    let events = events.text().await.unwrap();
+    let (_id, rest) = events.split_once("\nevent: data\n").unwrap();
+    let control = rest.strip_prefix(&"data:\n".repeat((8 << 20) + 1)).unwrap();
+    assert!(control.starts_with("\nevent: control\n") && control.ends_with("}\n\n"), "{control}");
+    assert_unharmed(&node).await;
+}
+
+#[tokio::test]
+async fn a_batch_tail_gets_the_smallest_records_in_bounded_parts_and_misses_none() {
+    let node = Node::start("").await;
+    node.ask("PUT /v1/stream/s []").expect(201).await;
+    for is_last in [false, false, true] {
+        let append = node.ask(&format!("POST /v1/stream/s {}", json!(vec![0; 70_000])));
+        append.header("stream-closed", is_last.to_string()).expect(204).await;
+    }
+    let tail = node.ask(r#"POST /v1/tail [{"stream":"s"}]"#).expect(200).await;
+    let lines = tail.text().await.unwrap();
+    let parts = lines.lines().filter(|line| !line.is_empty()).map(|line| {
+        let read = &serde_json::from_str::<Value>(line).unwrap()["read"];
+        json!([read["first"], read["next"]])
+    });
+    assert_eq!(
+        Value::from_iter(parts),
+        json!([[0, 70_000], [70_000, 140_000], [140_000, 210_000]])
+    );
+}

@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use freshet_admission::Tenant;
 use freshet_core::StreamName;
 use freshet_core::stream::Op;
-use futures::StreamExt;
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
@@ -125,7 +124,8 @@ impl Access {
         self.0.as_ref().map_or(Ok(()), |pass| pass.time_left().map(drop))
     }
 
-    /// Resolves when the token stops being valid, which without one is never.
+    /// Resolves when the token stops being valid, which without one is never. Whatever waits for
+    /// records must end with it.
     pub fn lapse(&self) -> impl Future<Output = Problem> + use<> {
         // Boxed, so that requests without a token do not carry room for a timer.
         let lapse = self.0.clone().map(|pass| Box::pin(pass.lapse()));
@@ -137,16 +137,15 @@ impl Access {
         }
     }
 
-    /// Keeps a response from outliving the token: in a cache, or by going on.
+    /// Keeps a response from outliving the token in a cache.
     pub fn confine(self, mut response: Response<Content>, is_read: bool) -> Response<Content> {
         // A page can tell its browser to use a cached response without asking. This is sent without
         // a token too, since a proxy in front of the node may be the one that checks them.
         if is_read && response.headers().get(CACHE_CONTROL).is_some_and(|it| it == "no-cache") {
             response.headers_mut().append(VARY, HeaderValue::from_static("authorization"));
         }
-        let Some(pass) = self.0 else { return response };
         // No cache keeps the answer to any other method unasked.
-        if is_read {
+        if is_read && self.0.is_some() {
             let headers = response.headers_mut();
             let caching = match headers.get(CACHE_CONTROL) {
                 Some(caching) if caching == "no-cache" => "private, no-cache",
@@ -154,9 +153,6 @@ impl Access {
             };
             headers.insert(CACHE_CONTROL, HeaderValue::from_static(caching));
         }
-        response.map(|content| match content {
-            Content::Live(frames) => Content::Live(frames.take_until(pass.lapse()).boxed()),
-            whole => whole,
-        })
+        response
     }
 }

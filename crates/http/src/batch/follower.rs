@@ -66,6 +66,12 @@ impl Follower {
         reading.await
     }
 
+    /// Has the next read begin where the chunk ends, now that it has been cut short.
+    pub fn resume_after(&mut self, chunk: &Chunk) {
+        let rest = Chunk { info: chunk.info.clone(), start: chunk.end(), spans: Vec::new() };
+        self.tail.as_mut().expect("the chunk came from it").take_back(rest);
+    }
+
     /// It waits out an overload. Giving up would bring the client back with all of its streams.
     async fn read(mut self) -> Report {
         let Party { node, exchange, turns } = &*self.party;

@@ -10,8 +10,8 @@ use freshet_admission::Permit;
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item, Routes};
 use freshet_core::stream::{Answer, Chunk, Op, Outcome, Refusal};
 use freshet_node::Node;
-use futures::FutureExt;
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 use http::{Method, StatusCode};
@@ -31,8 +31,10 @@ const ITEMS_PER_TURN: usize = 256;
 /// The memory for an item's result, but for its records. It is taken before the batch begins, since
 /// the results of changes cannot be refused afterwards.
 const RESULT_BYTES: usize = 768;
-/// What a timestamp and punctuation add to each record in JSON.
-const JSON_RECORD_BYTES: usize = 20;
+/// The most that a timestamp and punctuation add to a record in JSON.
+const JSON_RECORD_BYTES: usize = 24;
+/// The most that a span's number, time and length add to its records in the binary encoding.
+const BINARY_SPAN_BYTES: usize = 24;
 
 pub enum Ask {
     Batch(Encoding, Coding),
@@ -106,6 +108,7 @@ impl Ask {
                 exchange.reserve_tails(follows.len())?;
                 exchange.take_turn(cost::BATCH_ITEM * follows.len() as u32).await;
                 let frames = tail::frames(follows, encoding, node, exchange);
+                let frames = frames.take_until(access.lapse()).boxed();
                 reply(encoding.media_type(json::LINES_MEDIA_TYPE)).content(Content::Live(frames))
             }
             Self::Map => {
@@ -152,8 +155,8 @@ async fn collect(
     exchange: &Exchange,
 ) -> (Vec<Outcome>, Vec<Option<Permit>>) {
     // Only a read can still be refused: a change has happened by the time that it is answered.
-    let charge = |read: Outcome| match &read {
-        Ok(Answer::Read(chunk)) => match exchange.read_ahead(encoding.bytes_for(chunk)) {
+    let charge = |mut read: Outcome| match &mut read {
+        Ok(Answer::Read(chunk)) => match exchange.read_ahead(encoding.fit(chunk)) {
             None => (Err(Refusal::Overloaded), None),
             memory => (read, memory),
         },
@@ -230,12 +233,15 @@ impl Encoding {
         bytes
     }
 
-    /// About the size of the chunk in a response.
-    fn bytes_for(self, chunk: &Chunk) -> usize {
-        let (bytes, count) = (records::size(chunk), (chunk.end() - chunk.start) as usize);
+    /// Cuts the chunk short if it has too many records for one answer, and returns an upper bound
+    /// on the size of the rest of them in a response.
+    fn fit(self, chunk: &mut Chunk) -> usize {
         match self {
-            Self::Json => bytes / 3 * 4 + count * JSON_RECORD_BYTES,
-            Self::Binary => bytes,
+            Self::Json => {
+                records::shorten(chunk);
+                chunk.bodies().map(|body| records::base64_size(body) + JSON_RECORD_BYTES).sum()
+            }
+            Self::Binary => records::size(chunk) + chunk.spans.len() * BINARY_SPAN_BYTES,
         }
     }
 
@@ -280,6 +286,26 @@ impl From<Invalid> for Problem {
         match invalid {
             Invalid::RecordTooLarge(_) | Invalid::AppendTooLarge => Self::too_large(invalid),
             _ => Self::bad(invalid),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::records::testing::awkward_chunk;
+
+    proptest! {
+        #[test]
+        fn no_records_add_more_to_a_result_than_they_are_charged(mut chunk in awkward_chunk()) {
+            for encoding in [Encoding::Json, Encoding::Binary] {
+                let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))]).len();
+                let (charged, bare) = (encoding.fit(&mut chunk), Chunk { spans: vec![], ..chunk.clone() });
+                prop_assert!(size(bare.clone()) <= RESULT_BYTES);
+                prop_assert!(size(chunk.clone()) <= size(bare) + charged);
+            }
         }
     }
 }

@@ -59,10 +59,19 @@ impl Response {
             self.add(report, &mut frame);
         }
         self.party.exchange.room_for(frame.len()).ok()?;
+        // A slow client is charged for the length, and must not hold on to more.
+        frame.shrink_to_fit();
         Some((frame.into(), self))
     }
 
-    fn add(&mut self, (follower, chunk): Report, frame: &mut Vec<u8>) {
+    fn add(&mut self, (mut follower, mut chunk): Report, frame: &mut Vec<u8>) {
+        if let Ok(chunk) = &mut chunk {
+            let end = chunk.end();
+            frame.reserve(self.encoding.fit(chunk));
+            if chunk.end() < end {
+                follower.resume_after(chunk);
+            }
+        }
         let goes_on = chunk.as_ref().is_ok_and(|chunk| !chunk.is_final());
         self.encoding.frame(&follower.follow, &Delivery { index: follower.index, chunk }, frame);
         if goes_on {

@@ -3,17 +3,17 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use freshet_core::stream::{Chunk, ContentType};
-use freshet_core::{Seq, Timestamp, portion};
+use freshet_core::{Seq, Timestamp};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
 use crate::records;
 
-/// About what a number and a time add to a record.
-const LABEL_BYTES: usize = 64;
-/// A whole chunk of the smallest records would grow twentyfold.
-const MOST_RECORDS: usize = 1 << 16;
+/// The most that a number, a time and punctuation add to a record.
+const LABEL_BYTES: usize = 80;
+/// Escapes may make a text twice as long, and this many bytes more. Beyond that it goes in base64.
+const ESCAPES_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -46,17 +46,20 @@ impl Format {
 
     /// Cuts the chunk short if it has too many records for one body, and says whether it did.
     pub fn shorten(self, chunk: &mut Chunk) -> bool {
-        if self == Self::Plain {
-            return false;
-        }
-        let fit = portion(&chunk.spans, MOST_RECORDS, |span| span.bodies.count() as usize).count();
-        chunk.spans.drain(fit..).count() > 0
+        self == Self::Records && records::shorten(chunk)
     }
 
-    /// About the size of the body.
+    /// An upper bound on the size of the body.
     pub fn size(self, chunk: &Chunk) -> usize {
-        let labels = if self == Self::Plain { 0 } else { chunk.end() - chunk.start };
-        records::size(chunk) + LABEL_BYTES * labels as usize
+        if self == Self::Plain {
+            return records::size(chunk);
+        }
+        let is_text = chunk.info.settings.content_type.is_text();
+        let size = |body: &[u8]| {
+            let as_text = is_text.then(|| escaped_size(body)).flatten().unwrap_or(0);
+            LABEL_BYTES + records::base64_size(body).max(as_text)
+        };
+        "[]".len() + chunk.bodies().map(size).sum::<usize>()
     }
 
     pub fn body(self, chunk: &Chunk) -> Bytes {
@@ -73,7 +76,10 @@ impl Format {
         });
         let mut json = serde_json::Serializer::new(Vec::with_capacity(self.size(chunk)));
         serde::Serializer::collect_seq(&mut json, records).expect("a vector takes any plain data");
-        json.into_inner().into()
+        let mut body = json.into_inner();
+        // A slow client is charged for the length, and must not hold on to more.
+        body.shrink_to_fit();
+        body.into()
     }
 }
 
@@ -84,11 +90,39 @@ impl<'a> Body<'a> {
         {
             Self::Json(json)
         } else if content_type.is_text()
+            && escaped_size(body).is_some()
             && let Ok(text) = str::from_utf8(body)
         {
             Self::Text(text)
         } else {
             Self::Base64(BASE64_STANDARD.encode(body))
+        }
+    }
+}
+
+/// An upper bound on the size of the text in a JSON string, unless it is mostly control characters.
+fn escaped_size(text: &[u8]) -> Option<usize> {
+    let size = |byte: &u8| match byte {
+        b'"' | b'\\' | b'\n' | b'\r' | b'\t' => r"\n".len(),
+        ..b' ' => r"\u0000".len(),
+        _ => 1,
+    };
+    Some(text.iter().map(size).sum()).filter(|&size| size <= 2 * text.len() + ESCAPES_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::records::testing::awkward_chunk;
+
+    proptest! {
+        #[test]
+        fn no_body_is_larger_than_the_size_that_it_is_charged(chunk in awkward_chunk()) {
+            for format in [Format::Plain, Format::Records] {
+                prop_assert!(format.body(&chunk).len() <= format.size(&chunk));
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 mod bookmark;
 mod change;
 mod cursor;
+mod event;
 mod fields;
 mod fork;
 pub mod format;

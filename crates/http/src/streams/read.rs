@@ -86,6 +86,7 @@ impl Reading {
                     self.resumes,
                     format,
                     cursor,
+                    access,
                     node.host(),
                     exchange,
                 )

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, Refusal};
 use freshet_core::{Seq, StreamEpoch, StreamName, Timestamp};
 use schemars::JsonSchema;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -77,7 +77,8 @@ pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
         Ok(Answer::Word(_)) => Said::Error(error(&Refusal::Unknown)),
         Err(refusal) => Said::Error(error(refusal)),
     });
-    write(&Vec::from_iter(results), bytes);
+    // One at a time, since a page holds a copy of its records.
+    write(bytes, |json| json.collect_seq(results));
 }
 
 /// One line of a tail.
@@ -90,12 +91,14 @@ pub struct Line<'a> {
 
 pub fn write_line(stream: &StreamName, chunk: &Result<Chunk, Refusal>, bytes: &mut Vec<u8>) {
     let said = chunk.as_ref().map_or_else(|no| Said::Error(error(no)), |it| Said::Read(page(it)));
-    write(&Line { stream, said }, bytes);
+    write(bytes, |json| Line { stream, said }.serialize(json));
 }
 
-fn write(value: &impl Serialize, bytes: &mut Vec<u8>) {
+type Json<'a> = serde_json::Serializer<&'a mut Vec<u8>>;
+
+fn write(bytes: &mut Vec<u8>, value: impl FnOnce(&mut Json) -> serde_json::Result<()>) {
     let start = bytes.len();
-    serde_json::to_writer(&mut *bytes, value).expect("a vector takes any plain data");
+    value(&mut Json::new(bytes)).expect("a vector takes any plain data");
     // Records keep the white space that they came with, and only there can JSON have line breaks.
     bytes[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r')).for_each(|b| *b = b' ');
     bytes.push(b'\n');
