@@ -59,7 +59,8 @@ impl Cluster {
         let weather = Arc::<Weather>::default();
         let internet = Internet::new(weather.clone(), plan.network_ms, plan.socket_bytes);
         let audit = Audit::new(Memory::new(executor::now));
-        let cores = if matches!(plan.plot, Plot::Peak(_)) { plan.machines } else { 0 };
+        let cores =
+            if matches!(plan.plot, Plot::Peak(_) | Plot::Mass(_)) { plan.machines } else { 0 };
         let cores = (0..cores).map(|_| Core::new()).collect();
         Arc::new(Self { plan, weather, internet, audit, cores, state: Mutex::default() })
     }
@@ -173,6 +174,13 @@ impl Cluster {
     /// Whether a node has stopped by itself, which is then not held against it.
     pub fn excuse_fatal(&self) -> bool {
         self.state.lock().fatal.take().is_some()
+    }
+
+    /// How many node epochs have been sealed by other nodes.
+    pub fn count_seals(&self) -> u64 {
+        use Event::{SealedDead, SealedIsolated, SealedSilent, SealedStalled};
+        let events = self.events();
+        [SealedDead, SealedSilent, SealedStalled, SealedIsolated].iter().map(|it| events[it]).sum()
     }
 
     pub fn events(&self) -> BTreeMap<Event, u64> {

@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 pub use tally::{Fault, Tally};
 pub use world::trace::Digest;
 
-use crate::peak::Trouble;
+use crate::peak::{MassFailure, Trouble};
 use crate::plan::Plan;
 use crate::world::executor::{self, Process};
 
@@ -46,6 +46,8 @@ pub enum Suite {
     Faults,
     /// One spell of trouble at peak load, with finite processors and bandwidth.
     Peak,
+    /// The same on 30 machines, which lose a zone or are all restarted.
+    Mass,
 }
 
 impl Suite {
@@ -58,6 +60,7 @@ impl Suite {
         run_plan(seed, move || match self {
             Self::Faults => Plan::draw(),
             Self::Peak => peak::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
+            Self::Mass => MassFailure::ALL[seed as usize % MassFailure::ALL.len()].plan(),
         })
     }
 }

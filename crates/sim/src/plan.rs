@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_node::{Config, Tuning};
 use freshet_storage::run::Sizes;
 
-use crate::peak::Trouble;
+use crate::peak::{MassFailure, Trouble};
 use crate::world::{Mishaps, dice};
 use crate::{Fault, nemesis};
 
@@ -26,6 +26,8 @@ pub enum Plot {
     Rival,
     /// One spell of trouble under a heavy load. It is never drawn, since it takes far longer.
     Peak(Trouble),
+    /// Many nodes of a large, busy cluster fail at once.
+    Mass(MassFailure),
 }
 
 impl Plot {

@@ -120,6 +120,7 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
         Plot::Storm => nemesis::storm(cluster).await,
         Plot::Handoffs => handoffs(workload).await?,
         Plot::Peak(trouble) => peak::suffer(workload, trouble).await?,
+        Plot::Mass(failure) => failure.suffer(workload).await?,
         Plot::Damage => {
             let damage = async {
                 sometime().await;

@@ -23,7 +23,9 @@ use clap::{Args, Subcommand, ValueEnum};
 use serde::Serialize;
 
 use self::clients::Mix;
-pub use self::peak::{FailureVariant, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant};
+pub use self::peak::{
+    FailureVariant, ManyNodesVariant, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant,
+};
 pub use self::report::{Phase, Report};
 pub use self::scenarios::Scenario;
 

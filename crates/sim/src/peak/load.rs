@@ -82,6 +82,13 @@ impl Load {
         Service { unserved, median: percentile(50), p99: percentile(99) }
     }
 
+    /// When the requests of the `period` arrived that took longer than `limit`, or were never served.
+    pub fn slow_arrivals(&self, period: Range<Duration>, limit: Duration) -> Vec<Duration> {
+        let requests = self.requests.lock();
+        let slow = requests.iter().filter(|request| request.latency.is_none_or(|it| it > limit));
+        slow.map(|request| request.arrived).filter(|arrived| period.contains(arrived)).collect()
+    }
+
     async fn request(self: Arc<Self>) {
         let (arrived, place) = (executor::now(), self.requests.lock().len());
         self.requests.lock().push(Request { arrived, latency: None });

@@ -5,6 +5,7 @@
 //! healthy node may have been sealed.
 
 mod load;
+mod mass;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,6 +17,7 @@ use freshet_node::Config;
 use futures::future::{Either, join, select};
 
 use self::load::{Load, Service};
+pub use self::mass::MassFailure;
 use crate::clients::Workload;
 use crate::cluster::Cluster;
 use crate::plan::{Plan, Plot};
@@ -99,11 +101,7 @@ pub fn plan(trouble: Trouble) -> Plan {
 
 pub async fn suffer(workload: &Arc<Workload>, trouble: Trouble) -> Result<(), String> {
     let cluster = &workload.cluster;
-    demands::service(workload, None).await?;
-    let balanced = || cluster.servers().iter().filter(|it| it.node.is_balanced()).count();
-    while balanced() < cluster.plan.machines {
-        sleep(Duration::from_millis(500)).await;
-    }
+    wait_balanced(workload).await?;
     let machines = cluster.plan.machines as u64;
     cluster.weather.store_bandwidth.set(Some(STORE_BYTES_PER_S * machines));
     let load = Load::new(workload.clone(), REQUESTS_PER_S * machines);
@@ -116,6 +114,17 @@ pub async fn suffer(workload: &Arc<Workload>, trouble: Trouble) -> Result<(), St
     cluster.weather.store_bandwidth.set(None);
     cluster.cores.iter().for_each(|core| core.set_slowdown(0));
     verdict.map_err(|error| format!("{trouble:?} for {:.1?}: {error}", cluster.plan.storm))
+}
+
+/// Creates every stream, and waits until no shard is to move.
+async fn wait_balanced(workload: &Arc<Workload>) -> Result<(), String> {
+    let cluster = &workload.cluster;
+    demands::service(workload, None).await?;
+    let balanced = || cluster.servers().iter().filter(|it| it.node.is_balanced()).count();
+    while balanced() < cluster.plan.machines {
+        sleep(Duration::from_millis(500)).await;
+    }
+    Ok(())
 }
 
 async fn endure(cluster: &Arc<Cluster>, load: &Load, trouble: Trouble) -> Result<(), String> {

@@ -20,7 +20,7 @@ use std::path::PathBuf;
 use crate::load::Clients;
 
 pub use self::report::PeakReport;
-pub use self::scenarios::{FailureVariant, PeakScenario, ShortStoreVariant};
+pub use self::scenarios::{FailureVariant, ManyNodesVariant, PeakScenario, ShortStoreVariant};
 
 /// Changes to a scenario's cluster and load, for experiments.
 #[derive(Clone, Debug, Default, clap::Args)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ageing::IdleStreams;
 use super::report::{PeakReport, PhaseKind, PhaseStart, RECOVERY_LIMIT, Record};
@@ -200,7 +200,15 @@ impl Trial {
 
     /// Restarts, resumes or reconnects every node that is hurt, and does not wait for it.
     pub async fn mend(&mut self) -> Result<()> {
+        self.mend_over(Duration::ZERO).await
+    }
+
+    /// The same, one node after another, evenly over `time`.
+    pub async fn mend_over(&mut self, time: Duration) -> Result<()> {
+        let (mut due, gap) = (Instant::now(), time / self.harms.len().max(1) as u32);
         while let Some((node, (harm, since))) = self.harms.pop_first() {
+            sleep_until(due).await;
+            due += gap;
             self.record.injuries.push(Injury { node, time: since..SystemTime::now() });
             match harm {
                 Harm::Kill => self.cluster.spawn(node).await?,

@@ -2,6 +2,7 @@
 
 mod bursts;
 mod failure;
+mod many_nodes;
 mod neighbour;
 mod resize;
 mod short_store;
@@ -11,6 +12,7 @@ use std::path::Path;
 use anyhow::Result;
 
 pub use self::failure::FailureVariant;
+pub use self::many_nodes::ManyNodesVariant;
 pub use self::short_store::ShortStoreVariant;
 use super::stage::{Nodes, Stage};
 use super::{PeakOptions, PeakReport};
@@ -39,6 +41,14 @@ pub enum PeakScenario {
     },
     /// From 8 nodes to 80 and back, under load.
     Resize(PeakOptions),
+    /// 80 nodes lose a zone, are all restarted, or lose their database.
+    ManyNodes {
+        /// [default: each in turn]
+        #[arg(long, value_enum)]
+        variant: Option<ManyNodesVariant>,
+        #[command(flatten)]
+        options: PeakOptions,
+    },
     /// One tenant floods the nodes in one way after another. No other may have a request refused.
     NoisyNeighbour(PeakOptions),
 }
@@ -51,6 +61,7 @@ impl PeakScenario {
             Self::Bursts(options()),
             Self::ShortStore { variant: None, options: options() },
             Self::Resize(options()),
+            Self::ManyNodes { variant: None, options: options() },
             Self::NoisyNeighbour(options()),
         ]
     }
@@ -80,6 +91,14 @@ impl PeakScenario {
             Self::ShortStore { variant, options } => {
                 for variant in variant.map_or(ShortStoreVariant::ALL.to_vec(), |one| vec![one]) {
                     let nodes = Nodes::Pinned(ShortStoreVariant::nodes(size, cores));
+                    let stage = Stage::new(variant.name(), size, nodes, &options, logs)?;
+                    tell(stage.run(async move |stage| variant.run(stage).await).await?)?;
+                }
+                Ok(())
+            }
+            Self::ManyNodes { variant, options } => {
+                for variant in variant.map_or(ManyNodesVariant::ALL.to_vec(), |one| vec![one]) {
+                    let nodes = Nodes::Unpinned(ManyNodesVariant::nodes(size));
                     let stage = Stage::new(variant.name(), size, nodes, &options, logs)?;
                     tell(stage.run(async move |stage| variant.run(stage).await).await?)?;
                 }
