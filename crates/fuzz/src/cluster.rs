@@ -44,7 +44,7 @@ fn plan(map: &mut ClusterMap, survey: &Survey) {
 
     let fit = suspicion::fit_nodes(map, survey);
     let free = map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
-    map.apply(Command::Assign(placement::heirs(map, survey, &fit, free)));
+    map.apply(Command::Assign(placement::heirs(map, survey, &fit, 1, free)));
     map.apply(Command::Order(placement::orders(map, survey, &fit)));
 }
 

@@ -7,11 +7,14 @@ use crate::base::Base;
 
 impl Base {
     /// Who should get the shards of `node`. Heirs that have been named stay so while they are fit.
+    /// In a mass failure there are no others, since the steward names them all.
     pub fn heirs_of(&self, node: NodeEpoch, survey: &Survey) -> Vec<Heir> {
         let map = self.map();
         let mut fit = suspicion::fit_nodes(&map, survey);
         fit.remove(&node);
-        placement::heirs(&map, survey, &fit, map.shards_of(node))
+        let may_choose = map.is_live(node) || !map.is_mass_failure();
+        let shards = map.shards_of(node).filter(|shard| may_choose || shard.has_heir_among(&fit));
+        placement::heirs(&map, survey, &fit, 1, shards)
     }
 
     /// Puts that choice into the map, as planned moves.

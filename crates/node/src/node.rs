@@ -144,7 +144,7 @@ impl Node {
     /// Whether a load balancer should send requests here.
     pub fn is_ready(&self) -> bool {
         let state = self.life.state.borrow();
-        state.epoch.is_some()
+        state.epoch.as_ref().is_some_and(|(_, watch)| !watch.is_early())
             && !state.draining
             && self.life.base.pulse.is_steady()
             && !self.life.relay.cut_off.is_certain()

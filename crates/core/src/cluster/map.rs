@@ -1,6 +1,6 @@
 //! The cluster map: the nodes, the shards, and which has which. It does not grow with streams.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -142,6 +142,11 @@ impl Shard {
             Damage::Accepted(epoch) => Some(*epoch),
             Damage::Found(_) => None,
         }
+    }
+
+    /// Whether it is planned to move to one of these nodes.
+    pub fn has_heir_among(&self, nodes: &BTreeSet<NodeEpoch>) -> bool {
+        matches!(self.plan, Some(Plan::Move(to)) if nodes.contains(&to))
     }
 
     pub fn is_at_its_pin(&self) -> bool {

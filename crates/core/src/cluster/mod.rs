@@ -1,6 +1,7 @@
 //! Who owns what: the cluster map, the commands that change it, and the choice of those commands.
 
 mod command;
+pub mod failover;
 mod fingerprint;
 mod map;
 pub mod placement;

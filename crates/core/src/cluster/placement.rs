@@ -30,10 +30,14 @@ pub fn lot(node: NodeEpoch, occasion: u64) -> u64 {
 
 /// Spreads `shards` over the `fit` nodes. Names no heirs if none of those has any weight. A shard
 /// goes where it is planned to if it can, since that node has got ready for it.
+///
+/// While fewer nodes are fit than [`expected`](super::failover::expected_nodes), each is filled only
+/// to its share among that many, and the lightest shards are left over.
 pub fn heirs<'a>(
     map: &ClusterMap,
     survey: &Survey,
     fit: &BTreeSet<NodeEpoch>,
+    expected: usize,
     shards: impl IntoIterator<Item = &'a Shard>,
 ) -> Vec<Heir> {
     let mut scales = Scales::new(map, survey, fit);
@@ -43,9 +47,11 @@ pub fn heirs<'a>(
     // were among all nodes, the lightest few would get everything.
     let occasion = shards.first().map_or(0, |shard| shard.id().0);
     scales.shortlist(CANDIDATES.max(2 * shards.len()), occasion);
+    let full = scales.level_among(expected);
     let heir = |shard: &Shard| {
         let node = match shard.plan {
             Some(Plan::Move(to)) if scales.nodes.contains_key(&to) => to,
+            _ if scales.lightest(0).is_some_and(|(_, level)| level >= full) => return None,
             _ => scales.place(shard)?,
         };
         Some(Heir { shard: shard.id(), node })
@@ -93,6 +99,17 @@ pub fn orders(map: &ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> V
     }
     orders.extend(moves(&mut scales, idle));
     orders
+}
+
+/// Whether an order is only for balance, and would add to the work of a node that is behind. A move
+/// costs both of its nodes a checkpoint or cold loads, and a backlog makes every shard look hot.
+pub fn can_wait(map: &ClusterMap, survey: &Survey, order: &Order, is_failing_over: bool) -> bool {
+    let shard = map.shard_of(order.range.start);
+    let (Some(plan), Some(owner)) = (order.plan, shard.owner()) else { return false };
+    let is_behind = |node| survey.get(&node).is_some_and(|heartbeat| heartbeat.report.behind);
+    let is_asked_for = shard.pin.is_some() || !map.takes_shards(owner);
+    !is_asked_for
+        && (is_failing_over || is_behind(owner) || matches!(plan, Plan::Move(to) if is_behind(to)))
 }
 
 /// Leaves out the moves that must wait their turn, so that a node that joins takes its load gradually.

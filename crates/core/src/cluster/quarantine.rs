@@ -87,6 +87,19 @@ impl ClusterMap {
         self.attempters(job).any(|other| other == node)
     }
 
+    /// How many live nodes are attempting the job.
+    pub fn live_attempts(&self, job: Job) -> usize {
+        self.attempters(job).filter(|&node| self.is_live(node)).count()
+    }
+
+    /// Whether one more node would be granted the job. Several nodes may recover one log at once,
+    /// but its last attempt is only one node's.
+    pub fn allows_attempt(&self, job: Job) -> bool {
+        let is_taken =
+            matches!(job, Job::Recovery(_)) && self.is_suspect(job) && self.live_attempts(job) > 0;
+        !is_taken && !self.is_suspended(job)
+    }
+
     pub fn is_suspended(&self, job: Job) -> bool {
         self.crashes_left(job) == 0
     }
@@ -185,17 +198,12 @@ impl ClusterMap {
 
     fn begin(&mut self, node: NodeEpoch, job: Job) {
         let is_due = match job {
-            // Several nodes may recover one log at once, but its last attempt is only one node's.
-            Job::Recovery(sealed) => {
-                let is_running = self.attempters(job).any(|other| self.is_live(other));
-                let is_unfinished = self.members.get(&sealed).is_some_and(|it| it.sealed);
-                is_unfinished && !(is_running && self.is_suspect(job))
-            }
+            Job::Recovery(sealed) => self.members.get(&sealed).is_some_and(|it| it.sealed),
             Job::Adoption(shard) | Job::Compaction { shard, .. } => {
                 self.shard_of(shard).owner() == Some(node)
             }
         };
-        if is_due && self.is_live(node) && !self.is_suspended(job) {
+        if is_due && self.is_live(node) && self.allows_attempt(job) {
             let first =
                 Attempts { nodes: BTreeSet::new(), budget: self.first_budget(job), retries: 0 };
             self.attempts.entry(job).or_insert(first).nodes.insert(node);

@@ -21,6 +21,8 @@ pub struct Report {
     pub stalled: Duration,
     /// For how long its oldest batch has been waiting to become durable.
     pub log_lag: Duration,
+    /// It is working off a backlog, or was a moment ago, so moves for balance should spare it.
+    pub behind: bool,
     /// Its durable prefix, which tells a sealer about where the log ends.
     pub durable: BatchNo,
     pub loads: Vec<ShardLoad>,
@@ -36,7 +38,7 @@ impl Report {
 }
 
 impl Versioned for Report {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

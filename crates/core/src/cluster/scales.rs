@@ -82,6 +82,15 @@ impl<'a> Scales<'a> {
         self.map.shards().iter().map(|shard| self.load_of(shard)).sum::<i64>() as f64
     }
 
+    /// The level of each node if there were `count` like these. It is infinite if there are that many.
+    pub fn level_among(&self, count: usize) -> f64 {
+        if self.nodes.is_empty() || self.nodes.len() >= count {
+            return f64::INFINITY;
+        }
+        let weights: f64 = self.nodes.values().map(|pan| f64::from(pan.weight)).sum();
+        self.total() / (weights / self.nodes.len() as f64 * count as f64)
+    }
+
     /// The node that would be least loaded with `extra` on it, and how loaded that is.
     pub fn lightest(&self, extra: i64) -> Option<(NodeEpoch, f64)> {
         let levels = self.ranks.iter().filter_map(|(&weight, rank)| {

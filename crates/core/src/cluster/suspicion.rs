@@ -74,6 +74,13 @@ pub fn late_nodes(map: &ClusterMap, survey: &Survey, in_contact: Duration) -> Ve
     late.map(|(&node, _)| node).filter(|&node| map.is_live(node)).collect()
 }
 
+/// How many live nodes were beating at the survey, or have joined since.
+pub fn count_beating(map: &ClusterMap, survey: &Survey) -> usize {
+    let Some(newest) = survey.keys().next_back() else { return 0 };
+    let is_beating = |node| survey.get(&node).is_some_and(|it| it.age < beat_interval(map) * 5);
+    map.live().filter(|&(node, _)| node > *newest || is_beating(node)).count()
+}
+
 /// The nodes to seal now.
 pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(NodeEpoch, Cause)> {
     let evidence = Evidence::new(map, survey, observer);

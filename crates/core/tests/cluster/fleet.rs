@@ -71,7 +71,7 @@ impl Fleet {
     /// The same, but stops before the first round of orders that `is_last` picks.
     pub fn settle_until(&mut self, is_last: impl Fn(&[Order]) -> bool) -> f64 {
         let free = self.map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
-        self.map.apply(Command::Assign(heirs(&self.map, &self.survey(), &self.fit(), free)));
+        self.map.apply(Command::Assign(heirs(&self.map, &self.survey(), &self.fit(), 1, free)));
         let mut moved = 0.0;
         for _ in 0..ROUNDS {
             let orders = self.orders();

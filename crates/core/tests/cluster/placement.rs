@@ -143,7 +143,7 @@ fn the_shards_of_dead_nodes_are_spread_so_that_none_need_move_again() {
     let dead = (1..=8).map(NodeEpoch);
     dead.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
     for node in dead {
-        let heirs = heirs(&fleet.map, &fleet.survey(), &fleet.fit(), fleet.map.shards_of(node));
+        let heirs = heirs(&fleet.map, &fleet.survey(), &fleet.fit(), 1, fleet.map.shards_of(node));
         fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread, nonce: 0 });
     }
     fleet.assert_balanced();
@@ -188,7 +188,7 @@ fn an_heir_that_has_been_named_stays_the_heir_while_it_is_fit() {
     let (map, survey, mut fit) = (&fleet.map, fleet.survey(), fleet.fit());
     let goes_to_named = |fit: &_| {
         Vec::from_iter(
-            heirs(map, &survey, fit, map.shards_of(dead)).iter().map(|h| h.node == named),
+            heirs(map, &survey, fit, 1, map.shards_of(dead)).iter().map(|h| h.node == named),
         )
     };
     let count = map.shards_of(dead).count();
@@ -204,7 +204,7 @@ fn heirs_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
     lost.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
     let (map, survey, fit) = (fleet.map.clone(), fleet.survey(), fleet.fit());
     for node in lost {
-        let heirs = heirs(&map, &survey, &fit, map.shards_of(node));
+        let heirs = heirs(&map, &survey, &fit, 1, map.shards_of(node));
         fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread, nonce: 0 });
     }
     assert!(fleet.map.shards().iter().all(|shard| shard.owner().is_some()));

@@ -82,6 +82,8 @@ impl Owner {
         written.iter().for_each(|written| base.archive.admit(written));
         self.change_holdings(|holdings| {
             holdings.checkpointed = end;
+            holdings.checkpoint_lag =
+                stretch.since.map(|at| base.host.now() - at).unwrap_or_default();
             for table in written.into_iter().map(|written| written.table) {
                 let manifest = &mut holdings.get_mut(table.hashes.start).manifest;
                 *manifest = Arc::new(manifest.with(&[], Run::new(vec![table])));

@@ -26,6 +26,8 @@ pub(super) struct Holdings {
     pub arriving: Vec<Arc<Manifest>>,
     /// The manifests hold every batch before this one.
     pub checkpointed: BatchNo,
+    /// For how long the last checkpoint's oldest batch had been waiting.
+    pub checkpoint_lag: Duration,
 }
 
 #[derive(Clone)]

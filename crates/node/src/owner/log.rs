@@ -80,6 +80,8 @@ pub(super) struct Stretch {
     pub batches: Vec<Arc<Vec<Entry>>>,
     pub keys: Vec<StreamKey>,
     pub end: BatchNo,
+    /// Since when its oldest batch has been waiting.
+    pub since: Option<Instant>,
     bytes: usize,
     usage: Vec<Permit>,
 }
@@ -265,6 +267,7 @@ impl WriteAhead {
         let mut stretch = Stretch::default();
         self.backlog.send_modify(|backlog| {
             while let Some(batch) = backlog.batches.pop_front_if(|_| stretch.bytes < limit) {
+                stretch.since.get_or_insert(batch.since);
                 stretch.bytes += batch.bytes;
                 stretch.usage.extend(batch.usage.into_values());
                 stretch.batches.push(batch.entries);

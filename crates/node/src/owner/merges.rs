@@ -16,6 +16,7 @@ use super::Owner;
 use super::compaction::{Compaction, Outcome};
 use super::damage::{Barriers, Strategy};
 use super::holdings::Holding;
+use super::stagger::Stagger;
 
 /// How soon deleted records are dropped while the store is too full to take appends.
 const RECLAIM_WHEN_FULL: Duration = Duration::from_secs(3);
@@ -48,7 +49,7 @@ impl Owner {
         let mut running = FuturesUnordered::new();
         let (mut claims, mut barriers) =
             (Vec::<Claim>::new(), Barriers::new(self.base.config.reclaim_within));
-        let mut idle_since = host.now();
+        let mut stagger = Stagger::default();
         loop {
             let holdings = changes.borrow_and_update().clone();
             barriers
@@ -60,10 +61,16 @@ impl Owner {
             due.retain(|(_, choices)| !choices.is_empty());
             self.merges_due.store(due.len() + claims.len(), Relaxed);
 
-            // A node's shards fall due together, and so do those of nodes that started together. So
-            // work that ends a rest begins after a random delay, which is short if the rest was.
-            let rest = if claims.is_empty() { host.now() - idle_since } else { Duration::ZERO };
-            let delay = host.part_of(rest.min(self.base.config.checkpoint_every));
+            stagger.retain(|shard| holdings.find(shard).is_some());
+            let spread = holdings.checkpoint_lag.max(self.base.config.checkpoint_every);
+            let mut pause = (self.tiers().reclaim_within / 24).min(Duration::from_secs(10));
+            due.retain(|(holding, _)| {
+                let wait = stagger.start_of(holding.id(), spread, host) - host.now();
+                if !wait.is_zero() {
+                    pause = pause.min(wait);
+                }
+                wait.is_zero()
+            });
 
             due.sort_by_key(|(holding, _)| std::cmp::Reverse(holding.manifest.runs.len()));
             for (holding, choices) in due {
@@ -75,23 +82,14 @@ impl Owner {
                     claims.push(claim);
                     let (owner, tenure) = (self.clone(), (holding.id(), holding.epoch));
                     let compaction = Compaction { owner, holding: holding.clone(), runs, strategy };
-                    running.push(async move {
-                        host.sleep(delay).await;
-                        let is_held =
-                            compaction.owner.holdings().still(&compaction.holding).is_some();
-                        (
-                            claim,
-                            tenure,
-                            if is_held { compaction.run().await } else { Outcome::Done },
-                        )
-                    });
+                    running.push(async move { (claim, tenure, compaction.run().await) });
                 }
             }
             tokio::select! {
                 biased;
                 Some((claim, tenure, outcome)) = running.next() => {
                     claims.retain(|other| *other != claim);
-                    idle_since = host.now();
+                    stagger.note_compacted(tenure.0, host.now());
                     match outcome {
                         Outcome::Done => {}
                         Outcome::Sound => barriers.retain(|shard, _| shard != tenure.0),
@@ -99,7 +97,7 @@ impl Owner {
                     }
                 }
                 _ = changes.changed() => {}
-                () = host.sleep((self.tiers().reclaim_within / 24).min(Duration::from_secs(10))) => {}
+                () = host.sleep(pause) => {}
             }
         }
     }

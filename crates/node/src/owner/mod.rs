@@ -30,11 +30,13 @@ mod merges;
 mod presence;
 mod producers;
 mod read;
+mod stagger;
 mod streams;
 mod writer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshet_admission::{FairQueue, MemoryPool, Permit};
 use freshet_core::stream::{Answer, Outcome, Refusal};
@@ -53,6 +55,11 @@ use crate::bucket_check::keep_checking_bucket;
 use crate::peer::Caller;
 use crate::peer::wire::{Response, Ticket};
 use crate::stripes::Stripes;
+
+/// A batch that has waited for this long is several round trips to the store late.
+const BEHIND_LOG_LAG: Duration = Duration::from_millis(500);
+/// More loads than this queue for the store.
+const BEHIND_LOADS: i64 = 256;
 
 /// Locks are taken in this order: the books, the holdings, a stripe of streams, the open batch.
 pub(crate) struct Owner {
@@ -148,6 +155,12 @@ impl Owner {
 
     pub fn merges_due(&self) -> usize {
         self.merges_due.load(Relaxed)
+    }
+
+    /// Whether work is queueing for the node's threads, its log, or its loads of cold streams.
+    pub fn is_behind(&self) -> bool {
+        let loads = i64::from(load::PARALLEL_LOADS) - self.loads.available();
+        self.base.pulse.is_busy() || self.stalled() > BEHIND_LOG_LAG || loads > BEHIND_LOADS
     }
 
     /// Returns when the epoch is over: it has been sealed, or can write no more.

@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::suspicion::beat_interval;
-use freshet_core::cluster::{ClusterMap, Report, Tenure};
+use freshet_core::cluster::{ClusterMap, Report};
 use freshet_host::Lane;
 
 use super::Watch;
 
 /// A shard that has been free for this long has found no node that is fit.
 const UNCLAIMED: Duration = Duration::from_millis(400);
+
+/// A node is reported as behind for this long after it last was, since a backlog comes in waves.
+const BEHIND_FOR: Duration = Duration::from_secs(2);
 
 /// Beats further apart than this are a break in this node's contact with the database.
 pub(super) fn longest_gap(map: &ClusterMap) -> Duration {
@@ -31,7 +34,7 @@ impl Watch {
                 continue;
             }
             let now = base.host.now();
-            let has_free = !settled && map.shards().iter().any(|s| s.tenure == Tenure::Free);
+            let has_free = !settled && map.free_shards().next().is_some();
             free_since = has_free.then(|| free_since.unwrap_or(now));
             let is_needed = free_since.is_some_and(|since| now - since >= UNCLAIMED);
             settled |= (is_needed || now - begun >= probation)
@@ -43,6 +46,7 @@ impl Watch {
                 doubted: links.doubted(),
                 stalled: base.bucket.stalled(),
                 log_lag: self.owner.stalled(),
+                behind: self.last_behind.lock().is_some_and(|at| now - at < BEHIND_FOR),
                 durable: self.owner.durable(),
                 loads: self.loads.lock().clone(),
                 ready_for: self.owner.arrivals.ready(),
@@ -67,6 +71,9 @@ impl Watch {
         loop {
             let loads = self.owner.loads();
             *self.loads.lock() = loads;
+            if self.owner.is_behind() {
+                *self.last_behind.lock() = Some(self.base.host.now());
+            }
             self.base.host.sleep(self.base.follower.peek(beat_interval)).await;
         }
     }

@@ -2,34 +2,33 @@
 //! seals those that have failed and recovers their shards. One, the steward, also does the chores.
 
 mod calendar;
+mod headcount;
 mod heartbeat;
+mod recoveries;
 mod recovery;
 mod steward;
 mod store_probe;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::placement::lot;
+use freshet_core::cluster::failover::expected_nodes;
 use freshet_core::cluster::suspicion::{self, Cause, Observer, SEAL_WINDOW};
 use freshet_core::cluster::{ClusterMap, ShardLoad, Survey};
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Event, Instant, Lane, Task};
+use freshet_host::{Event, Instant, Lane};
 use futures::future::join;
 use parking_lot::Mutex;
 
 pub(crate) use self::calendar::Calendar;
+use self::headcount::Headcount;
+use self::recoveries::Recoveries;
 pub(crate) use self::recovery::{Scope, checkpoint_log, recover};
 use self::store_probe::StoreProbe;
 use crate::base::Base;
 use crate::owner::Owner;
 use crate::relay::Relay;
 
-/// A sealed node is recovered by whoever sealed it. After this long another node joins in, and
-/// each further one after twice the wait: those that fail drop out of the order anyway.
-const HELP_AFTER: Duration = Duration::from_millis(1500);
-const PARALLEL_RECOVERIES: usize = 8;
 /// The oldest nodes survey at every beat: the steward, and those who would take over from it.
 const ELDERS: usize = 3;
 
@@ -43,25 +42,41 @@ pub(crate) struct Watch {
     survey: Mutex<Arc<Survey>>,
     /// When this node learned of each recent seal, oldest first.
     seals: Mutex<Vec<Instant>>,
+    headcount: Mutex<Headcount>,
+    /// When this epoch began, and how many nodes owned shards then.
+    start: (Instant, usize),
     loads: Mutex<Vec<ShardLoad>>,
-}
-
-/// A sealed node, since this node has known of it.
-struct Orphaned {
-    since: Instant,
-    sealed_here: bool,
-    recovery: Option<Task<()>>,
+    /// When this node was last seen to be working off a backlog.
+    last_behind: Mutex<Option<Instant>>,
 }
 
 impl Watch {
     pub fn new(relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
-        let (contact, store_probe, survey, seals, loads) = Default::default();
-        let base = relay.base.clone();
-        Arc::new(Self { base, relay, owner, contact, store_probe, survey, seals, loads })
+        Arc::new(Self {
+            start: (relay.base.host.now(), relay.base.map().count_owners()),
+            base: relay.base.clone(),
+            relay,
+            owner,
+            contact: Mutex::default(),
+            store_probe: StoreProbe::default(),
+            survey: Mutex::default(),
+            seals: Mutex::default(),
+            headcount: Mutex::default(),
+            loads: Mutex::default(),
+            last_behind: Mutex::default(),
+        })
     }
 
     pub fn survey(&self) -> Arc<Survey> {
         self.survey.lock().clone()
+    }
+
+    /// Whether this node has only just started, and most of its cluster has yet to. A load balancer
+    /// would send it all of the cluster's clients, and their connections would stay.
+    pub fn is_early(&self) -> bool {
+        let (started, owners) = self.start;
+        let expected = expected_nodes(owners, self.base.host.now() - started);
+        expected > 1 && suspicion::count_beating(&self.base.map(), &self.survey()) < expected
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -76,8 +91,8 @@ impl Watch {
 
     async fn keep_watch(self: Arc<Self>) {
         let host = &self.base.host;
-        let (mut orphaned, mut next_survey, mut next_alarm) =
-            (BTreeMap::new(), host.now(), host.now());
+        let mut recoveries = Recoveries::new(self.base.clone(), self.owner.epoch);
+        let (mut next_survey, mut next_alarm) = (host.now(), host.now());
         let mut tended = LogPosition(0);
         loop {
             let map = self.base.map();
@@ -90,7 +105,7 @@ impl Watch {
                 let asked = host.now();
                 next_survey = asked + pace / 2 + pace * (host.random() % 16) as u32 / 16;
                 for node in self.seal_suspects().await {
-                    orphaned.insert(node, self.note_seal(true));
+                    self.note_seal(&mut recoveries, node, true);
                 }
                 // No survey can show one of them dead before it has been silent for long enough.
                 let survey = self.survey();
@@ -100,9 +115,14 @@ impl Watch {
                 next_alarm = asked + to_go.unwrap_or_default();
             }
             let map = self.base.map();
-            if std::mem::replace(&mut tended, map.position) != map.position || !orphaned.is_empty()
-            {
-                self.tend(&map, &mut orphaned);
+            if std::mem::replace(&mut tended, map.position) != map.position {
+                self.headcount.lock().observe(&map, host.now());
+                for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
+                    self.note_seal(&mut recoveries, node, false);
+                }
+            }
+            if !recoveries.is_empty() {
+                recoveries.begin_due(&map, self.expected_nodes());
             }
             let alarm = (!refused.is_empty()).then(|| next_alarm - host.now());
             host.sleep(alarm.unwrap_or(beat).clamp(beat / 10, beat / 3)).await;
@@ -173,29 +193,13 @@ impl Watch {
         map.live().take(ELDERS).any(|(node, _)| node == self.owner.epoch)
     }
 
-    fn note_seal(&self, sealed_here: bool) -> Orphaned {
-        let since = self.base.host.now();
-        self.seals.lock().push(since);
-        Orphaned { since, sealed_here, recovery: None }
+    fn note_seal(&self, recoveries: &mut Recoveries, node: NodeEpoch, sealed_here: bool) {
+        if recoveries.note_seal(node, sealed_here) {
+            self.seals.lock().push(self.base.host.now());
+        }
     }
 
-    /// A sealed node is every node's job until it is finished, but not all at once.
-    fn tend(&self, map: &ClusterMap, orphaned: &mut BTreeMap<NodeEpoch, Orphaned>) {
-        let (host, own) = (&self.base.host, self.owner.epoch);
-        orphaned.retain(|node, _| map.members.contains_key(node));
-        for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
-            orphaned.entry(node).or_insert_with(|| self.note_seal(false));
-        }
-        let mut running = orphaned.values().filter(|orphan| orphan.recovery.is_some()).count();
-        for (&node, orphan) in orphaned.iter_mut().filter(|(_, orphan)| orphan.recovery.is_none()) {
-            let waits = (host.now() - orphan.since).div_duration_f64(HELP_AFTER) as usize;
-            let turns = (waits + 1).ilog2() as usize;
-            let ahead = map.live().filter(|&(other, _)| lot(other, node.0) < lot(own, node.0));
-            let is_turn = orphan.sealed_here || ahead.take(turns).count() < turns;
-            if is_turn && running < PARALLEL_RECOVERIES {
-                running += 1;
-                orphan.recovery = Some(host.spawn(Lane::Bulk, recover(self.base.clone(), node)));
-            }
-        }
+    fn expected_nodes(&self) -> usize {
+        self.headcount.lock().expected(self.base.host.now())
     }
 }

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Survey, Tenure, placement, suspicion};
+use freshet_core::cluster::{ClusterMap, Command, Heir, Order, Plan, Survey, placement, suspicion};
 use freshet_core::{LogPosition, NameHash};
-use freshet_host::Event;
+use freshet_host::{Event, Instant};
 use freshet_meta::Wanted;
 use freshet_storage::collect::Inventory;
 
@@ -17,21 +17,37 @@ use super::{Calendar, ELDERS, Watch};
 /// large has many times this to do, which at once would crowd out the heartbeats.
 const MOST_PLANS: usize = 2048;
 const STAND_IN_AFTER: Duration = Duration::from_millis(500);
+/// Moves for balance wait this long after a failover, until the new owners can have said how they do.
+const SETTLE_FOR: Duration = Duration::from_secs(1);
+/// They never wait for longer than this. A node that stays behind may need to be relieved of shards.
+const LONGEST_HOLD: Duration = Duration::from_secs(20);
 
-/// The command that brings the cluster closest to balance, or what to say if there is none.
-enum Step {
-    Take(Command),
-    Wait,
-    Balanced,
+/// The command that gives owners to the shards that are free, or in a mass failure, names the heirs
+/// of those that soon will be.
+fn rehome(map: &ClusterMap, survey: &Survey, expected: usize) -> Option<Command> {
+    if !map.is_mass_failure() {
+        return None;
+    }
+    let fit = suspicion::fit_nodes(map, survey);
+    if map.free_shards().next().is_some() {
+        let heirs = placement::heirs(map, survey, &fit, expected, map.free_shards());
+        return (!heirs.is_empty()).then_some(Command::Assign(heirs));
+    }
+    let sealed = BTreeSet::from_iter(map.to_recover());
+    let orphans = map.shards().iter().filter(|shard| {
+        shard.owner().is_some_and(|owner| sealed.contains(&owner)) && !shard.has_heir_among(&fit)
+    });
+    let heirs = placement::heirs(map, survey, &fit, expected, orphans.take(MOST_PLANS));
+    let order = |heir: &Heir| map.shard_of(heir.shard).order(Some(Plan::Move(heir.node)));
+    (!heirs.is_empty()).then(|| Command::Order(heirs.iter().map(order).collect()))
 }
 
-fn next_step(map: &ClusterMap, survey: &Survey) -> Step {
-    let fit = suspicion::fit_nodes(map, survey);
-    let free = map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
-    if free.clone().next().is_some() {
-        let heirs = placement::heirs(map, survey, &fit, free);
-        return if heirs.is_empty() { Step::Wait } else { Step::Take(Command::Assign(heirs)) };
+/// The orders that bring the cluster closest to balance, or `None` while that cannot be told.
+fn rebalance(map: &ClusterMap, survey: &Survey) -> Option<Vec<Order>> {
+    if map.free_shards().next().is_some() {
+        return None;
     }
+    let fit = suspicion::fit_nodes(map, survey);
     // A shard that has just arrived or split has no measured load, and its node would look idle.
     let loads = survey
         .iter()
@@ -39,27 +55,52 @@ fn next_step(map: &ClusterMap, survey: &Survey) -> Step {
     let measured: BTreeSet<_> = loads.collect();
     let mut owned = map.shards().iter().filter_map(|shard| Some((shard.owner()?, shard.id())));
     if owned.any(|owned| fit.contains(&owned.0) && !measured.contains(&owned)) {
-        return Step::Wait;
+        return None;
     }
-    let mut orders = placement::orders(map, survey, &fit);
+    Some(placement::orders(map, survey, &fit))
+}
+
+/// Leaves out the orders that must wait their turn.
+fn pace(map: &ClusterMap, survey: &Survey, orders: &mut Vec<Order>) {
     // Withdrawals go first. Moves go by heir, since an adoption costs the same for many shards as for one.
     orders.sort_by_key(|order| order.plan);
-    placement::pace(map, survey, &mut orders);
+    placement::pace(map, survey, orders);
     let withdrawals = orders.partition_point(|order| order.plan.is_none());
     let planned = map.shards().iter().filter(|shard| shard.plan.is_some()).count();
     orders.truncate(withdrawals + MOST_PLANS.saturating_sub(planned));
-    if !orders.is_empty() {
-        Step::Take(Command::Order(orders))
-    } else if fit.len() == map.members.len() && planned == 0 {
-        Step::Balanced
-    } else {
-        Step::Wait
+}
+
+/// Holds back the moves for balance during a failover, and those of nodes that are behind.
+#[derive(Default)]
+struct BalanceHold {
+    last_failover: Option<Instant>,
+    /// Since when some order has been held back.
+    since: Option<Instant>,
+}
+
+impl BalanceHold {
+    fn observe(&mut self, map: &ClusterMap, now: Instant) {
+        if map.to_recover().any(|node| map.shards_of(node).next().is_some()) {
+            self.last_failover = Some(now);
+        }
+    }
+
+    fn apply(&mut self, map: &ClusterMap, survey: &Survey, now: Instant, orders: &mut Vec<Order>) {
+        let is_failing_over = self.last_failover.is_some_and(|at| now - at < SETTLE_FOR);
+        let can_wait = |order: &Order| placement::can_wait(map, survey, order, is_failing_over);
+        self.since = orders.iter().any(can_wait).then(|| self.since.unwrap_or(now));
+        if self.since.is_some_and(|since| now - since < LONGEST_HOLD) {
+            orders.retain(|order| !can_wait(order));
+        }
     }
 }
 
 impl Watch {
     pub fn is_balanced(&self) -> bool {
-        matches!(next_step(&self.base.map(), &self.survey()), Step::Balanced)
+        let (map, survey) = (self.base.map(), self.survey());
+        suspicion::fit_nodes(&map, &survey).len() == map.members.len()
+            && map.shards().iter().all(|shard| shard.plan.is_none())
+            && rebalance(&map, &survey).is_some_and(|orders| orders.is_empty())
     }
 
     async fn become_steward(&self) -> Arc<ClusterMap> {
@@ -68,6 +109,7 @@ impl Watch {
 
     pub(super) async fn keep_order(self: Arc<Self>) {
         let (base, mut saved) = (&self.base, LogPosition(0));
+        let mut hold = BalanceHold::default();
         loop {
             let map = self.become_steward().await;
             let every = base.config.tuning.snapshot_every;
@@ -79,8 +121,16 @@ impl Watch {
                     saved = map.position;
                 }
             }
-            if let Step::Take(command) = next_step(&map, &self.survey()) {
+            let (survey, now) = (self.survey(), base.host.now());
+            hold.observe(&map, now);
+            if let Some(command) = rehome(&map, &survey, self.expected_nodes()) {
                 base.enact(&command).await;
+            } else if let Some(mut orders) = rebalance(&map, &survey) {
+                hold.apply(&map, &survey, now, &mut orders);
+                pace(&map, &survey, &mut orders);
+                if !orders.is_empty() {
+                    base.enact(&Command::Order(orders)).await;
+                }
             }
             base.host.sleep(suspicion::beat_interval(&map)).await;
         }
@@ -91,13 +141,13 @@ impl Watch {
         let (base, own) = (&self.base, self.owner.epoch);
         let is_needed = |map: &ClusterMap| {
             map.live().take(ELDERS).skip(1).any(|(node, _)| node == own)
-                && map.shards().iter().any(|shard| shard.tenure == Tenure::Free)
+                && map.free_shards().next().is_some()
         };
         loop {
             base.follower.wait_for(is_needed).await;
             base.host.sleep(STAND_IN_AFTER).await;
-            if let Step::Take(assign @ Command::Assign(_)) = next_step(&base.map(), &self.survey())
-            {
+            let command = rehome(&base.map(), &self.survey(), self.expected_nodes());
+            if let Some(assign @ Command::Assign(_)) = command {
                 base.enact(&assign).await;
             }
         }
