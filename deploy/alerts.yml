@@ -7,7 +7,7 @@ groups:
         expr: max(freshet_cluster_shards{state="stopped"}) > 0
         labels: {severity: page}
         annotations:
-          summary: A dead node's log has lost a batch, and its shards are stopped until an operator resumes them.
+          summary: A dead node's log has lost a batch, and its shards are stopped until it is restored or an operator resumes them.
       - alert: FreshetWorkQuarantined
         expr: max(freshet_cluster_quarantined_jobs) > 0
         labels: {severity: page}

@@ -49,3 +49,5 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | Seals of living nodes stop while trouble is widespread. | Several nodes that really are cut off would keep their shards past P4's 10 s. | They wait four times as long, and have a rate: see `liveness.md`. |
 | Carry, hedges and retries shrink when the store is the bottleneck. | A store that throttles is short of requests, not of bytes. Without carry, each refused PUT costs another. | Throttling lowers the rate of PUTs and keeps the carry: see `store-congestion.md`. |
 | Refuse early and cheaply. | Over HTTP/2 a refusal costs over a third of an append, nearly all of it before the node sees the request. | Not closed: see `admission.md`. |
+| If a batch is lost, the affected shards stop. | The verdict was final, so a log that came back could not be replayed. And a gap longer than the window passed for the log's end, after which the sweep removed the proof. | A gap commits nothing, and a recovered log is audited before it is collected: see `damaged-logs.md`. |
+| Work that crashes nodes is left to one node at a time. | That node may hang and live on. | An attempt has a deadline: see `quarantine.md`. |

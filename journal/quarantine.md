@@ -40,6 +40,21 @@ first replays all run at once (`885c3b4`), and 3.5 s six at a time
 (`cargo test -p freshet-node --test cluster an_innocent_log`). It still grows with the number of shards and the
 length of the log, which every replay reads whole.
 
+**Innocent work must not wait long.** The first retry of a quarantined job used to come after 15 minutes, and each further
+one four times later. With a store that left reads of a log unanswered, and something that killed seven recovering nodes, all 64
+streams of a test still answered 500 after a healthy node had run for a minute. Nothing tells such deaths from a guilty job's,
+except that they end. So the first retry now comes after 30 s, and the wait doubles. The steward's process counts it, so a
+cluster whose nodes keep dying spends no retries. The streams were back 31 s after the healthy node's start. The price: a guilty
+job kills 6 more nodes in its first hour, where it killed 1, and 11 in its first day, where it killed 4.
+
+**An attempt has a deadline.** A suspect's recovery was left to one node for as long as that lived, so one that hung kept the
+shards out for good, and nothing said why. After 15 s an attempt now reports that it is overdue, with the key and the error of
+the request that has been failing for longest. It then keeps nobody else from trying, and its node gets no part of the log to
+replay. With real processes, the streams were back 16 s after the attempt began. It is not cancelled: a long log takes
+[longer than that](recovery-memory.md), and if the store is down for everybody, a cancelled attempt would add a backoff to the
+outage. So a guilty log that takes minutes to crash a node can draw in another every 15 s. An overdue *adoption* is named too,
+but stays with its owner.
+
 **Not built.**
 
 - *Catching unwinds* costs no node, but sees neither aborts nor memory, so it could only be a second
@@ -52,4 +67,4 @@ length of the log, which every replay reads whole.
 **What it does not contain.** A crash while serving a request, in loading a head or reading records, is no
 declared job: it recurs whenever a client asks again. A relay that looks for its call in a finished log
 decodes that log undeclared, once. And a job can still be quarantined innocently, if nodes die during it six
-or seven times running; it is then retried after 15 minutes, or by `freshet cluster retry`.
+or seven times running; it is then retried after 30 s, or by `freshet cluster retry`.

@@ -58,4 +58,4 @@ fit into the gap, and only the listing showed the survivors beyond. Three things
 
 An ordinary failover has a heartbeat of 0.1 to 2 s, so the listing gets less than the fences take anyway. After
 an outage of ten minutes it gets 37 s. What is given up: 32 or more objects in a row, all written after the last
-heartbeat, are lost, and the listing is late too.
+heartbeat, are lost, and the listing is late too. Then the shards are served until [the log's audit](damaged-logs.md) stops them.

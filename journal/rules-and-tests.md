@@ -186,12 +186,12 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | So is an adoption | `node/owner/adoption.rs` | `jobs` is empty | `a_shard_that_crashes_its_adopters_is_quarantined_without_those_adopted_beside_it` | old |
 | And a compaction of inherited runs | `node/owner/compaction.rs` | `is_risky` is false | `a_compaction_that_crashes_nodes_is_quarantined_while_its_shard_serves_and_compacts` | old |
 | A log that crashes nodes is deferred | `core/cluster/quarantine.rs` | `must_defer` is false | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
-| It stays until it is replayed | `core/cluster/map.rs` | A deferred log is not among those that are kept | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
+| It stays until it is replayed | `core/cluster/log_damage.rs` | A deferred log is not among those that are kept | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
 | A replay knows where it ends | `node/owner/deferred.rs` | `reported` is the trim point | `a_log_that_is_damaged_during_its_quarantine_stops_the_shard_and_is_not_cut_short` | old |
 | Suspects are adopted apart | `node/owner/adoption.rs` | Only deferred shards are suspects | `a_shard_that_crashes_its_adopters_is_quarantined_without_those_adopted_beside_it` | old |
 | And a few at a time | `node/quarantine.rs` | `declare` waits for no other suspect | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |
 | But not one by one | `node/quarantine.rs` | `admit` never uses `group` | `an_innocent_log_that_was_deferred_is_served_within_ten_seconds_of_the_last_crash` | new |
-| A last attempt is one node's | `core/cluster/quarantine.rs` | `begin` ignores `is_running` | `a_log_that_cannot_even_be_fenced_is_quarantined_and_retried_without_an_operator` | old |
+| A last attempt is one node's | `core/cluster/quarantine.rs` | `allows_attempt` ignores `is_taken` | `a_log_that_cannot_even_be_fenced_is_quarantined_and_retried_without_an_operator` | old |
 | A completed job is no crash | `node/quarantine.rs` | `complete` reports nothing | `nodes_that_die_again_and_again_between_jobs_get_nothing_quarantined` | old |
 | Nor is a seal of a live node | `node/quarantine.rs` | `Abandoned` is never sent | `a_sealer_that_is_sealed_alive_does_not_count_as_a_crash` | new |
 | Retries come before quarantine | `core/cluster/quarantine.rs` | `is_quarantined` ignores `retries` | `a_log_that_crashes_its_recoverers_costs_one_shard_and_a_retry_loses_nothing` | old |

@@ -100,5 +100,5 @@ async fn seal(shelf: &Shelf, trim: BatchNo) -> Option<(Vec<Vec<Entry>>, Result<B
     while let Some(stretch) = inquest.next_stretch(usize::MAX).await.ok()? {
         batches.extend(stretch.batches);
     }
-    Some((batches, inquest.verdict()))
+    Some((batches, inquest.verdict().map_err(|gap| gap.reason)))
 }

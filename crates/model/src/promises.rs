@@ -9,6 +9,7 @@ use crate::world::{Epoch, World};
 pub const NOTHING_LOST: &str = "every acknowledged batch is in a checkpoint or a slot";
 pub const NOTHING_BEYOND_THE_END: &str = "nothing is acknowledged beyond the committed end";
 pub const NO_FALSE_DAMAGE: &str = "the commit that wins reports no damage";
+/// This is also why the audit of a recovered log raises no false alarm.
 pub const FENCES_STAY_HIGHEST: &str = "the slots from the committed end on stay the highest";
 
 pub(crate) fn all() -> Vec<Property<Design>> {

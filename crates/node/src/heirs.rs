@@ -1,7 +1,7 @@
 //! Naming heirs ahead of a handoff, so that they can get ready while it is under way.
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::{Command, Heir, Plan, Survey, placement, suspicion};
+use freshet_core::cluster::{Command, Heir, Job, Plan, Survey, placement, suspicion};
 
 use crate::base::Base;
 
@@ -12,6 +12,14 @@ impl Base {
         let map = self.map();
         let mut fit = suspicion::fit_nodes(&map, survey);
         fit.remove(&node);
+        // The heirs of a deferred log must read it, which a node that hangs in its recovery cannot.
+        if map.must_defer(node) {
+            let hung = map.overdue().filter(|&(job, ..)| job == Job::Recovery(node));
+            let others = &fit - &hung.map(|(_, hung, _)| hung).collect();
+            if !others.is_empty() {
+                fit = others;
+            }
+        }
         let may_choose = map.is_live(node) || !map.is_mass_failure();
         let shards = map.shards_of(node).filter(|shard| may_choose || shard.has_heir_among(&fit));
         placement::heirs(&map, survey, &fit, 1, shards)

@@ -1,26 +1,32 @@
 //! A node's part in the [quarantine](freshet_core::cluster::Job): it declares a risky job before
-//! it starts, reports back afterwards, and retries suspended jobs with exponential backoff.
+//! it starts, reports back when it ends or is overdue, and retries suspended jobs with exponential backoff.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Job, JobEvent, RETRIES_BEFORE_QUARANTINE};
+use freshet_core::cluster::{ClusterMap, Command, Gap, Job, JobEvent, RETRIES_BEFORE_QUARANTINE};
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Instant};
+use freshet_host::{Backoff, Instant, Lane, Task};
+use freshet_storage::keys;
 use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::base::Base;
 
-/// The wait before a suspended job is first retried. It is short, since deaths prove no guilt.
-const FIRST_RETRY_AFTER: Duration = Duration::from_secs(1);
-/// The wait before a quarantined job is first retried without an operator.
-const QUARANTINE_RETRY_AFTER: Duration = Duration::from_secs(15 * 60);
-/// Each further wait is this many times the last, since retrying a guilty job costs a node.
-const RETRY_BACKOFF: u32 = 4;
-const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// The waits before a job that has crashed nodes is retried. They are short, since deaths prove no guilt.
+const RETRY_AFTER: [Duration; RETRIES_BEFORE_QUARANTINE as usize] =
+    [Duration::from_secs(1), Duration::from_secs(4), Duration::from_secs(16)];
+/// The first and the longest wait for a quarantined job. Each process counts it for itself, so
+/// only a steward that has stayed alive for that long orders a retry. It doubles,
+/// since retrying a guilty job costs a node, and so is about as long as the trouble has lasted.
+const QUARANTINED_RETRY_AFTER: (Duration, Duration) =
+    (Duration::from_secs(30), Duration::from_secs(24 * 3600));
+/// The same for a job that a gap has stopped, whose retry costs only a reading of the log.
+const STOPPED_RETRY_AFTER: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+/// A recovery or an adoption that takes longer is overdue.
+const ATTEMPT_DEADLINE: Duration = Duration::from_secs(15);
 /// How often waiting declarations and retries look at the map again.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How many suspect shards are adopted at once, before any is retried alone. A crash makes that many
@@ -66,7 +72,7 @@ impl Isolation {
     }
 }
 
-/// The ends of attempts that the command log has yet to hear of, oldest first.
+/// The reports on attempts that the command log has yet to hear of, oldest first.
 #[derive(Default)]
 struct Reports {
     queue: Mutex<Vec<Command>>,
@@ -78,15 +84,24 @@ struct Reports {
 /// A declared attempt at some jobs. Dropping it reports that the node has survived them.
 #[must_use]
 pub(crate) struct Attempt {
+    node: NodeEpoch,
     jobs: Vec<Job>,
     outcome: JobEvent,
     reports: Arc<Reports>,
     _isolation: Option<OwnedSemaphorePermit>,
+    _deadline: Option<Task<()>>,
 }
 
 impl Attempt {
     pub fn complete(mut self) {
         self.outcome = JobEvent::Completed;
+    }
+
+    /// Reports that the log has a gap, and waits for a map that shows it.
+    pub async fn stop(mut self, base: &Base, job: Job, gap: Gap) {
+        self.jobs.clear();
+        let stopped = JobEvent::Stopped(self.node, gap);
+        base.follower.reach(propose(base, &Command::Jobs(stopped, vec![job])).await).await;
     }
 
     /// For jobs whose end the command log shows by itself.
@@ -98,9 +113,7 @@ impl Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         if !self.jobs.is_empty() {
-            let jobs = std::mem::take(&mut self.jobs);
-            self.reports.queue.lock().push(Command::Jobs(self.outcome, jobs));
-            self.reports.added.notify_one();
+            self.reports.add(self.outcome.clone(), std::mem::take(&mut self.jobs));
         }
     }
 }
@@ -117,7 +130,7 @@ impl Quarantine {
     /// suspended, or that another node has its last attempt.
     pub async fn declare(&self, base: &Base, jobs: Vec<Job>) -> Option<Attempt> {
         let suspect = jobs.iter().copied().find(|&job| base.map().is_suspect(job));
-        let isolation = match suspect {
+        let mut isolation = match suspect {
             Some(job) if base.map().is_suspended(job) => return None,
             Some(job) => {
                 let retries = base.map().retries(job);
@@ -131,10 +144,12 @@ impl Quarantine {
         let node = *self.epoch.lock();
         let begun = Command::Jobs(JobEvent::Begun(node), jobs.clone());
         let attempt = Attempt {
+            _deadline: self.watch_deadline(base, node, &jobs, &mut isolation),
+            _isolation: isolation,
+            node,
             jobs,
             outcome: JobEvent::Abandoned(node),
             reports: self.reports.clone(),
-            _isolation: isolation,
         };
         if let Some(job) = suspect {
             let map = base.follower.reach(propose(base, &begun).await).await;
@@ -146,16 +161,55 @@ impl Quarantine {
         Some(attempt)
     }
 
-    /// Declares the recovery of a sealed node, waiting for as long as that is suspended. `None`
-    /// means that another node has finished it.
+    /// Once the deadline has passed, lets other suspects run and reports what the attempt waits for.
+    /// The attempt goes on, since it may only be slow, or the store may be down for everybody.
+    fn watch_deadline(
+        &self,
+        base: &Base,
+        node: NodeEpoch,
+        jobs: &[Job],
+        isolation: &mut Option<OwnedSemaphorePermit>,
+    ) -> Option<Task<()>> {
+        let own_objects = match *jobs.first()? {
+            Job::Recovery(sealed) => Some(keys::log_prefix(sealed)),
+            Job::Adoption(shard) => {
+                base.map().shard_of(shard).deferred.as_ref().map(|log| keys::log_prefix(log.node))
+            }
+            // It may rightly take an hour, and no client waits for it.
+            Job::Compaction { .. } => return None,
+        };
+        let (bucket, reports) = (base.bucket.clone(), self.reports.clone());
+        let (jobs, isolation) = (jobs.to_vec(), isolation.take());
+        let watch = async move {
+            let mut wait = ATTEMPT_DEADLINE;
+            bucket.host().sleep(wait).await;
+            drop(isolation);
+            loop {
+                let failing = own_objects.as_ref().and_then(|own| bucket.longest_failing(own));
+                let reason = failing.or_else(|| bucket.longest_failing(""));
+                let reason = reason.unwrap_or_else(|| "no request to the store is failing".into());
+                tracing::warn!(reason, "{} is overdue", jobs[0]);
+                reports.add(JobEvent::Overdue(node, reason), jobs.clone());
+                bucket.host().sleep(wait).await;
+                wait = wait.saturating_mul(2);
+            }
+        };
+        Some(base.host.spawn(Lane::Live, watch))
+    }
+
+    /// Declares the recovery of a sealed node, waiting for as long as that is suspended or left to
+    /// another node. `None` means that it has been finished.
     pub async fn declare_recovery(&self, base: &Base, sealed: NodeEpoch) -> Option<Attempt> {
         let job = Job::Recovery(sealed);
         // A process recovers its own epoch only once, and there is no risk without shards.
-        if sealed == *self.epoch.lock() || base.map().shards_of(sealed).next().is_none() {
+        let is_own = sealed == *self.epoch.lock() && base.map().gap(job).is_none();
+        if is_own || base.map().shards_of(sealed).next().is_none() {
             return self.declare(base, Vec::new()).await;
         }
         while base.map().members.contains_key(&sealed) {
-            if let Some(attempt) = self.declare(base, vec![job]).await {
+            if base.map().allows_attempt(job)
+                && let Some(attempt) = self.declare(base, vec![job]).await
+            {
                 return Some(attempt);
             }
             base.host.sleep(POLL_INTERVAL).await;
@@ -175,21 +229,21 @@ impl Quarantine {
     }
 
     async fn retry_with_backoff(&self, base: &Base) {
-        // By job and number of crashes, so that a retry that has failed starts a new wait.
-        let mut retry_at = BTreeMap::<(Job, usize), Instant>::new();
+        // By job and numbers of failures, so that a retry that has failed starts a new wait.
+        let mut retry_at = BTreeMap::<_, Instant>::new();
         loop {
             let is_needed =
                 |map: &ClusterMap| !retry_at.is_empty() || map.suspended().next().is_some();
             let map = base.follower.wait_for(is_needed).await;
             let now = base.host.now();
-            retry_at
-                .retain(|&(job, crashes), _| map.is_suspended(job) && map.crashes(job) == crashes);
+            let failures = |job| (map.crashes(job), map.stops(job));
+            retry_at.retain(|&(job, then), _| map.is_suspended(job) && failures(job) == then);
             for job in map.suspended() {
-                retry_at.entry((job, map.crashes(job))).or_insert_with(|| {
-                    let retry_after = retry_after(map.retries(job));
+                retry_at.entry((job, failures(job))).or_insert_with(|| {
+                    let retry_after = retry_after(&map, job);
                     if map.is_quarantined(job) {
                         tracing::error!(?retry_after, "{}", map.explain_quarantine(job));
-                    } else {
+                    } else if map.stops(job).is_none() {
                         tracing::warn!(?retry_after, "nodes have died during {job}");
                     }
                     now + retry_after
@@ -206,6 +260,11 @@ impl Quarantine {
 }
 
 impl Reports {
+    fn add(&self, event: JobEvent, jobs: Vec<Job>) {
+        self.queue.lock().push(Command::Jobs(event, jobs));
+        self.added.notify_one();
+    }
+
     async fn send(&self, base: &Base) {
         let _sending = self.sending.lock().await;
         // Each stays queued until it is in the log, since the caller may be cancelled.
@@ -216,12 +275,16 @@ impl Reports {
     }
 }
 
-fn retry_after(retries: u32) -> Duration {
-    let (first, steps) = match retries.checked_sub(RETRIES_BEFORE_QUARANTINE) {
-        Some(steps) => (QUARANTINE_RETRY_AFTER, steps),
-        None => (FIRST_RETRY_AFTER, retries),
+fn retry_after(map: &ClusterMap, job: Job) -> Duration {
+    let doubled = |(first, longest): (Duration, Duration), times| {
+        first.saturating_mul(2u32.saturating_pow(times)).min(longest)
     };
-    first.saturating_mul(RETRY_BACKOFF.saturating_pow(steps)).min(LONGEST_RETRY_AFTER)
+    let retries = map.retries(job);
+    match (map.stops(job), retries.checked_sub(RETRIES_BEFORE_QUARANTINE)) {
+        (Some(stops), _) => doubled(STOPPED_RETRY_AFTER, stops.saturating_sub(1)),
+        (None, Some(times)) => doubled(QUARANTINED_RETRY_AFTER, times),
+        (None, None) => RETRY_AFTER[retries as usize],
+    }
 }
 
 /// Appends a command that may be appended twice, however long that takes.

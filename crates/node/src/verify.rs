@@ -9,6 +9,7 @@ use freshet_meta::{Database, Ledger, Wanted};
 use freshet_storage::collect::{Inventory, list_stream_objects};
 use freshet_storage::run::Manifest;
 use freshet_storage::verify::{self, Findings};
+use freshet_storage::wal::audit;
 use freshet_storage::{ReadError, Store};
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -70,6 +71,9 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
         if let Some(reason) = map.outage(shard) {
             findings.problems.push(format!("shard {} is stopped: {reason}", shard.id()));
         }
+    }
+    for log in map.unaudited_logs() {
+        findings.problems.extend(audit(&base.bucket, log).await);
     }
 
     let stored_bytes =

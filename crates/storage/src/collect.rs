@@ -72,7 +72,8 @@ impl Inventory {
                 logs.entry(log).or_default().push((slot, listed));
             }
         }
-        for (log, slots) in logs.into_iter().filter(|(log, _)| !map.needs_log(log.node)) {
+        let needed = map.kept_logs();
+        for (log, slots) in logs.into_iter().filter(|(log, _)| !needed.contains(&log.node)) {
             let key = |(_, listed): &(BatchNo, &Listed)| listed.key.clone();
             if let Some(row) = ledger.epoch(log.node) {
                 orphans.delete.extend(slots.iter().filter(|(slot, _)| *slot < row.trim).map(key));

@@ -36,7 +36,7 @@ pub struct Log {
 
 impl Log {
     pub fn folder(self) -> String {
-        format!("{LOG}{}-{}/", self.node, self.window)
+        format!("{}{}/", log_prefix(self.node), self.window)
     }
 
     pub fn slot(self, slot: BatchNo) -> String {
@@ -49,6 +49,11 @@ impl Log {
         let log = Self { node: NodeEpoch(node.parse().ok()?), window: window.parse().ok()? };
         Some((log, BatchNo(slot.parse().ok()?)))
     }
+}
+
+/// What the keys of this node epoch's log begin with.
+pub fn log_prefix(node: NodeEpoch) -> String {
+    format!("{LOG}{node}-")
 }
 
 pub fn claim(generation: Generation) -> String {

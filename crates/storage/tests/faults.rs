@@ -102,7 +102,7 @@ async fn seal(bucket: &Bucket) -> Result<BatchNo, String> {
     let sealed = SealedLog { log: LOG, trim, reported, report_age };
     let mut inquest = Inquest::open(bucket, &RecoveryBudget::new(1 << 20), sealed).await;
     assert_eq!(inquest.next_stretch(usize::MAX).await, Ok(None));
-    inquest.verdict()
+    inquest.verdict().map_err(|gap| gap.reason)
 }
 
 /// A bucket whose first writes are told "already exists", although nothing does.

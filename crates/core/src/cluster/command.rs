@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::log_damage::AuditedLog;
 use super::{
-    ClusterMap, Damage, DeferredLog, FinishedLog, Job, JobEvent, Member, Plan, Shard, Tenure,
+    ClusterMap, Damage, DeferredLog, FinishedLog, Gap, Job, JobEvent, Member, Plan, Shard, Tenure,
 };
 use crate::codec::Versioned;
 use crate::{BatchNo, NameHash, NodeEpoch, StreamEpoch};
@@ -48,7 +49,8 @@ pub enum Command {
     /// Gives away shards that are free.
     Assign(Vec<Heir>),
     Order(Vec<Order>),
-    /// An operator accepts the loss that stopped the shards of this node.
+    /// An operator accepts the loss that stopped the shards of this node. Its log is read once more,
+    /// and whatever has been restored up to the first gap is kept.
     Resume(NodeEpoch),
     /// An operator says where the shard with this hash is to be, or leaves that to placement again.
     Pin {
@@ -57,12 +59,12 @@ pub enum Command {
     },
     /// Keeps the books of the [quarantine](super::Job).
     Jobs(JobEvent, Vec<Job>),
-    /// The owner has committed the shard's part of its deferred log. With `damage`, the log has
-    /// lost something, and the shard stops.
+    /// The owner has committed the shard's part of its deferred log. With a `gap` it has
+    /// committed nothing, and gives the shard up.
     Replayed {
         node: NodeEpoch,
         shard: NameHash,
-        damage: Option<String>,
+        gap: Option<Gap>,
     },
     /// The owner's compaction has met this damage, or no longer meets any.
     ReportDamage {
@@ -74,10 +76,12 @@ pub enum Command {
     AcceptLoss(NameHash),
     /// The shard's salvage is over: its runs have been rewritten without the loss, or cannot be.
     Salvaged(NameHash),
+    /// The logs of these finished nodes have been audited, each with the damage that it showed.
+    Audited(Vec<(NodeEpoch, Option<String>)>),
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// What became of a sealed node's log.
@@ -87,8 +91,6 @@ pub enum Verdict {
     Unread,
     /// The batches before this one count, and no others ever will.
     Ends(BatchNo),
-    /// Something that may have been acknowledged is lost.
-    Damaged(String),
     /// The log is fenced, but no checkpoint was made of it: each shard's next owner replays these
     /// batches for that shard alone.
     Deferred { trim: BatchNo, end: BatchNo },
@@ -149,13 +151,7 @@ impl ClusterMap {
             Command::Split { node, shards } => self.split(node, &shards),
             Command::Assign(heirs) => self.assign(&heirs),
             Command::Order(orders) => orders.into_iter().for_each(|order| self.order(order)),
-            Command::Resume(resumed) => {
-                for shard in &mut self.shards {
-                    if matches!(shard.tenure, Tenure::Stopped { node, .. } if node == resumed) {
-                        shard.tenure = Tenure::Free;
-                    }
-                }
-            }
+            Command::Resume(node) => self.resume(node),
             Command::Pin { shard, node } => {
                 if node.is_none_or(|node| self.takes_shards(node)) {
                     let at = self.index_of(shard);
@@ -179,8 +175,11 @@ impl ClusterMap {
                 let at = self.index_of(id);
                 self.shards[at].damage = None;
             }
-            Command::Jobs(event, jobs) => self.record(event, &jobs),
-            Command::Replayed { node, shard, damage } => self.replayed(node, shard, damage),
+            Command::Jobs(event, jobs) => self.record(&event, &jobs),
+            Command::Replayed { node, shard, gap } => self.replayed(node, shard, gap),
+            Command::Audited(logs) => {
+                logs.into_iter().for_each(|(node, damage)| self.audited(node, damage));
+            }
         }
     }
 
@@ -201,19 +200,24 @@ impl ClusterMap {
             return;
         }
         let Some(member) = self.members.remove(&node) else { return };
-        if let Verdict::Ends(end) = verdict {
-            self.finished.truncate(REMEMBERED_LOGS - 1);
-            self.finished.push_front(FinishedLog { node, window: member.window, end });
+        if let Verdict::Ends(end) | Verdict::Deferred { end, .. } = verdict {
+            let log = FinishedLog { node, window: member.window, end };
+            if matches!(verdict, Verdict::Ends(_)) {
+                self.finished.truncate(REMEMBERED_LOGS - 1);
+                self.finished.push_front(log);
+            }
+            // An audit could only find again what an operator has given up.
+            if self.accepted_end(Job::Recovery(node)).is_none() {
+                let ranges = self.shards_of(node).map(|shard| shard.range).collect();
+                self.unaudited.insert(node, AuditedLog { log, ranges });
+            }
         }
         self.attempts.remove(&Job::Recovery(node));
         for at in 0..self.shards.len() {
             if self.shards[at].owner() != Some(node) {
                 continue;
             }
-            let tenure = match &verdict {
-                Verdict::Damaged(reason) => Tenure::Stopped { node, reason: reason.clone() },
-                _ => self.vacancy(self.shards[at].id()),
-            };
+            let tenure = self.vacancy(self.shards[at].id());
             let shard = &mut self.shards[at];
             (shard.tenure, shard.plan, shard.inherited) = (tenure, None, true);
             // A shard that still awaits an earlier log was never served, so is not in this one.
@@ -226,11 +230,15 @@ impl ClusterMap {
         self.assign(heirs);
     }
 
-    fn replayed(&mut self, node: NodeEpoch, id: NameHash, damage: Option<String>) {
+    fn replayed(&mut self, node: NodeEpoch, id: NameHash, gap: Option<Gap>) {
         let Some(at) = self.held_by(node, id) else { return };
-        let shard = &mut self.shards[at];
-        if let (Some(log), Some(reason)) = (shard.deferred.take(), damage) {
-            (shard.tenure, shard.plan) = (Tenure::Stopped { node: log.node, reason }, None);
+        let (shard, job) = (&mut self.shards[at], Job::Adoption(id));
+        if let Some(gap) = gap {
+            (shard.tenure, shard.plan) = (Tenure::Suspended, None);
+            self.record(&JobEvent::Stopped(node, gap), &[job]);
+        } else {
+            shard.deferred = None;
+            self.forget_gap(job);
         }
     }
 

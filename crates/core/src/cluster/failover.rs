@@ -41,10 +41,11 @@ impl ClusterMap {
         BTreeSet::from_iter(self.shards().iter().filter_map(Shard::owner)).len()
     }
 
-    /// The sealed nodes, but for those whose recovery is suspended.
+    /// The sealed nodes, but for those whose recovery is suspended, or is only retried after a gap.
     pub fn to_recover(&self) -> impl Iterator<Item = NodeEpoch> {
         let sealed = self.members.iter().filter(|(_, member)| member.sealed);
-        sealed.map(|(&node, _)| node).filter(|&node| !self.is_suspended(Job::Recovery(node)))
+        let is_expected = |job| !self.is_suspended(job) && self.unaccepted_gap(job).is_none();
+        sealed.map(|(&node, _)| node).filter(move |&node| is_expected(Job::Recovery(node)))
     }
 
     pub fn free_shards(&self) -> impl Iterator<Item = &Shard> + Clone {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::fingerprint::Fingerprints;
+use super::log_damage::AuditedLog;
 use super::quarantine::{Attempts, DeferredLog, Job};
 use crate::codec::Versioned;
 use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
@@ -26,8 +27,11 @@ pub struct ClusterMap {
     pub(super) fingerprints: Fingerprints,
     /// The latest few, newest first.
     pub(super) finished: VecDeque<FinishedLog>,
-    /// The jobs that are running, or that nodes have died during.
+    /// The jobs that are running, or that have failed.
     pub(super) attempts: BTreeMap<Job, Attempts>,
+    pub(super) unaudited: BTreeMap<NodeEpoch, AuditedLog>,
+    /// Each with what its audit found. It stays until an operator accepts the loss.
+    pub(super) failed_audits: BTreeMap<NodeEpoch, (AuditedLog, String)>,
 }
 
 /// Every look-up relies on this, so a map from the database or a peer is held to it.
@@ -41,7 +45,7 @@ fn covering<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D:
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +61,7 @@ pub struct Member {
     pub sealed: bool,
 }
 
-/// The log of a node epoch that was recovered whole.
+/// The log of a node epoch that has been recovered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishedLog {
     pub node: NodeEpoch,
@@ -96,12 +100,7 @@ pub enum Damage {
 pub enum Tenure {
     Free,
     Owned(NodeEpoch),
-    /// The log of `node` has lost something that may have been acknowledged.
-    Stopped {
-        node: NodeEpoch,
-        reason: String,
-    },
-    /// Nodes keep dying while they adopt it, so it is given to none until that is retried.
+    /// Its adoption has failed, so it is given to no node until that is retried.
     Suspended,
 }
 
@@ -132,7 +131,7 @@ impl Shard {
     pub fn owner(&self) -> Option<NodeEpoch> {
         match self.tenure {
             Tenure::Owned(node) => Some(node),
-            Tenure::Free | Tenure::Stopped { .. } | Tenure::Suspended => None,
+            Tenure::Free | Tenure::Suspended => None,
         }
     }
 
@@ -168,6 +167,8 @@ impl Default for ClusterMap {
             fingerprints: Fingerprints::default(),
             finished: VecDeque::new(),
             attempts: BTreeMap::new(),
+            unaudited: BTreeMap::new(),
+            failed_audits: BTreeMap::new(),
         }
     }
 }
@@ -213,18 +214,5 @@ impl ClusterMap {
 
     pub fn finished_log(&self, node: NodeEpoch) -> Option<FinishedLog> {
         self.finished.iter().find(|log| log.node == node).copied()
-    }
-
-    /// Whether the log of `node` must be kept, although the node is finished.
-    pub fn needs_log(&self, node: NodeEpoch) -> bool {
-        let mut deferred = self.shards.iter().filter_map(|shard| shard.deferred.as_ref());
-        self.has_stopped(node) || deferred.any(|log| log.node == node)
-    }
-
-    /// Whether the log of `node` is kept as evidence for an operator.
-    pub fn has_stopped(&self, node: NodeEpoch) -> bool {
-        self.shards
-            .iter()
-            .any(|s| matches!(s.tenure, Tenure::Stopped { node: by, .. } if by == node))
     }
 }

@@ -3,6 +3,7 @@
 mod command;
 pub mod failover;
 mod fingerprint;
+mod log_damage;
 mod map;
 pub mod placement;
 mod quarantine;
@@ -12,6 +13,7 @@ pub mod suspicion;
 
 pub use command::{Command, Heir, Order, Verdict};
 pub use fingerprint::Fingerprint;
+pub use log_damage::{Gap, Stop};
 pub use map::{ClusterMap, Damage, FinishedLog, Member, Plan, Shard, Tenure};
 pub use quarantine::{DeferredLog, Job, JobEvent, RETRIES_BEFORE_QUARANTINE};
 pub use report::{Heartbeat, Report, ShardLoad, Survey};

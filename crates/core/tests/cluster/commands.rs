@@ -1,13 +1,15 @@
 //! What stays true of the map whatever lands in the log, however stale.
 
-use freshet_core::cluster::{ClusterMap, Command, Heir, Plan, Shard, Tenure, Verdict};
+use freshet_core::cluster::{
+    ClusterMap, Command, Heir, Job, JobEvent, Plan, Shard, Tenure, Verdict,
+};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::fleet::{Fleet, member};
+use crate::fleet::{Fleet, gap, member};
 
 /// The makings of a command, which mean something only beside a map.
 type Dice = (u8, [Index; 3]);
@@ -24,15 +26,12 @@ fn command(map: &ClusterMap, (kind, [shard, node, heir]): Dice) -> Command {
         2 => Command::Reweigh { node, weight: 2 },
         3 => Command::Seal(anyone),
         4 => Command::Finish { node, heirs, verdict: Verdict::Ends(BatchNo(7)), nonce: 0 },
-        5 => Command::Finish { node, heirs, verdict: Verdict::Damaged("lost".into()), nonce: 0 },
+        5 => Command::Jobs(JobEvent::Stopped(heir, gap(3)), vec![Job::Recovery(node)]),
         6 => Command::Release { node, shards, heirs },
         7 => Command::Split { node, shards },
         8 => Command::Order(vec![shard.order(Some(Plan::Move(heir)))]),
         9 => Command::Order(vec![shard.order(Some(Plan::Split))]),
-        10 => Command::Resume(match shard.tenure {
-            Tenure::Stopped { node, .. } => node,
-            _ => node,
-        }),
+        10 => Command::Resume(node),
         11 => Command::Pin { shard: shard.id(), node: Some(heir) },
         12 => Command::Reweigh { node, weight: 0 },
         _ => Command::Assign(heirs),
@@ -73,12 +72,9 @@ fn assert_lawful(before: &ClusterMap, command: &Command, was: &Shard, is: &Shard
         (Tenure::Owned(owner), Command::Release { node, shards, .. }) => {
             assert!(owner == node && before.is_live(*node) && shards.contains(&was.id()));
         }
-        (Tenure::Owned(owner), Command::Finish { node, verdict, .. }) => {
+        (Tenure::Owned(owner), Command::Finish { node, .. }) => {
             assert!(owner == node && before.members[node].sealed);
-            let is_damaged = matches!(verdict, Verdict::Damaged(_));
-            assert_eq!(matches!(is.tenure, Tenure::Stopped { .. }), is_damaged);
         }
-        (Tenure::Stopped { node, .. }, Command::Resume(resumed)) => assert_eq!(node, resumed),
         _ => panic!("{command:?} took {was:?}"),
     }
 }
@@ -125,22 +121,40 @@ fn an_order_for_a_shard_that_has_since_moved_or_split_is_ignored() {
 }
 
 #[test]
-fn damaged_shards_go_to_nobody_until_an_operator_resumes_them() {
+fn damaged_shards_go_to_nobody_and_an_operator_accepts_only_the_loss_that_was_reported() {
     let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
-    let mut map = Fleet::of([1, 1]).map;
+    let (mut map, job) = (Fleet::of([1, 1]).map, Job::Recovery(node));
     let heirs: Vec<_> = map.shards_of(node).map(|s| Heir { shard: s.id(), node: heir }).collect();
+    let stopped = |from| Command::Jobs(JobEvent::Stopped(heir, gap(from)), vec![job]);
     map.apply(Command::Seal(node));
-    map.apply(Command::Finish {
-        node,
-        heirs: heirs.clone(),
-        verdict: Verdict::Damaged("lost".into()),
-        nonce: 0,
-    });
+    map.apply(stopped(5));
     map.apply(Command::Assign(heirs.clone()));
-    assert!(map.has_stopped(node));
-    assert!(heirs.iter().all(|heir| map.shard_of(heir.shard).owner().is_none()));
+    assert!(map.has_stopped(node) && map.is_suspended(job));
+    assert_eq!(map.shards_of(node).count(), heirs.len());
 
     map.apply(Command::Resume(node));
-    map.apply(Command::Assign(heirs));
-    assert_eq!(map.shards_of(heir).count(), map.shards().len());
+    map.apply(stopped(5));
+    assert!(!map.has_stopped(node) && map.allows_attempt(job));
+    map.apply(stopped(4));
+    assert!(map.has_stopped(node));
+}
+
+#[test]
+fn a_failed_audit_stops_the_shards_of_its_log_however_they_have_split() {
+    let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
+    let mut map = Fleet::of([1, 1]).map;
+    let shards = Vec::from_iter(map.shards_of(node).map(Shard::id));
+    let heirs = shards.iter().map(|&shard| Heir { shard, node: heir }).collect();
+    map.apply(Command::Seal(node));
+    map.apply(Command::Finish { node, heirs, verdict: Verdict::Ends(BatchNo(7)), nonce: 0 });
+    assert_eq!(map.kept_logs(), [node].into());
+
+    map.apply(Command::Split { node: heir, shards: shards.clone() });
+    map.apply(Command::Audited(vec![(node, Some("lost".into()))]));
+    map.apply(Command::Audited(vec![(node, None)]));
+    assert_eq!(map.shards().iter().filter_map(|shard| map.stop(shard)).count(), 2 * shards.len());
+    assert_eq!(map.kept_logs(), [node].into());
+
+    map.apply(Command::Resume(node));
+    assert!(!map.has_stopped(node) && map.kept_logs().is_empty());
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_core::cluster::placement::{heirs, orders};
 use freshet_core::cluster::suspicion::fit_nodes;
 use freshet_core::cluster::*;
-use freshet_core::{NameHash, NodeEpoch};
+use freshet_core::{BatchNo, NameHash, NodeEpoch};
 
 /// Far more rounds of orders than any change needs.
 const ROUNDS: usize = 40;
@@ -116,4 +116,8 @@ impl Fleet {
             assert!((0.79..1.21).contains(&level), "node {node} has {level} of its share");
         }
     }
+}
+
+pub fn gap(from: u64) -> Gap {
+    Gap { from: BatchNo(from), stated_end: BatchNo(9), reason: "lost".into() }
 }

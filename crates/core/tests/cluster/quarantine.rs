@@ -3,7 +3,7 @@
 use freshet_core::cluster::{ClusterMap, Command, Heir, Job, JobEvent, Tenure, Verdict};
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
 
-use crate::fleet::member;
+use crate::fleet::{gap, member};
 
 const SHARD: NameHash = NameHash(0);
 const ADOPTION: Job = Job::Adoption(SHARD);
@@ -33,7 +33,7 @@ fn adopt_and_die(map: &mut ClusterMap, last_words: Option<JobEvent>) -> NodeEpoc
 #[test]
 fn a_job_that_completes_between_deaths_is_never_quarantined() {
     let mut map = ClusterMap::default();
-    for last_words in [None, None, Some(JobEvent::Completed)].repeat(5) {
+    for last_words in [None, None, Some(JobEvent::Completed)].into_iter().cycle().take(15) {
         adopt_and_die(&mut map, last_words);
         assert_eq!(map.shard_of(SHARD).tenure, Tenure::Free);
     }
@@ -72,4 +72,21 @@ fn the_last_attempt_at_a_recovery_goes_to_one_node() {
         map.apply(Command::Seal(node));
     }
     assert_eq!([(); 2].map(|()| begin(&mut map).is_some()), [true, false]);
+}
+
+#[test]
+fn an_overdue_attempt_is_shown_and_lets_one_more_begin() {
+    let mut map = ClusterMap::default();
+    let [sealed, first, second] = [(); 3].map(|()| join(&mut map));
+    let job = Job::Recovery(sealed);
+    map.apply(Command::Seal(sealed));
+    for event in [JobEvent::Stopped(first, gap(3)), JobEvent::Retried, JobEvent::Begun(first)] {
+        map.apply(Command::Jobs(event, vec![job]));
+    }
+    assert!(!map.allows_attempt(job));
+
+    map.apply(Command::Jobs(JobEvent::Overdue(first, "slow".into()), vec![job]));
+    assert_eq!(Vec::from_iter(map.overdue()), [(job, first, "slow")]);
+    map.apply(Command::Jobs(JobEvent::Begun(second), vec![job]));
+    assert!(map.is_attempting(second, job) && !map.allows_attempt(job));
 }

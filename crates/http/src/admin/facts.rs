@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use freshet_core::StreamName;
-use freshet_core::cluster::{Damage, Shard, Tenure};
+use freshet_core::cluster::{ClusterMap, Damage, Shard, Stop};
 use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
@@ -50,25 +50,30 @@ pub async fn cluster(State(admin): State<Admin>) -> Result<Json<Value>, Problem>
     });
     let quarantined =
         map.quarantined().map(|job| json!({ "job": job.to_string(), "crashes": map.crashes(job) }));
+    let overdue = map.overdue().map(
+        |(job, node, reason)| json!({ "job": job.to_string(), "node_epoch": node, "reason": reason }),
+    );
     Ok(Json(json!({
         "quarantined": Value::from_iter(quarantined),
+        "overdue": Value::from_iter(overdue),
         "position": map.position,
         "node_epoch": node.epoch(),
         "balanced": node.is_balanced(),
         "nodes": Value::from_iter(nodes),
-        "shards": Value::from_iter(map.shards().iter().map(describe)),
+        "shards": Value::from_iter(map.shards().iter().map(|shard| describe(&map, shard))),
     })))
 }
 
-fn describe(shard: &Shard) -> Value {
+fn describe(map: &ClusterMap, shard: &Shard) -> Value {
     let mut described = json!({
         "start": shard.id().to_string(),
         "stream_epoch": shard.epoch,
         "owner": shard.owner(),
         "pin": shard.pin,
     });
-    if let Tenure::Stopped { node, reason } = &shard.tenure {
-        described["stopped"] = json!({ "node_epoch": node, "reason": reason });
+    if let Some(Stop { node, reason, is_retried }) = map.stop(shard) {
+        described["stopped"] =
+            json!({ "node_epoch": node, "reason": reason, "retried": is_retried });
     }
     match shard.damage.as_deref() {
         Some(Damage::Found(reason)) => described["damage"] = json!(reason),

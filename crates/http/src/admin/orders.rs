@@ -21,12 +21,14 @@ pub async fn resume(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Gives every quarantined job one more attempt.
+/// Gives every quarantined or stopped job one more attempt.
 pub async fn retry(State(admin): State<Admin>) -> Result<StatusCode, Problem> {
     let node = admin.node()?;
-    let jobs = Vec::from_iter(node.map().quarantined());
+    let jobs = Vec::from_iter(node.map().failed());
     if jobs.is_empty() {
-        return Err(Problem::not_found("nothing is quarantined"));
+        return Err(Problem::not_found(
+            "nothing is quarantined, or stopped in a way that a retry could end",
+        ));
     }
     node.propose(Command::Jobs(JobEvent::Retried, jobs)).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)

@@ -90,7 +90,7 @@ impl Owner {
             && let Some(log) = &shard.deferred
         {
             if !self.replay_deferred(shard, log).await {
-                attempt.complete();
+                attempt.forget();
                 // This turns back the calls that are parked for the shard, which has stopped.
                 self.change_holdings(|_| {});
                 return shards;

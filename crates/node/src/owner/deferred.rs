@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use freshet_core::cluster::{Command, DeferredLog, Shard};
+use freshet_core::cluster::{Command, DeferredLog, Job, Shard};
 use freshet_core::codec::Versioned;
 use freshet_host::Lane;
 use freshet_meta::Commit;
@@ -14,33 +14,37 @@ use freshet_storage::keys::Log;
 use freshet_storage::wal::SealedLog;
 
 use super::Owner;
-use crate::watch::{Scope, checkpoint_log};
-
-/// The age that a deferred log is taken to have. An old log is searched more patiently for objects
-/// beyond a hole, and a replay must find any damage that the fencing did.
-const ASSUMED_AGE: Duration = Duration::from_secs(3600);
+use crate::watch::{Replay, Scope};
 
 impl Owner {
-    /// Commits the shard's entries to its runs. Returns whether the shard may now be served, which
-    /// it may not if the log has turned out to be damaged.
+    /// Commits the shard's entries to its runs. Returns `false` if the log has turned out to have a
+    /// gap, in which case the shard is stopped and no longer this owner's.
     pub(super) async fn replay_deferred(&self, shard: &Shard, log: &DeferredLog) -> bool {
+        let (base, map, job) = (self.base.clone(), self.base.map(), Job::Adoption(shard.id()));
         let held = self.mint.lease();
-        let (base, lease) = (self.base.clone(), held.clone());
-        let sealed = SealedLog {
-            log: Log { node: log.node, window: log.window },
-            trim: log.trim,
-            reported: log.end,
-            report_age: ASSUMED_AGE,
+        let replay = Replay {
+            sealed: SealedLog {
+                log: Log { node: log.node, window: log.window },
+                trim: log.trim,
+                reported: log.end,
+                // The end is known, so no listing need be waited for.
+                report_age: Duration::ZERO,
+            },
+            lease: held.clone(),
+            may_end_at: map.accepted_end(job).or(Some(log.end)),
+            had_gap: map.unaccepted_gap(job).is_some(),
         };
         let scope = Scope::Only(Shard { epoch: log.epoch, ..shard.clone() });
-        let replay = async move { checkpoint_log(&base, sealed, lease, scope).await };
-        let (add, end) = self.base.host.spawn(Lane::Bulk, replay).await;
-        let damage = end.err();
-        let is_whole = damage.is_none();
-        if let Some(damage) = &damage {
-            tracing::error!(node = %log.node, damage, "stopped a sealed node's shards");
-        }
-        let command = Command::Replayed { node: self.epoch, shard: shard.id(), damage };
+        let replay = async move { replay.checkpoint(&base, scope).await };
+        let (add, gap) = match self.base.host.spawn(Lane::Bulk, replay).await {
+            Ok((tables, _)) => (tables, None),
+            Err(gap) => {
+                tracing::error!(node = %log.node, damage = gap.reason, "stopped a sealed node's shards");
+                (Vec::new(), Some(gap))
+            }
+        };
+        let is_whole = gap.is_none();
+        let command = Command::Replayed { node: self.epoch, shard: shard.id(), gap };
         let commit = Commit { add, command: Some(command.to_bytes()), ..Commit::default() };
         let position = self.take_turn().await.commit(commit).await;
         self.base.follower.reach(position).await;

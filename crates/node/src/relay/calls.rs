@@ -171,7 +171,9 @@ impl Relay {
         let (owner, epoch) = self.base.follower.peek(|map| {
             let shard = map.shard_of(hash);
             let live = shard.owner().filter(|&owner| map.is_live(owner));
-            (live.ok_or_else(|| map.outage(shard)), shard.epoch)
+            // A stopped shard can have a live owner: during a retry, or after a failed audit.
+            let serving = live.filter(|_| map.stop(shard).is_none());
+            (serving.ok_or_else(|| map.outage(shard)), shard.epoch)
         });
         match owner {
             Ok(owner) => match self.link(owner) {

@@ -1,6 +1,7 @@
 //! The part of a node that looks after the cluster. Every node beats, surveys the others' beats,
 //! seals those that have failed and recovers their shards. One, the steward, also does the chores.
 
+mod audit;
 mod calendar;
 mod headcount;
 mod heartbeat;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 pub(crate) use self::calendar::Calendar;
 use self::headcount::Headcount;
 use self::recoveries::Recoveries;
-pub(crate) use self::recovery::{Scope, checkpoint_log, recover};
+pub(crate) use self::recovery::{Replay, Scope, recover};
 use self::store_probe::StoreProbe;
 use crate::base::Base;
 use crate::owner::Owner;
@@ -83,6 +84,7 @@ impl Watch {
         let host = &self.base.host;
         let chores = join(self.clone().keep_order(), self.clone().stand_in());
         let _chores = host.spawn(Lane::Bulk, chores);
+        let _audits = host.spawn(Lane::Bulk, self.clone().keep_auditing());
         let _sweeps = host.spawn(Lane::Spare, self.clone().keep_sweeping());
         let _watch = host.spawn(Lane::Vital, self.clone().keep_watch());
         let this = self.clone();

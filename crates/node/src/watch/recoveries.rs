@@ -53,6 +53,11 @@ impl Recoveries {
     pub fn begin_due(&mut self, map: &ClusterMap, expected_nodes: usize) {
         let (host, now) = (&self.base.host, self.base.host.now());
         self.sealed.retain(|node, _| map.members.contains_key(node));
+        // A suspended recovery may stay so for days, and must not take up room.
+        for (&node, sealed) in &mut self.sealed {
+            let job = Job::Recovery(node);
+            sealed.running.take_if(|_| map.is_suspended(job) && !map.is_attempting(self.own, job));
+        }
         let begun = self.sealed.values().filter_map(|sealed| Some(sealed.running.as_ref()?.0));
         let recent = begun.clone().filter(|&at| now - at < COUNTS_FOR).count();
         let share = map.share_of_recoveries(expected_nodes);

@@ -1,11 +1,12 @@
 //! Finishing a sealed node: fence its log, write its last checkpoints, and give its shards away.
 //!
 //! Any number of nodes may do this at once. They all find the same end of the log, and only the
-//! first commit counts.
+//! first commit counts. One that finds a gap commits nothing, so the node stays sealed, its log is
+//! kept, and the recovery is tried again.
 
 use std::sync::Arc;
 
-use freshet_core::cluster::{Command, Shard, Verdict};
+use freshet_core::cluster::{Command, Gap, Job, Shard, Verdict};
 use freshet_core::codec::DecodeError;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Event, Lane};
@@ -19,14 +20,22 @@ use futures::future::join;
 use crate::base::Base;
 use crate::catalog::insist;
 
+/// Returns once the node is finished, by this node or by another.
 pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
-    let Some(attempt) = base.quarantine.declare_recovery(&base, node).await else { return };
+    while let Some(attempt) = base.quarantine.declare_recovery(&base, node).await {
+        let Err(gap) = try_to_finish(&base, node).await else { return attempt.forget() };
+        tracing::error!(%node, damage = gap.reason, "stopped a sealed node's shards");
+        attempt.stop(&base, Job::Recovery(node), gap).await;
+    }
+}
+
+async fn try_to_finish(base: &Arc<Base>, node: NodeEpoch) -> Result<(), Gap> {
     // Both are final only once the seal is committed: the trim point, and the node's shards.
     let (ledger, map) = base.trusted_ledger(&Wanted::Objects(node, Vec::new())).await;
     let (Some(row), Some(member)) =
         (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
     else {
-        return;
+        return Ok(());
     };
     let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
     // A node without shards has no entries to lose, and needs no fences.
@@ -35,24 +44,33 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
     } else {
         // The last heartbeat is evidence of how far the log went, so it is waited for.
         let survey = insist(&base.host, || base.catalog.survey()).await;
-        let log = Log { node, window: member.window };
+        let job = Job::Recovery(node);
         let beat = survey.get(&node);
+        let reported = beat.map_or(row.trim, |beat| beat.report.durable);
         let sealed = SealedLog {
-            log,
+            log: Log { node, window: member.window },
             trim: row.trim,
-            reported: beat.map_or(row.trim, |beat| beat.report.durable),
+            reported: map.gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
             report_age: beat.map(|beat| beat.age).unwrap_or_default(),
         };
-        let lease = Mint::on_behalf_of(node, base.host.random()).lease();
+        let replay = Replay {
+            sealed,
+            lease: Mint::on_behalf_of(node, base.host.random()).lease(),
+            may_end_at: map.accepted_end(job),
+            had_gap: map.unaccepted_gap(job).is_some(),
+        };
         if map.must_defer(node) {
-            // This only fences. If the log is damaged, each shard's replay finds that again.
-            let (_, fenced) = checkpoint_log(&base, sealed, lease, Scope::Nothing).await;
-            let end = fenced.unwrap_or(sealed.reported);
+            let (_, end) = replay.checkpoint(base, Scope::Nothing).await?;
             (Vec::new(), Verdict::Deferred { trim: row.trim, end })
         } else {
-            let checkpoint = checkpoint_log(&base, sealed, lease, Scope::All(shards.clone()));
-            let ((tables, end), ()) = join(checkpoint, base.name_heirs(node, &survey)).await;
-            (tables, end.map_or_else(Verdict::Damaged, Verdict::Ends))
+            let name_heirs = async {
+                if !replay.had_gap {
+                    base.name_heirs(node, &survey).await;
+                }
+            };
+            let checkpoint = replay.checkpoint(base, Scope::All(shards.clone()));
+            let (tables, end) = join(checkpoint, name_heirs).await.0?;
+            (tables, Verdict::Ends(end))
         }
     };
 
@@ -62,9 +80,6 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
         Command::Finish { node, heirs, verdict: verdict.clone(), nonce: base.host.random() };
     match (base.catalog.finish(*row, &tables, &command).await, verdict) {
         (None, _) => base.host.note(Event::RecoveryOvertaken),
-        (Some(_), Verdict::Damaged(damage)) => {
-            tracing::error!(%node, damage, "stopped a sealed node's shards");
-        }
         (Some(_), Verdict::Deferred { .. }) => {
             tracing::warn!(%node, "nodes died recovering this one; going on shard by shard");
         }
@@ -73,8 +88,8 @@ pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
             tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
         }
     }
-    attempt.forget();
     base.follower.hurry();
+    Ok(())
 }
 
 /// Which of a log's entries go into checkpoints.
@@ -86,20 +101,49 @@ pub(crate) enum Scope {
     Nothing,
 }
 
-/// Fences the log. Returns the tables that hold its entries, and its end or else what is wrong with
-/// it. Never returns if this release cannot read it.
-pub(crate) async fn checkpoint_log(
-    base: &Arc<Base>,
-    sealed: SealedLog,
-    lease: Arc<Lease>,
-    scope: Scope,
-) -> (Vec<TableRow>, Result<BatchNo, String>) {
-    match base.in_own_bucket(checkpoint_stretches(base, sealed, lease, scope)).await {
-        Ok(recovered) => recovered,
-        Err(error) => {
-            let node = sealed.log.node;
-            tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
-            std::future::pending().await
+/// One attempt to turn a sealed log into checkpoints.
+pub(crate) struct Replay {
+    pub sealed: SealedLog,
+    pub lease: Arc<Lease>,
+    /// A gap from this batch on counts as the end of the log. It must be known before the log is read,
+    /// or objects that were restored just before an operator gave them up would be missed.
+    pub may_end_at: Option<BatchNo>,
+    /// Whether an earlier attempt was stopped, so that this one probably will be.
+    pub had_gap: bool,
+}
+
+impl Replay {
+    /// Fences the log. Returns the tables that hold its entries, and its end. Never returns if this
+    /// release cannot read it.
+    pub async fn checkpoint(
+        &self,
+        base: &Arc<Base>,
+        scope: Scope,
+    ) -> Result<(Vec<TableRow>, BatchNo), Gap> {
+        // Otherwise each retry would leave checkpoints in the bucket that nothing will commit.
+        if self.had_gap && !matches!(scope, Scope::Nothing) {
+            self.read_through(base, Scope::Nothing).await?;
+        }
+        self.read_through(base, scope).await
+    }
+
+    async fn read_through(
+        &self,
+        base: &Arc<Base>,
+        scope: Scope,
+    ) -> Result<(Vec<TableRow>, BatchNo), Gap> {
+        let stretches = checkpoint_stretches(base, self.sealed, self.lease.clone(), scope);
+        match base.in_own_bucket(stretches).await {
+            Ok((tables, Ok(end))) => Ok((tables, end)),
+            Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
+                Ok((tables, gap.from))
+            }
+            Ok((_, Err(gap))) => Err(gap),
+            Err(error) => {
+                let node = self.sealed.log.node;
+                tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");
+                std::future::pending().await
+            }
         }
     }
 }
@@ -111,7 +155,7 @@ async fn checkpoint_stretches(
     sealed: SealedLog,
     lease: Arc<Lease>,
     scope: Scope,
-) -> Result<(Vec<TableRow>, Result<BatchNo, String>), DecodeError> {
+) -> Result<(Vec<TableRow>, Result<BatchNo, Gap>), DecodeError> {
     let mut inquest = Inquest::open(&base.bucket, &base.recovery_budget, sealed).await;
     let mut tables = Vec::new();
     while let Some(stretch) = inquest.next_stretch(base.config.stretch_bytes()).await? {

@@ -153,21 +153,24 @@ impl Watch {
         }
     }
 
-    /// Sweeps once a period, and also once a node has gone, since a crash is what leaves orphans.
+    /// Sweeps once a period, and also once a node has gone or its log is no longer kept, since a crash
+    /// is what leaves orphans.
     pub(super) async fn keep_sweeping(self: Arc<Self>) {
         let (base, mut calendar) = (&self.base, Calendar::new(&self.base));
         let pause = base.config.sweep_every.min(Duration::from_secs(10));
         loop {
             let before = self.become_steward().await;
             base.host.sleep(pause).await;
+            let kept = base.map().kept_logs();
             self.sweep().await;
             let has_shrunk = |now: &ClusterMap| {
                 before.members.keys().any(|node| !now.members.contains_key(node))
+                    || !kept.is_empty() && !kept.is_subset(&now.kept_logs())
             };
             let next_period = async { while !calendar.tick().await.includes(NameHash(0)) {} };
             tokio::select! {
                 biased;
-                _ = base.follower.wait_for(|now| has_shrunk(now) || now.members.values().any(|m| m.sealed)) => {}
+                _ = base.follower.wait_for(|now| has_shrunk(now) || now.to_recover().next().is_some()) => {}
                 () = next_period => {}
             }
         }

@@ -31,6 +31,7 @@ struct State {
     passages: Vec<(Stage, String)>,
     holds: Vec<(Stage, &'static str)>,
     unconditional: bool,
+    denied: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -85,6 +86,11 @@ impl Faults {
         self.state.send_modify(|state| state.unconditional = true);
     }
 
+    /// Answers 403 to reads of keys that begin so, or no longer does.
+    pub fn deny_reads(&self, prefix: Option<&str>) {
+        self.state.send_modify(|state| state.denied = prefix.map(str::to_owned));
+    }
+
     /// The calls so far that begin so.
     pub fn calls(&self, beginning: &str) -> Vec<String> {
         self.state.borrow().calls((Stage::Request, beginning), 0).cloned().collect()
@@ -133,6 +139,9 @@ impl Store for Faults {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        if self.state.borrow().denied.as_ref().is_some_and(|prefix| key.starts_with(prefix)) {
+            return Err(StoreError::Denied("403".to_owned()));
+        }
         self.pass(&format!("get {key}"), async { self.store().get(key, range).await }).await
     }
 

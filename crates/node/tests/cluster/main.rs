@@ -14,6 +14,7 @@ mod forks;
 mod handoffs;
 mod listing;
 mod liveness;
+mod log_damage;
 mod many_nodes;
 mod marks;
 mod objects;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
-use freshet_core::cluster::Tenure;
 use freshet_meta::{Database, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
 use freshet_storage::{Cloud, Store};
@@ -223,7 +222,7 @@ async fn a_log_that_ends_before_its_last_heartbeat_is_not_taken_for_whole() {
 
     faults.swap_store(old_copy);
     drop(owner);
-    rig.until("the recovery", async || !sealer.map().members.contains_key(&epoch)).await;
-    let tenure = sealer.map().shard_of(sealer.seed().hash(&name)).tenure.clone();
-    assert!(matches!(tenure, Tenure::Stopped { .. }), "{tenure:?}");
+    rig.until("the stop", async || sealer.map().has_stopped(epoch)).await;
+    let map = sealer.map();
+    assert!(map.stop(map.shard_of(sealer.seed().hash(&name))).is_some());
 }

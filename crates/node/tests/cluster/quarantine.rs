@@ -17,6 +17,7 @@ use freshet_storage::{Listed, Put, Store, StoreError};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use crate::faults::{Faults, Hold};
 use crate::rig::{Rig, append, create, name, read_all, soon};
 use crate::short_store::ShortStore;
 
@@ -250,11 +251,91 @@ async fn a_log_that_is_damaged_during_its_quarantine_stops_the_shard_and_is_not_
     let node = cluster.node();
     let log = node.map().shard_of(node.seed().hash(&name(0))).deferred.clone().unwrap();
     let slots = cluster.rig.keys(&format!("log/{}-{}/", log.node, log.window)).await;
-    cluster.rig.store.delete(&slots).await.unwrap();
+    let store = cluster.rig.store.clone();
+    let objects = join_all(slots.iter().map(|key| store.get(key, None))).await;
+    store.delete(&slots).await.unwrap();
 
     cluster.retry(job).await;
     let read = read_all(&node, &name(0)).await;
     assert!(matches!(&read, Err(Refusal::Damaged(why)) if why.contains("log/")), "{read:?}");
+
+    cluster.set(Trigger::Nothing);
+    cluster.rig.host.sleep(Duration::from_secs(30)).await;
+    for (key, object) in slots.iter().zip(objects) {
+        store.put(key, vec![object.unwrap()], Put::Overwrite).await.unwrap();
+    }
+    cluster.supervise_until(|_| !node.map().has_stopped(log.node)).await;
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), [POISON]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_whose_deferred_log_is_lost_is_served_once_the_loss_is_accepted() {
+    let mut cluster = Supervisor::start(Rig::new(), 1).await;
+    cluster.poison_the_log().await;
+    let job = cluster.supervise_until_quarantine().await;
+    let node = cluster.node();
+    let dead = node.map().shard_of(node.seed().hash(&name(0))).deferred.as_ref().unwrap().node;
+    cluster.rig.store.delete(&cluster.rig.keys(&format!("log/{dead}-32/")).await).await.unwrap();
+    cluster.retry(job).await;
+    cluster.supervise_until(|_| node.map().has_stopped(dead)).await;
+
+    node.propose(Command::Resume(dead)).await.unwrap();
+    cluster.supervise_until(|_| !node.map().has_stopped(dead)).await;
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), [""; 0]);
+    cluster.supervise_until(|_| !node.map().kept_logs().contains(&dead)).await;
+}
+
+/// Leaves a sound log, and kills so many nodes while the store does not answer their reads of it.
+async fn kill_recoverers(rig: &mut Rig, deaths: usize) -> (Job, Vec<StreamName>) {
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let (node, names) = (rig.start(1).await.remove(0), Vec::from_iter((0..64).map(name)));
+    join_all(names.iter().map(|name| create(&node, name))).await;
+    let job = Job::Recovery(node.epoch().unwrap());
+    drop(node);
+    for _ in 0..deaths {
+        drop(start_hanging_recoverer(rig).await);
+    }
+    (job, names)
+}
+
+async fn start_hanging_recoverer(rig: &Rig) -> (Node, Hold) {
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let reads = faults.hold("get log/1-");
+    let node = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    reads.caught(1).await;
+    (node, reads)
+}
+
+async fn until_all_are_served(rig: &Rig, node: &Node, names: &[StreamName]) -> Duration {
+    let since = rig.host.now();
+    let reads = || join_all(names.iter().map(|name| read_all(node, name)));
+    rig.until("every stream", async || reads().await.iter().all(Result::is_ok)).await;
+    rig.host.now() - since
+}
+
+#[tokio::test(start_paused = true)]
+async fn deaths_from_an_outside_cause_keep_sound_shards_out_for_under_a_minute() {
+    let mut rig = Rig::new();
+    let (job, names) = kill_recoverers(&mut rig, 7).await;
+    let healthy = rig.try_start().await.unwrap();
+    rig.until("the quarantine", async || healthy.map().is_quarantined(job)).await;
+    let outage = until_all_are_served(&rig, &healthy, &names).await;
+    assert!(outage < Duration::from_secs(40), "{outage:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_hangs_names_its_object_and_a_healthy_node_takes_over() {
+    let mut rig = Rig::new();
+    let (job, names) = kill_recoverers(&mut rig, 3).await;
+    let (hung, _reads) = start_hanging_recoverer(&rig).await;
+    let says_why = |(overdue, _, why): (Job, _, &str)| {
+        overdue == job && why.starts_with("log/1-32/") && why.ends_with("timed out")
+    };
+    let since = rig.host.now();
+    rig.until("the report", async || hung.map().overdue().any(says_why)).await;
+    let healthy = rig.try_start().await.unwrap();
+    until_all_are_served(&rig, &healthy, &names).await;
+    assert!(rig.host.now() - since < Duration::from_secs(25));
 }
 
 #[tokio::test(start_paused = true)]
@@ -273,7 +354,7 @@ async fn a_log_that_cannot_even_be_fenced_is_quarantined_and_retried_without_an_
     cluster.set(Trigger::Nothing);
     // Two of the nodes only make the wait slow to simulate.
     cluster.nodes.truncate(1);
-    cluster.rig.host.sleep(Duration::from_secs(15 * 60)).await;
+    cluster.rig.host.sleep(Duration::from_secs(30)).await;
     assert_eq!(read_all(&cluster.node(), &name(0)).await.unwrap(), [POISON]);
 }
 

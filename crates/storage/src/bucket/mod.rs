@@ -1,6 +1,7 @@
 //! The store made dependable: congestion control, retries and hedges around its single attempts.
 
 mod congestion;
+mod failing;
 mod priority;
 mod read;
 mod retry;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 
 use self::congestion::Controller;
 pub use self::congestion::LogCapacity;
+use self::failing::FailingRequests;
 pub use self::priority::Priority;
 pub(crate) use self::read::READS_BEFORE_DAMAGE;
 pub use self::read::ReadError;
@@ -29,6 +31,7 @@ pub struct Bucket {
     priority: Priority,
     controller: Arc<Controller>,
     health: Arc<Mutex<Health>>,
+    failing: Arc<Mutex<FailingRequests>>,
 }
 
 struct Health {
@@ -43,7 +46,8 @@ impl Bucket {
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
         let health = Health { waiting_since: None, hedge_after: Duration::from_millis(200) };
         let controller = Controller::new(host.clone());
-        Self { store, host, priority: Priority::Load, controller, health: Arc::new(health.into()) }
+        let (health, failing) = (Arc::new(health.into()), Arc::default());
+        Self { store, host, priority: Priority::Load, controller, health, failing }
     }
 
     /// A handle whose requests are of this class.

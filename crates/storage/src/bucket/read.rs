@@ -51,17 +51,8 @@ impl From<DecodeError> for ReadError {
 impl Bucket {
     /// The whole object, however long that takes. `bytes` is a guess at its size.
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
-        self.get_part(key, None, bytes).await
-    }
-
-    /// The same, but no more than the first `limit` bytes.
-    pub(crate) async fn get_front(&self, key: &str, limit: u64) -> Option<Bytes> {
-        self.get_part(key, Some(0..limit), limit).await
-    }
-
-    async fn get_part(&self, key: &str, range: Option<Range<u64>>, bytes: u64) -> Option<Bytes> {
-        let call = |store| get_if_present(store, key.to_owned(), range.clone());
-        self.insist(Request::GetUpTo(bytes), call).await
+        let call = |store| get_if_present(store, key.to_owned(), None);
+        self.insist(key, Request::GetUpTo(bytes), call).await
     }
 
     /// The whole object, or with a `limit` no more than its first bytes. It waits for as long as
@@ -107,7 +98,7 @@ impl Bucket {
             let [folder, start, end] = [folder, keys.start, keys.end].map(str::to_owned);
             async move { store.list(&folder, &start..&end).await }
         };
-        self.insist(Request::Bulk, call).await
+        self.insist(folder, Request::Bulk, call).await
     }
 
     pub(crate) async fn list_all(&self, folder: &str) -> Vec<Listed> {

@@ -24,9 +24,10 @@ const HEDGE_ONE_IN: u32 = 32;
 const THROTTLED_LOG_PAUSE: Duration = Duration::from_millis(800);
 
 impl Bucket {
-    /// Makes attempts until one succeeds, however long that takes.
+    /// Makes attempts until one succeeds, however long that takes. `key` is the object or the folder.
     pub(super) async fn insist<T, F>(
         &self,
+        key: &str,
         request: Request,
         call: impl FnMut(Arc<dyn Store>) -> F,
     ) -> T
@@ -34,13 +35,14 @@ impl Bucket {
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,
     {
-        let answer = self.retry(request, |_| false, call).await;
+        let answer = self.retry(key, request, |_| false, call).await;
         answer.expect("it never gives up")
     }
 
     /// Makes attempts until one succeeds, or returns the first error that it `gives_up` on.
     pub(super) async fn retry<T, F>(
         &self,
+        key: &str,
         request: Request,
         gives_up: impl Fn(&StoreError) -> bool,
         mut call: impl FnMut(Arc<dyn Store>) -> F,
@@ -54,6 +56,7 @@ impl Bucket {
         let mut pause = future::ready(()).boxed();
         let mut attempts = Vec::new();
         let mut repeats = 0;
+        let mut failures = self.failures_of(key);
         loop {
             let (tell_overdue, overdue) = oneshot::channel();
             let attempt = self.clone().attempt(
@@ -75,6 +78,7 @@ impl Bucket {
             if gives_up(&error) {
                 return Err(error);
             }
+            failures.note(&error);
             repeats += u32::from(is_overdue);
             pause = match error {
                 StoreError::Throttled(_) if self.priority == Priority::Log => {

@@ -26,7 +26,7 @@ impl Bucket {
                 }
             }
         };
-        self.insist(put_of(body), call).await
+        self.insist(key, put_of(body), call).await
     }
 
     /// Stores `body` as a new object. Every attempt has an ID of its own, so one that did not count
@@ -44,7 +44,7 @@ impl Bucket {
             let (key, body) = (key_of(object), body.to_vec());
             async move { store.put(&key, body, Put::Overwrite).await.map(|()| object) }
         };
-        let stored = self.insist(put_of(body), call).await;
+        let stored = self.insist("a new object", put_of(body), call).await;
 
         // One that lands after this falls to the next sweep.
         let strays = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
@@ -68,7 +68,7 @@ impl Bucket {
                     }
                 }
             };
-            this.insist(Request::Bulk, call).await;
+            this.insist(&keys[0], Request::Bulk, call).await;
         }
     }
 

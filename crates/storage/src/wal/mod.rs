@@ -3,6 +3,7 @@
 //! The *durable prefix* is the first batch that no landed object covers. A writer never starts a
 //! slot a whole window past it, which is what lets a sealer stop the writer with that many fences.
 
+mod audit;
 mod budget;
 mod object;
 mod reader;
@@ -10,6 +11,7 @@ mod seal;
 mod slot;
 mod window;
 
+pub use audit::audit;
 pub use budget::RecoveryBudget;
 pub use object::{Contents, SlotObject, encode_batch};
 pub use seal::{Inquest, SealedLog, Stretch, read_finished};

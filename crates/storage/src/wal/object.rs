@@ -8,7 +8,7 @@ use freshet_core::{BatchNo, NodeEpoch};
 use serde::{Deserialize, Serialize};
 
 use crate::compression::{compress, decompress};
-use crate::frame;
+use crate::{Unreadable, frame};
 
 const MAGIC: [u8; 3] = *b"FWL";
 const VERSION: u8 = b'5';
@@ -73,6 +73,8 @@ pub enum Contents {
     Torn,
     /// It may have covered any batch up to its own.
     Unreadable,
+    /// The same, since the store refuses to give it.
+    Denied(Unreadable),
     /// Sound, but in a format that only another release can read.
     Foreign(u8),
     Batches {
@@ -114,7 +116,7 @@ impl Contents {
 
     pub(super) fn is_damaged(&self) -> bool {
         match self {
-            Self::Fence | Self::Torn | Self::Foreign(_) => false,
+            Self::Fence | Self::Torn | Self::Denied(_) | Self::Foreign(_) => false,
             Self::Unreadable => true,
             Self::Batches { batches, .. } => batches.iter().any(|(_, batch)| batch.is_none()),
         }

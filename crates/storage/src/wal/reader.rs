@@ -20,7 +20,7 @@ use super::budget::{RecoveryBudget, Reservation};
 use super::object::{Contents, PREAMBLE_BYTES, declared_length, decode_batch};
 use crate::bucket::READS_BEFORE_DAMAGE;
 use crate::keys::Log;
-use crate::{Bucket, Priority, Put};
+use crate::{Bucket, Priority, Put, Unreadable};
 
 /// The most slots that are read at once.
 pub(super) const PARALLEL_READS: u64 = 512;
@@ -44,6 +44,8 @@ pub(super) struct LogReader {
     next: BatchNo,
     /// The first batch that, by all that has been read, the writer cannot have acknowledged.
     end: BatchNo,
+    /// The highest durable prefix that the writer is known to have stated.
+    stated_end: BatchNo,
     /// The batches that some object covers.
     batches: BTreeMap<BatchNo, Batch>,
     /// The size of those that are [`Batch::Held`].
@@ -56,6 +58,8 @@ pub(super) struct LogReader {
     last_written: Option<BatchNo>,
     /// The version of an object that only another release can read.
     foreign_version: Option<u8>,
+    /// The slots whose objects the store refuses to give.
+    denials: BTreeMap<BatchNo, Unreadable>,
 }
 
 enum Batch {
@@ -92,12 +96,14 @@ impl LogReader {
             begun: FuturesUnordered::new(),
             next: from,
             end: least_end.max(from),
+            stated_end: least_end,
             batches: BTreeMap::new(),
             held_bytes: 0,
             occupied: BTreeSet::new(),
             oversized: BTreeMap::new(),
             last_written: None,
             foreign_version: None,
+            denials: BTreeMap::new(),
         }
     }
 
@@ -111,6 +117,15 @@ impl LogReader {
 
     pub fn end(&self) -> BatchNo {
         self.end
+    }
+
+    pub fn stated_end(&self) -> BatchNo {
+        self.stated_end
+    }
+
+    /// The store's refusal to give an object that may hold the next batch or a later one.
+    pub fn first_denial(&self) -> Option<&Unreadable> {
+        self.denials.values().next()
     }
 
     pub fn last_written(&self) -> Option<BatchNo> {
@@ -166,6 +181,7 @@ impl LogReader {
         self.batches.remove(&self.next);
         self.occupied.remove(&self.next);
         self.oversized.remove(&self.next);
+        self.denials.remove(&self.next);
         self.next = self.next + 1;
     }
 
@@ -278,9 +294,14 @@ impl LogReader {
             None => drop(self.oversized.insert(source.slot, source.bytes)),
             Some(Contents::Fence | Contents::Torn) => {}
             Some(Contents::Unreadable) => self.end = self.end.max(source.slot + 1),
+            Some(Contents::Denied(denial)) => {
+                self.end = self.end.max(source.slot + 1);
+                self.denials.insert(source.slot, denial);
+            }
             Some(Contents::Foreign(version)) => self.foreign_version = Some(version),
             Some(Contents::Batches { durable, batches }) => {
                 self.end = self.end.max(durable);
+                self.stated_end = self.stated_end.max(durable);
                 for (number, frame) in batches.into_iter().filter(|(n, _)| *n >= self.next) {
                     let batch = self.batches.entry(number).or_insert(Batch::Damaged);
                     if let (Batch::Damaged | Batch::Evicted(_), Some(frame)) = (&batch, frame) {
@@ -306,7 +327,10 @@ impl Slots {
     async fn read(&self, slot: BatchNo, limit: u64) -> Option<Found> {
         let key = &self.log.slot(slot);
         self.until_sound(|| async move {
-            let front = self.bucket.get_front(key, limit).await?;
+            let front = match self.bucket.try_get(key, limit, Some(limit)).await {
+                Ok(front) => front?,
+                Err(denial) => return self.list_denied(slot, denial).await,
+            };
             let is_cut_short = |length: &u64| front.len() as u64 == limit && *length > limit;
             Some(match declared_length(&front).filter(is_cut_short) {
                 Some(bytes) => (Source { slot, bytes }, None),
@@ -318,8 +342,24 @@ impl Slots {
 
     async fn read_whole(&self, Source { slot, bytes }: Source) -> Option<Found> {
         let key = &self.log.slot(slot);
-        let read = || async move { Some(self.parse(slot, &self.bucket.get(key, bytes).await?)) };
-        self.until_sound(read).await
+        self.until_sound(|| async move {
+            match self.bucket.try_get(key, bytes, None).await {
+                Ok(object) => Some(self.parse(slot, &object?)),
+                Err(denial) => self.list_denied(slot, denial).await,
+            }
+        })
+        .await
+    }
+
+    /// Finds out by a listing what is in a slot that the store refuses to read. It may refuse free
+    /// slots and fences too, and taking those for data would move the end of the log on for ever.
+    async fn list_denied(&self, slot: BatchNo, denial: Unreadable) -> Option<Found> {
+        let folder = self.log.folder();
+        let after = slot.0.checked_sub(1).map_or(folder.clone(), |it| self.log.slot(BatchNo(it)));
+        let listed = self.bucket.list(&folder, &after..&self.log.slot(slot + 1)).await;
+        let bytes = listed.first()?.bytes;
+        let contents = if bytes == 0 { Contents::Fence } else { Contents::Denied(denial) };
+        Some((Source { slot, bytes }, Some(contents)))
     }
 
     fn parse(&self, slot: BatchNo, object: &Bytes) -> Found {

@@ -4,19 +4,22 @@
 //! Damage must never pass for the end of the log. A run of lost objects is noticed if it begins before
 //! the durable prefix of the writer's last heartbeat, or if an object survives within [`READ_AHEAD`]
 //! slots of its start. A listing finds survivors at any distance, but is used only if it comes in time.
+//! What it would have found later is left to the [audit](super::audit).
 
 use std::ops::Range;
 use std::time::Duration;
 
 use freshet_core::BatchNo;
+use freshet_core::cluster::Gap;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
 use freshet_host::{Event, Instant, Lane, Task};
 
+use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{LogReader, PARALLEL_READS, Visit};
 use crate::Bucket;
-use crate::keys::{self, Log};
+use crate::keys::Log;
 
 /// How many slots past the end of the log are always looked at, however small its window is.
 const READ_AHEAD: u64 = 32;
@@ -124,13 +127,17 @@ impl Inquest {
     }
 
     /// The end of the log, or else what is wrong with it. Ask when there are no more stretches.
-    pub fn verdict(&self) -> Result<BatchNo, String> {
-        let next = self.reader.next();
-        if next < self.reader.end() {
-            let slot = self.sealed.log.slot(next);
-            return Err(format!("{slot} is lost or unreadable, and may have been acknowledged"));
+    pub fn verdict(&self) -> Result<BatchNo, Gap> {
+        let from = self.reader.next();
+        if from >= self.reader.end() {
+            return Ok(from);
         }
-        Ok(next)
+        let slot = self.sealed.log.slot(from);
+        let mut reason = format!("{slot} is lost or unreadable, and may have been acknowledged");
+        if let Some(denial) = self.reader.first_denial() {
+            reason += &format!(" ({denial})");
+        }
+        Err(Gap { from, stated_end: self.reader.stated_end(), reason })
     }
 
     fn is_about_to_fence(&self) -> bool {
@@ -198,12 +205,8 @@ impl Inquest {
 
     fn begin_listing(&self) -> Listing {
         let (bucket, log) = (self.reader.bucket().clone(), self.sealed.log);
-        let after = log.slot(BatchNo(self.unvisited.0 - 1));
-        let last_slot = async move {
-            let listed = bucket.list(&log.folder(), after.as_str()..keys::END).await;
-            let written = listed.iter().filter(|object| object.bytes > 0);
-            written.filter_map(|object| Some(Log::parse_slot(&object.key)?.1)).max()
-        };
+        let from = self.unvisited;
+        let last_slot = async move { last_written(&bucket, log, from).await };
         let host = self.reader.bucket().host();
         let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
         Listing::Running { last_slot: host.spawn(Lane::Bulk, last_slot), deadline }

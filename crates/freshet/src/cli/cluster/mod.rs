@@ -55,12 +55,12 @@ enum Order {
         #[arg(long, group = "Which")]
         all: bool,
     },
-    /// Accept the loss that stopped a dead node's shards, and serve them again
+    /// Accept the loss that stopped a dead node's shards, unless its log is whole again, and serve them
     Resume {
         /// The dead node's number
         node: u64,
     },
-    /// Give quarantined work one more attempt. This loses no data, but may crash one more node
+    /// Give stopped shards and quarantined work one more attempt. This loses no data, but may crash a node
     Retry,
     /// Give up, for good, whatever cannot be read in a shard's runs and stream objects
     AcceptLoss {
@@ -171,17 +171,14 @@ async fn unpin(admin: &Admin, format: Format, hash: Option<String>) -> Result<()
 
 async fn resume(admin: &Admin, format: Format, node: u64) -> Result<()> {
     admin.post(&["resume", &node.to_string()]).await?;
-    let left = |view: &View| {
-        let stops = view.shards.iter().filter_map(|shard| shard.stopped.as_ref());
-        Ok(stops.filter(|stop| stop.node_epoch == node).count() as u64)
-    };
+    let left = |view: &View| Ok(view.stops().filter(|stop| stop.node_epoch == node).count() as u64);
     admin.see_through(&format!("resuming the shards of node {node}"), left).await?;
     format.print(json!({ "resumed": node }), format_args!("the shards of node {node} are resumed"))
 }
 
 /// Returns once the order is in the log: whether an attempt survives shows only later.
 async fn retry(admin: &Admin, format: Format) -> Result<()> {
-    let jobs = Vec::from_iter(admin.view().await?.quarantined.into_iter().map(|it| it.job));
+    let jobs = Vec::from_iter(admin.view().await?.failed_jobs());
     admin.post(&["retry"]).await?;
     let text = format!("retrying {}; see `freshet cluster status`", jobs.join(", "));
     format.print(json!({ "retried": jobs }), text)

@@ -14,12 +14,20 @@ pub struct View {
     pub nodes: Vec<Node>,
     /// In the order of their hashes.
     pub shards: Vec<Shard>,
-    pub quarantined: Vec<QuarantinedJob>,
+    quarantined: Vec<QuarantinedJob>,
+    overdue: Vec<OverdueAttempt>,
 }
 
 #[derive(Deserialize)]
-pub struct QuarantinedJob {
-    pub job: String,
+struct OverdueAttempt {
+    job: String,
+    node_epoch: u64,
+    reason: String,
+}
+
+#[derive(Deserialize)]
+struct QuarantinedJob {
+    job: String,
     crashes: u64,
 }
 
@@ -48,6 +56,7 @@ pub struct Shard {
 pub struct Stop {
     pub node_epoch: u64,
     reason: String,
+    retried: bool,
 }
 
 impl View {
@@ -70,9 +79,21 @@ impl View {
         self.shards.iter().rfind(|shard| *shard.start <= *hash)
     }
 
+    pub fn stops(&self) -> impl Iterator<Item = &Stop> {
+        self.shards.iter().filter_map(|shard| shard.stopped.as_ref())
+    }
+
+    /// The work that a retry applies to.
+    pub fn failed_jobs(&self) -> BTreeSet<String> {
+        let stopped = self.stops().filter(|stop| stop.retried);
+        let stopped = stopped.map(|stop| format!("the recovery of node {}", stop.node_epoch));
+        stopped.chain(self.quarantined.iter().map(|it| it.job.clone())).collect()
+    }
+
     fn row(&self, node: &Node) -> [String; 6] {
         let pinned = self.shards.iter().filter(|shard| shard.pin == Some(node.epoch)).count();
         let state = match node {
+            _ if self.stops().any(|stop| stop.node_epoch == node.epoch) => "stopped",
             Node { sealed: true, .. } => "being recovered",
             Node { weight: 0, shards: 0, .. } => "drained",
             Node { weight: 0, .. } => "draining",
@@ -96,10 +117,17 @@ impl fmt::Display for View {
             0 => {}
             orphans => write!(f, "; {} without an owner", count(orphans as u64, "shard"))?,
         }
-        for Stop { node_epoch, reason } in
-            BTreeSet::from_iter(self.shards.iter().filter_map(|shard| shard.stopped.as_ref()))
-        {
+        for Stop { node_epoch, reason, retried } in BTreeSet::from_iter(self.stops()) {
             write!(f, "\nthe shards of node {node_epoch} are stopped: {reason}")?;
+            let advice = match retried {
+                true => {
+                    "restore the log's objects, newest first; `freshet cluster retry` reads it now"
+                }
+                false => {
+                    "its streams have gone on, so the log cannot be replayed; copy it if you need it"
+                }
+            };
+            write!(f, "\n  {advice}")?;
             write!(f, "\n  `freshet cluster resume {node_epoch}` accepts the loss")?;
         }
         for Shard { start, damage, salvaging, .. } in &self.shards {
@@ -116,6 +144,9 @@ impl fmt::Display for View {
         for QuarantinedJob { job, crashes } in &self.quarantined {
             write!(f, "\n{job} is quarantined: {crashes} nodes died during it")?;
             write!(f, "\n  `freshet cluster retry` tries again, and loses nothing")?;
+        }
+        for OverdueAttempt { job, node_epoch, reason } in &self.overdue {
+            write!(f, "\n{job} is overdue at node {node_epoch}: {reason}")?;
         }
         Ok(())
     }

@@ -1,0 +1,265 @@
+//! A dead node's log has lost objects, for a while or for good, and nothing may destroy what is left.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::{Command, JobEvent};
+use freshet_core::stream::Refusal;
+use freshet_node::Node;
+use freshet_storage::Put;
+use futures::future::join_all;
+
+use crate::faults::Faults;
+use crate::rig::{Rig, append, create, name, name_at, read_all, stamped};
+
+/// Long enough for several sweeps, and for retries to have backed off as far as they do.
+const A_LONG_TIME: Duration = Duration::from_secs(200);
+
+/// The log of a node that has died with one stream in it, and in no checkpoint.
+struct DeadLog {
+    rig: Rig,
+    node: NodeEpoch,
+    /// The first slot creates the stream, and each further one has one record.
+    objects: Vec<(String, Bytes)>,
+}
+
+impl DeadLog {
+    /// Without `heartbeats`, the database knows nothing of how far the log went.
+    async fn of(records: usize, heartbeats: bool) -> Self {
+        let mut rig = Rig::new();
+        rig.config.checkpoint_every = Duration::from_secs(3600);
+        rig.config.sweep_every = Duration::from_secs(30);
+        // So that the node is done before it would be missed.
+        rig.config.log_puts_per_s = 1000;
+        let (node, faults) = rig.start_faulty().await;
+        let _silence = (!heartbeats).then(|| faults.hold("sql beat"));
+        create(&node, &name(0)).await;
+        for (counter, record) in (0..).zip(bodies(records)) {
+            append(&node, &name(0), counter, &record).await;
+        }
+        if heartbeats {
+            let reported = || node.survey()[&node.epoch().unwrap()].report.durable.0 as usize;
+            rig.until("a heartbeat", async || reported() > records).await;
+        }
+        let epoch = node.epoch().unwrap();
+        drop(node);
+
+        let mut objects = Vec::new();
+        for key in rig.keys("log/").await {
+            objects.push((key.clone(), rig.store.get(&key, None).await.unwrap()));
+        }
+        assert_eq!(objects.len(), 1 + records);
+        Self { rig, node: epoch, objects }
+    }
+
+    async fn lose(&self, slots: Range<usize>) {
+        let keys = Vec::from_iter(self.objects[slots].iter().map(|(key, _)| key.clone()));
+        self.rig.store.delete(&keys).await.unwrap();
+    }
+
+    async fn restore(&self, slots: Range<usize>) {
+        for (key, body) in &self.objects[slots] {
+            self.rig.store.put(key, vec![body.clone()], Put::Overwrite).await.unwrap();
+        }
+    }
+
+    /// How many of these slots still hold what the node wrote.
+    async fn intact(&self, slots: Range<usize>) -> usize {
+        let mut intact = 0;
+        for (key, body) in &self.objects[slots] {
+            intact += usize::from(self.rig.store.get(key, None).await.as_ref() == Ok(body));
+        }
+        intact
+    }
+
+    fn faults(&self) -> Arc<Faults> {
+        Faults::new(self.rig.store.clone(), self.rig.database.clone())
+    }
+
+    async fn start_until_stopped(&self, faults: Arc<Faults>) -> Node {
+        let heir = self.rig.try_start_with(faults.clone(), faults).await.unwrap();
+        self.rig.until("the stop", async || heir.map().has_stopped(self.node)).await;
+        heir
+    }
+
+    /// Reads, appends and `verify` all fail, and name this slot.
+    async fn assert_reported(&self, heir: &Node, slot: usize) {
+        let key = &self.objects[slot].0;
+        let append = heir.call(name(0), stamped(0, "other")).await.map(drop);
+        for refused in [read_all(heir, &name(0)).await.map(drop), append] {
+            assert!(
+                matches!(&refused, Err(Refusal::Damaged(why)) if why.contains(key)),
+                "{refused:?}"
+            );
+        }
+        let problems = self.rig.verify().await.problems;
+        assert!(problems.iter().any(|problem| problem.contains(key)), "{problems:?}");
+    }
+
+    async fn read_once_served(&self, heir: &Node) -> Vec<String> {
+        self.rig.until("the end of the stop", async || !heir.map().has_stopped(self.node)).await;
+        read_all(heir, &name(0)).await.unwrap()
+    }
+
+    async fn until_collected(&self) {
+        let all = 0..self.objects.len();
+        self.rig.until("a sweep", async || self.intact(all.clone()).await == 0).await;
+        assert_eq!(self.rig.verify().await.problems, [""; 0]);
+    }
+}
+
+fn bodies(records: usize) -> Vec<String> {
+    (0..records).map(|number| number.to_string()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_restored_is_replayed_without_an_operator() {
+    let log = DeadLog::of(3, true).await;
+    log.lose(0..4).await;
+    let heir = log.start_until_stopped(log.faults()).await;
+    log.assert_reported(&heir, 0).await;
+
+    log.restore(0..4).await;
+    assert_eq!(log.read_once_served(&heir).await, bodies(3));
+    log.until_collected().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_restored_much_later_is_replayed_at_once_by_a_retry_or_a_resume() {
+    for is_resume in [false, true] {
+        let log = DeadLog::of(3, true).await;
+        log.lose(2..3).await;
+        let heir = log.start_until_stopped(log.faults()).await;
+        let runs = log.rig.keys("runs/").await;
+        log.rig.host.sleep(A_LONG_TIME).await;
+        assert_eq!(log.rig.keys("runs/").await, runs, "retries leave nothing behind");
+
+        log.restore(2..3).await;
+        let (since, retry) = (log.rig.host.now(), heir.map().failed().collect());
+        let order = match is_resume {
+            true => Command::Resume(log.node),
+            false => Command::Jobs(JobEvent::Retried, retry),
+        };
+        heir.propose(order).await.unwrap();
+        assert_eq!(log.read_once_served(&heir).await, bodies(3));
+        assert!(log.rig.host.now() - since < Duration::from_secs(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_keeps_what_has_been_restored_and_only_then_lets_the_rest_be_collected() {
+    let log = DeadLog::of(6, true).await;
+    log.lose(2..5).await;
+    let heir = log.start_until_stopped(log.faults()).await;
+    log.rig.host.sleep(A_LONG_TIME).await;
+    assert_eq!(log.intact(0..7).await, 4);
+
+    log.restore(2..3).await;
+    heir.propose(Command::Resume(log.node)).await.unwrap();
+    assert_eq!(log.read_once_served(&heir).await, bodies(2));
+    log.until_collected().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_does_not_take_a_log_for_whole_because_the_proof_of_its_gap_is_lost_too() {
+    let log = DeadLog::of(6, false).await;
+    log.lose(2..3).await;
+    let heir = log.start_until_stopped(log.faults()).await;
+    log.lose(3..7).await;
+    log.rig.host.sleep(Duration::from_secs(10)).await;
+    log.assert_reported(&heir, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_never_swept() {
+    let log = DeadLog::of(100, false).await;
+    log.lose(6..46).await;
+    // The node that misses the gap dies before its listing is answered.
+    let faults = log.faults();
+    let _listings = faults.hold("list log/");
+    let hasty = log.rig.try_start_with(faults.clone(), faults).await.unwrap();
+    assert_eq!(read_all(&hasty, &name(0)).await.unwrap(), bodies(5));
+    assert!(!log.rig.verify().await.clean, "verify does not wait for the cluster's audit");
+    drop(hasty);
+
+    let heir = log.start_until_stopped(log.faults()).await;
+    log.rig.host.sleep(A_LONG_TIME).await;
+    log.assert_reported(&heir, 6).await;
+    assert_eq!(log.intact(46..101).await, 55);
+
+    heir.propose(Command::Resume(log.node)).await.unwrap();
+    assert_eq!(log.read_once_served(&heir).await, bodies(5));
+    log.until_collected().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_waits_for_an_audit_that_is_slow() {
+    let log = DeadLog::of(100, false).await;
+    log.lose(6..46).await;
+    let faults = log.faults();
+    let listings = faults.hold("list log/1-");
+    let heir = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let sweeps = || faults.calls("list runs/").len();
+    log.rig.until("two sweeps", async || sweeps() >= 2).await;
+    assert_eq!(log.intact(46..101).await, 55);
+
+    drop(listings);
+    log.rig.until("the stop", async || heir.map().has_stopped(log.node)).await;
+    log.assert_reported(&heir, 6).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replayed_once_it_does() {
+    let log = DeadLog::of(3, false).await;
+    let faults = log.faults();
+    faults.deny_reads(Some("log/"));
+    let heir = log.start_until_stopped(faults.clone()).await;
+    let slots = log.rig.keys("log/").await;
+    log.rig.host.sleep(Duration::from_secs(10)).await;
+    let read = read_all(&heir, &name(0)).await;
+    let says_why = |why: &String| why.contains(&log.objects[0].0) && why.contains("403");
+    assert!(matches!(&read, Err(Refusal::Damaged(why)) if says_why(why)), "{read:?}");
+    assert_eq!(log.rig.keys("log/").await, slots, "retries fence no further");
+
+    faults.deny_reads(None);
+    assert_eq!(log.read_once_served(&heir).await, bodies(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_an_object_that_the_store_refuses_to_give_can_be_accepted() {
+    let log = DeadLog::of(3, false).await;
+    let faults = log.faults();
+    faults.deny_reads(Some(&log.objects[3].0));
+    let heir = log.start_until_stopped(faults).await;
+    heir.propose(Command::Resume(log.node)).await.unwrap();
+    assert_eq!(log.read_once_served(&heir).await, bodies(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_number_of_stopped_logs_leave_room_for_another_recovery() {
+    let mut rig = Rig::new();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    let mut nodes = rig.start(11).await;
+    let (survivor, sound) = (nodes.remove(0), nodes.pop().unwrap());
+    let sound_name = name_at(&sound);
+    create(&survivor, &sound_name).await;
+    let doomed = Vec::from_iter(nodes.iter().map(|node| node.epoch().unwrap()));
+    let write_two_slots = async |node: &Node| {
+        let name = name_at(node);
+        create(node, &name).await;
+        append(node, &name, 0, "a").await;
+    };
+    join_all(nodes.iter().map(write_two_slots)).await;
+    drop(nodes);
+    for node in &doomed {
+        rig.store.delete(&rig.keys(&format!("log/{node}-32/")).await[..1]).await.unwrap();
+    }
+    let are_stopped = || doomed.iter().all(|&node| survivor.map().has_stopped(node));
+    rig.until("the stops", async || are_stopped()).await;
+
+    drop(sound);
+    append(&survivor, &sound_name, 0, "a").await;
+}
