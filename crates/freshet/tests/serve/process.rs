@@ -1,13 +1,15 @@
 //! How a node starts and ends, and what it leaves on its disk.
 
 use std::fs;
+use std::path::PathBuf;
 
 use freshet_lab::cluster::{Cluster, ClusterOptions};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::expect::{Expect, header};
-use crate::solo::Solo;
+use crate::solo::{PATIENCE, Solo};
 use crate::stream::{Stream, VERSIONS, Version, numbers, offset};
 
 #[tokio::test]
@@ -22,6 +24,36 @@ async fn a_node_with_no_set_up_keeps_records_and_producers_through_kill_9() {
     }
     assert_eq!(node.stream("s", Version::Http1).read("").await, json!([7, 7]));
     assert!(node.dir.path().join("freshet-data/meta.db").is_file());
+}
+
+#[tokio::test]
+async fn the_status_names_a_lost_log_object_and_its_stream_is_whole_once_it_is_back() {
+    let mut node = Solo::start_with(&["--checkpoint-every=1h"]).await;
+    let stream = node.stream("s", Version::Http1);
+    stream.put("").expect(201).await;
+    stream.produce(0, "7").expect(200).await;
+    node.crash().await;
+    let log = node.dir.path().join("freshet-data/bucket/log/1-32");
+    let away = node.dir.path().join("away");
+    let mut lost = Vec::from_iter(fs::read_dir(&log).unwrap().map(|slot| slot.unwrap().path()));
+    // The last object stays. It states that the first batch was durable, so it does not carry that.
+    lost.sort();
+    lost.pop();
+    fs::create_dir(&away).unwrap();
+    let hidden = |slot: &PathBuf| away.join(slot.file_name().unwrap());
+    lost.iter().for_each(|slot| fs::rename(slot, hidden(slot)).unwrap());
+
+    node.restart().await;
+    let stream = node.stream("s", Version::Http1);
+    stream.get("").expect(500).await;
+    let status = node.order("status").await;
+    assert!(status.contains("node 1 are stopped: log/1-32/000000000000"), "{status}");
+    assert!(node.order("retry").await.contains("the recovery of node 1"));
+
+    lost.iter().for_each(|slot| fs::rename(hidden(slot), slot).unwrap());
+    let served = async { while node.order("status").await.contains("stopped") {} };
+    timeout(PATIENCE, served).await.unwrap();
+    assert_eq!(stream.read("").await, json!([7]));
 }
 
 #[tokio::test]

@@ -63,6 +63,16 @@ impl Solo {
         self.exit().await
     }
 
+    /// What `freshet cluster ORDER` prints, having succeeded.
+    pub async fn order(&self, order: &str) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_freshet"));
+        command.args(["cluster", order]).env_clear();
+        command.env("FRESHET_ADMIN", format!("http://{}:4438", self.host));
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
     pub async fn terminate(&mut self) -> ExitStatus {
         let pid = Pid::from_raw(self.child.id().unwrap() as i32).unwrap();
         kill_process(pid, Signal::TERM).unwrap();
