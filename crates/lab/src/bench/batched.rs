@@ -2,14 +2,17 @@
 //!
 //! A rate above what the nodes can take builds a backlog, which should make each record cheaper.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use freshet_client::{Client, Config, ContentType, Expiry, ProducerConfig, Receipt, Seq};
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use serde_json::json;
 use tokio::sync::mpsc;
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::figures::{Figures, figures};
@@ -109,8 +112,14 @@ async fn produce(client: Client, options: BatchedOptions, start: Instant) -> Res
     };
     let checking = async {
         let mut latencies = Latencies::default();
-        while let Some((number, due, receipt)) = to_check.recv().await {
-            let got = receipt.await?;
+        // In any order, or one slow record would hide all that were acknowledged behind it.
+        // Under tokio's budget for a task, each poll would go through every receipt that waits.
+        let settled = stream::poll_fn(|context| to_check.poll_recv(context)).map(
+            |(number, due, receipt)| async move { (number, due, unconstrained(receipt).await) },
+        );
+        let mut settled = pin!(settled.buffer_unordered(usize::MAX));
+        while let Some((number, due, got)) = settled.next().await {
+            let got = got?;
             ensure!(got == Seq(number), "a stream's record {number} was stored as {got}");
             let now = Instant::now();
             if (measured_from..end).contains(&now) {
