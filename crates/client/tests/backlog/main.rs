@@ -100,16 +100,16 @@ async fn a_node_that_stops_reading_is_waited_for_and_is_told_for_how_long() {
     let mut node = Node::start().await;
     let stream = node.client(Config::default()).await.stream("a").unwrap();
     node.condition.send_replace(Condition::PushingBack);
-    let answering = async {
-        sleep(Duration::from_secs(6)).await;
-        node.condition.send_replace(Condition::Well);
-        let call = node.next_call().await;
-        assert_eq!(call.headers["prefer"], "wait=15");
-        call.acknowledge();
-    };
     // An append with no producer is never sent twice, so it would fail if the client hung up.
-    let (result, ()) = tokio::join!(stream.append(ContentType::JSON, &["1"]), answering);
-    assert!(result.is_ok(), "{result:?}");
+    let append = tokio::spawn(async move { stream.append(ContentType::JSON, &["1"]).await });
+    sleep(Duration::from_secs(6)).await;
+    assert!(!append.is_finished(), "{:?}", append.await);
+
+    node.condition.send_replace(Condition::Well);
+    let call = node.next_call().await;
+    assert_eq!(call.headers["prefer"], "wait=15");
+    call.acknowledge();
+    assert!(append.await.unwrap().is_ok());
 }
 
 #[tokio::test]
