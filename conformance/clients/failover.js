@@ -7,7 +7,10 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import * as stock from "@durable-streams/client";
+import { retryingFetch } from "../../examples/producers/retrying-fetch.mjs";
 import { cluster, streamOf } from "./cluster.js";
+import { faults, startProxy } from "./proxy.js";
+import { paced, writeWithNpm, writeWithPython } from "./recipes.js";
 
 const BEFORE = 200;
 const AFTER = 200;
@@ -107,22 +110,41 @@ async function appendAsOwnerDies(name, underway, append) {
   return (await stock.stream({ url, live: false })).json();
 }
 
+/**
+ * Writes with one of the documents' recipes through a proxy to the owner, which is killed after it
+ * has stored the third append and before the proxy has answered. The fifth is refused.
+ */
+async function recipeAsOwnerDies(context, name, underway, write) {
+  const path = await streamOf(owner, name);
+  await stock.DurableStream.create({ url: survivor.url + path, contentType: "application/json" });
+  const storeThenKill = async (forward) => {
+    await forward();
+    await underway();
+    throw new Error("the owner died");
+  };
+  const plan = { 2: storeThenKill, 4: faults.refuse(429, 1) };
+  const records = Array.from({ length: 30 }, (_, number) => ({ number }));
+  await write((await startProxy(context, [owner.url, survivor.url], plan)) + path, records);
+  const stored = await stock.stream({ url: survivor.url + path, live: false });
+  assert.deepEqual(await stored.json(), records);
+}
+
 // The limit ends a wait that is hopeless. It measures nothing.
 const options = { concurrency: true, timeout: 120_000 };
 test("every record arrives once and in order when the owner is killed", options, async (t) => {
-  const underway = killAfter(5);
+  const underway = killAfter(7);
   await Promise.all([
     t.test("npm, through another node, where the producer needs no retry", () =>
       npm({ name: "relayed", underway }),
     ),
-    t.test("npm, connected to the owner, with the client's own backoff for the producer", () => {
+    t.test("npm, connected to the owner, with the wrapper for the producer", () => {
       const fetch = balanced();
-      const producerFetch = stock.createFetchWithBackoff(fetch);
+      const producerFetch = retryingFetch({ fetch });
       return npm({ name: "direct", fetch, producerFetch, resumes: true, underway });
     }),
     t.test("npm's producer stores once an append whose answer died with the node", async () => {
       const stored = await appendAsOwnerDies("producer", underway, (handle, fetch) => {
-        const options = { fetch: stock.createFetchWithBackoff(fetch), onError: assert.ifError };
+        const options = { fetch: retryingFetch({ fetch }), onError: assert.ifError };
         const producer = new stock.IdempotentProducer(handle, "p", options);
         producer.append('"token"');
         return producer.flush();
@@ -133,6 +155,14 @@ test("every record arrives once and in order when the owner is killed", options,
       const stored = await appendAsOwnerDies("plain", underway, (handle) => handle.append('"token"'));
       assert.deepEqual(stored, ["token", "token"]);
     }),
+    t.test("npm's recipe, through a proxy to the owner", (t) =>
+      recipeAsOwnerDies(t, "npm-recipe", underway, (url, records) => writeWithNpm(url, paced(records))),
+    ),
+    t.test("Python's recipe, through a proxy to the owner", (t) =>
+      recipeAsOwnerDies(t, "python-recipe", underway, async (url, records) =>
+        assert.equal(await writeWithPython(url, records), 0),
+      ),
+    ),
     t.test("Python, through another node", (t) => python(t, underway)),
   ]);
 });
