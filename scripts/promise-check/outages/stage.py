@@ -7,6 +7,7 @@ from outages.claims import KEPT_ALIVE, Claims
 from outages.faults import Faults
 from outages.forgeries import FORGERIES
 from outages.safety import History
+from outages.tenures import record_tenures
 from outages.timeliness import describe
 from rig import load
 from rig.cluster import NODES, Cluster
@@ -38,8 +39,12 @@ async def observe(out):
         claims = Claims(cluster.ports, recorder)
         await claims.in_calm()
         keeping = [asyncio.create_task(claims.keep_alive(stream)) for stream in KEPT_ALIVE]
-        await Faults(cluster, recorder, [stream for worker in WORKERS for stream in load.hot_streams(worker)]).run()
-        for task in keeping:
+        hot = [stream for worker in WORKERS for stream in load.hot_streams(worker)]
+        hashes = {stream: (await cluster.admin(0, f"/owner/{stream}")).json()["hash"] for stream in hot}
+        recording = asyncio.create_task(record_tenures(cluster, recorder, hashes))
+        await Faults(cluster, recorder, hot).run()
+        assert not recording.done(), recording.exception()
+        for task in (*keeping, recording):
             task.cancel()
         for process in loads:
             process.stdin.close()

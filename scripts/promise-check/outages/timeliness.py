@@ -7,6 +7,7 @@ from math import inf
 
 from outages.claims import TTL
 from outages.safety import ACKNOWLEDGED
+from outages.tenures import owners_from
 from rig.cluster import NODES
 from rig.record import grouped, unless
 
@@ -59,7 +60,8 @@ def append_waits(h):
 
 def p3_tails_get_a_record_within_2_s(h):
     """A busy stream has two tails on each node. One that never got anything would have no delays."""
-    yield from (unless(delay <= 2, f"{delay:.2f} s", tail, ack) for delay, ack, tail in tail_delays(h))
+    for delay, ack, tail in tail_delays(h):
+        yield None if delay <= 2 else (f"{delay:.2f} s", tail, ack, owners_from(h, ack))
     heard = Counter(tail[0]["stream"] for tail in grouped(h.tail, "stream", "node", "how"))
     yield from (unless(heard[s] == 2 * len(NODES), s, heard[s]) for s in h.truth if s.startswith("hot"))
 
