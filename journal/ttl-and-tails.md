@@ -15,17 +15,36 @@ Only the third was built, since the others fail by construction.
 
 - The departure is logged after a linger, so that long-polls do not log each gap, but it carries the
   time at which the reader really left.
-- A new owner that loads a head marked as tailed counts the readers as present until 10 s after it got
-  the shard. It does not count from the load, or a stream that was abandoned in a crash would be
-  revived by a request days later. A broken link gets the same 10 s.
+- Readers that a handoff or a broken link cuts off get a *grace*: they count as present for 10 s more.
 - A reader that follows again says which stream it was reading, and that call never expires it.
 - A reader that is stalled by its client does not follow again until it is next asked for records. So
   after a second its relay does that for it.
 
-**Cost.** The first tail of such a stream waits for one log write. Streams without a TTL pay a byte in
-the head, and no entries.
+## A grace must not begin twice
+
+At first the grace was kept in memory only: an owner that loaded a head marked as tailed counted 10 s from when it
+got the shard. We knew that a move could renew it, and took that for a corner. But a mark whose readers died with
+their owner stays until the stream is loaded, so every later move, split or failover renewed it. A stream with a TTL
+of 3 s was read after 62 s of drains, and [the promise check](promise-check.md#findings) met the same with one move.
+
+| Option | Why not |
+|---|---|
+| A new owner finds the marked streams, and logs each one's deadline | A scan of the shard's directories on every move, which the next move can outrun |
+| The map keeps when each of a shard's epochs began, and a mark names its epoch | A command for every adoption, and a history that must be as long as the longest TTL |
+| The map keeps one time, which only a failover renews | A second failover still revives what the first abandoned |
+| **The manifest says until when each table's marks count** | |
+
+Only the last was built. A table's row in SQL says whether any of its heads is marked. A new owner sets the end of the
+grace on those tables that have none yet, like a range tombstone: no stream is read, and no object written. Lookups
+and compactions put that time in the mark's place. A reader that comes back logs a new mark, in a newer run.
+
+- The time is committed once the shard has been served for 2 s, or before it is released. Committing it at the
+  adoption would let a second, long failover expire streams whose readers had had no chance to come back.
+- A release first logs the departures that were still lingering. Otherwise readers that had left would get a grace.
+
+**Cost.** The first tail of such a stream at each owner waits for one log write, and a shard that arrives with marks costs
+one commit. Streams without a TTL pay a byte in the stored head, and no entries.
 
 **Left.** If a relay stays cut off from an owner that keeps its shard, for 10 s and the TTL, someone
-else's request can expire the stream. The owner cannot tell that from a relay that has died. And if the
-readers leave during a failover, the mark stays until the stream is next loaded, at the latest by
-compaction; a move before then starts its TTL again.
+else's request can expire the stream. The owner cannot tell that from a relay that has died. An owner that dies within
+2 s of an adoption leaves the grace to begin again, unless a compaction has committed it meanwhile.

@@ -1,6 +1,6 @@
 //! Runs whose checksums all hold, around hostile rows, heads, extents and records.
 
-use freshet_core::stream::Head;
+use freshet_core::stream::{Head, Tailed};
 use freshet_core::{BatchNo, HashRange, Moment, ObjectId, StreamName, Timestamp};
 use freshet_storage::keys;
 use freshet_storage::run::{BlockRef, Extent, Manifest, Run, Table};
@@ -69,6 +69,7 @@ impl Contents {
             obsoletes: None,
             expires: None,
             forgotten: Moment::default(),
+            tailed: Tailed::Until(Timestamp(serial)),
         };
         shelf.put(&table.object_key(), bytes).await;
         table

@@ -117,6 +117,7 @@ pub struct Commit {
     pub floor: u64,
     /// No key is both removed and added.
     pub remove: Vec<TableKey>,
+    /// A row replaces any that has its key.
     pub add: Vec<TableRow>,
     pub command: Option<Bytes>,
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{Anchor, Lineage};
-use super::{Producer, ProducerId, Retention, Settings, Stamp};
+use super::{Producer, ProducerId, Retention, Settings, Stamp, Tailed};
 use crate::{Moment, Seq, Span, StreamId, StreamName, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub enum Change {
     /// Readers began to tail a stream with a TTL, or the last of them left. It is also a touch.
     Tailed {
         at: Timestamp,
-        tailed: bool,
+        tailed: Tailed,
     },
 }
 

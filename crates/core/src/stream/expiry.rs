@@ -1,9 +1,12 @@
 //! When a stream expires, and what is logged to keep one with a TTL alive.
 //!
 //! A TTL counts from the last use, and being tailed is a use that lasts. The log has one entry when
-//! readers arrive and one when they have left, so that a new owner knows to wait for them.
+//! readers arrive and one when they have left, so that a new owner knows to wait for them. If the
+//! second is missing, the shard's next owner sets the time until which they count, once and for all.
 
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use super::rules::deletion;
 use super::{Change, Context, Expiry, Head};
@@ -32,10 +35,10 @@ pub enum Use {
     Tail,
 }
 
-/// Whether readers are tailing the stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Whether readers are tailing the stream, as its owner or a stretch of its log knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tailed {
-    /// Not since the log last said so.
+    /// There is no news of any.
     #[default]
     No,
     Now,
@@ -63,7 +66,7 @@ pub fn lapse(head: &Head, usage: Usage, context: &Context) -> Option<Change> {
     let needs_touch = usage.call != Use::None && now > head.touched + ttl.slack();
     if usage.tailed == Tailed::Now || usage.call == Use::Tail {
         if !head.is_tailed() {
-            return Some(Change::Tailed { at: now, tailed: true });
+            return Some(Change::Tailed { at: now, tailed: Tailed::Now });
         }
         // Listings and compactions see only the log, and keep asking about a stream that is overdue.
         return (is_overdue || needs_touch).then_some(Change::Touch { at: now });
@@ -71,7 +74,7 @@ pub fn lapse(head: &Head, usage: Usage, context: &Context) -> Option<Change> {
     match usage.tailed {
         Tailed::Until(left) if head.is_tailed() && left + ttl.linger() <= now => {
             let at = if usage.call == Use::None { left } else { now };
-            Some(Change::Tailed { at, tailed: false })
+            Some(Change::Tailed { at, tailed: usage.tailed })
         }
         _ => needs_touch.then_some(Change::Touch { at: now }),
     }
@@ -108,7 +111,15 @@ impl Head {
 
     /// Whether the log says that readers have arrived, and not yet that they have left.
     pub fn is_tailed(&self) -> bool {
-        self.tailed == Some(true)
+        self.tailed == Tailed::Now
+    }
+
+    /// The last use that the log knows of. It lies ahead while readers are being waited for.
+    pub fn last_use(&self) -> Timestamp {
+        match self.tailed {
+            Tailed::Until(left) => left.max(self.touched),
+            Tailed::No | Tailed::Now => self.touched,
+        }
     }
 
     /// When the stream expires, going by its log alone. Only its owner knows of later use.
@@ -117,7 +128,7 @@ impl Head {
             Expiry::Never => None,
             Expiry::At(deadline) => Some(deadline),
             Expiry::Idle { seconds } => {
-                Some(Ttl(Duration::from_secs(seconds)).deadline(self.touched))
+                Some(Ttl(Duration::from_secs(seconds)).deadline(self.last_use()))
             }
         }
     }

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Anchor, Kin};
 use super::producer::Standing;
-use super::{Change, Cohorts, Entry, Info, Producer, ProducerId, Producers, Settings, Stamp};
+use super::{
+    Change, Cohorts, Entry, Info, Producer, ProducerId, Producers, Settings, Stamp, Tailed,
+};
 use crate::{Moment, Seq, StreamEpoch, StreamId, Timestamp};
 
 /// What a stretch of a name's entries adds up to.
@@ -31,7 +33,7 @@ pub struct Head {
     pub cohorts: Cohorts,
     pub kin: Option<Box<Kin>>,
     /// What the stretch's last [`Change::Tailed`] said, if it has one.
-    pub tailed: Option<bool>,
+    pub tailed: Tailed,
 }
 
 /// The last creation or deletion in a stretch.
@@ -88,7 +90,7 @@ impl Head {
             }
             &Change::Touch { at } => at,
             &Change::Tailed { at, tailed } => {
-                self.tailed = Some(tailed);
+                self.tailed = tailed;
                 at
             }
             &Change::Delete { cleared, at } => {
@@ -120,7 +122,9 @@ impl Head {
         self.next = self.next.max(newer.next);
         self.closed |= newer.closed;
         self.touched = self.touched.max(newer.touched);
-        self.tailed = newer.tailed.or(self.tailed);
+        if newer.tailed != Tailed::No {
+            self.tailed = newer.tailed;
+        }
         self.writer_seq = newer.writer_seq.or(self.writer_seq.take());
         self.producers.absorb(newer.producers);
         self.overflowed |= newer.overflowed;

@@ -259,8 +259,10 @@ impl Owner {
                 if matches!(change, Change::Delete { .. } | Change::Retire { .. }) {
                     self.base.host.note(Event::StreamExpired);
                 }
+                // One reader's return does not end the grace of others.
+                let until = stream.head.last_use().max(context.now);
                 self.log_change(stream, batch, stream.head.id, change);
-                self.presence_timers.track(stream, context.now, &self.base.host);
+                self.presence_timers.track(stream, until, &self.base.host);
             }
         }
         if let Some(trim) = stream::age(&stream.head, context.now) {
@@ -282,7 +284,13 @@ impl Owner {
         if batch.is_oversized() { self.overloaded(reply) } else { batch.hold(reply, outcome) }
     }
 
-    fn log_change(&self, stream: &mut Stream, batch: &mut OpenBatch, id: StreamId, change: Change) {
+    pub(super) fn log_change(
+        &self,
+        stream: &mut Stream,
+        batch: &mut OpenBatch,
+        id: StreamId,
+        change: Change,
+    ) {
         if let (Change::Delete { .. }, Some(lineage)) = (&change, stream.head.lineage()) {
             self.base.reviews.ask(lineage.anchor.review(&lineage.source, id));
         }

@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt};
 
 use super::Owner;
 use super::holdings::{Holding, Holdings};
+use super::presence::RECONNECT_GRACE;
 
 impl Owner {
     /// Fills the caches for the shards that are planned to come here, and then says so.
@@ -122,8 +123,10 @@ impl Owner {
             if is_sound {
                 for (shard, manifest) in shards.iter().zip(manifests) {
                     self.base.host.note(Event::ShardAdopted);
-                    let manifest = Arc::unwrap_or_clone(manifest);
-                    let mut holding = Holding::new(manifest, shard.epoch, &self.base.host);
+                    let (host, mut manifest) = (&self.base.host, Arc::unwrap_or_clone(manifest));
+                    let had_readers = manifest.await_readers(host.wall() + RECONNECT_GRACE);
+                    let mut holding = Holding::new(manifest, shard.epoch, host);
+                    holding.uncommitted_grace = had_readers.then(|| host.now());
                     holding.read_only = shard.loss_accepted_in().is_some();
                     if let Some(ops_per_s) = self.arrivals.take_load(shard.id()) {
                         holding.meter.start_from(ops_per_s);

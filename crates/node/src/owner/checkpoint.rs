@@ -27,6 +27,7 @@ impl Owner {
         let mut interval = draw();
         let (mut maps, mut departures) = (self.base.follower.maps(), Departures::default());
         loop {
+            self.commit_graces(&[]).await;
             self.split_as_planned().await;
             self.release_as_planned(&mut departures).await;
             let is_due = |(since, bytes)| {

@@ -54,6 +54,7 @@ impl Owner {
                 let parent = holdings.get_mut(halves[0].start);
                 let half = |range| Holding {
                     read_only: parent.read_only,
+                    uncommitted_grace: parent.uncommitted_grace,
                     ..Holding::new(
                         Manifest { range, runs: parent.manifest.runs.clone() },
                         parent.epoch,
@@ -104,6 +105,7 @@ impl Owner {
 
     /// A release is a checkpoint that reaches past the shards' last entries.
     async fn release(self: &Arc<Self>, shards: Vec<NameHash>, heirs: Vec<Heir>) {
+        self.commit_graces(&shards).await;
         // The less is left for the last checkpoint, the shorter the shards are closed. More comes in
         // while a backlog is worked off, so that goes on for as long as it halves what is left.
         let mut worth_it = self.base.config.tuning.checkpoint_bytes / 32..usize::MAX;
@@ -114,6 +116,7 @@ impl Owner {
         self.change_holdings(|holdings| {
             shards.iter().for_each(|&id| holdings.get_mut(id).open = false)
         });
+        self.log_departures();
         let stretch = self.work_up_to(self.log.flush().await).await;
         self.litter.share_all(u64::MAX);
         let command = Command::Release { node: self.epoch, shards: shards.clone(), heirs };

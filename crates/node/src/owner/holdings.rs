@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::cluster::{Shard, ShardLoad, Tenure};
-use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch, Timestamp};
+use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
 use freshet_host::{Host, Instant};
 use freshet_storage::run::Manifest;
 use parking_lot::Mutex;
@@ -39,8 +39,8 @@ pub(super) struct Holding {
     /// This epoch is for a salvage, so changes wait for the next one. A head that is loaded here may
     /// know a row that the salvage then loses, and would hand out sequence numbers that it skips.
     pub read_only: bool,
-    /// When the shard came to this owner, or last split.
-    pub since: Timestamp,
+    /// When its last owner's readers were given their grace, until the database knows of that.
+    pub uncommitted_grace: Option<Instant>,
     pub meter: Arc<Meter>,
 }
 
@@ -55,7 +55,7 @@ impl Holding {
         });
         let meter = Arc::new(Meter { ops: AtomicU64::new(0), average });
         let manifest = Arc::new(manifest);
-        Self { manifest, epoch, open: true, read_only: false, since: host.wall(), meter }
+        Self { manifest, epoch, open: true, read_only: false, uncommitted_grace: None, meter }
     }
 
     pub fn takes(&self, errand: &Errand) -> bool {

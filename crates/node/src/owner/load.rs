@@ -150,10 +150,7 @@ impl Owner {
         stripe.bytes -= stream.bytes();
         let mut unreadable = BTreeMap::new();
         match loaded {
-            Loaded::Head(head) => {
-                stream.head = *head;
-                self.presence_timers.track_loaded(stream, holding, &self.base.host);
-            }
+            Loaded::Head(head) => stream.head = *head,
             Loaded::Failed(refusal) => {
                 entry.remove();
                 let refuse = |job: Job| self.unconfirmed.push(job.reply, Err(refusal.clone()));

@@ -2,14 +2,19 @@
 //!
 //! Readers come and go without a log entry each. A timer for each tailed stream notices that they
 //! have stayed away, and has that logged. Streams without a TTL never get here.
+//!
+//! Readers that are there when the shard changes hands get a *grace*. The new owner does not know
+//! which streams they had, so it notes the end of the grace on the tables that hold any, and commits
+//! that. Later owners leave it as it is.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::stream::{Op, Tailed, Usage, Use};
-use freshet_core::{StreamName, Timestamp};
+use freshet_core::stream::{Change, Op, Tailed, Usage, Use};
+use freshet_core::{NameHash, StreamName, Timestamp};
 use freshet_host::{Host, Instant};
+use freshet_meta::Commit;
 use parking_lot::Mutex;
 
 use super::Owner;
@@ -20,7 +25,10 @@ use crate::peer::wire::Errand;
 
 /// How long readers count as present after a handoff or a broken link has cut them off from the
 /// owner. It is the longest that a handoff is promised to take.
-const RECONNECT_GRACE: Duration = Duration::from_secs(10);
+pub(super) const RECONNECT_GRACE: Duration = Duration::from_secs(10);
+/// A new owner commits the grace after serving the shard for this long. Relays have then followed
+/// their streams again, so they lose nothing if the next failover outlasts the grace.
+const COMMIT_GRACE_AFTER: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(250);
 
 /// What a stream keeps in memory for as long as its log says that it is tailed.
@@ -76,13 +84,7 @@ impl Stream {
 pub(super) struct PresenceTimers(Mutex<BTreeSet<(Instant, StreamName)>>);
 
 impl PresenceTimers {
-    /// If the head is tailed, the stream had readers at its last owner. Their grace runs from the
-    /// shard's arrival here, and not from this load, which may be much later.
-    pub fn track_loaded(&self, stream: &mut Stream, holding: &Holding, host: &Host) {
-        self.track(stream, holding.since + RECONNECT_GRACE, host);
-    }
-
-    /// Starts or stops tracking the stream, as its head now says.
+    /// Starts or stops tracking the stream, as its head now says. It counts as tailed `until` then.
     pub fn track(&self, stream: &mut Stream, until: Timestamp, host: &Host) {
         match stream.head.ttl().filter(|_| stream.head.is_tailed()) {
             None => stream.presence = None,
@@ -128,5 +130,54 @@ impl PresenceTimers {
         let is_deserted = stream.tailed(host.wall()) != Tailed::Now;
         drop(stripe);
         is_deserted.then(|| owner.expire(name, epoch))
+    }
+}
+
+impl Owner {
+    /// Commits the graces that have begun here: those that are due, and those of `leaving` shards.
+    pub(super) async fn commit_graces(self: &Arc<Self>, leaving: &[NameHash]) {
+        let now = self.base.host.now();
+        let is_due = |holding: &&Holding| {
+            let is_leaving = leaving.contains(&holding.id());
+            holding.uncommitted_grace.is_some_and(|at| is_leaving || now - at >= COMMIT_GRACE_AFTER)
+        };
+        let due = Vec::from_iter(self.holdings().shards.iter().filter(is_due).map(Holding::id));
+        if due.is_empty() {
+            return;
+        }
+        // The entries of the readers that have come back must be durable first.
+        self.log.flush().await;
+        let mut turn = self.take_turn().await;
+        let mut add = Vec::new();
+        for holding in self.holdings().shards.iter().filter(|it| due.contains(&it.id())) {
+            let tables =
+                holding.manifest.tables().filter(|it| matches!(it.tailed, Tailed::Until(_)));
+            add.extend(tables.map(|table| table.row(holding.id())));
+        }
+        turn.commit(Commit { add, ..Commit::default() }).await;
+        self.change_holdings(|holdings| {
+            due.iter().for_each(|&id| holdings.get_mut(id).uncommitted_grace = None)
+        });
+    }
+
+    /// Logs the departures that closed shards have yet to log. Otherwise the next owner would take
+    /// those readers for cut off, and wait for them.
+    pub(super) fn log_departures(&self) {
+        let tracked = self.presence_timers.0.lock();
+        let names = Vec::from_iter(tracked.iter().map(|(_, name)| name.clone()));
+        drop(tracked);
+        for name in names {
+            let (hash, now) = (self.base.hash(&name), self.base.host.wall());
+            let mut stripe = self.streams.lock(hash);
+            if stripe.holdings.find(hash).is_some_and(|holding| !holding.open)
+                && let Some(stream) = stripe.find(&name, self.base.hasher.key(&name, hash))
+                && stream.head.ttl().is_some()
+                && stream.head.is_tailed()
+                && let tailed @ Tailed::Until(left) = stream.tailed(now)
+            {
+                let change = Change::Tailed { at: left.min(now), tailed };
+                self.log_change(stream, &mut self.log.open(), stream.head.id, change);
+            }
+        }
     }
 }

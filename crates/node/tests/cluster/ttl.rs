@@ -12,6 +12,8 @@ use crate::rig::{Rig, append, name, name_at, order, owns, soon};
 use crate::wiretap::Wiretap;
 
 const TTL: Duration = Duration::from_secs(4);
+/// For readers that were cut off.
+const GRACE: Duration = Duration::from_secs(10);
 /// Longer than the TTL and every grace together.
 const LONG: Duration = Duration::from_secs(40);
 
@@ -127,6 +129,83 @@ async fn a_stream_expires_if_its_readers_die_with_their_relay_or_with_the_owner(
         rig.host.sleep(LONG / 2).await;
         assert!(!exists(&survivor, &name).await);
     }
+}
+
+async fn move_to(rig: &Rig, node: &Node, name: &StreamName) {
+    order(node, name, Plan::Move(node.epoch().unwrap())).await;
+    rig.until("the move", async || owns(node, name)).await;
+}
+
+/// Nothing asks for the stream meanwhile, so no owner ever has it in memory.
+#[tokio::test(start_paused = true)]
+async fn moves_and_failovers_do_not_renew_the_grace_of_a_reader_that_is_gone() {
+    for (by_failover, every) in [(false, 300), (false, 5000), (true, 3000)] {
+        let rig = Rig::new();
+        let (owner, other, name, tail) = long_tailed(&rig).await;
+        drop(owner);
+        drop(tail);
+        let (mut nodes, left) = (vec![other], rig.host.now());
+        nodes.extend(rig.start(1).await);
+        while rig.host.now() - left < LONG {
+            rig.host.sleep(Duration::from_millis(every)).await;
+            nodes.sort_by_key(|node| owns(node, &name));
+            if by_failover {
+                nodes[1] = rig.try_start().await.unwrap();
+                let is_owned = async || nodes.iter().any(|node| owns(node, &name));
+                rig.until("the failover", is_owned).await;
+            } else {
+                move_to(&rig, &nodes[0], &name).await;
+            }
+        }
+        assert!(!exists(&nodes[0], &name).await, "failovers: {by_failover}, every {every} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_just_after_the_last_reader_has_left_does_not_prolong_the_ttl() {
+    let rig = Rig::new();
+    let (_owner, other, name, tail) = long_tailed(&rig).await;
+    drop(tail);
+    let expired = rig.host.sleep(TTL + TTL / 8);
+    move_to(&rig, &other, &name).await;
+    expired.await;
+    assert!(!exists(&other, &name).await);
+}
+
+/// The reader comes back after the first move, and leaves 3 s before the second.
+#[tokio::test(start_paused = true)]
+async fn a_grace_is_neither_cut_short_by_one_readers_return_nor_renewed_by_a_second_move() {
+    let rig = Rig::new();
+    let (owner, other, name, mut tail) = long_tailed(&rig).await;
+    move_to(&rig, &other, &name).await;
+    let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8);
+    assert_delivers(&mut tail, &other, &name).await;
+    drop(tail);
+    rig.host.sleep(Duration::from_secs(3)).await;
+    move_to(&rig, &owner, &name).await;
+    nearly_expired.await;
+    assert!(exists(&owner, &name).await);
+    rig.host.sleep(TTL / 4).await;
+    assert!(!exists(&owner, &name).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_keeps_the_grace_as_it_is() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(3);
+    let (owner, other, name, tail) = long_tailed(&rig).await;
+    drop(owner);
+    drop(tail);
+    rig.until("the failover", async || owns(&other, &name)).await;
+    let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8);
+    let merges = rig.host.count(Event::Merged);
+    rig.until("a compaction", async || rig.host.count(Event::Merged) > merges).await;
+    let third = rig.start(1).await.remove(0);
+    move_to(&rig, &third, &name).await;
+    nearly_expired.await;
+    assert!(exists(&other, &name).await);
+    rig.host.sleep(TTL / 4).await;
+    assert!(!exists(&other, &name).await);
 }
 
 #[tokio::test(start_paused = true)]

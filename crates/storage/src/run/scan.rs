@@ -214,6 +214,7 @@ impl Decoded {
 }
 
 struct OpenTable<'a> {
+    table: &'a Table,
     index: Arc<Index>,
     /// The number of the directory block to decode next.
     next_block: usize,
@@ -272,9 +273,9 @@ impl<'a> Cursor<'a> {
                 && let Some((first, at)) = open.index.blocks.get(open.next_block).cloned()
             {
                 open.next_block += 1;
-                let (index, next_block) = (open.index.clone(), open.next_block);
+                let (table, index, next_block) = (open.table, open.index.clone(), open.next_block);
                 let block = Block::new(open.directory.take(at).await, at);
-                if let Err(error) = block.raw().and_then(|raw| Ok(self.decode(&raw)?)) {
+                if let Err(error) = block.raw().and_then(|raw| Ok(self.decode(table, &raw)?)) {
                     let end = index.blocks.get(next_block).map(|(key, _)| key.clone());
                     self.skip(error, first, end, Some(index))?;
                 }
@@ -323,11 +324,11 @@ impl<'a> Cursor<'a> {
                     index => break index?,
                 }
             };
-            Ok(OpenTable { index, next_block: 0, directory, records, last_block: None })
+            Ok(OpenTable { table, index, next_block: 0, directory, records, last_block: None })
         }
     }
 
-    fn decode(&mut self, block: &[u8]) -> Result<(), DecodeError> {
+    fn decode(&mut self, table: &Table, block: &[u8]) -> Result<(), DecodeError> {
         let mut last: Option<(StreamName, NameHash)> = None;
         for row in Row::all(block) {
             let row = row?;
@@ -341,7 +342,11 @@ impl<'a> Cursor<'a> {
                 }
             };
             if self.range.contains(*hash) {
-                self.rows.push_back((name.clone(), Decoded::new(name, *hash, key.part, row)?));
+                let mut row = Decoded::new(name, *hash, key.part, row)?;
+                if let Decoded::Head(stream) = &mut row {
+                    table.resolve_readers(&mut stream.head);
+                }
+                self.rows.push_back((name.clone(), row));
             }
         }
         Ok(())

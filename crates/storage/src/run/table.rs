@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use freshet_core::codec::Versioned;
+use freshet_core::stream::{Head, Tailed};
 use freshet_core::{HashRange, Moment, NameHash, ObjectId, Timestamp};
 use freshet_meta::{TableKey, TableRow};
 use serde::{Deserialize, Serialize};
@@ -35,10 +36,13 @@ pub struct Table {
     pub expires: Option<Timestamp>,
     /// Every tombstone that has been dropped from its run came before this.
     pub forgotten: Moment,
+    /// What its rows mean by [`Tailed::Now`], if any says so. Once the shard has left the owner that
+    /// had those readers, it is the time until which they are waited for.
+    pub tailed: Tailed,
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 3;
+    const VERSION: u8 = 4;
 }
 
 impl Table {
@@ -56,6 +60,13 @@ impl Table {
 
     pub fn object_key(&self) -> String {
         keys::run_object(self.object)
+    }
+
+    /// Brings a head from one of its rows up to date with [`tailed`](Self::tailed).
+    pub(super) fn resolve_readers(&self, head: &mut Head) {
+        if head.is_tailed() {
+            head.tailed = self.tailed;
+        }
     }
 
     /// Tells it apart from every other table.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::{Head, Producer, ProducerId};
+use freshet_core::stream::{Head, Producer, ProducerId, Tailed};
 use freshet_core::{HashRange, Moment, NameHash, ObjectId, StreamId, Timestamp, codec};
 use serde::Serialize;
 
@@ -65,6 +65,7 @@ pub(crate) struct TableWriter {
     states: Vec<u8>,
     hashes: Vec<u64>,
     expires: Option<Timestamp>,
+    tailed: Tailed,
 }
 
 struct OpenRow {
@@ -79,7 +80,7 @@ impl TableWriter {
     pub fn new(sizes: Sizes) -> Self {
         let records = RecordBlocks::new(sizes.record_block_bytes);
         let (rows, keys, states, hashes) = Default::default();
-        Self { sizes, records, rows, keys, states, hashes, expires: None }
+        Self { sizes, records, rows, keys, states, hashes, expires: None, tailed: Tailed::No }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,6 +104,9 @@ impl TableWriter {
         // A fork may have gone unannounced at any time.
         let doubted = head.costly_anchors().next().map(|_| Timestamp(0));
         self.expires = self.expires.into_iter().chain(head.lapses()).chain(doubted).min();
+        if head.is_tailed() {
+            self.tailed = Tailed::Now;
+        }
         row
     }
 
@@ -172,6 +176,7 @@ impl TableWriter {
             obsoletes: None,
             expires: self.expires,
             forgotten: Moment::default(),
+            tailed: self.tailed,
         };
         (bytes, table, index)
     }

@@ -70,6 +70,7 @@ impl Archive {
         hash: NameHash,
     ) -> Result<Option<Head>, ReadError> {
         let mut head = self.row(table, name, hash, |row| row.head()).await?;
+        head.iter_mut().for_each(|head| table.resolve_readers(head));
         // A head keeps either all of its anchors or none.
         let is_bare = |head: &&mut Head| head.kin.is_some() && head.anchors().next().is_none();
         if let Some(head) = head.as_mut().filter(is_bare) {
