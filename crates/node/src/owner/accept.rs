@@ -60,10 +60,16 @@ impl Owner {
     pub(super) fn take_up(self: &Arc<Self>, stripe: &mut Stripe, job: Job) {
         let (hash, name) = (job.reply.ticket.hash, &job.call.name);
         let Stripe { holdings, table, bytes, parked } = stripe;
+        let key = self.base.hasher.key(name, hash);
+        let is_named = |resident: &Resident| resident.key == key && resident.stream.name == *name;
+        let takes = |holding: &Holding| {
+            let is_plain_read = |it: &Resident| it.stream.answers_without_logging(&job.call.errand);
+            holding.takes(&job.call.errand)
+                || holding.is_closing
+                    && table.find(key.table_hash, is_named).is_some_and(is_plain_read)
+        };
         let holding = match holdings.find(hash) {
-            Some(holding) if holding.epoch == job.call.epoch && holding.takes(&job.call.errand) => {
-                holding
-            }
+            Some(holding) if holding.epoch == job.call.epoch && takes(holding) => holding,
             Some(holding) if holding.epoch >= job.call.epoch => return job.turn_back(),
             _ if self.is_over(hash, job.call.epoch) => return job.turn_back(),
             _ => {
@@ -75,8 +81,6 @@ impl Owner {
         };
 
         let now = self.base.host.now();
-        let key = self.base.hasher.key(name, hash);
-        let is_named = |resident: &Resident| resident.key == key && resident.stream.name == *name;
         let mut entry = match table.entry(key.table_hash, is_named, |r| r.key.table_hash) {
             Occupied(entry) => entry,
             Vacant(_) if matches!(job.call.errand, Errand::Unfollow) => return,

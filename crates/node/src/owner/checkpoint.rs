@@ -78,6 +78,10 @@ impl Owner {
         let trimmed = std::mem::replace(&mut *turn.trim, end)..end;
         let add =
             written.iter().map(|written| written.table.row(written.table.hashes.start)).collect();
+        if matches!(command, Some(Command::Release { .. })) {
+            // Once a release is sent, the next owner may be taking appends.
+            self.change_holdings(|it| it.shards.iter_mut().for_each(|it| it.is_closing = false));
+        }
         let command = command.as_ref().map(Command::to_bytes);
         let position = turn.commit(Commit { add, command, ..Commit::default() }).await;
         written.iter().for_each(|written| base.archive.admit(written));

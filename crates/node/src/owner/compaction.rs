@@ -155,8 +155,13 @@ impl Compaction {
             }
         });
         let Merged { tables, created, retired, expired, reviews, damage } = merged.await?;
+        let output = Run::new(tables);
+        if let Some(held) = owner.holdings().still(&self.holding) {
+            let manifest = held.manifest.with(&inputs, output.clone());
+            held.recent_reads.warm(&base.archive, &manifest).await;
+        }
         base.check_bucket().await;
-        if !self.commit(&inputs, Run::new(tables), command).await {
+        if !self.commit(&inputs, output, command).await {
             base.host.note(Event::MergeAbandoned);
             owner.litter.add_keys(created);
             return Err(ReadError::Unavailable("the shard has split or moved".to_owned()));

@@ -114,7 +114,10 @@ impl Owner {
             worth_it.end = bytes / 2;
         }
         self.change_holdings(|holdings| {
-            shards.iter().for_each(|&id| holdings.get_mut(id).open = false)
+            for &id in &shards {
+                let holding = holdings.get_mut(id);
+                (holding.open, holding.is_closing) = (false, true);
+            }
         });
         self.log_departures();
         let stretch = self.work_up_to(self.log.flush().await).await;

@@ -12,6 +12,7 @@ use freshet_storage::run::Manifest;
 use parking_lot::Mutex;
 
 use super::Owner;
+use super::warming::RecentReads;
 use crate::peer::wire::Errand;
 
 /// A shard's load is first reported after this long, and is then an average over about that long.
@@ -36,12 +37,17 @@ pub(super) struct Holding {
     pub epoch: StreamEpoch,
     /// It takes calls. Once it has stopped, the only way on is to release it.
     pub open: bool,
+    /// It is closed, but its release has not been sent, so what is in memory can still be read. A
+    /// reader that is between two long-polls then gets the last acknowledged records from here, and
+    /// does not depend on the next owner for them.
+    pub is_closing: bool,
     /// This epoch is for a salvage, so changes wait for the next one. A head that is loaded here may
     /// know a row that the salvage then loses, and would hand out sequence numbers that it skips.
     pub read_only: bool,
     /// When its last owner's readers were given their grace, until the database knows of that.
     pub uncommitted_grace: Option<Instant>,
     pub meter: Arc<Meter>,
+    pub recent_reads: Arc<RecentReads>,
 }
 
 impl Holding {
@@ -55,7 +61,16 @@ impl Holding {
         });
         let meter = Arc::new(Meter { ops: AtomicU64::new(0), average });
         let manifest = Arc::new(manifest);
-        Self { manifest, epoch, open: true, read_only: false, uncommitted_grace: None, meter }
+        Self {
+            manifest,
+            epoch,
+            open: true,
+            is_closing: false,
+            read_only: false,
+            uncommitted_grace: None,
+            recent_reads: Arc::default(),
+            meter,
+        }
     }
 
     pub fn takes(&self, errand: &Errand) -> bool {

@@ -32,6 +32,7 @@ mod producers;
 mod read;
 mod stagger;
 mod streams;
+mod warming;
 mod writer;
 
 use std::sync::Arc;

@@ -88,6 +88,7 @@ impl Owner {
                 since,
                 bytes: limit,
             };
+            holding.recent_reads.note(&replay, this.base.host.now());
             match replay.read(&this.base.archive).await {
                 Ok(mut spans) => {
                     if spans.last().is_none_or(|last| last.end() == in_memory) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::stream::{Change, Entry, Head, Producer, ProducerId};
+use freshet_core::stream::{Change, Entry, Head, Op, Producer, ProducerId};
 use freshet_core::{BatchNo, Span, StreamName};
 use freshet_host::{Event, Instant};
 use hashbrown::HashTable;
@@ -17,7 +17,7 @@ use super::holdings::Holdings;
 use super::presence::Presence;
 use super::producers::{Generation, ProducerCache};
 use crate::peer::Caller;
-use crate::peer::wire::{Response, Update};
+use crate::peer::wire::{Errand, Response, Update};
 use crate::stripes::Stripes;
 use crate::table_hash::{StreamKey, TableHasher};
 
@@ -103,6 +103,14 @@ impl Stream {
     /// Whether the runs may have a row for the producer that is not in memory.
     pub fn lacks_producer(&self, id: &ProducerId) -> bool {
         self.head.may_have_row_for(id) && !self.producers.as_ref().is_some_and(|it| it.knows(id))
+    }
+
+    /// Whether the errand is a read that can be decided now, and cannot lead to an entry in the log.
+    pub fn answers_without_logging(&self, errand: &Errand) -> bool {
+        matches!(errand, Errand::Follow(_) | Errand::Do(Op::Read(_) | Op::Inspect))
+            && self.loading.is_none()
+            && self.early.is_empty()
+            && self.head.lapses().is_none()
     }
 
     /// An early append that has nothing to wait for any more.

@@ -1,5 +1,8 @@
 //! Streams that have to be fetched from the runs.
 
+use std::time::Duration;
+
+use freshet_core::Seq;
 use freshet_core::stream::{Op, Refusal};
 use freshet_host::Event;
 use futures::future::join_all;
@@ -36,4 +39,29 @@ async fn appends_that_wait_for_a_predecessor_leave_room_for_other_streams() {
 
     let _early: Vec<_> = (1..2000).map(|n| relay.call(name(0), stamped(n, "early"))).collect();
     assert_eq!(read_all(relay, &name(1)).await.unwrap(), ["kept"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_keep_being_read_stay_in_memory_through_a_compaction() {
+    for stream_object_bytes in [1 << 20, 0] {
+        let mut rig = Rig::new();
+        rig.config.reclaim_within = Duration::from_secs(3);
+        rig.config.stream_object_bytes = stream_object_bytes;
+        let ((node, faults), still) = (rig.start_faulty().await, name(0));
+        create(&node, &still).await;
+        for counter in 0..3 {
+            append(&node, &still, counter, "kept").await;
+            // Only a compaction from the oldest run can drop what this trims.
+            node.call(still.clone(), Op::Trim { before: Seq(counter) }).await.unwrap();
+            rig.until_trimmed().await;
+            let merges = rig.host.count(Event::Merged);
+            for _ in 0..2 {
+                assert_eq!(read_all(&node, &still).await.unwrap(), ["kept"]);
+            }
+            rig.until("a compaction", async || rig.host.count(Event::Merged) > merges).await;
+
+            let _store_down = faults.hold("get ");
+            assert_eq!(read_all(&node, &still).await.unwrap(), ["kept"]);
+        }
+    }
 }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use freshet_core::cluster::Plan;
-use freshet_core::stream::{Answer, Op};
+use freshet_core::stream::{Answer, Create, Expiry, Op, Settings, Start};
 use freshet_host::Event;
 use futures::FutureExt;
 use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name, name_at, order, owns, read_all, soon};
+use crate::rig::{Rig, append, create, name, name_at, order, owns, read_all, soon, stamped};
 
 #[tokio::test(start_paused = true)]
 async fn an_heir_has_read_all_it_needs_before_the_release_is_committed() {
@@ -88,6 +88,67 @@ async fn a_shard_that_is_to_move_is_served_while_the_backlog_of_an_outage_is_wor
     drop(commit);
     rig.until("the move", async || owns(&heir, &name)).await;
     assert_eq!(read_all(&heir, &name).await.unwrap().len(), 21);
+}
+
+/// The new owner hangs just after it has said that it is ready. The reader is between two long-polls.
+#[tokio::test(start_paused = true)]
+async fn the_last_records_before_a_move_reach_a_tail_without_the_new_owner() {
+    let rig = Rig::new();
+    let ((owner, at_owner), (heir, at_heir)) = (rig.start_faulty().await, rig.start_faulty().await);
+    let name = name_at(&owner);
+    create(&owner, &name).await;
+    rig.until_trimmed().await;
+
+    let (log, upload) = (at_owner.hold("put log/"), at_owner.hold("put runs/"));
+    let last = owner.call(name.clone(), stamped(0, "last"));
+    log.caught(1).await;
+    order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
+    rig.host.sleep(Duration::from_millis(500)).await;
+    let _hung = at_heir.hold("");
+    drop(log);
+    last.await.unwrap();
+    let acknowledged = rig.host.now();
+    let poll = async { owner.tail(name.clone(), Start::Oldest).next().await };
+    let (chunk, ()) = futures::join!(poll, async {
+        upload.caught(1).await;
+        rig.host.sleep(Duration::from_millis(50)).await;
+        drop(upload);
+    });
+    assert!(chunk.unwrap().bodies().eq([b"last"]));
+    let took = rig.host.now() - acknowledged;
+    assert!(took < Duration::from_millis(500), "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_is_being_released_serves_no_read_that_would_be_logged_or_stale() {
+    let rig = Rig::new();
+    let ((owner, faults), heir) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let (map, plain) = (owner.map(), name_at(&owner));
+    let shard = map.shard_of(owner.seed().hash(&plain)).range;
+    let is_beside = |name: &_| *name != plain && shard.contains(owner.seed().hash(name));
+    let expiring = (0..).map(name).find(is_beside).unwrap();
+    let settings = Settings { expiry: Expiry::Idle { seconds: 60 }, ..Settings::default() };
+    owner
+        .call(expiring.clone(), Op::Create(Create { settings, ..Create::default() }))
+        .await
+        .unwrap();
+    create(&owner, &plain).await;
+
+    let (upload, release) = (faults.hold("put runs/"), faults.hold_answers("sql commit command"));
+    order(&owner, &plain, Plan::Move(heir.epoch().unwrap())).await;
+    upload.caught(1).await;
+    let mut tail = owner.tail(expiring, Start::Oldest);
+    assert!(rig.host.timeout(Duration::from_secs(1), tail.next()).await.is_none());
+    // So that the old owner's relay does not hear of the release either.
+    let news = faults.hold("sql catch up");
+    drop(upload);
+    release.caught(1).await;
+    append(&heir, &plain, 0, "at the new owner").await;
+    let (read, ()) = futures::join!(read_all(&owner, &plain), async {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        drop((news, release));
+    });
+    assert_eq!(read.unwrap(), ["at the new owner"]);
 }
 
 #[tokio::test(start_paused = true)]
