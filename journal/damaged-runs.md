@@ -37,6 +37,35 @@ that keeps some of it, so deleting its streams cures the shard. A damaged stream
 in a block of records, `--reclaim-within 60s`, and a trickle of appends. The worst shard had 5 to 9 tables when
 sampled over five minutes. Within 45 s of the deletion of all those streams, `runs/` fell from 75 MB to under 1.
 
+## Objects that the store will not give
+
+**The problem.** An archived object answers 403 for ever. That was retried like an outage, so nothing was reported, and a
+salvage never ended and kept its shard read-only. Even with a 404, all 64 streams that had been created *after* the object
+refused appends, since every lookup waited for every run.
+
+| How to tell it from an outage | |
+|---|---|
+| By the error's code, such as `InvalidObjectState` | Each store has its own, and a policy on one key says `AccessDenied`, as bad credentials do. |
+| By time: any object that has failed for a minute | An outage of that length would cost a salvage sound data. |
+| By a control, for any error | A part of the store that answers 500 for a while would pass for lost objects. |
+| **By a control, for denials only** | After each denial, a GET of the first claim must be answered, eight times in a row. |
+
+Only the last was built. Nothing is remembered, so healing needs no mechanism. Any other failure stays an outage, but has
+deadlines: after 10 s the heartbeat names the key and the error, and after a minute a background read gives up, which ends
+a salvage with nothing lost. A node runs six at a time, so one that had 16 shards in one such object would take three minutes.
+
+- *Lookups* still ask all runs at once, but take the answers newest first, and stop at the stream's creation.
+- That leaves fetches that nobody waits for. Their failures stayed in the cache, and a reader got one after the object
+  was back. The cache now polls what it hands out, and read-ahead lost the task that it had for the same reason.
+- *Reads report damage too.* Only compaction did, and it may not come to an old run for days. Retrying the shard at once after
+  such a report would loop, since a compaction does not read a stream object and so clears the report. So failing reads put
+  the retry off.
+- *New names stay refused.* Creating one would be right unless the lost run has it, and then it would hide acknowledged
+  records and reuse their numbers. A copy of each filter in another object would narrow that, at a PUT for each table.
+
+With 64 streams in such an object and 64 created after it, on a development build: all 64 later streams take appends, and
+the 16 salvages end within 5 s with 403 and 3 s with 404.
+
 **Left.** A damaged index costs its whole table, although the directory blocks may be sound: their checksums are
 in the index, and nothing unchecked is served. A salvage reads stream objects one stream at a time, and how
 long that takes on a large shard was not measured. Expiry, retention and a TTL's touches are still logged in the

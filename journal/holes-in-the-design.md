@@ -43,6 +43,9 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | With a synchronous standby, what a node reads survives a failover. | A commit whose wait was cancelled, or cut short by a restart, is visible and not on the standby. | Whoever reads news waits for the standby too: see `database-failover.md`. |
 | A checkpoint every 5 s bounds the work of a failover. | Without the database there are no checkpoints, and one node may recover every log. | Logs are read in stretches, within one budget: see `recovery-memory.md`. |
 | A stream with a TTL lives while it is tailed. | Only the owner's memory knew of the readers, and only while they were there. A handoff, or the end of an SSE response, left a stream that looked unused since its last entry. | Their arrival and departure are logged: see `ttl-and-tails.md`. |
+| Readers that are cut off count for 10 s more. | Each new owner counted from its own adoption, so moves kept an expired stream alive. | The manifest says until when: see `ttl-and-tails.md`. |
+| A request to the store is retried until it is answered. | One object may be denied for ever, and nobody is told. | A control tells it from an outage, and every retry is reported: see `damaged-runs.md`. |
+| A node answers nothing for a shard once its release is sent. | It stopped earlier, while it still acknowledged appends. Their long-polling readers then depended on the next owner. | Plain reads go on until the release is sent: see finding 15 in `promise-check.md`. |
 | A sealed epoch is every node's job until it is finished. | A log that crashes one node then crashes them all. | Jobs have a budget of crashes: see `quarantine.md`. |
 | Damage stops the affected streams with a clear error. | It also stopped their shard's compaction, for good. | See `damaged-runs.md`. |
 | Whoever seals checks the marks. | That is a LIST, on the path of every failover. And a mark that lands just after another node's listing is acted on unseen. | Once for each incarnation of the database, and a mark is confirmed before it counts: see `marks-off-the-failover.md`. |

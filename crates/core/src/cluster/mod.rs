@@ -16,4 +16,4 @@ pub use fingerprint::Fingerprint;
 pub use log_damage::{Gap, Stop};
 pub use map::{ClusterMap, Damage, FinishedLog, Member, Plan, Shard, Tenure};
 pub use quarantine::{DeferredLog, Job, JobEvent, RETRIES_BEFORE_QUARANTINE};
-pub use report::{Heartbeat, Report, ShardLoad, Survey};
+pub use report::{FailingRequest, Heartbeat, Report, ShardLoad, Survey};

@@ -28,6 +28,8 @@ pub struct Report {
     pub loads: Vec<ShardLoad>,
     /// Shards that are planned to come to the node, and for which it has filled its caches.
     pub ready_for: Vec<NameHash>,
+    /// For the operator alone: no decision rests on it.
+    pub failing: Vec<FailingRequest>,
 }
 
 impl Report {
@@ -38,7 +40,7 @@ impl Report {
 }
 
 impl Versioned for Report {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +50,15 @@ pub struct ShardLoad {
     pub ops_per_s: u32,
     /// What a merge of all of its runs would read.
     pub run_bytes: u64,
+}
+
+/// A request to the store that a node keeps making in vain.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailingRequest {
+    pub key: String,
+    /// The latest.
+    pub error: String,
+    pub lasted: Duration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -13,3 +13,4 @@ mod observation;
 mod process;
 mod solo;
 mod stream;
+mod unreadable;

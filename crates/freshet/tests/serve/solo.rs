@@ -91,9 +91,13 @@ impl Solo {
         Stream::new(&format!("http://{}", self.address()), name, version)
     }
 
+    pub fn admin_url(&self) -> String {
+        format!("http://{}:4438", self.host)
+    }
+
     pub async fn admin(&self, path: &str) -> reqwest::Result<reqwest::Response> {
         let client = reqwest::Client::builder().no_proxy().build()?;
-        client.get(format!("http://{}:4438{path}", self.host)).send().await
+        client.get(self.admin_url() + path).send().await
     }
 
     pub async fn wait_for(&self, path: &str) {

@@ -38,7 +38,11 @@ pub async fn cluster(State(admin): State<Admin>) -> Result<Json<Value>, Problem>
     let map = node.map();
     let mut shares = BTreeMap::<_, usize>::new();
     map.shards().iter().for_each(|shard| *shares.entry(shard.owner()).or_default() += 1);
+    let survey = node.survey();
     let nodes = map.members.iter().map(|(&epoch, member)| {
+        let failing = survey.get(&epoch).into_iter().flat_map(|beat| &beat.report.failing);
+        let failing = failing
+            .map(|it| json!({ "key": it.key, "error": it.error, "seconds": it.lasted.as_secs() }));
         json!({
             "epoch": epoch,
             "url": member.url,
@@ -46,6 +50,7 @@ pub async fn cluster(State(admin): State<Admin>) -> Result<Json<Value>, Problem>
             "weight": member.weight,
             "sealed": member.sealed,
             "shards": shares.get(&Some(epoch)).unwrap_or(&0),
+            "failing_requests": Value::from_iter(failing),
         })
     });
     let quarantined =

@@ -55,12 +55,12 @@ impl Compaction {
         let mode = if self.strategy == Strategy::Salvage { Mode::Salvage } else { Mode::Plain };
         let (damage, through) = match self.merge(self.runs.clone(), mode).await {
             Ok(damage) => (damage, None),
-            Err(error) if !self.is_damage(&error) => return Outcome::Done,
             // The shard takes no changes until its salvage ends, so one that fails is given up.
-            Err(error) if self.strategy == Strategy::Salvage => {
+            Err(error) if self.strategy == Strategy::Salvage && self.is_held() => {
                 self.owner.base.enact(&Command::Salvaged(self.holding.id())).await;
                 (Some(error), Some(self.inputs()[self.runs.len() - 1].rank()))
             }
+            Err(error) if !self.is_damage(&error) => return Outcome::Done,
             Err(error) => match self.work_around().await {
                 Ok(through) => (Some(error), through),
                 Err(further) if !self.is_damage(&further) => return Outcome::Done,
@@ -78,7 +78,10 @@ impl Compaction {
         if let Some(error) = &damage {
             tracing::error!(%error, %shard, "compacting around damage; see `freshet cluster status`");
         }
-        let damage = damage.map(|error| error.to_string());
+        let damage = damage.map(|error| match self.strategy {
+            Strategy::Salvage => format!("its salvage has failed: {error}"),
+            _ => error.to_string(),
+        });
         self.owner.base.enact(&Command::ReportDamage { node, shard, damage }).await;
         outcome
     }
@@ -89,7 +92,11 @@ impl Compaction {
 
     /// Objects also go missing because the shard has split or moved.
     fn is_damage(&self, error: &ReadError) -> bool {
-        error.is_damage() && self.owner.holdings().still(&self.holding).is_some()
+        error.is_damage() && self.is_held()
+    }
+
+    fn is_held(&self) -> bool {
+        self.owner.holdings().still(&self.holding).is_some()
     }
 
     /// Declaring every compaction would flood the command log. One that has crashed a node is due

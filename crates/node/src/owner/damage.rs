@@ -1,23 +1,27 @@
-//! Planning compaction for shards that have damaged runs.
+//! Reporting damaged runs, and planning compaction for the shards that have them.
 //!
 //! Runs that are newer than the damage are compacted as usual. The others are left alone but for a
 //! periodic compaction of the whole shard. That succeeds if the object has been restored or its
 //! streams have been deleted, and otherwise compacts the sound runs on either side of it.
+//!
+//! Compaction may not come to an old run for days, so a read that meets damage reports it too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_core::cluster::Shard;
+use freshet_core::cluster::{Command, Shard};
 use freshet_core::{Moment, NameHash, StreamEpoch};
 use freshet_host::Instant;
+use freshet_storage::ReadError;
 
+use super::Owner;
 use super::holdings::Holding;
 
 const FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// Each further wait is this many times the last, since a retry rewrites the whole shard.
 const RETRY_BACKOFF: u32 = 4;
 
-/// The damage that one owner's compactions have met, by shard and stream epoch.
+/// The damage that one owner has met, by shard and stream epoch.
 pub(super) struct Barriers {
     shards: BTreeMap<(NameHash, StreamEpoch), Barrier>,
     /// Retries are also what reclaims deleted data, so they are never further apart than this.
@@ -25,7 +29,7 @@ pub(super) struct Barriers {
 }
 
 struct Barrier {
-    /// The rank of the newest damaged run, unless only stream objects are damaged.
+    /// The rank of the newest damaged run, if a compaction has found one.
     through: Option<Moment>,
     wait: Duration,
     retry_at: Instant,
@@ -79,7 +83,36 @@ impl Barriers {
         }
     }
 
+    /// Puts off the retry while reads show that the damage is still there. Once a compaction has
+    /// found a damaged run, retries are not put off, since they also reclaim deleted data.
+    fn note_failed_read(&mut self, shard: (NameHash, StreamEpoch), now: Instant) {
+        if let Some(barrier) = self.shards.get_mut(&shard).filter(|it| it.through.is_none()) {
+            barrier.retry_at = now + barrier.wait;
+        }
+    }
+
     pub fn retain(&mut self, mut stays: impl FnMut(NameHash, StreamEpoch) -> bool) {
         self.shards.retain(|&(shard, epoch), _| stays(shard, epoch));
+    }
+}
+
+impl Owner {
+    /// Has the damage that a read has met shown in the map. The next retry confirms or clears that.
+    pub(super) fn report_failed_read(&self, holding: &Holding, error: &ReadError) {
+        if holding.read_only || self.holdings().still(holding).is_none() {
+            return;
+        }
+        let (node, shard, now) = (self.epoch, holding.id(), self.base.host.now());
+        let is_reported = self.base.follower.peek(|map| map.shard_of(shard).damage.is_some());
+        let (mut barriers, tenure) = (self.barriers.lock(), (shard, holding.epoch));
+        if is_reported || barriers.shards.contains_key(&tenure) {
+            return barriers.note_failed_read(tenure, now);
+        }
+        barriers.raise(tenure, None, now);
+        tracing::error!(%error, %shard, "a read has met damage; see `freshet cluster status`");
+        let (base, damage) = (self.base.clone(), Some(error.to_string()));
+        self.base.host.detach(async move {
+            base.enact(&Command::ReportDamage { node, shard, damage }).await;
+        });
     }
 }

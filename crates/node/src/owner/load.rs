@@ -121,6 +121,7 @@ impl Owner {
                 None
             }
             ReadError::Gone(_) | ReadError::Damaged(_) | ReadError::Unreadable(_) => {
+                self.report_failed_read(holding, &error);
                 Some(Refusal::Damaged(error.to_string()))
             }
         }

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 
 use super::Owner;
 use super::compaction::{Compaction, Outcome};
-use super::damage::{Barriers, Strategy};
+use super::damage::Strategy;
 use super::holdings::Holding;
 use super::stagger::Stagger;
 
@@ -47,17 +47,17 @@ impl Owner {
         let host = &self.base.host;
         let mut changes = self.holdings.subscribe();
         let mut running = FuturesUnordered::new();
-        let (mut claims, mut barriers) =
-            (Vec::<Claim>::new(), Barriers::new(self.base.config.reclaim_within));
+        let mut claims = Vec::<Claim>::new();
         let mut stagger = Stagger::default();
         loop {
             let holdings = changes.borrow_and_update().clone();
-            barriers
+            self.barriers
+                .lock()
                 .retain(|shard, epoch| holdings.find(shard).is_some_and(|it| it.epoch == epoch));
             self.end_futile_salvages(&holdings.shards);
             let open = holdings.shards.iter().filter(|holding| holding.open);
             let mut due: Vec<_> =
-                open.map(|holding| (holding, self.choices(holding, &claims, &barriers))).collect();
+                open.map(|holding| (holding, self.choices(holding, &claims))).collect();
             due.retain(|(_, choices)| !choices.is_empty());
             self.merges_due.store(due.len() + claims.len(), Relaxed);
 
@@ -92,8 +92,10 @@ impl Owner {
                     stagger.note_compacted(tenure.0, host.now());
                     match outcome {
                         Outcome::Done => {}
-                        Outcome::Sound => barriers.retain(|shard, _| shard != tenure.0),
-                        Outcome::Damaged { through } => barriers.raise(tenure, through, host.now()),
+                        Outcome::Sound => self.barriers.lock().retain(|shard, _| shard != tenure.0),
+                        Outcome::Damaged { through } => {
+                            self.barriers.lock().raise(tenure, through, host.now());
+                        }
                     }
                 }
                 _ = changes.changed() => {}
@@ -111,27 +113,23 @@ impl Owner {
     }
 
     /// The compactions that are due in a shard, of which the first that there is room for should start.
-    fn choices(
-        &self,
-        holding: &Holding,
-        claims: &[Claim],
-        barriers: &Barriers,
-    ) -> Vec<(Due, Strategy)> {
+    fn choices(&self, holding: &Holding, claims: &[Claim]) -> Vec<(Due, Strategy)> {
         let (base, manifest, map) = (&self.base, &holding.manifest, self.base.map());
         // Whatever has crashed nodes was written before this owner's time.
         let tenure = Moment { epoch: holding.epoch, batch: BatchNo(0) };
         let suspended = map.has_suspended_compaction(holding.id()).then_some(tenure);
         let claimed = claims.iter().filter(|claim| claim.range == holding.range());
         let busy = claimed.map(|claim| claim.through).chain(suspended).max();
-        let after =
-            match barriers.strategy(map.shard_of(holding.id()), holding.epoch, base.host.now()) {
-                Strategy::Tiered { after } => after.max(busy),
-                whole if busy.is_none() && !manifest.runs.is_empty() => {
-                    return vec![(Due { runs: 0..manifest.runs.len(), can_wait: false }, whole)];
-                }
-                // A compaction of all runs is running, or starts once no other is.
-                _ => busy,
-            };
+        let shard = map.shard_of(holding.id());
+        let strategy = self.barriers.lock().strategy(shard, holding.epoch, base.host.now());
+        let after = match strategy {
+            Strategy::Tiered { after } => after.max(busy),
+            whole if busy.is_none() && !manifest.runs.is_empty() => {
+                return vec![(Due { runs: 0..manifest.runs.len(), can_wait: false }, whole)];
+            }
+            // A compaction of all runs is running, or starts once no other is.
+            _ => busy,
+        };
         let first_idle = manifest.runs.partition_point(|run| Some(run.rank()) <= after);
         let mut due = self.tiers().due(manifest, first_idle, base.host.wall());
         due.retain(|due| due.fits_in(manifest, base.bucket.space().free_bytes));

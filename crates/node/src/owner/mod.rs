@@ -47,6 +47,7 @@ use freshet_storage::Mint;
 use freshet_storage::keys::Log;
 use futures::FutureExt;
 use futures::future::select_all;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::holdings::Holdings;
@@ -83,6 +84,7 @@ pub(crate) struct Owner {
     listings: FairQueue,
     pub arrivals: arrivals::Arrivals,
     loads: FairQueue,
+    barriers: Mutex<damage::Barriers>,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
     draining: AtomicBool,
@@ -139,6 +141,7 @@ impl Owner {
             listings: FairQueue::new(list::PARALLEL_LISTINGS),
             arrivals: arrivals::Arrivals::default(),
             loads: FairQueue::new(load::PARALLEL_LOADS),
+            barriers: damage::Barriers::new(base.config.reclaim_within).into(),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),

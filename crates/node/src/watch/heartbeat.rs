@@ -50,6 +50,7 @@ impl Watch {
                 durable: self.owner.durable(),
                 loads: self.loads.lock().clone(),
                 ready_for: self.owner.arrivals.ready(),
+                failing: base.bucket.failing_requests(),
             };
             if base.catalog.beat(self.owner.epoch, &report).await.is_ok() {
                 let (now, mut contact) = (base.host.now(), self.contact.lock());

@@ -1,5 +1,7 @@
 //! A damaged run or stream object: compaction goes on around it, and its loss can be accepted.
 
+mod unreadable;
+
 use std::time::Duration;
 
 use freshet_core::cluster::{Command, Damage, Plan, Shard};

@@ -31,7 +31,7 @@ struct State {
     passages: Vec<(Stage, String)>,
     holds: Vec<(Stage, &'static str)>,
     unconditional: bool,
-    denied: Option<String>,
+    failing_reads: Option<(String, StoreError)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,13 +82,17 @@ impl Faults {
         self.store.lock().clone()
     }
 
-    pub fn ignore_conditions(&self) {
-        self.state.send_modify(|state| state.unconditional = true);
+    /// Fails the reads of keys that begin so, until [`mend_reads`](Self::mend_reads).
+    pub fn fail_reads(&self, prefix: &str, error: StoreError) {
+        self.state.send_modify(|state| state.failing_reads = Some((prefix.to_owned(), error)));
     }
 
-    /// Answers 403 to reads of keys that begin so, or no longer does.
-    pub fn deny_reads(&self, prefix: Option<&str>) {
-        self.state.send_modify(|state| state.denied = prefix.map(str::to_owned));
+    pub fn mend_reads(&self) {
+        self.state.send_modify(|state| state.failing_reads = None);
+    }
+
+    pub fn ignore_conditions(&self) {
+        self.state.send_modify(|state| state.unconditional = true);
     }
 
     /// The calls so far that begin so.
@@ -139,8 +143,10 @@ impl Store for Faults {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        if self.state.borrow().denied.as_ref().is_some_and(|prefix| key.starts_with(prefix)) {
-            return Err(StoreError::Denied("403".to_owned()));
+        if let Some((prefix, error)) = &self.state.borrow().failing_reads
+            && key.starts_with(prefix)
+        {
+            return Err(error.clone());
         }
         self.pass(&format!("get {key}"), async { self.store().get(key, range).await }).await
     }

@@ -9,7 +9,7 @@ use freshet_core::NodeEpoch;
 use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::stream::Refusal;
 use freshet_node::Node;
-use freshet_storage::Put;
+use freshet_storage::{Put, StoreError};
 use futures::future::join_all;
 
 use crate::faults::Faults;
@@ -215,7 +215,7 @@ async fn a_sweep_waits_for_an_audit_that_is_slow() {
 async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replayed_once_it_does() {
     let log = DeadLog::of(3, false).await;
     let faults = log.faults();
-    faults.deny_reads(Some("log/"));
+    faults.fail_reads("log/", StoreError::Denied("403".to_owned()));
     let heir = log.start_until_stopped(faults.clone()).await;
     let slots = log.rig.keys("log/").await;
     log.rig.host.sleep(Duration::from_secs(10)).await;
@@ -224,7 +224,7 @@ async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replay
     assert!(matches!(&read, Err(Refusal::Damaged(why)) if says_why(why)), "{read:?}");
     assert_eq!(log.rig.keys("log/").await, slots, "retries fence no further");
 
-    faults.deny_reads(None);
+    faults.mend_reads();
     assert_eq!(log.read_once_served(&heir).await, bodies(3));
 }
 
@@ -232,7 +232,7 @@ async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replay
 async fn the_loss_of_an_object_that_the_store_refuses_to_give_can_be_accepted() {
     let log = DeadLog::of(3, false).await;
     let faults = log.faults();
-    faults.deny_reads(Some(&log.objects[3].0));
+    faults.fail_reads(&log.objects[3].0, StoreError::Denied("403".to_owned()));
     let heir = log.start_until_stopped(faults).await;
     heir.propose(Command::Resume(log.node)).await.unwrap();
     assert_eq!(log.read_once_served(&heir).await, bodies(2));

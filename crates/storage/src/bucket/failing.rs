@@ -1,53 +1,80 @@
-//! The requests that are being retried, so that work which is overdue can say what it waits for.
+//! The requests that keep failing, so that an operator can be told what a node is waiting for.
 
 use std::collections::BTreeMap;
-use std::fmt::Display;
+use std::time::Duration;
+
+use freshet_core::cluster::FailingRequest;
+use freshet_host::Instant;
 
 use super::Bucket;
+use crate::StoreError;
 
-/// Each failing request's key and latest error, in the order of their first failures.
+/// Requests for an object are reported once they have had nothing but failures for this long.
+const REPORT_AFTER: Duration = Duration::from_secs(10);
+/// With no further failure for this long, nobody is taken to be trying any more.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
+/// In an outage every request fails, and the first few tell as much as all.
+const MOST_TRACKED: usize = 64;
+/// These go into every heartbeat.
+const MOST_REPORTED: usize = 3;
+const LONGEST_ERROR_CHARS: usize = 400;
+
+/// By key and not by request, since some callers give up soon and ask again.
 #[derive(Default)]
-pub(super) struct FailingRequests {
-    by_serial: BTreeMap<u64, (String, String)>,
-    next_serial: u64,
+pub(super) struct FailingKeys(BTreeMap<String, Failures>);
+
+struct Failures {
+    first: Instant,
+    last: Instant,
+    error: StoreError,
 }
 
-/// One request's entry among the [`FailingRequests`], from its first failure until this is dropped.
-pub(super) struct Failures<'a> {
-    bucket: &'a Bucket,
-    key: &'a str,
-    serial: Option<u64>,
-}
-
-impl Failures<'_> {
-    pub fn note(&mut self, error: impl Display) {
-        let failing = &mut *self.bucket.failing.lock();
-        let serial = *self.serial.get_or_insert_with(|| {
-            failing.next_serial += 1;
-            failing.next_serial
-        });
-        failing.by_serial.insert(serial, (self.key.to_owned(), error.to_string()));
-    }
-}
-
-impl Drop for Failures<'_> {
-    fn drop(&mut self) {
-        if let Some(serial) = self.serial {
-            self.bucket.failing.lock().by_serial.remove(&serial);
+impl FailingKeys {
+    pub fn note_failure(&mut self, key: &str, error: &StoreError, now: Instant) {
+        self.forget_idle(now);
+        let first = self.0.remove(key).map_or(now, |earlier| earlier.first);
+        if self.0.len() < MOST_TRACKED {
+            self.0.insert(key.to_owned(), Failures { first, last: now, error: error.clone() });
         }
+    }
+
+    pub fn note_answer(&mut self, key: &str) {
+        self.0.remove(key);
+    }
+
+    /// The keys that have failed for longest come first.
+    fn in_order(&mut self, now: Instant) -> Vec<(&String, &Failures)> {
+        self.forget_idle(now);
+        let mut failing = Vec::from_iter(&self.0);
+        failing.sort_by_key(|(_, failures)| failures.first);
+        failing
+    }
+
+    fn forget_idle(&mut self, now: Instant) {
+        self.0.retain(|_, failures| now - failures.last < FORGET_AFTER);
     }
 }
 
 impl Bucket {
-    pub(super) fn failures_of<'a>(&'a self, key: &'a str) -> Failures<'a> {
-        Failures { bucket: self, key, serial: None }
+    /// A few of the objects for which requests have long had nothing but failures.
+    pub fn failing_requests(&self) -> Vec<FailingRequest> {
+        let (mut failing, now) = (self.failing.lock(), self.host.now());
+        let failing = failing.in_order(now).into_iter();
+        let overdue = failing.filter(|(_, it)| it.last - it.first >= REPORT_AFTER);
+        let describe = |(key, failures): (&String, &Failures)| FailingRequest {
+            key: key.clone(),
+            error: failures.error.to_string().chars().take(LONGEST_ERROR_CHARS).collect(),
+            lasted: now - failures.first,
+        };
+        overdue.take(MOST_REPORTED).map(describe).collect()
     }
 
     /// The key and the error of the request that has been failing for longest, of those whose keys
     /// begin with `prefix`.
     pub fn longest_failing(&self, prefix: &str) -> Option<String> {
-        let failing = self.failing.lock();
-        let (key, error) = failing.by_serial.values().find(|(key, _)| key.starts_with(prefix))?;
-        Some(format!("{key}: {error}"))
+        let mut failing = self.failing.lock();
+        let mut failing = failing.in_order(self.host.now()).into_iter();
+        let (key, failures) = failing.find(|(key, _)| key.starts_with(prefix))?;
+        Some(format!("{key}: {}", failures.error))
     }
 }

@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 
 use self::congestion::Controller;
 pub use self::congestion::LogCapacity;
-use self::failing::FailingRequests;
+use self::failing::FailingKeys;
 pub use self::priority::Priority;
-pub(crate) use self::read::READS_BEFORE_DAMAGE;
 pub use self::read::ReadError;
+pub(crate) use self::read::{BACKGROUND_PATIENCE, READS_BEFORE_DAMAGE};
 pub use self::unreadable::Unreadable;
 use crate::{Space, Store, StoreError};
 
@@ -31,7 +31,7 @@ pub struct Bucket {
     priority: Priority,
     controller: Arc<Controller>,
     health: Arc<Mutex<Health>>,
-    failing: Arc<Mutex<FailingRequests>>,
+    failing: Arc<Mutex<FailingKeys>>,
 }
 
 struct Health {

@@ -15,6 +15,8 @@ use crate::{Listed, Store, StoreError, keys};
 
 /// A reader that has had nothing but failures for this long is told so.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for background work, which wastes all that it has done by giving up.
+pub(crate) const BACKGROUND_PATIENCE: Duration = Duration::from_secs(60);
 /// Bits can flip on the way, too. Only bytes that are wrong this often are wrong at rest.
 pub(crate) const READS_BEFORE_DAMAGE: usize = 4;
 
@@ -80,8 +82,8 @@ impl Bucket {
         if range.is_empty() {
             return Err(ReadError::Damaged(format!("no block can lie at {range:?} of {key}")));
         }
-        // Background work has nobody to tell, and giving up would waste all that it has done.
-        let patience = if self.priority.is_background() { Duration::MAX } else { READ_PATIENCE };
+        let patience =
+            if self.priority.is_background() { BACKGROUND_PATIENCE } else { READ_PATIENCE };
         let request = Request::Get(range.end - range.start);
         for _ in 0..READS_BEFORE_DAMAGE {
             let found = self.get_or_diagnose(key, Some(range.clone()), request, patience).await?;

@@ -56,7 +56,6 @@ impl Bucket {
         let mut pause = future::ready(()).boxed();
         let mut attempts = Vec::new();
         let mut repeats = 0;
-        let mut failures = self.failures_of(key);
         loop {
             let (tell_overdue, overdue) = oneshot::channel();
             let attempt = self.clone().attempt(
@@ -71,14 +70,17 @@ impl Bucket {
                 drop(attempts.remove(1));
             }
             let (error, is_overdue) = match first_answer(&mut attempts, overdue).await {
-                Some(Ok(answer)) => return Ok(answer),
+                Some(Ok(answer)) => {
+                    self.failing.lock().note_answer(key);
+                    return Ok(answer);
+                }
                 Some(Err(error)) => (error, false),
                 None => (StoreError::Failed("timed out".to_owned()), true),
             };
+            self.failing.lock().note_failure(key, &error, self.host.now());
             if gives_up(&error) {
                 return Err(error);
             }
-            failures.note(&error);
             repeats += u32::from(is_overdue);
             pause = match error {
                 StoreError::Throttled(_) if self.priority == Priority::Log => {

@@ -42,22 +42,20 @@ impl Bucket {
     ) -> Result<Option<Bytes>, ReadError> {
         let since = self.host.now();
         let is_late = || self.host.now() - since >= patience;
-        let get = |key: String, range: Option<Range<u64>>, request| async move {
+        let get = async |key: &str, range: Option<Range<u64>>, request| {
             let gives_up = |error: &_| matches!(error, StoreError::Denied(_)) || is_late();
-            let call = |store| get_if_present(store, key.clone(), range.clone());
-            self.retry(&key, request, gives_up, call).await
+            let call = |store| get_if_present(store, key.to_owned(), range.clone());
+            self.retry(key, request, gives_up, call).await
         };
         let unavailable = |error| ReadError::Unavailable(format!("{key}: {error}"));
         let mut backoff = Backoff::new(&self.host, "a request to the store");
         let mut denials = 0;
-        let mut failures = self.failures_of(key);
         loop {
-            let error = match get(key.to_owned(), range.clone(), request).await {
+            let error = match get(key, range.clone(), request).await {
                 Err(StoreError::Denied(error)) => error,
                 found => return found.map_err(unavailable),
             };
-            failures.note(&error);
-            match get(keys::claim(Generation(1)), None, Request::GetUpTo(0)).await {
+            match get(&keys::claim(Generation(1)), None, Request::GetUpTo(0)).await {
                 Ok(_) => denials += 1,
                 Err(error) if is_late() => return Err(unavailable(error)),
                 Err(error) => {

@@ -44,7 +44,7 @@ impl Run {
         (bytes as f64 * (range.share() / self.0[0].hashes.share()).min(1.0)) as u64
     }
 
-    fn table_of(&self, key: &str) -> Option<&Table> {
+    pub(super) fn table_of(&self, key: &str) -> Option<&Table> {
         let after = self.0.partition_point(|table| *table.first_name <= *key);
         Some(&self.0[after.checked_sub(1)?])
     }

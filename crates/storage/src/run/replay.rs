@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use freshet_admission::{Flow, Tenant, Turn};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
-use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 
-use super::archive::{Address, ExtentQuery, FoundExtents};
+use super::archive::{Address, ExtentQuery, FoundExtents, back_to};
 use super::{Archive, Extent, Manifest, StreamRef, Table, decode_spans};
 use crate::{Priority, ReadError, keys};
 
@@ -60,9 +59,8 @@ impl<'a> Replay<'a> {
         let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
         let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 4));
         if ahead > 0 {
-            // Somebody must see these through, or a failure would wait in the cache for a reader.
-            let fetches = archive.blocks(&self.addresses(&later[..ahead]), Priority::Replay);
-            archive.bucket().host().detach(join_all(fetches).map(drop));
+            // The cache keeps these fetches going.
+            archive.blocks(&self.addresses(&later[..ahead]), Priority::Replay);
         }
 
         let mut spans = Vec::new();
@@ -97,8 +95,7 @@ impl<'a> Replay<'a> {
         let cold = tables.iter().rposition(|table| archive.fresh(table.object, 0..0).is_none());
         let (older, newer) = tables.split_at(cold.map_or(0, |newest| newest + 1));
         let mut found = self.extents(archive, newer).await?;
-        let oldest = found.iter().flat_map(|found| &found.extents).next();
-        if oldest.is_none_or(|oldest| oldest.records.start > self.records.start) {
+        if !found.first().is_some_and(|found| self.begins_in(found)) {
             found.splice(..0, self.extents(archive, older).await?);
         }
 
@@ -136,7 +133,13 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// What each of the tables has.
+    /// Whether no older table than this one has any of the records.
+    fn begins_in(&self, found: &FoundExtents) -> bool {
+        found.skipped_to > Seq(0)
+            || found.extents.first().is_some_and(|it| it.records.start <= self.records.start)
+    }
+
+    /// What each of the tables has, from the one in which the records begin.
     async fn extents(
         &self,
         archive: &Archive,
@@ -148,7 +151,8 @@ impl<'a> Replay<'a> {
             since: self.since,
             limit: 2 * MOST_BLOCKS,
         };
-        try_join_all(tables.iter().map(|table| archive.extents(table, &query))).await
+        let lookups = tables.iter().map(|table| archive.extents(table, &query));
+        back_to(lookups, |found| self.begins_in(found)).await
     }
 
     fn addresses(&self, extents: &[Located]) -> Vec<Address> {

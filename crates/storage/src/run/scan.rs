@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use super::lost::{Doubt, LostRows};
 use super::reel::Reel;
 use super::{Archive, Block, Index, Key, Part, Row, Run, Source, Table};
+use crate::bucket::BACKGROUND_PATIENCE;
 use crate::{ReadError, keys};
 
 /// What some runs add up to for one name, but for the producers that have rows of their own.
@@ -317,10 +318,14 @@ impl<'a> Cursor<'a> {
         let records = self.with_records.then(|| Reel::new(self.archive, table, 0..start));
         let (archive, mut fetch) = (self.archive, self.archive.index(table));
         async move {
-            // The fetch is shared with loads, and gives up when they must. A scan can wait.
+            // The fetch is shared with loads, and gives up when they must. A scan can wait longer.
+            let host = archive.bucket().host();
+            let deadline = host.now() + BACKGROUND_PATIENCE;
             let index = loop {
                 match fetch.await {
-                    Err(ReadError::Unavailable(_)) => fetch = archive.index(table),
+                    Err(ReadError::Unavailable(_)) if host.now() < deadline => {
+                        fetch = archive.index(table)
+                    }
                     index => break index?,
                 }
             };

@@ -38,6 +38,14 @@ pub struct Node {
     pub weight: u16,
     pub shards: u64,
     sealed: bool,
+    failing_requests: Vec<FailingRequest>,
+}
+
+#[derive(Deserialize)]
+struct FailingRequest {
+    key: String,
+    error: String,
+    seconds: u64,
 }
 
 #[derive(Deserialize)]
@@ -129,6 +137,11 @@ impl fmt::Display for View {
             };
             write!(f, "\n  {advice}")?;
             write!(f, "\n  `freshet cluster resume {node_epoch}` accepts the loss")?;
+        }
+        for Node { epoch, failing_requests, .. } in &self.nodes {
+            for FailingRequest { key, error, seconds } in failing_requests {
+                write!(f, "\nnode {epoch} has been trying {key} for {seconds} s: {error}")?;
+            }
         }
         for Shard { start, damage, salvaging, .. } in &self.shards {
             if let Some(damage) = damage {

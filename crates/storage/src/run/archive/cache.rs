@@ -126,7 +126,11 @@ impl<T: Clone> Flights<T> {
     }
 }
 
-/// A fetch that has failed counts as absent.
+/// A fetch that has failed counts as absent. One that nobody waited for is polled first, or its
+/// failure would be kept for a reader that comes when the trouble is long over.
 fn has_not_failed<T: Clone>(fetch: &Fetch<T>) -> bool {
+    if fetch.peek().is_none() {
+        fetch.clone().now_or_never();
+    }
     !matches!(fetch.peek(), Some(Err(_)))
 }

@@ -11,8 +11,8 @@ use futures::FutureExt;
 use futures::future::{Shared, join_all, try_join_all};
 
 use super::cache::Fetch;
-use super::{Address, Archive};
-use crate::run::{Index, Key, Manifest, Part, Row, StreamRef, Table};
+use super::{Address, Archive, back_to};
+use crate::run::{Index, Key, Manifest, Part, Row, Run, StreamRef, Table};
 use crate::{Priority, ReadError};
 
 /// A directory up to this size takes no longer to fetch than its index alone.
@@ -42,7 +42,8 @@ impl Archive {
         })
     }
 
-    /// The sum of all that the shard's runs know of a name.
+    /// The sum of all that the shard's runs know of a name. The runs before its last creation or
+    /// deletion add nothing, so it does not matter whether they can be read.
     pub async fn head(
         &self,
         manifest: &Manifest,
@@ -51,8 +52,9 @@ impl Archive {
     ) -> Result<Head, ReadError> {
         let name = name.as_str();
         let heads = manifest.tables_of(name).map(|table| self.head_in(table, name, hash));
+        let heads = back_to(heads, |head| head.as_ref().is_some_and(Head::is_fresh_start)).await?;
         let mut head = Head::default();
-        try_join_all(heads).await?.into_iter().flatten().for_each(|newer| head.absorb(newer));
+        heads.into_iter().flatten().for_each(|newer| head.absorb(newer));
         Ok(head)
     }
 
@@ -104,12 +106,36 @@ impl Archive {
         let key = key.to_string();
         // A row may be left over from an earlier stream of the same name.
         let own = |row: Row| (row.stream == stream.id).then(|| row.producer()).transpose();
-        let rows = manifest.tables_of(&key).map(|table| self.row(table, &key, hash, own));
-        let states = try_join_all(rows).await?.into_iter().flatten().flatten();
-        Ok(states.reduce(|mut sum, newer| {
+        let rows_in = async |runs: &[Run]| {
+            let tables = runs.iter().filter_map(|run| run.table_of(&key));
+            try_join_all(tables.map(|table| self.row(table, &key, hash, own))).await
+        };
+        let rows = match rows_in(&manifest.runs).await {
+            // Finding the stream's first run takes more GETs, so it is left until it matters.
+            Err(error) if error.is_damage() => {
+                rows_in(self.runs_since_creation(manifest, stream).await?).await
+            }
+            rows => rows,
+        };
+        Ok(rows?.into_iter().flatten().flatten().reduce(|mut sum, newer| {
             sum.absorb(newer);
             sum
         }))
+    }
+
+    /// The runs from the newest that creates or deletes the stream's name, or else all.
+    async fn runs_since_creation<'a>(
+        &self,
+        manifest: &'a Manifest,
+        StreamRef { name, hash, .. }: StreamRef<'_>,
+    ) -> Result<&'a [Run], ReadError> {
+        let creates = async |run: &Run| {
+            let Some(table) = run.table_of(name.as_str()) else { return Ok(false) };
+            let head = self.head_in(table, name.as_str(), hash).await?;
+            Ok(head.is_some_and(|head| head.is_fresh_start()))
+        };
+        let count = back_to(manifest.runs.iter().map(creates), |&creates| creates).await?.len();
+        Ok(&manifest.runs[manifest.runs.len() - count..])
     }
 
     /// Some part of the table's row with this key, if it has one.

@@ -15,6 +15,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use freshet_admission::FairQueue;
 use freshet_core::ObjectId;
+use futures::TryStreamExt;
+use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 
 pub(super) use self::blocks::Address;
@@ -22,7 +24,7 @@ use self::cache::Cache;
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 use self::fresh::Fresh;
 use super::{Index, Table, Written};
-use crate::{Bucket, Priority};
+use crate::{Bucket, Priority, ReadError};
 
 #[derive(Clone, Copy, Debug)]
 pub struct CacheSizes {
@@ -119,4 +121,21 @@ impl Archive {
     pub(super) fn fresh(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
         self.fresh.lock().get(object, range)
     }
+}
+
+/// Runs lookups in several runs at once, and returns their answers from the newest that
+/// `is_first_needed` on, or else all. Both are oldest first. Older runs are not waited for, and cannot
+/// fail it.
+pub(super) async fn back_to<T>(
+    lookups: impl DoubleEndedIterator<Item = impl Future<Output = Result<T, ReadError>>>,
+    is_first_needed: impl Fn(&T) -> bool,
+) -> Result<Vec<T>, ReadError> {
+    let (mut newest_first, mut answers) = (FuturesOrdered::from_iter(lookups.rev()), Vec::new());
+    while !answers.last().is_some_and(&is_first_needed)
+        && let Some(answer) = newest_first.try_next().await?
+    {
+        answers.push(answer);
+    }
+    answers.reverse();
+    Ok(answers)
 }
