@@ -49,7 +49,7 @@ the excess has no tailers. So `bursts` finds the capacity by trying. A node that
 
 **Unavailability leaves out one attempt.** A client whose own node is paused waits for its timeout, whatever the
 cluster does. Only one attempt is excused, and only if the balancer has ejected that node, so the figure is at most one
-timeout short of the clients' experience. Their longest wait is printed beside it.
+timeout (3 s for impatient clients, 30 s for stock ones) short of the clients' experience. Their longest wait is printed beside it.
 
 **Seals are read from the nodes' logs.** The command log is cut short by snapshots, and its format changes between the
 versions that are to be compared. If a hurt node's seal is not found the run fails, so a reworded message cannot pass for no seals.

@@ -96,6 +96,7 @@ impl Report {
             ("longest_wait_ms", json!(tally.longest_wait.as_millis())),
             ("retries", json!(tally.retries)),
             ("clients", json!(tally.clients())),
+            ("npm", json!(tally.npm)),
             ("conversations", json!(tally.conversations)),
             ("records_replayed", json!(tally.records_replayed)),
             ("wrong_answers", json!(tally.wrong_answers)),
@@ -143,6 +144,9 @@ impl fmt::Display for Report {
         }
         for clients in tally.clients() {
             line("clients", clients.to_string())?;
+        }
+        if let Some(npm) = &tally.npm {
+            line("clients", npm.to_string())?;
         }
         if let (Some(cpu), Some(resident)) = (self.cpu_s_per_million(), self.resident_mib()) {
             line("nodes", format!("{cpu:.1} CPU-seconds per million {work}, {resident:?} MiB"))?;

@@ -24,7 +24,8 @@ use serde::Serialize;
 
 use self::clients::Mix;
 pub use self::peak::{
-    FailureVariant, ManyNodesVariant, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant,
+    FailureVariant, Flood, ManyNodesVariant, PeakOptions, PeakReport, PeakScenario,
+    ShortStoreVariant,
 };
 pub use self::report::{Phase, Report};
 pub use self::scenarios::Scenario;

@@ -44,7 +44,9 @@ impl Issuer {
 
     fn sign(&self, subject: &str, grant: Value) -> Result<String> {
         let expiry = jsonwebtoken::get_current_timestamp() + TOKEN_LIFETIME_S;
-        let claims = json!({"sub": subject, "exp": expiry, "freshet": grant});
+        // The ID makes every token a new one.
+        let id = format!("{:08x}", rand::random::<u32>());
+        let claims = json!({"sub": subject, "exp": expiry, "jti": id, "freshet": grant});
         let header = Header { kid: Some(KEY_ID.to_owned()), ..Header::new(Algorithm::EdDSA) };
         Ok(jsonwebtoken::encode(&header, &claims, &self.key)?)
     }

@@ -16,11 +16,10 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 /// How long the impatient clients wait, unless told otherwise.
 pub const IMPATIENT_TIMEOUT: Duration = Duration::from_secs(3);
 const STOCK_TIMEOUT: Duration = Duration::from_secs(30);
-/// The defaults of npm's `@durable-streams/client`: `maxInFlight`, and its backoff's `multiplier`
-/// and `maxDelay`.
+/// npm's default `maxInFlight`.
 const STOCK_IN_FLIGHT: usize = 5;
-const STOCK_BACKOFF_GROWTH: f64 = 1.3;
-const STOCK_LONGEST_BACKOFF: Duration = Duration::from_secs(60);
+/// That of `examples/producers/retrying-fetch.mjs`.
+const STOCK_LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 
 /// The choice of `--clients`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
@@ -116,14 +115,10 @@ impl Manners {
             (Self::Patient, Some(asked)) if setback == Setback::Throttled => asked,
             // After a 503, another node may well be able to serve at once.
             (Self::Patient, _) => SHORT_PAUSE,
-            (Self::Impatient { .. }, _) => {
-                let backoff = (FIRST_BACKOFF * 2u32.pow(streak.min(8))).min(LONGEST_BACKOFF);
+            _ => {
+                let longest = if self.queues() { STOCK_LONGEST_BACKOFF } else { LONGEST_BACKOFF };
+                let backoff = (FIRST_BACKOFF * 2u32.pow(streak.min(8))).min(longest);
                 retry_after.unwrap_or_default() + backoff.mul_f64(rand::random())
-            }
-            (Self::Stock | Self::Batching, _) => {
-                let growth = STOCK_BACKOFF_GROWTH.powi(streak.min(32) as i32);
-                let backoff = FIRST_BACKOFF.mul_f64(growth).min(STOCK_LONGEST_BACKOFF);
-                retry_after.unwrap_or_default().max(backoff.mul_f64(rand::random()))
             }
         }
     }

@@ -13,6 +13,7 @@ pub(crate) mod content;
 mod latencies;
 mod manners;
 mod nodes;
+mod npm;
 mod plan;
 mod producer;
 pub(crate) mod protocol;
@@ -41,6 +42,8 @@ use self::balancer::{Backend, Balancer};
 pub use self::content::Content;
 pub use self::latencies::Latencies;
 pub use self::manners::{Clients, IMPATIENT_TIMEOUT, Manners};
+use self::npm::NpmProducers;
+pub use self::npm::NpmTally;
 pub use self::plan::{Crowd, Http, Plan, Share, Sizes, Workload};
 pub use self::protocol::Setback;
 use self::script::{Part, Script};
@@ -87,6 +90,7 @@ impl Shared {
 pub struct Load {
     shared: Arc<Shared>,
     balancer: Balancer,
+    npm: Option<NpmProducers>,
     tallies: Vec<oneshot::Receiver<Tally>>,
 }
 
@@ -112,7 +116,7 @@ impl Load {
             acknowledged: AtomicU64::new(0),
             origin: (Instant::now(), SystemTime::now()),
         });
-        let mut load = Self { shared, balancer, tallies: Vec::new() };
+        let mut load = Self { shared, balancer, npm: None, tallies: Vec::new() };
         let readiness: Vec<_> = parts.into_iter().map(|parts| load.spawn_thread(parts)).collect();
         for ready in readiness {
             if ready?.await.is_err() {
@@ -120,6 +124,7 @@ impl Load {
                 anyhow::bail!("a worker left before it was ready");
             }
         }
+        load.npm = NpmProducers::start(&load.shared.plan, urls);
         Ok(load)
     }
 
@@ -208,6 +213,11 @@ impl Load {
             self.shared.measured_from.get().map(Instant::elapsed).unwrap_or_default();
         self.begin();
         let mut total = Tally { measured_for, ..Tally::default() };
+        if let Some(npm) = self.npm.take() {
+            total.npm = self.shared.failed.run_until_cancelled(npm.finish()).await;
+            let wrong = total.npm.as_mut().map(|npm| std::mem::take(&mut npm.wrong));
+            total.wrong_answers.extend(wrong.unwrap_or_default());
+        }
         for tally in &mut self.tallies {
             total += tally.await.context("a worker of the load panicked")?;
         }

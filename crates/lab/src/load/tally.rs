@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{ClientSummary, Latencies, Setback};
+use super::{ClientSummary, Latencies, NpmTally, Setback};
 
 /// One fault tends to show on many streams, and a few examples say enough.
 const WRONG_ANSWERS_KEPT: usize = 20;
@@ -40,6 +40,8 @@ pub struct Tally {
     pub lost: u64,
     /// The part of each kind of client in all this, by [its name](super::Manners::name).
     pub by_client: BTreeMap<String, Tally>,
+    /// None if the load has no stock clients.
+    pub npm: Option<NpmTally>,
     pub conversations: u64,
     pub records_replayed: u64,
     pub wrong_answers: Vec<String>,
@@ -166,6 +168,9 @@ impl AddAssign for Tally {
         add_by_key(&mut self.refusals, other.refusals);
         self.lost += other.lost;
         add_by_key(&mut self.by_client, other.by_client);
+        if let Some(npm) = other.npm {
+            *self.npm.get_or_insert_default() += npm;
+        }
         self.conversations += other.conversations;
         self.records_replayed += other.records_replayed;
         other.wrong_answers.into_iter().for_each(|wrong| self.note_wrong(wrong));

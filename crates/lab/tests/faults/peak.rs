@@ -2,11 +2,12 @@
 //! be sealed, and no stream may be unavailable for 10 s. Latency is judged only at the full size.
 
 use freshet_lab::chaos::{
-    FailureVariant, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant, Size,
+    FailureVariant, Flood, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant, Size,
 };
 use freshet_lab::load::Clients;
 
-fn options() -> PeakOptions {
+/// For the scenarios that other kinds of client cannot be relied on to pass while nodes refuse early.
+fn impatient() -> PeakOptions {
     PeakOptions { clients: Clients::Impatient, ..PeakOptions::default() }
 }
 
@@ -20,7 +21,7 @@ async fn passes(scenario: PeakScenario) {
 }
 
 fn failure(variant: FailureVariant) -> PeakScenario {
-    PeakScenario::FailureAtPeak { variant: Some(variant), options: options() }
+    PeakScenario::FailureAtPeak { variant: Some(variant), options: PeakOptions::default() }
 }
 
 #[tokio::test]
@@ -35,11 +36,11 @@ async fn the_loss_of_a_third_of_the_nodes_gets_no_survivor_sealed() {
 
 #[tokio::test]
 async fn a_cluster_grows_and_shrinks_under_load_and_seals_nobody() {
-    passes(PeakScenario::Resize(options())).await;
+    passes(PeakScenario::Resize(PeakOptions::default())).await;
 }
 
 fn short_store(variant: ShortStoreVariant) -> PeakScenario {
-    PeakScenario::ShortStore { variant: Some(variant), options: options() }
+    PeakScenario::ShortStore { variant: Some(variant), options: impatient() }
 }
 
 #[tokio::test]
@@ -54,10 +55,12 @@ async fn failovers_need_no_prompt_listing_and_no_key_that_takes_many_writes() {
 
 #[tokio::test]
 async fn bursts_beyond_capacity_lose_nothing_and_get_nobody_sealed() {
-    passes(PeakScenario::Bursts(options())).await;
+    passes(PeakScenario::Bursts(impatient())).await;
 }
 
 #[tokio::test]
 async fn no_flood_of_one_tenants_gets_a_request_of_anothers_refused() {
-    passes(PeakScenario::NoisyNeighbour(options())).await;
+    use Flood::*;
+    let floods = vec![UnreadReads, StalledUploads, Listings, NoToken, LargeAppends, Creates];
+    passes(PeakScenario::NoisyNeighbour { floods, options: impatient() }).await;
 }

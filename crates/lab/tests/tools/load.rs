@@ -39,6 +39,7 @@ struct Stored {
     records: Vec<Bytes>,
     appends: usize,
     closed: bool,
+    is_json: bool,
 }
 
 /// Just enough of the protocol to serve a load from memory.
@@ -55,7 +56,10 @@ impl Server {
         let response = match (head.method, head.headers.get("producer-seq")) {
             (Method::GET, _) => return read(&stream, head.uri.query().unwrap()).await,
             (Method::POST, Some(counter)) => {
-                self.append(&stream, counter.to_str().unwrap().parse().unwrap(), body).await
+                let is_json = head.headers["content-type"] == "application/json";
+                stream.send_modify(|stored| stored.is_json = is_json);
+                let record = if is_json { body.slice(1..body.len() - 1) } else { body };
+                self.append(&stream, counter.to_str().unwrap().parse().unwrap(), record).await
             }
             (Method::POST, None) => {
                 stream.send_modify(|stored| stored.closed = true);
@@ -83,7 +87,10 @@ impl Server {
             });
             match (counter, self.fault) {
                 (5, Fault::Doubt) => {
-                    return Response::builder().status(503).header("retry-after", 1);
+                    return Response::builder()
+                        .status(503)
+                        .header("retry-after", 1)
+                        .header("refusal-reason", "doubt");
                 }
                 (5, Fault::Impatience) => return Response::builder().status(408),
                 (5, Fault::Silence) => std::future::pending().await,
@@ -103,8 +110,9 @@ async fn read(stream: &watch::Sender<Stored>, query: &str) -> Response<Full<Byte
     let mut stream = stream.subscribe();
     let answerable = |it: &Stored| !query.contains("live") || it.records.len() > from || it.closed;
     let stored = stream.wait_for(answerable).await.unwrap();
-    let (data, end, closed) =
-        (stored.records[from..].concat(), stored.records.len(), stored.closed);
+    let (records, end, closed) = (&stored.records[from..], stored.records.len(), stored.closed);
+    let array = || [b"[", &records.join(&b',')[..], b"]"].concat();
+    let data = if stored.is_json { array() } else { records.concat() };
     let body = if query.ends_with("sse") {
         let control =
             serde_json::json!({ "streamNextOffset": offset(end), "streamClosed": closed });
@@ -223,6 +231,18 @@ async fn a_surge_sends_no_more_requests_than_are_due_and_is_read_back() {
     let all = tally.during(0..u64::MAX);
     assert!(all.setbacks[&Setback::Unavailable] > 0);
     assert!(all.attempts <= all.due, "{} requests for {} arrivals", all.attempts, all.due);
+}
+
+#[tokio::test]
+async fn only_stock_clients_lose_a_refused_record_and_every_kind_is_read_back() {
+    let clients = vec![Manners::Stock, Manners::Impatient { timeout: Duration::from_secs(30) }];
+    let plan = Plan { workload: Workload::Surge, tailers: 0, clients, workers: 1, ..plan() };
+    let tally = run(plan, &[serve(Fault::Doubt).await]).await;
+    tally.verdict().unwrap();
+    assert_eq!(tally.records_replayed, tally.ack.count());
+    // Each kind has ten streams, and the server refuses one append of each.
+    let seen = |kind: &str| (tally.by_client[kind].refusals["doubt"], tally.by_client[kind].lost);
+    assert_eq!((seen("stock"), seen("impatient")), ((10, 10), (10, 0)));
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 
 use crate::load::{Content, Sizes};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Shelf {
     kind: &'static str,
     seed: u64,

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use anyhow::Result;
-use freshet_client::{Client, Config, Expiry};
+use freshet_client::{Client, Config, Expiry, StreamName};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::bench::{Shelf, write};
@@ -18,6 +18,7 @@ const BATCHES_PER_NODE: usize = 8;
 const STREAMS_READ_BACK: u64 = 2_000;
 
 /// Streams that have one record each, and that the load never touches.
+#[derive(Clone, Copy, Debug)]
 pub struct IdleStreams {
     shelf: Shelf,
     count: u64,
@@ -39,6 +40,11 @@ impl IdleStreams {
         };
         wait_for("the compactions after ageing", compacted).await?;
         Ok(idle)
+    }
+
+    /// One of the streams, at random.
+    pub fn any(&self) -> StreamName {
+        self.shelf.name(rand::random_range(0..self.count))
     }
 
     async fn fill(&self, client: &Client, streams: Range<u64>, in_flight: usize) -> Result<()> {

@@ -20,7 +20,9 @@ use std::path::PathBuf;
 use crate::load::Clients;
 
 pub use self::report::PeakReport;
-pub use self::scenarios::{FailureVariant, ManyNodesVariant, PeakScenario, ShortStoreVariant};
+pub use self::scenarios::{
+    FailureVariant, Flood, ManyNodesVariant, PeakScenario, ShortStoreVariant,
+};
 
 /// Changes to a scenario's cluster and load, for experiments.
 #[derive(Clone, Debug, Default, clap::Args)]

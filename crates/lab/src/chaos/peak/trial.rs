@@ -27,7 +27,7 @@ pub struct Trial {
     pub(super) cores_per_node: f64,
     /// What the load was calibrated to, if it was.
     pub(super) wanted_cpu: Option<f64>,
-    idle: IdleStreams,
+    pub(super) idle: IdleStreams,
     /// What the ordinary clients saw, if others have replaced them since.
     earlier: Tally,
     /// The nodes that are hurt just now, and since when.

@@ -139,7 +139,7 @@ impl PeakReport {
             longest_wait_s: tally.longest_wait.as_secs_f64(),
             phases,
             clients: tally.clients(),
-            notes: Vec::new(),
+            notes: tally.npm.iter().map(ToString::to_string).collect(),
             seals: seal_lines,
             figures: record.figures,
             targets: Vec::new(),

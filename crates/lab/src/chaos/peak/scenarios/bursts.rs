@@ -230,7 +230,8 @@ fn describe(kind: &str, during: &Second, whole: f64) -> String {
 /// Judges the stock clients of both loads over the whole run, the search for the capacity included.
 fn judge_stock(report: &mut PeakReport, stock: &Tally, clients: Clients) {
     let all = stock.during(0..u64::MAX);
-    report.target("stock clients' requests refused", all.refusals() as f64, AtMost(0.0));
+    let refused = all.refusals() + report.tally.npm.as_ref().map_or(0, |npm| npm.refused);
+    report.target("stock clients' requests refused", refused as f64, AtMost(0.0));
     if clients == Clients::Stock {
         let unavailable_s = all.unavailable.as_secs_f64();
         let name = "longest unavailable, with the excess, s";

@@ -15,6 +15,8 @@ use crate::load::Clients;
 const UNAVAILABLE_LIMIT_S: f64 = 4.0;
 /// A nearly full cluster may take this many times what its spare capacity needs for the backlog.
 const BACKLOG_ALLOWANCE: f64 = 1.5;
+/// A cluster that has collapsed has a huge backlog, which must not excuse it.
+const LONGEST_BACKLOG_LIMIT: Duration = Duration::from_secs(60);
 
 /// Impatient clients alone can keep a nearly full cluster overloaded with their retries. This is
 /// the longest that they made a stream unavailable when nodes refused everybody early.
@@ -119,6 +121,7 @@ impl FailureVariant {
     fn backlog_limit(self, trial: &Trial) -> Duration {
         let spare_per_s = trial.load.rate() * (rate_factor(self.cpu(), 1.0) - 1.0);
         let needed_s = trial.load.backlog() as f64 / spare_per_s;
-        Duration::from_secs_f64((BACKLOG_ALLOWANCE * needed_s).floor()).max(RECOVERY_LIMIT)
+        let limit = Duration::from_secs((BACKLOG_ALLOWANCE * needed_s) as u64);
+        limit.clamp(RECOVERY_LIMIT, LONGEST_BACKLOG_LIMIT)
     }
 }

@@ -10,9 +10,11 @@ mod short_store;
 use std::path::Path;
 
 use anyhow::Result;
+use clap::ValueEnum;
 
 pub use self::failure::FailureVariant;
 pub use self::many_nodes::ManyNodesVariant;
+pub use self::neighbour::Flood;
 pub use self::short_store::ShortStoreVariant;
 use super::stage::{Nodes, Stage};
 use super::{PeakOptions, PeakReport};
@@ -50,7 +52,13 @@ pub enum PeakScenario {
         options: PeakOptions,
     },
     /// One tenant floods the nodes in one way after another. No other may have a request refused.
-    NoisyNeighbour(PeakOptions),
+    NoisyNeighbour {
+        /// The floods to run, separated by commas [default: all]
+        #[arg(long = "variant", value_enum, value_delimiter = ',')]
+        floods: Vec<Flood>,
+        #[command(flatten)]
+        options: PeakOptions,
+    },
 }
 
 impl PeakScenario {
@@ -62,7 +70,7 @@ impl PeakScenario {
             Self::ShortStore { variant: None, options: options() },
             Self::Resize(options()),
             Self::ManyNodes { variant: None, options: options() },
-            Self::NoisyNeighbour(options()),
+            Self::NoisyNeighbour { floods: Vec::new(), options: options() },
         ]
     }
 
@@ -104,10 +112,12 @@ impl PeakScenario {
                 }
                 Ok(())
             }
-            Self::NoisyNeighbour(options) => {
+            Self::NoisyNeighbour { floods, options } => {
+                let floods =
+                    if floods.is_empty() { Flood::value_variants().to_vec() } else { floods };
                 let nodes = Nodes::Pinned(neighbour::NODES);
                 let stage = Stage::new("noisy-neighbour", size, nodes, &options, logs)?;
-                tell(stage.run(neighbour::run).await?)
+                tell(stage.run(async move |stage| neighbour::run(stage, floods).await).await?)
             }
             Self::Resize(options) => {
                 let nodes = Nodes::Unpinned(resize::nodes(size));

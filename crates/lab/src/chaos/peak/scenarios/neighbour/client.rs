@@ -7,10 +7,15 @@ use bytes::Bytes;
 use http::Method;
 use http::header::CONTENT_TYPE;
 use rand::Rng;
-use reqwest::RequestBuilder;
+use reqwest::{ClientBuilder, RequestBuilder};
+use tokio::net::TcpStream;
 
 /// Longer than a node holds any request.
-const TIMEOUT: Duration = Duration::from_secs(15);
+pub const TIMEOUT: Duration = Duration::from_secs(15);
+/// A gateway gives each request a small window and the connection a huge one, so that an answer
+/// that is not read holds up no other.
+const GATEWAY_STREAM_WINDOW: u32 = 64 << 10;
+const GATEWAY_CONNECTION_WINDOW: u32 = 1 << 30;
 
 #[derive(Clone)]
 pub struct Client {
@@ -22,8 +27,30 @@ pub struct Client {
 impl Client {
     /// It has one HTTP/2 connection of its own, from its first request on.
     pub fn new(url: &str, token: &str) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge().timeout(TIMEOUT);
-        Ok(Self { url: url.to_owned(), token: token.to_owned(), http: http.build()? })
+        Self::build(reqwest::Client::builder(), url, token)
+    }
+
+    /// The same, for a connection that is to carry several tenants' requests.
+    pub fn gateway(url: &str, token: &str) -> Result<Self> {
+        let http = reqwest::Client::builder()
+            .http2_initial_stream_window_size(GATEWAY_STREAM_WINDOW)
+            .http2_initial_connection_window_size(GATEWAY_CONNECTION_WINDOW);
+        Self::build(http, url, token)
+    }
+
+    fn build(http: ClientBuilder, url: &str, token: &str) -> Result<Self> {
+        let http = http.no_proxy().http2_prior_knowledge().timeout(TIMEOUT).build()?;
+        Ok(Self { url: url.to_owned(), token: token.to_owned(), http })
+    }
+
+    /// A client that uses this one's connection with another token.
+    pub fn with_token(&self, token: &str) -> Self {
+        Self { token: token.to_owned(), ..self.clone() }
+    }
+
+    /// Opens a bare connection to the node.
+    pub async fn connect(&self) -> Result<TcpStream> {
+        Ok(TcpStream::connect(self.url.trim_start_matches("http://")).await?)
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
