@@ -34,6 +34,9 @@ and the sweep leaves it alone until then. No sound log has an object there, whic
 slots from the committed end on stay the highest". It costs one LIST and one command for each failover, after the failover.
 In the second case above, the shards stopped 2.0 s after the recovery, and all 55 objects stayed.
 
+An ordinary failover is no slower. From a kill to the next acknowledged appends, with two nodes, PostgreSQL and a store of 30 to 60 ms,
+it took 545 to 765 ms before (median 604) and 533 to 685 after (586): twelve kills each, in three alternating runs of development builds on a busy machine.
+
 | Option | Why not |
 |---|---|
 | The recovering node waits for its own listing after its commit | It may die first, and the sweep would not know. |
@@ -46,6 +49,8 @@ The recovery's own listing stays, since a gap that is found before the failover 
 
 - Between a failover and its audit, streams are served without the lost records. Such a log can never be replayed.
 - A log that is restored oldest first can look whole in between, if no heartbeat and no surviving object tells of its later part.
+- The audit looks only beyond the fences. If a log's last objects were missing [unnoticed](../docs/promises.md#what-is-assumed), and are
+  later copied over the fences, they are collected.
 - Sound objects beyond a gap are kept until `resume`, but no tool reads records out of them.
 - The simulation loses no log objects, so it shows only that none of this raises a false alarm. The gaps are tested by
   `cargo test -p freshet-node --test cluster log_damage`.
