@@ -72,7 +72,7 @@ impl Shelf {
 
     async fn read(&self, manifest: &Manifest, name: &StreamName) -> Option<()> {
         let hash = SEED.hash(name);
-        let head = self.archive.head(manifest, name, hash).await.ok()?;
+        let head = self.archive.head(Default::default(), manifest, name, hash).await.ok()?;
         let (stream, records, since) = (head.id, head.first..head.next, Timestamp(0));
         let replay = Replay {
             tenant: Default::default(),

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshet_admission::Tenant;
 use freshet_core::cluster::{Shard, Tenure};
 use freshet_core::stream::{Birth, Change, Entry, Settings, Write};
 use freshet_core::{
@@ -156,7 +157,11 @@ impl Fixture {
 
     async fn load_heads(&self) {
         for name in (0..STREAMS).map(name) {
-            let head = self.archive.head(&self.manifest, &name, SEED.hash(&name)).await.unwrap();
+            let head = self
+                .archive
+                .head(Tenant::DEFAULT, &self.manifest, &name, SEED.hash(&name))
+                .await
+                .unwrap();
             assert_eq!(head.next, Seq(2));
         }
     }
@@ -212,7 +217,8 @@ async fn a_block_is_fetched_once_for_all_who_wait_even_if_the_cache_has_no_room_
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1; 5];
     let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
     let (archive, name) = (Archive::new(shard.archive.bucket().clone(), sizes), name(7));
-    let heads = (0..100).map(|_| archive.head(&shard.manifest, &name, SEED.hash(&name)));
+    let heads =
+        (0..100).map(|_| archive.head(Tenant::DEFAULT, &shard.manifest, &name, SEED.hash(&name)));
     try_join_all(heads).await.unwrap();
     // An index and a directory block from each of the two runs.
     assert_eq!(shard.store.gets.load(Relaxed), 4);

@@ -75,33 +75,34 @@ impl Owner {
             _ => {
                 self.base.follower.hurry();
                 let Some(job) = self.let_wait(job) else { return };
-                self.fetch_ahead(holdings, &job.call.name, hash);
+                self.fetch_ahead(job.reply.class.tenant, holdings, &job.call.name, hash);
                 return parked.push(job);
             }
         };
 
         let now = self.base.host.now();
+        let tenant = job.reply.class.tenant;
         let mut entry = match table.entry(key.table_hash, is_named, |r| r.key.table_hash) {
             Occupied(entry) => entry,
             Vacant(_) if matches!(job.call.errand, Errand::Unfollow) => return,
             Vacant(entry) if self.base.archive.rules_out(&holding.manifest, name, hash) => {
                 let stream = Stream::new(name.clone(), key);
                 *bytes += stream.bytes();
-                entry.insert(Resident { key, used: now, stream })
+                entry.insert(Resident { key, used: now, tenant, stream })
             }
             Vacant(entry) => {
                 // The room that their first calls take is all that bounds the number of loads.
                 let Some(job) = self.let_wait(job) else { return };
                 let mut stream = Stream::new(job.call.name.clone(), key);
                 self.base.host.detach(self.clone().load(
-                    job.reply.class.tenant,
+                    tenant,
                     holding.clone(),
                     stream.name.clone(),
                     hash,
                 ));
                 stream.loading = Some(Box::new([job].into()));
                 *bytes += stream.bytes();
-                entry.insert(Resident { key, used: now, stream });
+                entry.insert(Resident { key, used: now, tenant, stream });
                 return;
             }
         };

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, Job, Plan, Shard};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
@@ -159,13 +160,19 @@ impl Owner {
     }
 
     /// Fetches the head that a parked call will need, if its shard is being adopted.
-    pub(super) fn fetch_ahead(&self, holdings: &Holdings, name: &StreamName, hash: NameHash) {
+    pub(super) fn fetch_ahead(
+        &self,
+        tenant: Tenant,
+        holdings: &Holdings,
+        name: &StreamName,
+        hash: NameHash,
+    ) {
         if let Some(manifest) = holdings.arriving.iter().find(|m| m.range.contains(hash)) {
             let (archive, manifest, name) =
                 (self.base.archive.clone(), manifest.clone(), name.clone());
             self.base
                 .host
-                .detach(async move { archive.prefetch_head(&manifest, &name, hash).await });
+                .detach(async move { archive.prefetch_head(tenant, &manifest, &name, hash).await });
         }
     }
 }

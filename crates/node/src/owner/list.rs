@@ -63,7 +63,8 @@ impl Owner {
         let mut census = Census::default();
         for parts in parts.chunks(PARALLEL_SHARDS) {
             let counts = parts.iter().map(|&(hashes, holding)| {
-                self.count(Count { seed: self.base.identity.seed, hashes, names, limit }, holding)
+                let seed = self.base.identity.seed;
+                self.count(Count { tenant: inquiry.tenant, seed, hashes, names, limit }, holding)
             });
             try_join_all(counts).await?.into_iter().for_each(|shard| census.absorb(shard));
         }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::{Head, Producer, ProducerId, Refusal};
@@ -18,9 +19,6 @@ use super::holdings::Holding;
 use super::producers::ProducerCache;
 use super::streams::{Resident, Stream};
 
-/// Enough loads of heads to keep the store's connections busy. The rest wait in a fair queue, and
-/// not in the store's own, where one tenant's cold streams would hold up every other's.
-pub(super) const PARALLEL_LOADS: u32 = 1024;
 /// The number of waiting calls that are decided in one round, with their producers fetched in
 /// parallel. It bounds both a stream's GETs in flight and the time for which its stripe is locked.
 const CALLS_PER_ROUND: usize = 128;
@@ -45,21 +43,24 @@ impl Owner {
         hash: NameHash,
     ) {
         self.base.host.note(Event::StreamLoaded);
-        let _turn = self.loads.acquire(tenant.into(), 1).await;
+        self.loads_under_way.fetch_add(1, Relaxed);
         loop {
-            let loaded = match self.base.archive.head(&holding.manifest, &name, hash).await {
+            let loaded = match self.base.archive.head(tenant, &holding.manifest, &name, hash).await
+            {
                 Ok(head) => Some(Loaded::Head(Box::new(head))),
                 Err(error) => self.diagnose(&holding, hash, error).await.map(Loaded::Failed),
             };
             if let Some(loaded) = loaded {
-                return self.wake(&holding, &name, hash, loaded);
+                self.wake(&holding, &name, hash, loaded);
+                break;
             }
             // A shard that is leaving turns back the calls that wait here as it goes.
             match self.holdings().find(hash) {
                 Some(now) if now.open && now.epoch == holding.epoch => holding = now.clone(),
-                _ => return,
+                _ => break,
             }
         }
+        self.loads_under_way.fetch_sub(1, Relaxed);
     }
 
     /// Starts the next round of the calls that wait on the stream, if any do. No round may be under
@@ -71,13 +72,15 @@ impl Owner {
         hash: NameHash,
     ) {
         let Some(waiting) = &stream.loading else { return };
+        let tenant = waiting.front().map_or(Tenant::DEFAULT, |job| job.reply.class.tenant);
         let wanted = waiting.iter().take(CALLS_PER_ROUND).filter_map(Job::producer);
         let wanted = BTreeSet::from_iter(wanted.filter(|it| stream.lacks_producer(it)).cloned());
         let (this, holding) = (self.clone(), holding.clone());
         let (name, id) = (stream.name.clone(), stream.head.id);
         self.base.host.detach(async move {
             let (archive, stream) = (&this.base.archive, StreamRef { name: &name, hash, id });
-            let results = wanted.iter().map(|it| archive.producer(&holding.manifest, stream, it));
+            let results =
+                wanted.iter().map(|it| archive.producer(tenant, &holding.manifest, stream, it));
             let results = join_all(results).await;
             let (mut rows, mut failed) = (BTreeMap::new(), BTreeMap::new());
             for (producer, result) in wanted.into_iter().zip(results) {

@@ -18,6 +18,7 @@ mod damage;
 mod deferred;
 mod departures;
 mod early;
+mod eviction;
 mod handoff;
 mod holdings;
 mod lag_limit;
@@ -61,7 +62,7 @@ use crate::stripes::Stripes;
 /// A batch that has waited for this long is several round trips to the store late.
 const BEHIND_LOG_LAG: Duration = Duration::from_millis(500);
 /// More loads than this queue for the store.
-const BEHIND_LOADS: i64 = 256;
+const BEHIND_LOADS: usize = 256;
 
 /// Locks are taken in this order: the books, the holdings, a stripe of streams, the open batch.
 pub(crate) struct Owner {
@@ -83,7 +84,8 @@ pub(crate) struct Owner {
     litter: litter::Litter,
     listings: FairQueue,
     pub arrivals: arrivals::Arrivals,
-    loads: FairQueue,
+    /// The cold streams whose heads are being loaded.
+    loads_under_way: AtomicUsize,
     barriers: Mutex<damage::Barriers>,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
@@ -139,8 +141,8 @@ impl Owner {
             marks: marks::Marks::default(),
             litter: litter::Litter::default(),
             listings: FairQueue::new(list::PARALLEL_LISTINGS),
+            loads_under_way: AtomicUsize::new(0),
             arrivals: arrivals::Arrivals::default(),
-            loads: FairQueue::new(load::PARALLEL_LOADS),
             barriers: damage::Barriers::new(base.config.reclaim_within).into(),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
@@ -163,7 +165,7 @@ impl Owner {
 
     /// Whether work is queueing for the node's threads, its log, or its loads of cold streams.
     pub fn is_behind(&self) -> bool {
-        let loads = i64::from(load::PARALLEL_LOADS) - self.loads.available();
+        let loads = self.loads_under_way.load(Relaxed);
         self.base.pulse.is_busy() || self.stalled() > BEHIND_LOG_LAG || loads > BEHIND_LOADS
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::stream::{Change, Entry, Head, Op, Producer, ProducerId};
 use freshet_core::{BatchNo, Span, StreamName};
 use freshet_host::{Event, Instant};
@@ -13,6 +14,7 @@ use smallvec::SmallVec;
 use super::Owner;
 use super::accept::Job;
 use super::early::EarlyAppends;
+use super::eviction::Cutoffs;
 use super::holdings::Holdings;
 use super::presence::Presence;
 use super::producers::{Generation, ProducerCache};
@@ -37,6 +39,8 @@ pub(super) struct Stripe {
 pub(super) struct Resident {
     pub key: StreamKey,
     pub used: Instant,
+    /// The tenant whose call brought it into memory.
+    pub tenant: Tenant,
     pub stream: Box<Stream>,
 }
 
@@ -209,12 +213,11 @@ impl Stripe {
         removed
     }
 
-    /// A time of last use that enough streams are at or before to bring the stripe under `limit`.
-    fn pressure(&self, limit: usize) -> Option<Instant> {
+    /// What must be evicted to bring the stripe well under `limit`, if it is over.
+    fn pressure(&self, limit: usize, now: Instant) -> Option<Cutoffs> {
         let excess = self.bytes.checked_sub(limit).filter(|&excess| excess > 0)? + limit / 8;
-        let mut uses: Vec<_> = self.table.iter().map(|resident| resident.used).collect();
-        let nth = (uses.len() * excess / self.bytes).min(uses.len() - 1);
-        Some(*uses.select_nth_unstable(nth).1)
+        let uses = self.table.iter().map(|resident| (resident.tenant, resident.used)).collect();
+        Some(Cutoffs::new(uses, self.table.len() * excess / self.bytes + 1, now))
     }
 }
 
@@ -231,11 +234,15 @@ impl Owner {
                 self.base.archive.rest();
                 now.0.checked_sub(config.idle_after).map(Instant)
             });
+            let idle = idle.flatten();
             for mut stripe in self.streams.each() {
-                let Some(cutoff) = stripe.pressure(limit).max(idle.flatten()) else { continue };
+                let cutoffs = match stripe.pressure(limit, now) {
+                    None if idle.is_none() => continue,
+                    pressure => pressure.unwrap_or_default(),
+                };
+                let is_due = |r: &Resident| Some(r.used) <= cutoffs.of(r.tenant).max(idle);
                 let checkpointed = stripe.holdings.checkpointed;
-                let evicted =
-                    stripe.remove(|r| r.used <= cutoff && r.stream.can_leave(checkpointed));
+                let evicted = stripe.remove(|r| is_due(r) && r.stream.can_leave(checkpointed));
                 // They are freed outside the lock.
                 drop(stripe);
                 evicted.into_iter().for_each(|_| host.note(Event::StreamEvicted));
@@ -263,8 +270,12 @@ mod tests {
         for name in names {
             let name = StreamName::new(&name).unwrap();
             let key = HASHER.key(&name, seed.hash(&name));
-            let resident =
-                Resident { key, used: Instant::default(), stream: Stream::new(name, key) };
+            let resident = Resident {
+                key,
+                used: Instant::default(),
+                tenant: Tenant::DEFAULT,
+                stream: Stream::new(name, key),
+            };
             stripe.table.insert_unique(key.table_hash, resident, |it| it.key.table_hash);
             keys.push(key);
         }

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::Bodies;
-use freshet_core::stream::{Append, Op, Refusal};
-use freshet_host::Network;
+use freshet_core::stream::{Append, Create, Op, Refusal};
+use freshet_core::{Bodies, StreamName};
+use freshet_host::{Event, Network};
 use freshet_node::{Node, Streams};
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::rig::{Rig, create, name, read_all, soon};
+use crate::short_store::ShortStore;
 
 fn noisy(node: &Node) -> Streams<'_> {
     node.streams(Tenant::from_hash(1))
@@ -147,4 +148,54 @@ async fn all_nodes_agree_on_a_subjects_tenant_and_no_other_cluster_can_foresee_i
     let tenants = |node: &Node| ["a", "b", "c", "d"].map(|it| node.tenant_key().tenant_of(it));
     assert_eq!(tenants(&ours[0]), tenants(&ours[1]));
     assert_ne!(tenants(&ours[0]), tenants(&theirs[0]));
+}
+
+/// The flood comes first and wants all other streams, so most blocks are already queued for it.
+#[tokio::test(start_paused = true)]
+async fn a_cold_load_does_not_wait_behind_a_flood_of_them_even_for_a_block_that_both_want() {
+    let mut rig = Rig::new();
+    rig.config.tuning.sizes.directory_block_bytes = 160;
+    rig.config.idle_after = Duration::from_secs(20);
+    ShortStore::install(&mut rig);
+    let node = rig.start(1).await.remove(0);
+    let names = Vec::from_iter((0..20_000).map(name));
+    join_all(names.iter().map(|name| create(&node, name))).await;
+    rig.until("every stream to be cold", async || node.gauges().warm_streams == 0).await;
+
+    let timed = async |streams: Streams<'_>, name: &StreamName| {
+        let begun = rig.host.now();
+        streams.call(name.clone(), Op::Inspect).await.unwrap();
+        rig.host.now() - begun
+    };
+    let (theirs, own) = names.split_at(names.len() - 8);
+    let flood = join_all(theirs.iter().map(|name| timed(noisy(&node), name)));
+    let trickle = async {
+        let mut times = Vec::new();
+        for name in own {
+            rig.host.sleep(Duration::from_millis(50)).await;
+            times.push(timed(quiet(&node), name).await);
+        }
+        times
+    };
+    let (flood, trickle) = futures::join!(flood, trickle);
+    let [flood, trickle] = [flood, trickle].map(|times| times.into_iter().max().unwrap());
+    println!("the flood took {flood:?}, and the slowest of the others {trickle:?}");
+    assert!(flood > Duration::from_secs(2) && trickle < Duration::from_millis(200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_of_creates_does_not_make_another_tenants_streams_cold() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 16 << 20;
+    let node = rig.start(1).await.remove(0);
+    let create = |streams: Streams, n| streams.call(name(n), Op::Create(Create::default()));
+    try_join_all((0..200).map(|n| create(quiet(&node), n))).await.unwrap();
+    for round in 1..=40 {
+        rig.host.sleep(Duration::from_millis(100)).await;
+        try_join_all((0..200).map(|n| create(noisy(&node), round * 200 + n))).await.unwrap();
+    }
+    assert!(rig.host.count(Event::StreamEvicted) > 4000);
+    let loaded = rig.host.count(Event::StreamLoaded);
+    try_join_all((0..200).map(|n| quiet(&node).call(name(n), append_of(1)))).await.unwrap();
+    assert_eq!(rig.host.count(Event::StreamLoaded), loaded);
 }

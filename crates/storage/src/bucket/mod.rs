@@ -11,11 +11,13 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 
 use self::congestion::Controller;
 pub use self::congestion::LogCapacity;
+pub(crate) use self::congestion::Requesters;
 use self::failing::FailingKeys;
 pub use self::priority::Priority;
 pub use self::read::ReadError;
@@ -29,6 +31,7 @@ pub struct Bucket {
     store: Arc<dyn Store>,
     host: Host,
     priority: Priority,
+    requesters: Requesters,
     controller: Arc<Controller>,
     health: Arc<Mutex<Health>>,
     failing: Arc<Mutex<FailingKeys>>,
@@ -42,17 +45,23 @@ struct Health {
 }
 
 impl Bucket {
-    /// Its requests are of the class [`Priority::Load`].
+    /// Its requests are of the class [`Priority::Load`], and are the node's own.
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
         let health = Health { waiting_since: None, hedge_after: Duration::from_millis(200) };
         let controller = Controller::new(host.clone());
         let (health, failing) = (Arc::new(health.into()), Arc::default());
-        Self { store, host, priority: Priority::Load, controller, health, failing }
+        let requesters = Requesters::new(Tenant::DEFAULT);
+        Self { store, host, priority: Priority::Load, requesters, controller, health, failing }
     }
 
     /// A handle whose requests are of this class.
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self { priority, ..self.clone() }
+    }
+
+    /// A handle whose requests wait in the queues of these tenants.
+    pub(crate) fn on_behalf_of(self, requesters: Requesters) -> Self {
+        Self { requesters, ..self }
     }
 
     pub fn space(&self) -> Space {

@@ -103,7 +103,7 @@ impl Bucket {
         call: impl Future<Output = Result<T, StoreError>>,
         tell_overdue: oneshot::Sender<()>,
     ) -> Result<T, StoreError> {
-        let permit = self.controller.admit(self.priority, request, since).await;
+        let permit = self.controller.admit(self.priority, &self.requesters, request, since).await;
         let hedge_after = self.hedge_after(request).filter(|_| repeats == 0);
         let watch = async {
             if !self.is_worth_hedging(hedge_after).await {

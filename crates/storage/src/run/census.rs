@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::listing::Names;
 use freshet_core::stream::{Entry, Head};
@@ -68,6 +69,7 @@ impl Census {
 
 /// A question to a shard's runs.
 pub struct Count<'a> {
+    pub tenant: Tenant,
     pub seed: HashSeed,
     pub hashes: HashRange,
     pub names: &'a Names,
@@ -89,9 +91,9 @@ impl Count<'_> {
         let mut rows_left = quota(self.limit, tables[0].hashes.share());
         let (mut heads, mut last) = (BTreeMap::new(), None);
         for table in with_heads(tables, names, |table| &table.first_name) {
-            let index = archive.index(table).await?;
+            let index = archive.index(self.tenant, table).await?;
             for (_, block) in with_heads(&index.blocks, names, |(first, _)| first) {
-                let block = archive.block_in(table, *block, Priority::Replay).await?;
+                let block = archive.block_in(self.tenant, table, *block, Priority::Replay).await?;
                 let mut other_rows = 0;
                 for row in Row::all(&block) {
                     let row = row?;

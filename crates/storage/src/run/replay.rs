@@ -55,12 +55,12 @@ impl<'a> Replay<'a> {
 
         // Finding its first block waiting shows that a reader is working through the stream.
         let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
-        let fetches = archive.blocks(&addresses, Priority::Replay);
+        let fetches = archive.blocks(self.tenant, &addresses, Priority::Replay);
         let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
         let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 4));
         if ahead > 0 {
             // The cache keeps these fetches going.
-            archive.blocks(&self.addresses(&later[..ahead]), Priority::Replay);
+            archive.blocks(self.tenant, &self.addresses(&later[..ahead]), Priority::Replay);
         }
 
         let mut spans = Vec::new();
@@ -151,7 +151,7 @@ impl<'a> Replay<'a> {
             since: self.since,
             limit: 2 * MOST_BLOCKS,
         };
-        let lookups = tables.iter().map(|table| archive.extents(table, &query));
+        let lookups = tables.iter().map(|table| archive.extents(self.tenant, table, &query));
         back_to(lookups, |found| self.begins_in(found)).await
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::{Head, Producer, ProducerId};
 use freshet_core::{HashRange, HashSeed, NameHash, StreamId, StreamName};
@@ -316,7 +317,7 @@ impl<'a> Cursor<'a> {
         let (start, end) = (table.directory.into(), table.index.offset.into());
         let directory = Reel::new(self.archive, table, start..end);
         let records = self.with_records.then(|| Reel::new(self.archive, table, 0..start));
-        let (archive, mut fetch) = (self.archive, self.archive.index(table));
+        let (archive, mut fetch) = (self.archive, self.archive.index(Tenant::DEFAULT, table));
         async move {
             // The fetch is shared with loads, and gives up when they must. A scan can wait longer.
             let host = archive.bucket().host();
@@ -324,7 +325,7 @@ impl<'a> Cursor<'a> {
             let index = loop {
                 match fetch.await {
                     Err(ReadError::Unavailable(_)) if host.now() < deadline => {
-                        fetch = archive.index(table)
+                        fetch = archive.index(Tenant::DEFAULT, table)
                     }
                     index => break index?,
                 }

@@ -3,25 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_host::Instant;
 use tokio::sync::oneshot;
 
 use super::latency::longest_transfer;
 use super::pacer::Pacer;
 use super::policy::{Policy, REQUEST_BYTES};
+use super::queue::{AttemptId, Queue};
 use super::signal::DelaySignal;
 use super::window::Window;
 use crate::Priority;
-
-/// When an attempt's request was first made, and a serial. So a retry keeps its place in the queue.
-pub(super) type AttemptId = (Instant, u64);
 
 pub(super) struct Class {
     policy: Policy,
     pub signal: DelaySignal,
     pub window: Window,
     pub pacer: Pacer,
-    waiting: BTreeMap<AttemptId, (Attempt, oneshot::Sender<()>)>,
+    pub queue: Queue<(Attempt, oneshot::Sender<()>)>,
     /// With the moment at which each was sent.
     in_flight: BTreeMap<AttemptId, (Attempt, Instant)>,
     in_flight_bytes: u64,
@@ -56,14 +55,14 @@ impl Class {
             signal: DelaySignal::default(),
             window: Window::new(policy),
             pacer: Pacer::new(policy),
-            waiting: BTreeMap::new(),
+            queue: Queue::new(),
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
         }
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.len()
+        self.queue.len()
     }
 
     /// How many attempts have been in flight for twice as long as makes them late.
@@ -74,17 +73,22 @@ impl Class {
         self.in_flight.values().filter(is_very_late).count()
     }
 
-    pub fn enqueue(&mut self, id: AttemptId, attempt: Attempt) -> oneshot::Receiver<()> {
+    pub fn enqueue(
+        &mut self,
+        id: AttemptId,
+        attempt: Attempt,
+        requesters: &[Tenant],
+    ) -> oneshot::Receiver<()> {
         let (admit, admitted) = oneshot::channel();
-        self.waiting.insert(id, (attempt, admit));
+        self.queue.push(id, (attempt, admit), requesters);
         admitted
     }
 
     /// Admits the attempts whose turn has come. The last may overshoot the window, so that one of
     /// any size gets its turn.
     pub fn dispatch(&mut self, now: Instant) {
-        while !self.waiting.is_empty() && self.has_room(now) {
-            let Some((id, (attempt, admit))) = self.waiting.pop_first() else { break };
+        while self.waiting() > 0 && self.has_room(now) {
+            let Some((id, (attempt, admit))) = self.queue.pop() else { break };
             self.pacer.take_turn(now);
             self.in_flight.insert(id, (attempt, now));
             self.in_flight_bytes += attempt.window_bytes();
@@ -100,7 +104,7 @@ impl Class {
     }
 
     pub fn remove(&mut self, id: AttemptId) {
-        self.waiting.remove(&id);
+        self.queue.remove(id);
         if let Some((attempt, _)) = self.in_flight.remove(&id) {
             self.in_flight_bytes -= attempt.window_bytes();
         }

@@ -4,6 +4,7 @@
 //! Each priority class has a *window* of bytes in flight, which is cut when nearly all of its
 //! requests are late (a delay signal, as in TCP Vegas and LEDBAT), and a *pacer*, whose rate is cut
 //! when the store throttles. A cut of one window also cuts those of the less important classes.
+//! Requests that have to wait are queued fairly by tenant.
 //! Redundancy is paid from spare capacity: carry and hedges are the first to go.
 //!
 //! `journal/store-congestion.md` has the measurements, and what else was tried.
@@ -14,6 +15,7 @@ mod cut;
 mod latency;
 mod pacer;
 mod policy;
+mod queue;
 mod signal;
 mod window;
 
@@ -24,8 +26,10 @@ use freshet_host::{Event, Host, Instant, Lane};
 use parking_lot::{Mutex, MutexGuard};
 
 use self::carry::CarryLimit;
-use self::class::{Attempt, AttemptId, Class};
+use self::class::{Attempt, Class};
 use self::latency::Latency;
+use self::queue::AttemptId;
+pub(crate) use self::queue::Requesters;
 use crate::{Priority, StoreError};
 
 /// Windows and rates are cut at most this often, so that one cut can take effect before the next.
@@ -108,15 +112,17 @@ impl Controller {
     pub async fn admit(
         self: &Arc<Self>,
         priority: Priority,
+        requesters: &Requesters,
         request: Request,
         since: Instant,
     ) -> Permit {
-        let (mut permit, admitted) = {
+        let mut requesters = requesters.subscribe();
+        let (mut permit, mut admitted) = {
             let (mut state, now) = self.current();
             state.serial += 1;
             let (id, attempt) = ((since, state.serial), state.plan(request));
             let class = state.class(priority);
-            let admitted = class.enqueue(id, attempt);
+            let admitted = class.enqueue(id, attempt, &requesters.borrow_and_update());
             class.dispatch(now);
             if class.waiting() > 0 && !std::mem::replace(&mut state.is_dispatching, true) {
                 self.host.detach_on(Lane::Store, self.clone().dispatch_while_any_wait());
@@ -124,7 +130,15 @@ impl Controller {
             let controller = self.clone();
             (Permit { controller, priority, request, id, attempt, sent: now }, admitted)
         };
-        let _ = admitted.await;
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut admitted => break,
+                () = requesters.changed() => {}
+            }
+            let mut state = self.state.lock();
+            state.class(priority).queue.update_requesters(permit.id, &requesters.borrow());
+        }
         permit.sent = self.host.now();
         permit
     }

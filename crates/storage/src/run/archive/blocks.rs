@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use freshet_admission::Tenant;
 use freshet_core::ObjectId;
 use freshet_host::Lane;
 use futures::FutureExt;
@@ -12,6 +13,7 @@ use futures::future::BoxFuture;
 
 use super::Archive;
 use super::cache::{Fetch, Place};
+use crate::bucket::Requesters;
 use crate::run::{BlockRef, Table};
 use crate::{Priority, ReadError};
 
@@ -52,24 +54,30 @@ impl Archive {
 
     pub(crate) fn block_in(
         &self,
+        tenant: Tenant,
         table: &Table,
         block: BlockRef,
         priority: Priority,
     ) -> Fetch<Bytes> {
-        self.blocks(&[Address::in_table(table, block)], priority).remove(0)
+        self.blocks(tenant, &[Address::in_table(table, block)], priority).remove(0)
     }
 
     /// Starts fetching those of the blocks that are neither cached nor on their way.
-    pub(crate) fn blocks(&self, addresses: &[Address], priority: Priority) -> Vec<Fetch<Bytes>> {
+    pub(crate) fn blocks(
+        &self,
+        tenant: Tenant,
+        addresses: &[Address],
+        priority: Priority,
+    ) -> Vec<Fetch<Bytes>> {
         self.in_use.store(true, Relaxed);
-        let cached = addresses.iter().map_while(|address| self.blocks.get(address.place()));
+        let cached = addresses.iter().map_while(|address| self.blocks.get_ready(address.place()));
         let mut fetches = Vec::from_iter(cached);
         if fetches.len() == addresses.len() {
             return fetches;
         }
         let mut loader = self.blocks.loader();
         while let [first, rest @ ..] = &addresses[fetches.len()..] {
-            if let Some(cached) = loader.get(first.place()) {
+            if let Some(cached) = loader.join(first.place(), tenant) {
                 fetches.push(cached);
                 continue;
             }
@@ -84,10 +92,16 @@ impl Archive {
                 range.end = next.range().end;
                 group.push(next.clone());
             }
-            let together = self.fetch(group.clone(), priority).shared();
+            let requesters = Requesters::new(tenant);
+            let together = self.fetch(group.clone(), priority, requesters.clone()).shared();
             for (at, address) in group.iter().enumerate() {
                 let block = together.clone().map(move |all| Ok(all?[at].clone()));
-                fetches.push(loader.expect(address.place(), address.block.raw_bytes, block));
+                fetches.push(loader.expect(
+                    address.place(),
+                    address.block.raw_bytes,
+                    requesters.clone(),
+                    block,
+                ));
             }
         }
         fetches
@@ -98,12 +112,13 @@ impl Archive {
         &self,
         group: Vec<Address>,
         priority: Priority,
+        requesters: Requesters,
     ) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
         let range = group[0].range().start..group[group.len() - 1].range().end;
         let raw_bytes: u64 = group.iter().map(|address| u64::from(address.block.raw_bytes)).sum();
         let lane = if raw_bytes > LIVE_LANE_BYTES { Lane::Bulk } else { Lane::Live };
-        let (bucket, fresh) =
-            (self.bucket.with_priority(priority), self.fresh(group[0].object, range.clone()));
+        let bucket = self.bucket.with_priority(priority).on_behalf_of(requesters);
+        let fresh = self.fresh(group[0].object, range.clone());
         let fetch = async move {
             let origin = group[0].block.range().start;
             let open = |bytes: Bytes| group.iter().map(|a| a.block.open(&bytes, origin)).collect();

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use foldhash::fast::FixedState;
+use freshet_admission::Tenant;
 use freshet_core::ObjectId;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, Shared, WeakShared};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::ReadError;
+use crate::bucket::Requesters;
 
 /// What an entry takes beside its value.
 const ENTRY_BYTES: u64 = 512;
@@ -26,9 +28,14 @@ pub(super) struct Cache<T> {
 /// The fetches that somebody is waiting for, whether or not the cache had room to admit or keep
 /// them. This is what makes a fetch single-flight.
 struct Flights<T> {
-    fetches: BTreeMap<Place, WeakShared<BoxFuture<'static, Result<T, ReadError>>>>,
+    fetches: BTreeMap<Place, Flight<T>>,
     /// The number of fetches at which those that are over are next cleared out.
     prune_at: usize,
+}
+
+struct Flight<T> {
+    fetch: WeakShared<BoxFuture<'static, Result<T, ReadError>>>,
+    requesters: Requesters,
 }
 
 /// The right to start fetches. While one caller has it, no other can start the same ones.
@@ -70,6 +77,11 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
         self.entries.get(&place).map(|(_, fetch)| fetch).filter(has_not_failed)
     }
 
+    /// The same, but only if it has arrived.
+    pub fn get_ready(&self, place: Place) -> Option<Fetch<T>> {
+        self.get(place).filter(|fetch| fetch.peek().is_some())
+    }
+
     pub fn loader(&self) -> Loader<'_, T> {
         Loader { cache: self, flights: self.flights.lock() }
     }
@@ -98,8 +110,17 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
 impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
     /// What is cached or on its way.
     pub fn get(&self, place: Place) -> Option<Fetch<T>> {
-        let in_flight = || self.flights.fetches.get(&place)?.upgrade().filter(has_not_failed);
+        let in_flight = || self.flights.fetches.get(&place)?.fetch.upgrade().filter(has_not_failed);
         self.cache.get(place).or_else(in_flight)
+    }
+
+    /// The same, for a tenant that will wait for it. A GET that is still queued joins its queue too.
+    pub fn join(&self, place: Place, tenant: Tenant) -> Option<Fetch<T>> {
+        let fetch = self.get(place)?;
+        if let Some(flight) = self.flights.fetches.get(&place) {
+            flight.requesters.add(tenant);
+        }
+        Some(fetch)
     }
 
     /// Caches what `fetch` will bring, which is about `bytes`.
@@ -107,13 +128,15 @@ impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
         &mut self,
         place: Place,
         bytes: u32,
+        requesters: Requesters,
         fetch: impl Future<Output = Result<T, ReadError>> + Send + 'static,
     ) -> Fetch<T> {
         let fetch = fetch.boxed().shared();
         if self.flights.fetches.len() >= self.flights.prune_at {
             self.flights.prune();
         }
-        self.flights.fetches.extend(fetch.downgrade().map(|weak| (place, weak)));
+        let flight = fetch.downgrade().map(|fetch| (place, Flight { fetch, requesters }));
+        self.flights.fetches.extend(flight);
         self.cache.entries.insert(place, (bytes, fetch.clone()));
         fetch
     }
@@ -121,7 +144,8 @@ impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
 
 impl<T: Clone> Flights<T> {
     fn prune(&mut self) {
-        self.fetches.retain(|_, weak| weak.upgrade().is_some_and(|fetch| fetch.peek().is_none()));
+        self.fetches
+            .retain(|_, flight| flight.fetch.upgrade().is_some_and(|fetch| fetch.peek().is_none()));
         self.prune_at = 2 * self.fetches.len() + 64;
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
+use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::{Seq, Timestamp, portion};
 use futures::future::try_join_all;
@@ -91,10 +92,11 @@ impl FoundExtents {
 impl Archive {
     pub(crate) async fn extents(
         &self,
+        tenant: Tenant,
         table: &Table,
         query: &ExtentQuery<'_>,
     ) -> Result<FoundExtents, ReadError> {
-        let (mut found, index) = (FoundExtents::default(), self.index(table).await?);
+        let (mut found, index) = (FoundExtents::default(), self.index(tenant, table).await?);
         if index.block_of(query.stream.name.as_str(), query.stream.hash).is_none() {
             return Ok(found);
         }
@@ -110,7 +112,7 @@ impl Archive {
                 return Ok(found);
             }
             rest = &rest[addresses.len()..];
-            for block in try_join_all(self.blocks(&addresses, Priority::Replay)).await? {
+            for block in try_join_all(self.blocks(tenant, &addresses, Priority::Replay)).await? {
                 if found.collect(&block, query)?.is_break() {
                     return Ok(found);
                 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::{Head, Producer, ProducerId};
 use freshet_core::{NameHash, StreamName};
@@ -12,6 +13,7 @@ use futures::future::{Shared, join_all, try_join_all};
 
 use super::cache::Fetch;
 use super::{Address, Archive, back_to};
+use crate::bucket::Requesters;
 use crate::run::{Index, Key, Manifest, Part, Row, Run, StreamRef, Table};
 use crate::{Priority, ReadError};
 
@@ -36,22 +38,27 @@ impl Archive {
     }
 
     fn rules_out_key(&self, manifest: &Manifest, key: &str, hash: NameHash) -> bool {
-        manifest.tables_of(key).all(|table| {
-            let index = self.indexes.get(table.place());
-            matches!(index.as_ref().and_then(Shared::peek), Some(Ok(i)) if i.block_of(key, hash).is_none())
-        })
+        manifest.tables_of(key).all(|table| self.table_rules_out(table, key, hash))
+    }
+
+    fn table_rules_out(&self, table: &Table, key: &str, hash: NameHash) -> bool {
+        let index = self.indexes.get(table.place());
+        matches!(index.as_ref().and_then(Shared::peek), Some(Ok(i)) if i.block_of(key, hash).is_none())
     }
 
     /// The sum of all that the shard's runs know of a name. The runs before its last creation or
     /// deletion add nothing, so it does not matter whether they can be read.
     pub async fn head(
         &self,
+        tenant: Tenant,
         manifest: &Manifest,
         name: &StreamName,
         hash: NameHash,
     ) -> Result<Head, ReadError> {
         let name = name.as_str();
-        let heads = manifest.tables_of(name).map(|table| self.head_in(table, name, hash));
+        // Many loads may be waiting for the store, so none keeps a future for a table in vain.
+        let tables = manifest.tables_of(name).filter(|it| !self.table_rules_out(it, name, hash));
+        let heads = tables.map(|table| self.head_in(tenant, table, name, hash));
         let heads = back_to(heads, |head| head.as_ref().is_some_and(Head::is_fresh_start)).await?;
         let mut head = Head::default();
         heads.into_iter().flatten().for_each(|newer| head.absorb(newer));
@@ -59,31 +66,40 @@ impl Archive {
     }
 
     /// Brings the blocks with the name's head rows into the cache, and decodes no head.
-    pub async fn prefetch_head(&self, manifest: &Manifest, name: &StreamName, hash: NameHash) {
+    pub async fn prefetch_head(
+        &self,
+        tenant: Tenant,
+        manifest: &Manifest,
+        name: &StreamName,
+        hash: NameHash,
+    ) {
         let name = name.as_str();
-        join_all(manifest.tables_of(name).map(|table| self.row(table, name, hash, |_| Ok(()))))
-            .await;
+        join_all(
+            manifest.tables_of(name).map(|table| self.row(tenant, table, name, hash, |_| Ok(()))),
+        )
+        .await;
     }
 
     async fn head_in(
         &self,
+        tenant: Tenant,
         table: &Table,
         name: &str,
         hash: NameHash,
     ) -> Result<Option<Head>, ReadError> {
-        let mut head = self.row(table, name, hash, |row| row.head()).await?;
+        let mut head = self.row(tenant, table, name, hash, |row| row.head()).await?;
         head.iter_mut().for_each(|head| table.resolve_readers(head));
         // A head keeps either all of its anchors or none.
         let is_bare = |head: &&mut Head| head.kin.is_some() && head.anchors().next().is_none();
         if let Some(head) = head.as_mut().filter(is_bare) {
             let [first, last] =
                 [0, u32::MAX].map(|it| Key { name, part: Part::Forks(it) }.to_string());
-            let index = self.index(table).await?;
+            let index = self.index(tenant, table).await?;
             let starts_by = |key: &str| index.blocks.partition_point(|(own, _)| **own <= *key);
             let blocks = &index.blocks[..starts_by(&last)];
             let blocks = blocks.iter().skip(starts_by(&first).saturating_sub(1));
             let addresses = Vec::from_iter(blocks.map(|(_, it)| Address::in_table(table, *it)));
-            for block in try_join_all(self.blocks(&addresses, Priority::Load)).await? {
+            for block in try_join_all(self.blocks(tenant, &addresses, Priority::Load)).await? {
                 for row in Row::all(&block) {
                     let row = row?;
                     if (&*first..=&*last).contains(&row.key) {
@@ -98,6 +114,7 @@ impl Archive {
     /// The sum of the rows that the shard's runs have for this producer of the stream.
     pub async fn producer(
         &self,
+        tenant: Tenant,
         manifest: &Manifest,
         stream: StreamRef<'_>,
         producer: &ProducerId,
@@ -108,12 +125,12 @@ impl Archive {
         let own = |row: Row| (row.stream == stream.id).then(|| row.producer()).transpose();
         let rows_in = async |runs: &[Run]| {
             let tables = runs.iter().filter_map(|run| run.table_of(&key));
-            try_join_all(tables.map(|table| self.row(table, &key, hash, own))).await
+            try_join_all(tables.map(|table| self.row(tenant, table, &key, hash, own))).await
         };
         let rows = match rows_in(&manifest.runs).await {
             // Finding the stream's first run takes more GETs, so it is left until it matters.
             Err(error) if error.is_damage() => {
-                rows_in(self.runs_since_creation(manifest, stream).await?).await
+                rows_in(self.runs_since_creation(tenant, manifest, stream).await?).await
             }
             rows => rows,
         };
@@ -126,12 +143,13 @@ impl Archive {
     /// The runs from the newest that creates or deletes the stream's name, or else all.
     async fn runs_since_creation<'a>(
         &self,
+        tenant: Tenant,
         manifest: &'a Manifest,
         StreamRef { name, hash, .. }: StreamRef<'_>,
     ) -> Result<&'a [Run], ReadError> {
         let creates = async |run: &Run| {
             let Some(table) = run.table_of(name.as_str()) else { return Ok(false) };
-            let head = self.head_in(table, name.as_str(), hash).await?;
+            let head = self.head_in(tenant, table, name.as_str(), hash).await?;
             Ok(head.is_some_and(|head| head.is_fresh_start()))
         };
         let count = back_to(manifest.runs.iter().map(creates), |&creates| creates).await?.len();
@@ -141,26 +159,34 @@ impl Archive {
     /// Some part of the table's row with this key, if it has one.
     async fn row<T>(
         &self,
+        tenant: Tenant,
         table: &Table,
         key: &str,
         hash: NameHash,
         part: impl FnOnce(Row) -> Result<T, DecodeError>,
     ) -> Result<Option<T>, ReadError> {
-        let Some(block) = self.index(table).await?.block_of(key, hash) else { return Ok(None) };
-        let block = self.block_in(table, block, Priority::Load).await?;
+        let Some(block) = self.index(tenant, table).await?.block_of(key, hash) else {
+            return Ok(None);
+        };
+        let block = self.block_in(tenant, table, block, Priority::Load).await?;
         Ok(Row::find(&block, key)?.map(part).transpose()?)
     }
 
     /// Always of the class of loads, since every load from the table may come to wait for it.
-    pub(crate) fn index(&self, table: &Table) -> Fetch<Arc<Index>> {
-        if let Some(cached) = self.indexes.get(table.place()) {
+    pub(crate) fn index(&self, tenant: Tenant, table: &Table) -> Fetch<Arc<Index>> {
+        if let Some(cached) = self.indexes.get_ready(table.place()) {
             return cached;
         }
         let mut loader = self.indexes.loader();
-        loader.get(table.place()).unwrap_or_else(|| {
-            let fetch = self.fetch(vec![Address::in_table(table, table.index)], Priority::Load);
+        loader.join(table.place(), tenant).unwrap_or_else(|| {
+            let requesters = Requesters::new(tenant);
+            let fetch = self.fetch(
+                vec![Address::in_table(table, table.index)],
+                Priority::Load,
+                requesters.clone(),
+            );
             let index = async move { Ok(Arc::new(Index::decode(&fetch.await?[0])?)) };
-            loader.expect(table.place(), table.index.raw_bytes, index)
+            loader.expect(table.place(), table.index.raw_bytes, requesters, index)
         })
     }
 
@@ -172,7 +198,7 @@ impl Archive {
         };
         let load = |table: &Table| {
             self.fetch_recent_directory(table);
-            self.index(table)
+            self.index(Tenant::DEFAULT, table)
         };
         join_all(manifest.tables().filter(fits).map(load)).map(drop)
     }
@@ -187,8 +213,9 @@ impl Archive {
         if !table.in_checkpoint || !is_small || loader.get(place).is_some() {
             return;
         }
+        let requesters = Requesters::new(Tenant::DEFAULT);
         let (bucket, blocks, weight) = (
-            self.bucket.with_priority(Priority::Recovery),
+            self.bucket.with_priority(Priority::Recovery).on_behalf_of(requesters.clone()),
             self.blocks.clone(),
             table.index.raw_bytes,
         );
@@ -208,6 +235,6 @@ impl Archive {
             }
             Ok(Arc::new(index))
         };
-        drop(loader.expect(place, weight, self.bucket.host().spawn(Lane::Bulk, fetch)));
+        drop(loader.expect(place, weight, requesters, self.bucket.host().spawn(Lane::Bulk, fetch)));
     }
 }

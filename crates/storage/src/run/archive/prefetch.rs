@@ -3,6 +3,7 @@
 //! Otherwise each active stream costs its new owner a GET in every run that knows it, just when
 //! that stream's requests have piled up.
 
+use freshet_admission::Tenant;
 use futures::future::join_all;
 
 use super::{Address, Archive};
@@ -29,7 +30,7 @@ impl Archive {
             let bytes = blocks.iter().map(|address| address.block.raw_bytes as usize).sum();
             if let Some(left) = room.checked_sub(bytes) {
                 room = left;
-                fetches.extend(self.blocks(&blocks, Priority::Load));
+                fetches.extend(self.blocks(Tenant::DEFAULT, &blocks, Priority::Load));
             }
         }
         join_all(fetches).await;
@@ -39,7 +40,7 @@ impl Archive {
     async fn directory_of(&self, run: &Run, most: usize) -> Option<Vec<Address>> {
         let mut blocks = Vec::new();
         for table in run.tables() {
-            let index = self.index(table).await.ok()?;
+            let index = self.index(Tenant::DEFAULT, table).await.ok()?;
             if blocks.len() + index.blocks.len() > most {
                 return None;
             }
