@@ -6,7 +6,7 @@ The seats and budgets that are described here have since been [replaced](admissi
 
 **Options.** A shared secret (HS256) is cheap to check, but then every node can mint tokens, and the
 claims are still parsed for each request. So keys are public, and a token is checked once. It then sits
-in a cache of 8 MiB of tokens, and each connection keeps its own copy of the last one, so that cores do
+in [a cache](#many-tokens), and each connection keeps its own handle on the last one, so that cores do
 not share a reference count. What cannot be cached is looked at on each use: the clock, and a flag on
 the key that is set when the key leaves the file. A tail has a timer for the same two.
 
@@ -56,3 +56,50 @@ when they end, and let go if there is no room. From `cargo test -p freshet --tes
 
 A node-wide count of reads, taken beforehand, would waste none. But a read's size is known only
 afterwards, and two stalled clients could then keep every other batch tail from opening.
+
+## Many tokens
+
+The cache first held 8 MiB of tokens' text, which is about 25,000, whatever the node's size. Beyond that, signatures were
+checked again and again, and any one subject could flush it. It now has 1% of `--memory` and 12 MiB, and keeps a token's
+SHA-256 and its grant, which are counted as about 400 bytes. That is more tokens than the node has room for tails.
+
+One node with `--threads 1 --memory 1GiB`, in a dev build. `h2load -c 1 -m 200 -n 150000 -i URLS` sends reads that take
+their tokens in turn, each with a subject of its own. The node's CPU for a request, in µs, in three alternating runs:
+
+| Tokens | `0bb9919` | `903ed50` |
+|---|---|---|
+| 1 | 13.0, 12.8, 12.8 | 13.2, 13.4, 12.6 |
+| 50,000 | 41.6, 40.8, 40.7 | 14.9, 15.4, 15.2 |
+| 75,000 others straight afterwards, where 62,000 fit | 60.6, 60.1, 60.4 | 45.1, 45.6, 45.7 |
+
+So the misses were nearly all of it. The last row is poor partly because the 50,000 before it were not yet stale.
+
+Eviction looks at eight entries, and takes a stale one or else one of the tenant that holds the most. These were not built:
+
+- **LRU for each tenant** misses every time once clients that take turns are one too many. Sampling misses under a third of
+  the time when they are a tenth too many (a test holds it to that).
+- **Fairness without staleness.** Tokens that thousands of small tenants have long stopped using would leave one large tenant
+  a 4,094th of the cache.
+
+## The tenants' hash
+
+A tenant was SHA-256 of its subject modulo 4,094, so a few thousand tries found a subject in any victim's slot. It is now
+SipHash-2-4 under a key that is derived from the cluster's secret, and is computed only when a signature is checked. The
+names' seed would not do, since `/v1/map` gives it out. Whoever may mint for thousands of subjects still fills every slot.
+
+## Answers that grow
+
+Only a chunk's stored size was checked. A record of 8 MiB of line breaks is 48 MiB as an SSE event, and one of control
+characters is as much in JSON. Checking the true size would not have been enough: one such event is several times a small
+node's whole pool, and would shut every tenant out of it. So an event is encoded 96 KiB at a time, and text whose escapes would
+more than double it goes in base64. A token's expiry used to end any live response between frames. It now ends an SSE response
+only between chunks, so that no client is left with half an event and an orderly end.
+
+With `--memory 160MiB`, from `cargo test -p freshet --test security hoarders -- --nocapture`, peak resident MiB in single runs:
+
+| That record of line breaks | Before | Now |
+|---|---|---|
+| Eight SSE readers that take nothing | 173 | 92 |
+| One that takes it all | 132 | 68 |
+
+The price is that a client has 45 to 90 s for each frame, and no longer for the whole event.
