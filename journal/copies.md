@@ -55,6 +55,8 @@ watcher, a copy could win whenever that node was paused.
   again after it has read the chain: its claim's generation is then no later than any that the new incarnation can get.
 - **A join or a sweep can meet a restored database that has no claim yet.** Its mark would be under the old claim, which is still the last.
   So both decide only on a ledger whose incarnation has the claim, and a join reads that ledger after it has joined.
+- **Peers must agree on the claim while the database is down.** At first a node asked for the new one only when a handshake failed. An idle
+  relay could then keep an old claim for days, and reach nobody in the next outage. Now every catch-up states the generation.
 - **Clients follow the map too.** The Rust client goes straight to a shard's owner, and in a copied map that is a production node.
   So `adopt-copy` seals every node in the copy.
 - **A copy of a busy cluster is refused,** unless both halves are of one moment: a later bucket has marks that the database fails, and an

@@ -102,6 +102,8 @@ pub struct CatchUp {
     pub end: LogPosition,
     /// Of the log up to `end`.
     pub fingerprint: Fingerprint,
+    /// Of the database's claim on its bucket.
+    pub generation: Generation,
     pub snapshot: Option<Bytes>,
     /// In order and without gaps, up to `end`.
     pub commands: Vec<Bytes>,

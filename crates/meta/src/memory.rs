@@ -126,7 +126,8 @@ impl Database for Memory {
         };
         let commands = state.commands.iter().skip((after - state.dropped) as usize);
         let commands = commands.map(|(command, _)| command.clone()).collect();
-        Ok(CatchUp { end: state.end(), fingerprint: state.fingerprint, snapshot, commands })
+        let (fingerprint, generation) = (state.fingerprint, state.pairing.claim.generation);
+        Ok(CatchUp { end: state.end(), fingerprint, generation, snapshot, commands })
     }
 
     async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {

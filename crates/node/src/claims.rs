@@ -22,7 +22,6 @@ use freshet_storage::claim::{self, Last};
 use freshet_storage::keys;
 use futures::future::join;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::base::Base;
 use crate::brake::Mismatch;
@@ -33,8 +32,6 @@ const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// How long a node that has not joined yet leaves the watchers to outbid its claim. This decides
 /// only who wins: the running cluster, and not a copy of its database.
 const TIME_TO_OBJECT: Duration = Duration::from_secs(3);
-/// The least time between two looks that peers have prompted.
-const REFRESH_PACE: Duration = Duration::from_millis(50);
 
 /// Selects none of the ledger's rows.
 const NO_ROWS: &Wanted = &Wanted::Objects(NodeEpoch(0), Vec::new());
@@ -46,17 +43,11 @@ pub(crate) struct Claims {
     pairing: Mutex<Pairing>,
     /// Held while the bucket is being claimed, so that a node's tasks share one listing of the marks.
     claiming: tokio::sync::Mutex<()>,
-    may_be_stale: Notify,
 }
 
 impl Claims {
     pub fn pairing(&self) -> Pairing {
         self.pairing.lock().clone()
-    }
-
-    /// Has the database asked for its claim soon, since a peer has shown another.
-    pub fn refresh(&self) {
-        self.may_be_stale.notify_one();
     }
 
     fn learn(&self, pairing: &Pairing) {
@@ -112,20 +103,19 @@ impl Base {
         is_last
     }
 
-    /// Claims the bucket again after a restart of the database, and outbids the claims of its copies.
+    /// Keeps this node's claim up to date, since peers compare theirs even while the database is down.
+    /// A watcher also claims the bucket after a restart of the database, and outbids its copies.
     pub async fn watch_claims(&self, own_epoch: impl Fn() -> NodeEpoch) {
+        let mut generations = self.follower.generations();
+        let is_watcher =
+            |map: &ClusterMap| map.live().take(WATCHERS).any(|(node, _)| node == own_epoch());
         loop {
-            let prompted =
-                self.host.timeout(WATCH_EVERY, self.claims.may_be_stale.notified()).await;
-            let is_watcher =
-                |map: &ClusterMap| map.live().take(WATCHERS).any(|(node, _)| node == own_epoch());
+            self.host.timeout(WATCH_EVERY, generations.changed()).await;
+            let latest = *generations.borrow_and_update();
             if self.follower.peek(is_watcher) {
                 self.defend_claim(&self.trusted_ledger(NO_ROWS).await.0).await;
-            } else if prompted.is_some() {
+            } else if latest > self.claims.pairing().claim.generation {
                 self.trusted_ledger(NO_ROWS).await;
-            }
-            if prompted.is_some() {
-                self.host.sleep(REFRESH_PACE).await;
             }
         }
     }

@@ -5,9 +5,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Command, Fingerprint};
 use freshet_core::codec::Versioned;
+use freshet_core::{Generation, LogPosition};
 use freshet_host::{Event, Host, Instant, watch};
 use freshet_meta::{CatchUp, Database};
 use tokio::sync::Notify;
@@ -24,6 +24,8 @@ pub(crate) struct Follower {
     database: Arc<dyn Database>,
     brake: Brake,
     map: watch::Sender<Arc<ClusterMap>>,
+    /// Of the database's claim on the bucket, as of the latest answer.
+    generation: watch::Sender<Generation>,
     queries: watch::Sender<Queries>,
     wanted: Notify,
 }
@@ -40,8 +42,8 @@ struct Queries {
 
 impl Follower {
     pub fn new(host: Host, database: Arc<dyn Database>, brake: Brake) -> Self {
-        let (map, queries, wanted) = Default::default();
-        Self { host, database, brake, map, queries, wanted }
+        let (map, generation, queries, wanted) = Default::default();
+        Self { host, database, brake, map, generation, queries, wanted }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -55,6 +57,10 @@ impl Follower {
 
     pub fn maps(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.map.subscribe()
+    }
+
+    pub fn generations(&self) -> watch::Receiver<Generation> {
+        self.generation.subscribe()
     }
 
     pub async fn wait_for(&self, test: impl Fn(&ClusterMap) -> bool) -> Arc<ClusterMap> {
@@ -137,7 +143,8 @@ impl Follower {
     /// A database that was restored and then written to can be as long as ever. Its news, applied to
     /// this map, would make one that matches the marks but not the manifests.
     fn apply(&self, known: &ClusterMap, least: LogPosition, news: CatchUp) -> Result<(), Fatal> {
-        let CatchUp { end, fingerprint, snapshot, commands } = news;
+        let CatchUp { end, fingerprint, generation, snapshot, commands } = news;
+        self.generation.send_if_modified(|own| std::mem::replace(own, generation) != generation);
         if end < least {
             return Err(Fatal::behind(format!("its log ends at {end}, not {least}")));
         } else if end == known.position {

@@ -24,6 +24,7 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
         assert_eq!(db.propose(LogPosition(n - 1), bytes(n)).await?, done(n));
     }
     let news = |snapshot: Option<&str>, from: u64| CatchUp {
+        generation: Generation(0),
         end: LogPosition(6),
         fingerprint: fingerprint(1..=6),
         snapshot: snapshot.map(bytes),
@@ -173,6 +174,7 @@ pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &R
     assert_eq!(pair(0, pairing(3, incarnation)).await?, pairing(2, incarnation));
     assert_eq!(pair(2, pairing(4, incarnation)).await?, pairing(4, incarnation));
     assert!(db.ledger(&Wanted::Epochs).await?.has_claim());
+    assert_eq!(db.catch_up(START).await?.generation, Generation(4));
     Ok(())
 }
 

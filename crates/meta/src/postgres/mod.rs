@@ -112,6 +112,7 @@ impl Database for Postgres {
         Ok(CatchUp {
             end: LogPosition(get::<i64>(row, 0)?.cast_unsigned()),
             fingerprint: Fingerprint(get::<i32>(row, 1)?.cast_unsigned()),
+            generation: Generation(get::<i64>(row, 4)?.cast_unsigned()),
             snapshot: get::<Option<Vec<u8>>>(row, 2)?.map(Bytes::from),
             commands: get::<Vec<Vec<u8>>>(row, 3)?.into_iter().map(Bytes::from).collect(),
         })

@@ -15,10 +15,12 @@ end $$;
 
 create function freshet.catch_up(
     _after bigint,
-    out _end bigint, out _fingerprint integer, out _snapshot bytea, out _commands bytea[]
+    out _end bigint, out _fingerprint integer, out _snapshot bytea, out _commands bytea[],
+    out _generation bigint
 ) stable language plpgsql as $$
 begin
-    select last, fingerprint into strict _end, _fingerprint from freshet.log;
+    select last, fingerprint, generation into strict _end, _fingerprint, _generation
+    from freshet.log, freshet.pairing;
     _commands := '{}';
     -- Most calls find no news, and those write nothing.
     if _end = _after then perform freshet.require_primary(); else perform freshet.make_durable(); end if;

@@ -15,7 +15,7 @@ use rusqlite::Connection;
 
 use self::lane::{Access, Lane};
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
-use self::rows::{file_id, fingerprint, incarnation, select, tables};
+use self::rows::{file_id, fingerprint, generation, incarnation, select, tables};
 use crate::columns::count;
 use crate::database::*;
 use crate::{OpenError, Pairing};
@@ -82,7 +82,8 @@ impl Database for Sqlite {
     async fn catch_up(&self, mut after: LogPosition) -> Answered<CatchUp> {
         let work = move |sql: &_| {
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
-            let mut news = CatchUp { end, fingerprint, ..CatchUp::default() };
+            let generation = generation(sql)?;
+            let mut news = CatchUp { end, fingerprint, generation, ..CatchUp::default() };
             if after < end {
                 let query = "select at, map from snapshot, cluster where ? < dropped";
                 let read = |row: &rusqlite::Row| Ok((position(row)?, bytes(row, 1)?));

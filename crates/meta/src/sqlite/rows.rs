@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::{LogPosition, NodeEpoch};
+use freshet_core::{Generation, LogPosition, NodeEpoch};
 use rusqlite::{Connection, Params, Result, Row};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,6 +59,11 @@ pub fn log_end(sql: &Connection) -> Result<LogPosition> {
 pub fn fingerprint(sql: &Connection) -> Result<Fingerprint> {
     let mut query = sql.prepare_cached("select fingerprint from cluster")?;
     query.query_row([], |row| row.get(0).map(Fingerprint))
+}
+
+pub fn generation(sql: &Connection) -> Result<Generation> {
+    let mut query = sql.prepare_cached("select generation from pairing")?;
+    query.query_row([], |row| row.get(0).map(i64::cast_unsigned).map(Generation))
 }
 
 pub fn append(sql: &Connection, command: &[u8]) -> Result<LogPosition> {

@@ -117,7 +117,7 @@ fn compare_claims(base: &Base, hello: Hello, welcome: Welcome) -> io::Result<()>
     if hello.last_chunk::<2>() == welcome.last_chunk() {
         return Ok(());
     }
-    base.claims.refresh();
+    base.follower.hurry();
     Err(io::Error::other("the peer has another claim on the bucket"))
 }
 

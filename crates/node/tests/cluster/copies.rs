@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::Command;
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{Answer, Op};
+use freshet_core::stream::{Answer, Op, Refusal};
 use freshet_core::{Generation, LogPosition, StreamName};
 use freshet_meta::{Database, Incarnation, Pairing, Wanted};
 use freshet_node::{Fatal, Mismatch, Node, adopt_copy};
@@ -197,21 +197,30 @@ async fn adopt_copy_changes_nothing_unless_it_is_given_two_copies() {
 
 #[tokio::test(start_paused = true)]
 async fn a_restart_of_the_database_costs_one_claim_and_no_node_its_epoch() {
-    let mut production = Production::start(5).await;
+    let production = Production::start(5).await;
     let (rig, epochs) = (&production.rig, Vec::from_iter(production.nodes.iter().map(Node::epoch)));
     rig.restart_database();
     rig.until("a claim", async || rig.pairing().await.claim.generation == Generation(2)).await;
 
-    // It has the new claim, which the youngest nodes hear of only when it greets them.
-    let newcomer = rig.try_start().await.unwrap();
-    for owner in &production.nodes {
-        let call = newcomer.call(name_at(owner), Op::Inspect);
-        assert!(rig.host.timeout(Duration::from_millis(200), call).await.is_some());
-    }
+    rig.host.sleep(Duration::from_secs(5)).await;
     assert_eq!(rig.keys(keys::CLAIMS).await.len(), 2);
     assert_eq!(Vec::from_iter(production.nodes.iter().map(Node::epoch)), epochs);
-    production.nodes.push(newcomer);
     production.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_relay_has_the_new_claim_before_it_needs_it_for_a_handshake() {
+    let Production { mut rig, nodes: _watchers, .. } = Production::start(3).await;
+    rig.config.weight = 0;
+    let (relay, faults) = rig.start_faulty().await;
+    rig.restart_database();
+    rig.host.sleep(Duration::from_secs(2)).await;
+
+    let _outage = faults.hold("sql ledger");
+    rig.config.weight = 1;
+    let newcomer = rig.start(1).await.remove(0);
+    let answer = relay.call(name_at(&newcomer), Op::Inspect).await;
+    assert!(matches!(answer, Ok(_) | Err(Refusal::NotFound)), "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]
