@@ -150,3 +150,13 @@ fn a_node_that_is_cut_from_a_flaky_store_is_still_sealed_in_time() {
         (plan.config.tuning.window, plan.config.tuning.carry_bytes) = (32, 2 << 20);
     });
 }
+
+/// No seed has found a bug here, but few of the ordinary ones let a rival win.
+#[test]
+fn a_cluster_that_is_often_silent_loses_no_record_to_a_copy_of_its_database() {
+    holds(100, |plan| {
+        (plan.plot, plan.blows, plan.blow_every_ms) = (Plot::Rival, vec![Pause], 3000);
+        (plan.machines, plan.storm) = (1, Duration::from_secs(20));
+        plan.config.checkpoint_every = Duration::from_secs(4);
+    });
+}

@@ -259,6 +259,26 @@ async fn a_claim_that_is_torn_or_was_never_recorded_is_skipped() {
     production.assert_unharmed().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_slow_node_does_not_outbid_a_later_incarnation_of_its_own_database() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    rig.restart_database();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let slowness = faults.hold("get claims/000000000002");
+    let overtake = async {
+        slowness.caught(1).await;
+        rig.restart_database();
+        let wake = async {
+            rig.until("its claim", async || rig.keys(keys::CLAIMS).await.len() == 2).await;
+            drop(slowness);
+        };
+        tokio::join!(rig.try_start(), wake).0
+    };
+    let (slow, quick) = tokio::join!(rig.try_start_with(faults.clone(), faults.clone()), overtake);
+    assert_eq!((slow.err(), quick.err()), (None, None));
+}
+
 /// The owner does not watch for claims, so only its look after the mark can stop it.
 #[tokio::test(start_paused = true)]
 async fn nothing_is_deleted_on_a_mark_that_lands_after_a_copy_has_claimed_the_bucket() {
