@@ -57,10 +57,21 @@ watcher, a copy could win whenever that node was paused.
   So both decide only on a ledger whose incarnation has the claim, and a join reads that ledger after it has joined.
 - **Peers must agree on the claim while the database is down.** At first a node asked for the new one only when a handshake failed. An idle
   relay could then keep an old claim for days, and reach nobody in the next outage. Now every catch-up states the generation.
+- **The cluster's ID had one more use.** Without it, a node whose database was emptied during the very first start joined the next
+  cluster with its own seed for hashing names. Two of the simulation's regressions failed. A join now compares the seed.
 - **Clients follow the map too.** The Rust client goes straight to a shard's owner, and in a copied map that is a production node.
   So `adopt-copy` seals every node in the copy.
 - **A copy of a busy cluster is refused,** unless both halves are of one moment: a later bucket has marks that the database fails, and an
   earlier one lacks objects. The [drill](../docs/operating.md#a-restore-drill) holds production's commits for its last pass.
+
+## How it was checked
+
+Each of eleven rules was switched off in turn, and each time a test in `crates/node/tests/cluster` failed. Of 600 ordinary seeds, 98 failed
+without the name and 12 without the handshake's comparison, but none without the marks' check or the look for the next claim: a rival
+seldom wins there. A regression of 100 seeds with one node that is often paused fails 8 and 5 times.
+
+The drill was run as written beside three nodes under `freshet-lab bench steady --state FILE --rate 1000 --streams 3000 --tailers 500
+--workers 1 --duration 120s`, once. It deleted 100 of the load's streams. Production read back every record, and no append waited over 185 ms.
 
 ## A bucket that is swapped under a running node
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Member;
+use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Lane, Network, watch};
 use freshet_meta::Wanted;
@@ -135,6 +136,10 @@ impl Life {
             base.host.spawn(Lane::Vital, async move { peer::listen(&*network, &listener).await });
         let conditional = loop {
             let (ledger, _) = base.trusted_ledger(&Wanted::Objects(epoch, Vec::new())).await;
+            // Until its first mark, nothing keeps a cluster from being emptied and created anew.
+            if base.catalog.identity().await != Some(base.identity.to_bytes()) {
+                return base.brake.pull(Fatal::behind("it has lost the cluster's identity")).await;
+            }
             let mark = owner.save_mark(&ledger).await;
             let (conditional, is_confirmed) = futures::join!(
                 mark.is_safe_from_overwriting(&base.bucket),

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
-use freshet_meta::{Database, Wanted};
+use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
 use freshet_storage::{Cloud, Store};
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name_at, read_all, soon, stamped};
+use crate::rig::{Rig, append, create, is_behind, name_at, read_all, soon, stamped};
 
 fn empty_store() -> Arc<dyn Store> {
     Arc::new(Cloud::in_memory())
@@ -113,6 +113,22 @@ async fn of_two_new_databases_only_one_gets_the_bucket() {
     assert!(winner.is_ok() && loser.err().is_some_and(is_other_cluster));
     assert_eq!(faults.calls("sql join"), [""; 0]);
     rig.try_start().await.unwrap();
+}
+
+/// It would hash names with another seed than its peers.
+#[tokio::test(start_paused = true)]
+async fn a_first_node_does_not_join_a_cluster_that_was_created_anew_while_it_started() {
+    let rig = Rig::new();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let overtaken = faults.hold("sql ledger");
+    let (first, second) = tokio::join!(rig.try_start_with(faults.clone(), faults.clone()), async {
+        overtaken.caught(1).await;
+        rig.database.restore(Backup::default());
+        let second = rig.try_start().await;
+        drop(overtaken);
+        second
+    });
+    assert!(second.is_ok() && first.is_err_and(is_behind));
 }
 
 #[tokio::test(start_paused = true)]
