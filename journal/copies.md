@@ -59,6 +59,8 @@ watcher, a copy could win whenever that node was paused.
   relay could then keep an old claim for days, and reach nobody in the next outage. Now every catch-up states the generation.
 - **The cluster's ID had one more use.** Without it, a node whose database was emptied during the very first start joined the next
   cluster with its own seed for hashing names. Two of the simulation's regressions failed. A join now compares the seed.
+- **A node that has lost the bucket finds objects missing.** In the simulation one woke from a pause, and told a client that its log was lost:
+  the winner had swept it. A recovery or a read now looks for the next claim before it reports a loss.
 - **Clients follow the map too.** The Rust client goes straight to a shard's owner, and in a copied map that is a production node.
   So `adopt-copy` seals every node in the copy.
 - **A copy of a busy cluster is refused,** unless both halves are of one moment: a later bucket has marks that the database fails, and an

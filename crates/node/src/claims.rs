@@ -90,13 +90,19 @@ impl Base {
     #[must_use]
     pub async fn confirm_claim(&self, decided_on: &Ledger) -> bool {
         let (is_last, now) =
-            join(self.defend_claim(decided_on), self.catalog.ledger(NO_ROWS)).await;
+            join(self.defend_claim(decided_on.generation()), self.catalog.ledger(NO_ROWS)).await;
         is_last && now.incarnation == decided_on.incarnation
     }
 
-    /// Returns whether the ledger's claim was the last. If it was not, the database's now is.
-    async fn defend_claim(&self, ledger: &Ledger) -> bool {
-        let is_last = !claim::is_superseded(&self.bucket, ledger.generation()).await;
+    /// Stops the node if another database has taken the bucket over. To be called before a missing
+    /// object is reported as lost, since the nodes of that database may rightly have deleted it.
+    pub async fn check_not_deposed(&self) {
+        self.defend_claim(self.claims.pairing().claim.generation).await;
+    }
+
+    /// Returns whether the claim of this generation was the last. If it was not, the database's now is.
+    async fn defend_claim(&self, generation: Generation) -> bool {
+        let is_last = !claim::is_superseded(&self.bucket, generation).await;
         if !is_last {
             self.claim_bucket(Claimant::Running).await;
         }
@@ -113,7 +119,7 @@ impl Base {
             self.host.timeout(WATCH_EVERY, generations.changed()).await;
             let latest = *generations.borrow_and_update();
             if self.follower.peek(is_watcher) {
-                self.defend_claim(&self.trusted_ledger(NO_ROWS).await.0).await;
+                self.defend_claim(self.trusted_ledger(NO_ROWS).await.0.generation()).await;
             } else if latest > self.claims.pairing().claim.generation {
                 self.trusted_ledger(NO_ROWS).await;
             }

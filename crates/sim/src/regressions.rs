@@ -151,7 +151,6 @@ fn a_node_that_is_cut_from_a_flaky_store_is_still_sealed_in_time() {
     });
 }
 
-/// No seed has found a bug here, but few of the ordinary ones let a rival win.
 #[test]
 fn a_cluster_that_is_often_silent_loses_no_record_to_a_copy_of_its_database() {
     holds(100, |plan| {

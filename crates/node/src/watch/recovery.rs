@@ -138,7 +138,10 @@ impl Replay {
             Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
                 Ok((tables, gap.from))
             }
-            Ok((_, Err(gap))) => Err(gap),
+            Ok((_, Err(gap))) => {
+                base.check_not_deposed().await;
+                Err(gap)
+            }
             Err(error) => {
                 let node = self.sealed.log.node;
                 tracing::error!(%node, %error, "leaving a sealed node's log to a node that can read it");

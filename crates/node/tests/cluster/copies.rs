@@ -178,6 +178,21 @@ async fn with_production_silent_a_current_copy_of_its_database_takes_over_every_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_has_lost_the_bucket_reports_no_damage_for_what_its_successor_deleted() {
+    let mut production = Production::start(1).await;
+    production.nodes.clear();
+    let (rig, (original, faults)) = (&production.rig, production.rig.start_faulty().await);
+    rig.host.sleep(Duration::from_secs(30)).await;
+    let (copy, silence) = (rig.copy().await, faults.hold("get claims/"));
+    let _successor = rig.start_with_database_of(&copy).await.unwrap();
+    rig.store.delete(&rig.keys(keys::RUNS).await).await.unwrap();
+
+    assert_eq!(read_all(&original, &name(0)).await, Err(Refusal::Unavailable));
+    drop(silence);
+    assert!(is_behind(soon(original.stopped()).await));
+}
+
+#[tokio::test(start_paused = true)]
 async fn adopt_copy_changes_nothing_unless_it_is_given_two_copies() {
     let production = Production::start(1).await;
     let (original, copy) = (&production.rig, production.rig.copy_elsewhere().await);
