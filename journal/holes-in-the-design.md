@@ -55,3 +55,4 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | If a batch is lost, the affected shards stop. | The verdict was final, so a log that came back could not be replayed. And a gap longer than the window passed for the log's end, after which the sweep removed the proof. | A gap commits nothing, and a recovered log is audited before it is collected: see `damaged-logs.md`. |
 | Work that crashes nodes is left to one node at a time. | That node may hang and live on. | An attempt has a deadline: see `quarantine.md`. |
 | A node pushes back by not reading from a client. | It then answers no pings either. The Rust client took that for a frozen node after 4 s, hung up, and sent everything again. | It asks on a second connection first: see `client-producer.md`. |
+| Pools and fair queues keep tenants apart. | Caches are shared too. One tenant's new tokens or new streams evicted everybody's. | Those two evict from the tenant that holds the most: see `noisy-neighbours.md`. Not closed for the caches of blocks and filters. |
