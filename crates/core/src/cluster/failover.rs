@@ -31,7 +31,8 @@ const SEALED_PER_EXTRA_WAIT: usize = 8;
 /// How many nodes to share work among, so long `after` a failure in a cluster that had so many
 /// `owners` of shards. It is 1 from the start for up to four, so a small cluster waits for nobody.
 pub fn expected_nodes(owners: usize, after: Duration) -> usize {
-    let left = 1.0 - after.div_duration_f64(EXPECTED_WITHIN).min(1.0);
+    // It falls slowly at first, while most nodes can still be booting.
+    let left = 1.0 - after.div_duration_f64(EXPECTED_WITHIN).min(1.0).powi(2);
     ((owners as f64 * EXPECTED_PART * left) as usize).saturating_sub(1).max(1)
 }
 

@@ -31,6 +31,7 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
         load.route_to_checked(&target.urls, &target.admin_urls)?;
     }
     if let Some(time) = timing.begin_at {
+        eprintln!("The streams are open. Waiting for --begin-at.");
         let wait = time.duration_since(SystemTime::now());
         load.run_for(wait.context("the streams were not ready by --begin-at")?).await;
     }

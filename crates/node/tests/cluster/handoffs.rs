@@ -204,3 +204,29 @@ async fn the_requests_that_piled_up_in_a_handoff_do_not_make_a_shard_look_hot() 
     let ops_per_s: u32 = loads.iter().map(|load| load.ops_per_s).sum();
     assert!((1..100).contains(&ops_per_s), "{ops_per_s}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shards_filters_do_not_queue_behind_the_cold_streams_of_one_that_came_before() {
+    let mut rig = Rig::new();
+    rig.config.tuning.sizes.directory_block_bytes = 64;
+    // So that the heads are in merged runs of idle shards, whose directories are read only on demand.
+    rig.config.reclaim_within = Duration::from_secs(1);
+    let (owner, (heir, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (map, first) = (owner.map(), name_at(&owner));
+    let shard = map.shard_of(owner.seed().hash(&first)).range;
+    let owned = (0..40_000).map(name).filter(|name| owns(&owner, name));
+    let (cold, others): (Vec<_>, Vec<_>) =
+        owned.partition(|name| shard.contains(owner.seed().hash(name)));
+    join_all(cold.iter().chain(&others[..1]).map(|name| create(&owner, name))).await;
+    rig.host.sleep(Duration::from_secs(70)).await;
+    let to_heir = Plan::Move(heir.epoch().unwrap());
+    order(&heir, &first, to_heir).await;
+    rig.until("the move", async || owns(&heir, &first)).await;
+    soon(heir.call(first, Op::Inspect)).await.unwrap();
+
+    let reads = faults.hold("get runs/");
+    let _waiting = Vec::from_iter(cold.into_iter().map(|name| heir.call(name, Op::Inspect)));
+    reads.caught(256).await;
+    order(&heir, &others[0], to_heir).await;
+    assert!(rig.host.timeout(Duration::from_millis(500), reads.caught(257)).await.is_some());
+}

@@ -178,6 +178,25 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_read_that_has_queued_for_long_is_not_given_up_at_its_first_failure() {
+        // The first 2,000 attempts are lost, so the queue takes many seconds to move.
+        let failed = Mutex::new(false);
+        let bucket = bucket(move |key, gets| match key {
+            "last" if !std::mem::replace(&mut failed.lock(), true) => {
+                Some(Err(StoreError::Failed("500".to_owned())))
+            }
+            _ => (gets > 2000).then(|| Ok("block".into())),
+        });
+        let ahead = futures::future::join_all((0..2000).map(|_| bucket.get("ahead", 5)));
+        let last = async {
+            bucket.host.sleep(Duration::from_millis(1)).await;
+            bucket.read("last", 0..5, Some).await
+        };
+        assert_eq!(futures::join!(ahead, last).1, Ok(Bytes::from("block")));
+        assert!(bucket.host.now().0 > READ_PATIENCE);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn an_object_that_alone_is_denied_is_unreadable() {
         let bucket = bucket(|key, _| block_unless_denied(key == "runs/1.1"));
         let object = Unreadable { key: "runs/1.1".into(), error: "403".into() };

@@ -6,6 +6,7 @@
 //! Nothing is remembered, so the next read of an object that has been mended succeeds.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,8 +41,10 @@ impl Bucket {
         request: Request,
         patience: Duration,
     ) -> Result<Option<Bytes>, ReadError> {
-        let since = self.host.now();
-        let is_late = || self.host.now() - since >= patience;
+        // Time in this node's own queue, as behind the cold loads of a failover, is not the store's.
+        let first_setback = OnceLock::new();
+        let is_late =
+            || self.host.now() - *first_setback.get_or_init(|| self.host.now()) >= patience;
         let get = async |key: &str, range: Option<Range<u64>>, request| {
             let gives_up = |error: &_| matches!(error, StoreError::Denied(_)) || is_late();
             let call = |store| get_if_present(store, key.to_owned(), range.clone());

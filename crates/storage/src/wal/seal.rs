@@ -252,6 +252,8 @@ pub async fn read_finished(
             reader.skip_batch();
             take(number, None);
         } else {
+            // Every relay reads every log of a mass failure, so the fences are left out if they can be.
+            let goal = if unvisited < batches.end { batches.end } else { goal };
             reader.visit(next_round(&mut unvisited, goal)).await;
         }
     }

@@ -172,8 +172,12 @@ impl Archive {
         Ok(Row::find(&block, key)?.map(part).transpose()?)
     }
 
-    /// Always of the class of loads, since every load from the table may come to wait for it.
+    /// Never of a lower class than loads, since every load from the table may come to wait for it.
     pub(crate) fn index(&self, tenant: Tenant, table: &Table) -> Fetch<Arc<Index>> {
+        self.index_with(tenant, table, Priority::Load)
+    }
+
+    fn index_with(&self, tenant: Tenant, table: &Table, priority: Priority) -> Fetch<Arc<Index>> {
         if let Some(cached) = self.indexes.get_ready(table.place()) {
             return cached;
         }
@@ -182,7 +186,7 @@ impl Archive {
             let requesters = Requesters::new(tenant);
             let fetch = self.fetch(
                 vec![Address::in_table(table, table.index)],
-                Priority::Load,
+                priority,
                 requesters.clone(),
             );
             let index = async move { Ok(Arc::new(Index::decode(&fetch.await?[0])?)) };
@@ -190,7 +194,8 @@ impl Archive {
         })
     }
 
-    /// Starts loading the shard's filters, as far as they fit.
+    /// Starts loading the shard's filters, as far as they fit. An adoption waits for them, so they go
+    /// ahead of the cold streams of the shards that came before.
     pub fn warm(&self, manifest: &Manifest) -> impl Future<Output = ()> + use<> {
         let mut room = (self.sizes.index_bytes as u64).saturating_sub(self.indexes.bytes());
         let fits = |table: &&Table| {
@@ -198,7 +203,7 @@ impl Archive {
         };
         let load = |table: &Table| {
             self.fetch_recent_directory(table);
-            self.index(Tenant::DEFAULT, table)
+            self.index_with(Tenant::DEFAULT, table, Priority::Recovery)
         };
         join_all(manifest.tables().filter(fits).map(load)).map(drop)
     }
