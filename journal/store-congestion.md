@@ -28,7 +28,7 @@ added for one symptom ([overload.md](overload.md)), and none knew of the others.
 - **No attempt is abandoned for being slow.** Another is sent beside it, and much later if the store is congested.
 - **A log that lags** by half a second accepts only what it makes durable in a second (`owner/lag_limit.rs`).
   Its largest entry is not counted: at first, one slow append of 8 MiB got a third of all small ones refused.
-- **Jitter.** Each checkpoint's interval is drawn anew, and compactions begin after a random delay and with a slow start.
+- **Jitter.** Each checkpoint's interval is drawn anew, and compactions begin after [a random delay](many-nodes-at-once.md) and with a slow start.
 
 Removed: both throttles, the cap on GETs, `slowness`, `Window::adapt`, `in_case_of_loss`, the doubling time of a
 listing, and a compaction's giving up on failed GETs. Fences are still sent twice, but only from spare capacity.
