@@ -1,0 +1,90 @@
+# Many nodes at once
+
+## The problem
+
+These were measured on 80 separate machines, at the target load with 40 million streams.
+
+| Fault | Longest outage | What the logs showed |
+|---|---|---|
+| 27 nodes cut off | 19.6 s | The recoveries took until 5.5 s. Stragglers followed, and shards were moved between overloaded nodes. |
+| All 80 lose power and start again | 53 s | One node ran 15 recoveries and another 12. Five healthy nodes were sealed. |
+| The database paused for 45 s | 5 s, afterwards | Every node compacted at once, at about 1 GB/s in all. |
+
+`freshet-lab chaos many-nodes` showed the same concentration with 80 nodes on one machine. After a restart one node ran 35 of
+the recoveries. When a zone fell silent, two ran 19 of the 27: whoever made a seal recovered that node, and the three oldest
+nodes make nearly all seals.
+
+## What changed
+
+**A node begins its share of the recoveries.** The declaration that the quarantine already needs is the claim. The sealer
+still goes first, so a single failover is as it was, but it takes two of many and not eight. The others take turns of 300 ms
+by lot. A helper joins a slow recovery after 1.5 s as before, but up to three times later when many are running, since the
+store is then the likely cause and a helper doubles its load.
+
+**The first nodes of a restart leave room.** They count on two thirds of the former owners, less one. Each takes its share
+among that many of the logs and shards, and fails `/ready` until that many are beating, or a load balancer would give it every
+client. The number falls to one in 5 s, slowly at first. For up to four nodes it is one from the start.
+
+| Option | Why not |
+|---|---|
+| Assign nothing until joins stop, as Kafka's `group.initial.rebalance.delay.ms` does | Every restart pays the delay, a single node's too. |
+| A fixed number of shards for each node at a time | Shards never merge, so a cluster that has shrunk has hundreds on each node, and would wait for many rounds. |
+| Keep the expected size in the map | The map has no clock, and a stale size would hold shards back for ever. |
+
+These were set aside by reasoning. The price of the one chosen is that a lone survivor of a large cluster serves everything
+only after about 6 s.
+
+**The steward places a mass failure's shards,** in one pass. Recoveries that run side by side would each choose the same
+lightest heirs. Up to four failures are still placed by whoever recovers them, which saves a beat.
+
+**Moves and splits for balance wait** during a recovery and for a second after, and while either node reports that it is
+behind. Pins and drains do not wait, and nothing waits for over 20 s, since a node may be behind *because* of its shards.
+
+**Each shard's compaction begins at a random point** of the time that the last checkpoint's batches had waited: 5 s as a
+rule, and up to a minute after an outage. It replaces one delay for the whole node, of at most 5 s, which was skipped if any
+compaction was running. A limit on bytes a second, as RocksDB has, would need a rate that suits both an idle node and a bulk load.
+
+**Three causes of stragglers.** On 18 nodes that were starved of CPU, some adoptions took 5 to 12 s.
+
+- Their filters were fetched as cold loads, behind those of the shards that had come before. They are now in the class of
+  recoveries. That is shown by a test; how much of those seconds it explains was not measured.
+- A read that had queued on its own node for 5 s was given up at its first failure. Patience now begins with that failure.
+- A relay that looks for its calls in a finished log also read the 32 fences. With 53 relays and 27 logs that is up to 46,000
+  GETs. It now reads them only if a batch is missing. This was found by reading, and matters only for appends without a producer.
+
+## Figures
+
+    RUST_LOG=peak=info cargo run --profile sim -p freshet-sim -- --suite mass --seed 0     # even: a zone; odd: a restart
+
+The simulation has 30 machines at 43% of their CPU, and 1,200 requests a second. Its logs are short and little is cold, so
+it shows who does the work, and not how long real data takes. These are seeds 0 to 7.
+
+| | Before | After |
+|---|---|---|
+| A third paused: requests that took over 2 s | 893 to 1,036 | 587 to 796 |
+| The last of them arrived after, s | 2.2 to 2.8 | 1.0 to 2.1 |
+| All restarted over 4 s: requests that took over 2 s | 1,422 to 2,145 | 602 to 1,111 |
+| The last of them arrived after, s | 1.9 to 4.2 | 0.9 to 2.4 |
+
+Real nodes could be run only on a machine that had three times as much to do as it had cores, so their times are not a
+comparison. With `many-nodes --nodes 20 --idle-streams-per-node 100000 --clients impatient`, one run each:
+
+| | Before | After |
+|---|---|---|
+| `restart-all`: back after, s; the most recoveries on one node | 16.1; 7 | 9.9; 5 |
+| The most shards on one node, where 15 is fair | 20 | **33** |
+| `zone-lost`: unavailable while it was away, s; after its return | 9.3; 38.7 | **10.1**; 5.0 |
+
+The second row is worse because recoveries that are spread out end sooner, before the last third of the nodes has joined. One
+overloaded recoverer had been a brake by accident. `database-away` missed P4's limit both before and after on that machine,
+and its busiest second of runs was not lower (7.6 and 10.7 MB), so only a test on the paused clock shows the pacing.
+
+## Open
+
+- **No false seal was reproduced,** even with the nodes starved. The guess is that the first nodes, with all of the clients
+  and shards, had no turn for 4 s or could not answer probes.
+- **Seed 4 of the mass suite fails** in the step that all plots end with. One node replaces all 30 and must read back 3,000
+  cold streams within 10 s, and it now waits for the others for the first five. Three other seeds pass that step.
+- The peak suite fails 10 of 350 seeds, where it failed 8. Nine are long bursts, as before. In seed 65 the median is 63 ms
+  against 39 after a pause, while the store's traffic suggests that compactions fill the 5 s that are measured.
+- A node counts as behind by its threads, its log and its cold loads. Clients that queue in admission do not count yet.
