@@ -55,8 +55,8 @@ deadlines: after 10 s the heartbeat names the key and the error, and after a min
 a salvage with nothing lost. A node runs six at a time, so one that had 16 shards in one such object would take three minutes.
 
 - *Lookups* still ask all runs at once, but take the answers newest first, and stop at the stream's creation.
-- That leaves fetches that nobody waits for. Their failures stayed in the cache, and a reader got one after the object
-  was back. The cache now polls what it hands out, and read-ahead lost the task that it had for the same reason.
+- That leaves fetches that nobody waits for. Their failures would stay in the cache, for a reader that comes after the
+  object is back. The cache now polls what it hands out, and read-ahead lost the task that it had for the same reason.
 - *Reads report damage too.* Only compaction did, and it may not come to an old run for days. Retrying the shard at once after
   such a report would loop, since a compaction does not read a stream object and so clears the report. So failing reads put
   the retry off.

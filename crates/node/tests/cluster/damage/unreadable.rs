@@ -102,16 +102,6 @@ async fn an_unreadable_object_is_named_with_its_error_and_heals_once_it_can_be_r
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_failure_that_nobody_waited_for_is_not_kept_for_a_later_reader() {
-    let (scene, key) = Scene::with_old_and_new_stream().await;
-    let (scene, faults) = scene.restart_failing(&key, denied()).await;
-    assert_eq!(scene.append(1, "needs no old run").await, Seq(2));
-    scene.rig.host.sleep(Duration::from_secs(1)).await;
-    faults.mend_reads();
-    assert_eq!(scene.history(0).await, ["old"]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_salvage_gives_up_an_unreadable_object_and_nothing_else() {
     let (scene, key) = Scene::with_old_and_new_stream().await;
     let (scene, _) = scene.restart_failing(&key, denied()).await;

@@ -158,3 +158,16 @@ fn has_not_failed<T: Clone>(fetch: &Fetch<T>) -> bool {
     }
     !matches!(fetch.peek(), Some(Err(_)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failure_that_nobody_waited_for_is_not_kept_for_a_later_reader() {
+        let (cache, place) = (Cache::<()>::new(1 << 20), Place::default());
+        let failure = future::err(ReadError::Unavailable("long ago".to_owned()));
+        drop(cache.loader().expect(place, 1, failure));
+        assert!(cache.get(place).is_none());
+    }
+}
