@@ -416,6 +416,20 @@ async fn a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fork_is_told_of_the_lost_last_records_of_a_source_that_has_been_deleted() {
+    let scene = Scene::new(|config| config.tuning.merge_fan_in = 12).await;
+    create(&scene.node, &scene.names[0]).await;
+    scene.add_run(&[0], "old").await;
+    let last = scene.add_run(&[0], "last").await;
+    scene.fork(1, 0).await;
+    scene.delete(0).await;
+    scene.add_run(&[1], "own").await;
+    let scene = scene.damage(&last, Block::FirstRow).await;
+    scene.accept_loss().await;
+    assert_eq!(scene.history(1).await, ["old-0", "1 lost", "own-1"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_stream_object_holds_up_no_compaction_and_its_loss_can_be_accepted() {
     let scene = Scene::new(|config| config.stream_object_bytes = 0).await;
     create(&scene.node, &scene.names[0]).await;

@@ -73,6 +73,8 @@ fn repair_head(stream: &mut Stream, doubt: Doubt, end: Moment, now: Timestamp) -
         head.origin = Origin::Created { settings: Settings::default(), cleared: end };
         losses.push("lost its settings".to_owned());
     }
+    // A fork shows how long its source was, even if the source's last writes are lost.
+    head.next = head.anchors().map(|(_, anchor)| anchor.records.end).fold(head.next, Seq::max);
     if doubt.may_be_longer && !head.closed && !head.is_retired() {
         head.next = head.next.max(head.first) + SKIPPED_NUMBERS;
         head.touched = head.touched.max(now);
