@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use freshet_core::StreamName;
-use freshet_core::cluster::{ClusterMap, Damage, Shard, Stop};
+use freshet_core::cluster::{ClusterMap, Damage, Plan, Shard, Stop};
 use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
@@ -75,6 +75,7 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
         "stream_epoch": shard.epoch,
         "owner": shard.owner(),
         "pin": shard.pin,
+        "moving": matches!(shard.plan, Some(Plan::Move(_))),
     });
     if let Some(Stop { node, reason, is_retried }) = map.stop(shard) {
         described["stopped"] =

@@ -142,7 +142,7 @@ async fn pin(admin: &Admin, format: Format, hash: &str, node: &str) -> Result<()
             let advice = format!("node {epoch} has stopped taking shards; choose another");
             return Err(Code::Conflict.because(advice).into());
         }
-        let is_there = |shard: &Shard| shard.pin == Some(epoch) && shard.owner == shard.pin;
+        let is_there = |shard: &Shard| shard.has_settled_on(epoch);
         Ok((!view.shard_of(hash).is_some_and(is_there)).into())
     };
     admin.see_through(&format!("moving to node {epoch}"), left).await?;

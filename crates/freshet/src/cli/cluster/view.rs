@@ -54,6 +54,7 @@ pub struct Shard {
     pub start: String,
     pub owner: Option<u64>,
     pub pin: Option<u64>,
+    moving: bool,
     pub stopped: Option<Stop>,
     damage: Option<String>,
     #[serde(default)]
@@ -65,6 +66,14 @@ pub struct Stop {
     pub node_epoch: u64,
     reason: String,
     retried: bool,
+}
+
+impl Shard {
+    /// Whether it is pinned to the node and will stay there. A move that was ordered before the pin
+    /// still takes it away, and it then has to come back.
+    pub fn has_settled_on(&self, node: u64) -> bool {
+        self.pin == Some(node) && self.owner == Some(node) && !self.moving
+    }
 }
 
 impl View {
@@ -162,5 +171,20 @@ impl fmt::Display for View {
             write!(f, "\n{job} is overdue at node {node_epoch}: {reason}")?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_that_was_ordered_away_before_its_pin_has_not_settled() {
+        for moving in [false, true] {
+            let shard = json!({ "start": "0", "owner": 1, "pin": 1, "moving": moving });
+            assert_eq!(Shard::deserialize(shard).unwrap().has_settled_on(1), !moving);
+        }
     }
 }
