@@ -20,6 +20,8 @@ that keeps some of it, so deleting its streams cures the shard. A damaged stream
 - *A fork's source* may be lost whole, or lose the fork's anchor, in another shard than the fork's. Nothing then marks
   the fork, which first gave 500 for ever. Its reader is now told that whatever the source cannot lend is lost. A bug
   that dropped an anchor would look the same to a client, so the simulation fails on any such answer.
+- *A deleted source* skips no numbers, so with its last write lost it ended before its fork's anchor, and the fork gave
+  500 again. A source is now at least as long as its anchors say.
 - *Heads in memory* were the trap. One that was loaded before the damage knows more than the salvaged runs, and
   its next append would land inside the skipped numbers, or belong to a stream that no run creates. So the
   owner first hands the shard to itself, which drops every head, and salvages in the new epoch.

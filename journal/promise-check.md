@@ -3,7 +3,7 @@
 The other checks were written with the server in view. `scripts/promise-check/run` was written from the
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
 OpenSSL for signatures. It takes about seven minutes after the build, and exits with 1 if anything is
-broken. It has found twelve faults in the server or its documents: [Findings](#findings) says how each was closed.
+broken. It has found seventeen faults in the server or its documents: [Findings](#findings) says how each was closed.
 **No run since the 24th has held in every check**, though none has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
@@ -70,6 +70,9 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 28 | `098fabd` | 40-90 | 5 of 228 tails outlasted their tokens; one tail, by the check's own mistake; two drills, since the disk filled |
 | 29 | `0e0d080`; the outages twice, the first being stopped | 12-63 | 4 of 232 tails outlasted their tokens. In the outages, P3's 2 s and a seal after all were killed: see below. The other 160 checks hold. |
 | 30 | `b836a8c` | about 10 | Findings 13 to 15. The other 160 checks hold. |
+| 31 | `0bb9919`, a development build, as are the next two; only the outages | 44-82 | **Nothing**, in 32 checks. A first try ended when the disk filled. |
+| 32 | With the fixes for findings 13 to 15; only the outages | 71-94 | **Nothing**, in 32 checks |
+| 33 | `88f44c3`; the outages, crowds and drills | 63-123 | Findings 16 and 17. The other 87 checks hold. |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -215,18 +218,41 @@ These were found from run 25 on:
 10 was closed in `a9f6fd4`, and 11 in `d80ce24`: none of 1,564 such appends was refused at `0e0d080`. For 12 only the documents
 changed, and now allow it. Its two checks are as strict as before, so a database that is slow at that moment still fails them.
 
-Run 30 found three more, and **all are open**. None lost a record.
+Run 30 found three more. None lost a record. Its record was not kept, so each was traced by a test on a paused clock
+that gives the same symptom in the same circumstances, and fails without its fix.
 
 13. **With the store down, one still stream could not be read**: 18 of the 58 reads of still streams got 503, from
-    50 ms before the outage. They failed in groups, after up to 5.3 s, as callers of one shared load would, so this is
-    not finding 12. The database had come back 5 s earlier. My guess, not traced: a compaction that had waited for it
-    then took the stream's records out of memory.
-14. **One of 48 streams with a TTL of 4 s was still there 16 s after its reader had left.** Shards moved 3 s after the
-    readers left, and a new owner counts the readers of a head that is marked as tailed for 10 s more. That fits the times,
-    but the departure should have been logged by then, and it was not traced.
-15. **4 of 543,282 deliveries took 2.1 to 2.3 s**, against P3's 2 s, when the record was judged again without the excuse
-    above. Each was acknowledged within 0.11 s of a fault's start, and its shard moved just afterwards. If it went to the
-    failing node, the documents allow the wait. The check must record each epoch's owner to tell.
+    50 ms before the outage, 5 s after the database had come back. Blocks are cached by their place in an object, so a
+    compaction took the stream's records out of memory however often they were read, and the outage began before the
+    next read. A compaction now fetches what has been read repeatedly before it commits, for up to 64 streams of a shard.
+    Keeping small outputs whole would have passed this check, and helped no shard of real size. A shard that *moves* just
+    before an outage still arrives without its records; the documents allow that, and the check does not.
+    `cargo test -p freshet-node --test cluster records_that_keep_being_read`
+14. **One of 48 streams with a TTL of 4 s was still there 16 s after its reader had left.** Shards had moved 3 s after the
+    readers left, by when the departure should have been logged. But within 10 s of an earlier move it was not, since the
+    grace of that move was still running, and the second move began a new one. A move within 2 s of a departure did the same.
+    [A grace now begins only once](ttl-and-tails.md#a-grace-must-not-begin-twice).
+    `cargo test -p freshet-node --test cluster ttl::`
+15. **4 of 543,282 deliveries took 2.1 to 2.3 s**, against P3's 2 s. Each was acknowledged just before its shard moved to an
+    owner that acknowledged nothing. We had taken that for the new owner's fault, and wanted to excuse it. But an owner that
+    was releasing a shard turned back reads while it still acknowledged the appends in flight. A reader between two
+    long-polls could get those records only from the next owner, in *every* move. The old owner now serves reads from memory
+    until it sends the release, which is at least one PUT after its last acknowledgement. Streams with an expiry or a
+    retention are left out, since reading them may log something.
+    `cargo test -p freshet-node --test cluster the_last_records_before_a_move`
+
+| Long-polls' deliveries that took over 0.1 s | Run 31, before | Run 32 | Run 33 |
+|---|---|---|---|
+| Acknowledged in the last 0.1 s before a move | 97 of 883, at most 0.52 s | 0 of 815 | 0 of 785 |
+| All others | 29 of 127,025 | 34 of 131,581 | 42 of 132,282 |
+
+Since run 33 the outages record each epoch's owner, and show it beside a late delivery. That excuses nothing. Run 33 found
+two more. Each has a fix and a test of its own, and **the check has not been run since**.
+
+16. **After `accept-loss`, a fork could still answer 500 for ever,** if its source had been deleted and the source's last write
+    was lost. The source then ended before the fork's anchor did, so nothing marked the rest as lost.
+17. **`freshet cluster move` returned just before its shard left the node.** The balancer had ordered it away before the pin, which
+    the record of owners showed. The command now waits for that move, and for the shard's return.
 
 ## Each promise
 

@@ -167,7 +167,7 @@ mod tests {
     fn a_failure_that_nobody_waited_for_is_not_kept_for_a_later_reader() {
         let (cache, place) = (Cache::<()>::new(1 << 20), Place::default());
         let failure = future::err(ReadError::Unavailable("long ago".to_owned()));
-        drop(cache.loader().expect(place, 1, failure));
+        drop(cache.loader().expect(place, 1, Requesters::new(Tenant::DEFAULT), failure));
         assert!(cache.get(place).is_none());
     }
 }
