@@ -54,7 +54,8 @@ refused appends, since every lookup waited for every run.
 
 Only the last was built. Nothing is remembered, so healing needs no mechanism. Any other failure stays an outage, but has
 deadlines: after 10 s the heartbeat names the key and the error, and after a minute a background read gives up, which ends
-a salvage with nothing lost. A node runs six at a time, so one that had 16 shards in one such object would take three minutes.
+a salvage with nothing lost. A node runs six at a time, so 16 shards in one such object take over three minutes. At first
+four of them still waited after four minutes, behind the retries of the others, so salvages now go first.
 
 - *Lookups* still ask all runs at once, but take the answers newest first, and stop at the stream's creation.
 - That leaves fetches that nobody waits for. Their failures would stay in the cache, for a reader that comes after the

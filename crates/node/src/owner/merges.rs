@@ -72,7 +72,8 @@ impl Owner {
                 wait.is_zero()
             });
 
-            due.sort_by_key(|(holding, _)| std::cmp::Reverse(holding.manifest.runs.len()));
+            // Salvages come first, since their shards take no changes until they end.
+            due.sort_by_key(|(it, _)| std::cmp::Reverse((it.read_only, it.manifest.runs.len())));
             for (holding, choices) in due {
                 let chosen = choices.into_iter().find_map(|(Due { runs, can_wait }, strategy)| {
                     let claim = self.claim(holding, runs.clone());

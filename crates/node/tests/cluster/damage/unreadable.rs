@@ -7,10 +7,11 @@ use freshet_core::cluster::Command;
 use freshet_core::stream::{Answer, Append, Create, Op, ProducerId, Refusal, Stamp};
 use freshet_core::{Bodies, Seq};
 use freshet_storage::StoreError;
+use futures::future::join_all;
 
 use super::Scene;
 use crate::faults::Faults;
-use crate::rig::{create, read_all};
+use crate::rig::{create, name, read_all};
 
 fn denied() -> StoreError {
     StoreError::Denied("403 InvalidObjectState".to_owned())
@@ -169,4 +170,18 @@ async fn a_stream_object_stays_reported_while_reads_of_it_fail() {
     }
     faults.mend_reads();
     scene.until_sound().await;
+}
+
+/// Sixteen salvages take a minute each, six at a time.
+#[tokio::test(start_paused = true)]
+async fn no_salvage_is_starved_by_the_retries_of_those_that_have_failed() {
+    let scene = Scene::new(|config| config.reclaim_within = Duration::from_secs(86_400)).await;
+    join_all(Vec::from_iter((0..200).map(name)).iter().map(|it| create(&scene.node, it))).await;
+    let key = scene.newest_table().await.object_key();
+    let (scene, _) = scene.restart_failing(&key, StoreError::Failed("500".to_owned())).await;
+    for shard in scene.node.map().shards() {
+        scene.node.propose(Command::AcceptLoss(shard.id())).await.unwrap();
+    }
+    scene.rig.host.sleep(Duration::from_secs(220)).await;
+    assert!(scene.node.map().shards().iter().all(|shard| shard.loss_accepted_in().is_none()));
 }
