@@ -4,7 +4,7 @@ The other checks were written with the server in view. `scripts/promise-check/ru
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
 OpenSSL for signatures. It takes about seven minutes after the build, and exits with 1 if anything is
 broken. It has found seventeen faults in the server or its documents: [Findings](#findings) says how each was closed.
-**No run since the 24th has held in every check**, though none has found a lost or wrong record: see [Runs](#runs).
+**No run of all five stages has held in every check since the 24th**, though none has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
 Five stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
@@ -70,9 +70,10 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 28 | `098fabd` | 40-90 | 5 of 228 tails outlasted their tokens; one tail, by the check's own mistake; two drills, since the disk filled |
 | 29 | `0e0d080`; the outages twice, the first being stopped | 12-63 | 4 of 232 tails outlasted their tokens. In the outages, P3's 2 s and a seal after all were killed: see below. The other 160 checks hold. |
 | 30 | `b836a8c` | about 10 | Findings 13 to 15. The other 160 checks hold. |
-| 31 | `0bb9919`, a development build, as are the next two; only the outages | 44-82 | **Nothing**, in 32 checks. A first try ended when the disk filled. |
+| 31 | `0bb9919`, a development build, as are the next three; only the outages | 44-82 | **Nothing**, in 32 checks. A first try ended when the disk filled. |
 | 32 | With the fixes for findings 13 to 15; only the outages | 71-94 | **Nothing**, in 32 checks |
 | 33 | `88f44c3`; the outages, crowds and drills | 63-123 | Findings 16 and 17. The other 87 checks hold. |
+| 34 | With the fixes for those; the outages and drills | 25-101 | **Nothing**, in 67 checks |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -247,7 +248,7 @@ that gives the same symptom in the same circumstances, and fails without its fix
 | All others | 29 of 127,025 | 34 of 131,581 | 42 of 132,282 |
 
 Since run 33 the outages record each epoch's owner, and show it beside a late delivery. That excuses nothing. Run 33 found
-two more. Each has a fix and a test of its own, and **the check has not been run since**.
+two more. Both depend on chance, so their own tests show more than run 34 does.
 
 16. **After `accept-loss`, a fork could still answer 500 for ever,** if its source had been deleted and the source's last write
     was lost. The source then ended before the fork's anchor did, so nothing marked the rest as lost.
