@@ -35,7 +35,8 @@ These were set aside by reasoning. The price of the one chosen is that a lone su
 only after about 6 s.
 
 **The steward places a mass failure's shards,** in one pass. Recoveries that run side by side would each choose the same
-lightest heirs. Up to four failures are still placed by whoever recovers them, which saves a beat.
+lightest heirs. Up to four failures are still placed by whoever recovers them, which saves a beat. A node that has just become
+one of the three oldest surveys at once. It used to wait out its old interval, of up to 2.3 s among 80.
 
 **Moves and splits for balance wait** during a recovery and for a second after, and while either node reports that it is
 behind. Pins and drains do not wait, and nothing waits for over 20 s, since a node may be behind *because* of its shards.

@@ -95,14 +95,19 @@ impl Watch {
         let host = &self.base.host;
         let mut recoveries = Recoveries::new(self.base.clone(), self.owner.epoch);
         let (mut next_survey, mut next_alarm) = (host.now(), host.now());
-        let mut tended = LogPosition(0);
+        let (mut tended, mut was_elder) = (LogPosition(0), false);
         loop {
             let map = self.base.map();
             let beat = suspicion::beat_interval(&map);
             let refused = self.relay.links.refused_wards(&map);
+            // A new elder may be the steward, and must not place shards by a survey that is seconds old.
+            let is_elder = self.is_elder(&map);
+            if !std::mem::replace(&mut was_elder, is_elder) && is_elder {
+                next_survey = host.now();
+            }
             if host.now() >= next_survey || !refused.is_empty() && host.now() >= next_alarm {
                 // Whatever its size, the cluster takes about fifty surveys a second between its nodes.
-                let nodes = if self.is_elder(&map) { 1 } else { map.members.len() };
+                let nodes = if is_elder { 1 } else { map.members.len() };
                 let pace = (Duration::from_millis(20) * nodes as u32).max(beat);
                 let asked = host.now();
                 next_survey = asked + pace / 2 + pace * (host.random() % 16) as u32 / 16;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{ClusterMap, Job};
+use freshet_core::stream::Op;
 use freshet_host::Event;
 use freshet_node::{Config, Node};
 use futures::future::join_all;
@@ -189,4 +190,18 @@ async fn the_compactions_that_an_outage_of_the_database_put_off_come_back_one_by
     }
     assert_eq!(node.gauges().merges_due, 0);
     assert!(seconds.len() > 6 && seconds.last() > Some(&15), "they ended in seconds {seconds:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_becomes_the_steward_of_a_large_cluster_sees_newcomers_at_once() {
+    let rig = Rig::new();
+    drop(rig.start(60).await);
+    let first = rig.try_start().await.unwrap();
+    // These calls link it to every former owner, so that it seals them all after one survey.
+    let _calls = Vec::from_iter((0..1000).map(|stream| first.call(name(stream), Op::Inspect)));
+    rig.until("the seals", async || first.map().steward() == first.epoch()).await;
+
+    let (newcomer, joined) = (rig.try_start().await.unwrap(), rig.host.now());
+    rig.until("a survey", async || first.survey().contains_key(&newcomer.epoch().unwrap())).await;
+    assert!(rig.host.now() - joined < Duration::from_millis(300));
 }
