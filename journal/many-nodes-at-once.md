@@ -80,6 +80,19 @@ The second row is worse because recoveries that are spread out end sooner, befor
 overloaded recoverer had been a brake by accident. `database-away` missed P4's limit both before and after on that machine,
 and its busiest second of runs was not lower (7.6 and 10.7 MB), so only a test on the paused clock shows the pacing.
 
+With all 80 nodes on 24 cores, `--idle-streams-per-node 100000` and impatient clients:
+
+| | Before, one run | After |
+|---|---|---|
+| `restart-all`: back after, s | 7.6 | **13.9** beside other work, **9.8** on a quiet machine |
+| The most recoveries, and the most shards, on one node | 35; 43 | 8; 22 |
+| `zone-lost`: the most recoveries on one node | 10 | 2 |
+| Unavailable, s | Overloaded before the fault | 7.2 |
+
+So the work is spread better, but **the restart was slower there.** In the slower run every shard had been adopted within 5 s of
+the first seal, and the rest was the clients' backlog. Why that took longer is not known. Nodes that share cores lose little by
+concentrated work, so only separate machines can show whether the rules pay.
+
 ## Open
 
 - **No false seal was reproduced,** even with the nodes starved. The guess is that the first nodes, with all of the clients
