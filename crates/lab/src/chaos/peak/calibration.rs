@@ -16,48 +16,84 @@ const LARGEST_STEP: f64 = 2.0;
 const LOWEST_RATE: f64 = 300.0;
 /// Nodes that acknowledge less than this part of the rate have fallen behind.
 const KEEPING_UP: f64 = 0.8;
+/// The full size begins at this part of its plan's rate. Nodes that begin overloaded have a backlog
+/// to work off, which would pass for the cost of the rates that follow.
+const FIRST_RATE: f64 = 0.25;
+/// The first steps aim at this part of the wanted CPU, since they are too short to be exact.
+const COARSE_AIM: f64 = 0.8;
 /// A fine step spans one of every node's checkpoints.
 const FINE_STEP: Duration = Duration::from_secs(5);
-const MOST_FINE_STEPS: usize = 4;
-const CLOSE_ENOUGH: f64 = 0.05;
+/// Compactions come in waves, which move the CPU of one step by up to ten points. So the rate
+/// follows the mean of this many steps, which span a wave.
+const STEPS_AVERAGED: usize = 4;
+const MOST_FINE_STEPS: usize = 10;
+/// Calibration ends when that mean is this near to the wanted part of the CPU.
+const CLOSE_ENOUGH: f64 = 0.03;
 
 /// The rate that takes the part `wanted` of the nodes' CPU, as a multiple of one that takes `used`.
 pub fn rate_factor(used: f64, wanted: f64) -> f64 {
     (wanted / used).powf(ECONOMY_OF_SCALE)
 }
 
+/// How the nodes fared at one rate.
+struct Sample {
+    rate: f64,
+    cpu: f64,
+    is_keeping_up: bool,
+}
+
+impl Sample {
+    fn mean(samples: &[Self]) -> Self {
+        let mean =
+            |of: fn(&Self) -> f64| samples.iter().map(of).sum::<f64>() / samples.len() as f64;
+        let is_keeping_up = samples.iter().all(|it| it.is_keeping_up);
+        Self { rate: mean(|it| it.rate), cpu: mean(|it| it.cpu), is_keeping_up }
+    }
+
+    /// The rate to try next, in search of one that takes the part `cpu` of the nodes' CPU.
+    fn rate_for(&self, cpu: f64) -> f64 {
+        // Nodes that other programs keep from their cores use little CPU too, and need no more load.
+        let largest_step = if self.is_keeping_up { LARGEST_STEP } else { 1.0 };
+        let step = rate_factor(self.cpu, cpu).clamp(1.0 / LARGEST_STEP, largest_step);
+        (self.rate * step).max(LOWEST_RATE)
+    }
+}
+
 impl Trial {
-    /// Adjusts the load until the nodes use the part `cpu` of their cores, on average.
+    /// Raises the load until the nodes use the part `cpu` of their cores, on average.
     ///
-    /// The small size shares its machine with other tests, so it takes two thirds of that, and at
-    /// most twice the rate that it began with.
+    /// The small size shares its machine with other tests, so it takes two thirds of that, roughly,
+    /// and at most twice the rate that it began with.
     pub async fn calibrate(&mut self, cpu: f64) -> Result<()> {
-        self.phase("calibration").await;
         let cpu = self.size.pick(cpu * 2.0 / 3.0, cpu);
         self.wanted_cpu = Some(cpu);
         let highest_rate = self.size.pick(2.0 * self.load.rate(), f64::MAX);
-        for seconds in [1, 1, self.size.pick(1, 2)] {
-            self.adjust_rate(cpu, Duration::from_secs(seconds), highest_rate).await?;
+        self.load.set_rate(self.load.rate() * self.size.pick(1.0, FIRST_RATE));
+        self.phase("calibration").await;
+        for _ in 0..3 {
+            let sample = self.sample(self.size.seconds(1, 2)).await?;
+            let aim = cpu * self.size.pick(1.0, COARSE_AIM);
+            self.load.set_rate(sample.rate_for(aim).min(highest_rate));
         }
-        for step in 1..=self.size.pick(0, MOST_FINE_STEPS) {
-            let used = self.adjust_rate(cpu, FINE_STEP, highest_rate).await?;
-            if step > 1 && (used - cpu).abs() <= CLOSE_ENOUGH {
+        let mut samples = Vec::new();
+        for _ in 0..self.size.pick(0, MOST_FINE_STEPS) {
+            samples.push(self.sample(FINE_STEP).await?);
+            let latest = &samples[samples.len().saturating_sub(STEPS_AVERAGED)..];
+            let mean = Sample::mean(latest);
+            self.load.set_rate(mean.rate_for(cpu));
+            if latest.len() == STEPS_AVERAGED && (mean.cpu - cpu).abs() <= CLOSE_ENOUGH {
                 break;
             }
         }
         Ok(())
     }
 
-    /// Measures the nodes' CPU for a time, moves the rate towards `cpu`, and returns the measurement.
-    async fn adjust_rate(&self, cpu: f64, time: Duration, highest_rate: f64) -> Result<f64> {
+    async fn sample(&self, time: Duration) -> Result<Sample> {
         let (rate, before) = (self.load.rate(), self.load.acknowledged());
-        let used = self.cpu_during(time).await?;
+        let cpu = self.cpu_during(time).await?;
         let acknowledged = (self.load.acknowledged() - before) as f64 / time.as_secs_f64();
-        // Nodes that other programs keep from their cores use little CPU too, and need no more load.
-        let largest_step = if acknowledged < KEEPING_UP * rate { 1.0 } else { LARGEST_STEP };
-        let step = rate_factor(used, cpu).clamp(1.0 / LARGEST_STEP, largest_step);
-        self.load.set_rate((rate * step).min(highest_rate).max(LOWEST_RATE));
-        Ok(used)
+        eprintln!("  {rate:.0} appends/s take {:.0}% of the CPU", cpu * 100.0);
+        Ok(Sample { rate, cpu, is_keeping_up: acknowledged >= KEEPING_UP * rate })
     }
 
     /// Lets the load run, and returns the part of their CPU that the nodes used meanwhile.

@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ageing::IdleStreams;
-use super::report::{PeakReport, PhaseKind, PhaseStart, RECOVERY_LIMIT, Record};
+use super::calibration::rate_factor;
+use super::report::{CPU_TOLERANCE, PeakReport, PhaseKind, PhaseStart, RECOVERY_LIMIT, Record};
 use super::seals::{self, Injury};
 use super::stage::Stage;
 use crate::chaos::Size;
@@ -18,6 +19,9 @@ use crate::load::{Load, Plan, Tally};
 const FINISH_WITHIN: Duration = Duration::from_secs(45);
 /// A recovery is watched for this much longer than it may take, to see that it lasts.
 const STAYS_NORMAL_FOR: Duration = Duration::from_secs(6);
+const MOST_QUIET_REPEATS: usize = 2;
+/// A repeat raises the rate by at most this factor, since the shortfall is mostly chance.
+const LARGEST_RAISE: f64 = 1.1;
 
 pub struct Trial {
     pub size: Size,
@@ -134,10 +138,23 @@ impl Trial {
     }
 
     /// Runs the phase against whose latency the others are measured.
+    ///
+    /// If the nodes use too little of their CPU in it, it counts as one more step of calibration,
+    /// and is run again at a higher rate.
     pub async fn be_quiet(&mut self) -> Result<()> {
-        self.begin_phase("quiet", PhaseKind::Quiet).await;
-        let cpu = self.cpu_during(self.size.seconds(2, 11) - Duration::from_millis(200)).await?;
-        self.record.cpu = Some((cpu, self.wanted_cpu));
+        for repeats_left in (0..=self.size.pick(0, MOST_QUIET_REPEATS)).rev() {
+            self.begin_phase("quiet", PhaseKind::Quiet).await;
+            let length = self.size.seconds(2, 11) - Duration::from_millis(200);
+            let cpu = self.cpu_during(length).await?;
+            self.record.cpu = Some((cpu, self.wanted_cpu));
+            let least = self.wanted_cpu.map_or(0.0, |wanted| wanted - CPU_TOLERANCE);
+            if cpu >= least || repeats_left == 0 {
+                break;
+            }
+            let phase = self.record.phases.last_mut().expect("just begun");
+            (phase.name, phase.kind) = ("calibration".to_owned(), PhaseKind::Other);
+            self.load.set_rate(self.load.rate() * rate_factor(cpu, least).min(LARGEST_RAISE));
+        }
         self.note("appends_per_s", self.load.rate());
         let (mut runs, shards) = (0, self.cluster.view(0).await?.shards.len());
         for node in 0..self.cluster.state().nodes.len() {

@@ -18,7 +18,7 @@ pub const UNAVAILABLE_LIMIT_S: f64 = 10.0;
 /// How soon after some trouble latency must be normal, unless a scenario says otherwise.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// How far below the wanted part of their CPU the nodes may be. A lighter load would prove less.
-const CPU_TOLERANCE: f64 = 0.05;
+pub(super) const CPU_TOLERANCE: f64 = 0.05;
 
 /// What a trial writes down as it goes.
 pub struct Record {
