@@ -50,7 +50,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: '{{ $value | humanizePercentage }} of calls are refused. If the reason is "overloaded", add nodes.'
+          summary: '{{ $value | humanizePercentage }} of calls are refused. If the reason is "cpu", "memory" or "link", add nodes; if it is "log", look at the store and the database.'
       - alert: FreshetAppendsSlow
         expr: histogram_quantile(0.99, sum by (le, call) (rate(freshet_request_duration_seconds_bucket{call=~"append|batch"}[5m]))) > 0.5
         for: 10m

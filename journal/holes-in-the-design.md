@@ -51,7 +51,9 @@ alone: a shard leaves an epoch only through that counter or a seal, so the strea
 | Whoever seals checks the marks. | That is a LIST, on the path of every failover. And a mark that lands just after another node's listing is acted on unseen. | Once for each incarnation of the database, and a mark is confirmed before it counts: see `marks-off-the-failover.md`. |
 | Seals of living nodes stop while trouble is widespread. | Several nodes that really are cut off would keep their shards past P4's 10 s. | They wait four times as long, and have a rate: see `liveness.md`. |
 | Carry, hedges and retries shrink when the store is the bottleneck. | A store that throttles is short of requests, not of bytes. Without carry, each refused PUT costs another. | Throttling lowers the rate of PUTs and keeps the carry: see `store-congestion.md`. |
-| Refuse early and cheaply. | Over HTTP/2 a refusal costs over a third of an append, nearly all of it before the node sees the request. | Not closed: see `admission.md`. |
+| Refuse early and cheaply. | Over HTTP/2 a refusal costs over a third of an append, nearly all of it before the node sees the request. | Clients wait instead: see `admission.md`. |
+| Cancelled requests show which clients give up. | In a backlogged socket, a request is answered before its cancellation is read, and hyper reports none. | The port counts the frames itself: see `admission.md`. |
+| A client that waits is never refused for lack of memory. | Waiting frees nothing for a tail, and over HTTP/2 a body cannot wait without stopping the bodies that hold the memory. | Those two are refused, as `docs/protocol.md` says. |
 | If a batch is lost, the affected shards stop. | The verdict was final, so a log that came back could not be replayed. And a gap longer than the window passed for the log's end, after which the sweep removed the proof. | A gap commits nothing, and a recovered log is audited before it is collected: see `damaged-logs.md`. |
 | Work that crashes nodes is left to one node at a time. | That node may hang and live on. | An attempt has a deadline: see `quarantine.md`. |
 | A node pushes back by not reading from a client. | It then answers no pings either. The Rust client took that for a frozen node after 4 s, hung up, and sent everything again. | It asks on a second connection first: see `client-producer.md`. |

@@ -7,26 +7,29 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 
-use serde::{Deserialize, Serialize};
-
 use crate::Tenant;
 
-/// The fraction of a pool, in 256ths, that a tenant may fill if it has the pool to itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Priority(u8);
+/// How far a tenant may fill a pool with one kind of thing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Priority {
+    /// What the tenant gets of a pool that it has to itself, in 256ths.
+    fraction: u8,
+    pub(crate) is_lasting: bool,
+}
 
 impl Priority {
     /// For a pool that is not divided between tenants.
-    pub const MAX: Self = Self(u8::MAX);
+    pub const MAX: Self = Self { fraction: u8::MAX, is_lasting: false };
 
     pub const fn fraction(numerator: usize, denominator: usize) -> Self {
         assert!(numerator < denominator, "a part of the pool must stay free");
-        Self((256 * numerator / denominator) as u8)
+        Self { fraction: (256 * numerator / denominator) as u8, is_lasting: false }
     }
 
-    /// The priority that lies `progress`, from 0 to 1, of the way from this one to `highest`.
-    pub fn raised_towards(self, highest: Self, progress: f32) -> Self {
-        Self(self.0 + (f32::from(highest.0 - self.0) * progress.min(1.0)) as u8)
+    /// The same for memory that is held for as long as a client likes, such as a tail's. It must fit
+    /// whole, and never gets the last eighth of the pool, however many tenants ask.
+    pub const fn lasting(self) -> Self {
+        Self { is_lasting: true, ..self }
     }
 }
 
@@ -54,15 +57,21 @@ impl MemoryPool {
         self.used.load(Relaxed)
     }
 
-    fn held_by(&self, tenant: Tenant) -> usize {
+    pub fn held_by(&self, tenant: Tenant) -> usize {
         self.by_tenant[tenant.slot()].load(Relaxed)
     }
 
     /// Whether the tenant is below its threshold.
     pub fn admits(&self, tenant: Tenant, priority: Priority) -> bool {
-        let (held, free) = (self.held_by(tenant), self.limit.saturating_sub(self.used()));
-        let fraction = u64::from(priority.0);
-        held as u64 * (256 - fraction) < free as u64 * fraction
+        self.shortfall(tenant, 0, priority) == 0
+    }
+
+    /// How much must come free before the tenant may take `bytes`.
+    pub(crate) fn shortfall(&self, tenant: Tenant, bytes: usize, priority: Priority) -> usize {
+        let fraction = u64::from(priority.fraction);
+        let headroom = (self.held_by(tenant) as u64 * (256 - fraction) / fraction) as usize + 1;
+        let reserve = if priority.is_lasting { self.limit / 8 + bytes } else { 0 };
+        (self.used() + headroom + reserve).saturating_sub(self.limit)
     }
 
     /// Whether the tenant holds at least half as much as the average holder. When a queue that this
@@ -79,7 +88,7 @@ impl MemoryPool {
         bytes: usize,
         priority: Priority,
     ) -> Option<Permit> {
-        self.admits(tenant, priority).then(|| self.charge(tenant, bytes))
+        (self.shortfall(tenant, bytes, priority) == 0).then(|| self.charge(tenant, bytes))
     }
 
     /// Counts `bytes` that are in use already, or that were admitted in another form.
@@ -109,22 +118,6 @@ impl Permit {
 
     pub fn pool(&self) -> &MemoryPool {
         &self.pool
-    }
-
-    /// Grows to `bytes` if the tenant is below its threshold. A tenant's only permit may grow while
-    /// the others leave any room, so that one large thing cannot crowd out itself.
-    #[must_use]
-    pub fn try_grow(&mut self, bytes: usize, priority: Priority) -> bool {
-        let pool = &self.pool;
-        let is_alone = || {
-            pool.held_by(self.tenant) == self.bytes
-                && pool.used().saturating_sub(self.bytes) < pool.limit
-        };
-        let fits = bytes <= self.bytes || pool.admits(self.tenant, priority) || is_alone();
-        if fits {
-            self.resize(bytes.max(self.bytes));
-        }
-        fits
     }
 
     /// Changes the size without asking.
@@ -180,15 +173,5 @@ mod tests {
         let modest = fill(&pool, Tenant::DEFAULT, NORMAL);
         assert!(modest.len() > 700);
         assert!(pool.is_heavy_user(greedy[0]) && !pool.is_heavy_user(Tenant::DEFAULT));
-    }
-
-    #[test]
-    fn only_a_tenants_sole_permit_grows_past_its_threshold() {
-        let pool = MemoryPool::new(1000);
-        let mut large = pool.charge(Tenant::DEFAULT, 800);
-        assert!(large.try_grow(900, NORMAL));
-        let _second = pool.charge(Tenant::DEFAULT, 1);
-        assert!(!large.try_grow(950, NORMAL));
-        assert_eq!(pool.used(), 901);
     }
 }

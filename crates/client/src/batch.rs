@@ -67,7 +67,8 @@ impl Client {
                 break;
             };
             // Any other node would only relay to the one that is overloaded.
-            failed = (first.result != Err(Refusal::Overloaded.into())).then_some(link);
+            failed = (!matches!(first.result, Err(Error::Refused(Refusal::Overloaded(_)))))
+                .then_some(link);
             if !backoff.pause().await {
                 break;
             }
@@ -177,6 +178,8 @@ mod tests {
     use freshet_core::stream::{Append, ProducerId, Stamp};
     use freshet_core::{Bodies, Seq, StreamName};
 
+    use freshet_core::stream::Shortage;
+
     use super::*;
 
     fn append(name: &str, counter: Option<u64>) -> Item {
@@ -215,7 +218,7 @@ mod tests {
 
     #[test]
     fn an_item_is_not_retried_after_a_later_one_of_its_stream_was_done() {
-        let refused = |name| (append(name, None), Err(Refusal::Overloaded));
+        let refused = |name| (append(name, None), Err(Refusal::Overloaded(Shortage::Cpu)));
         let deleted = (Item { op: Op::Delete, ..append("a", None) }, Ok(Answer::Deleted));
         let attempt = [refused("a"), refused("b"), deleted, refused("b"), refused("a")];
         assert_eq!(retried(attempt), [false, true, false, true, true]);

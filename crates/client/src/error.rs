@@ -32,7 +32,7 @@ impl Error {
     /// Whether the same call may well succeed later.
     pub fn is_transient(&self) -> bool {
         use Refusal::{Overloaded, Unavailable, Unknown};
-        matches!(self, Self::Unreachable(_) | Self::Refused(Overloaded | Unavailable | Unknown))
+        matches!(self, Self::Unreachable(_) | Self::Refused(Overloaded(_) | Unavailable | Unknown))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::batch::MEDIA_TYPE;
-use freshet_core::stream::Refusal;
+use freshet_core::stream::{Refusal, Shortage};
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::Scheme;
 use http::{Method, Request, StatusCode, Uri};
@@ -106,7 +106,15 @@ impl Link {
         let refused = head.headers.get("freshet-outcome").is_some_and(|is| is == "refused");
         let in_doubt = head.status.is_server_error() && !refused;
         let error = match head.status.as_u16() {
-            429 => Refusal::Overloaded.into(),
+            429 => {
+                let reason = head.headers.get("freshet-refusal-reason");
+                let is_named = |shortage: &Shortage| reason.is_some_and(|it| it == shortage.name());
+                // A proxy's 429 names none.
+                Refusal::Overloaded(
+                    Shortage::ALL.into_iter().find(is_named).unwrap_or(Shortage::Cpu),
+                )
+                .into()
+            }
             500.. => Refusal::Unavailable.into(),
             status => {
                 let message = self.whole(body).await.unwrap_or_default();

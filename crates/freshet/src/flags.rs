@@ -155,6 +155,7 @@ impl Serve {
             url,
             peer_address,
             weight: self.weight,
+            threads: self.threads(),
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,
             log_puts_per_s: self.log_puts_per_s.get(),

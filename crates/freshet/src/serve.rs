@@ -41,7 +41,6 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
     let mut config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
     tokio::spawn(govern_pages(config.memory_bytes));
     config.set_process_memory(config.memory_bytes);
-    let client_memory = config.client_memory();
     let url = config.url.clone();
     let admin_url = format!("{}://{}", flags.security.scheme(Side::Admin), operators.local_addr()?);
     let clients = locks.port(Side::Clients, clients, &config);
@@ -56,8 +55,7 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
         () = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
-    let door =
-        tokio::spawn(freshet_http::serve(clients, node.clone(), client_memory, closing.clone()));
+    let door = tokio::spawn(freshet_http::serve(clients, node.clone(), closing.clone()));
     admin.joined(node.clone());
     info!("serving streams at {url}/v1/stream/{{name}}, and the console at {admin_url}");
     tokio::select! {

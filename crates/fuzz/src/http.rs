@@ -1,7 +1,6 @@
 //! The bytes of one client's connection, through HTTP and both interfaces into a real node.
 
 use crate::solo::{Solo, connection, send};
-use freshet_node::ClientMemory;
 
 const LENGTH: &[u8] = b"content-length: ";
 
@@ -9,8 +8,7 @@ pub fn run(input: &[u8]) -> Option<()> {
     let bytes = with_lengths(input);
     let reply = Solo::withstands(async |solo| {
         let (client, server) = connection();
-        let memory = ClientMemory { connections: 1 << 30, uploads: 1 << 20, responses: 1 << 20 };
-        let serving = tokio::spawn(freshet_http::serve_one(server, solo.node.clone(), memory));
+        let serving = tokio::spawn(freshet_http::serve_one(server, solo.node.clone()));
         let reply = send(client, &bytes).await;
         serving.abort();
         reply

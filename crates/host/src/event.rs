@@ -93,5 +93,6 @@ events! {
     /// The database could not be reached, so the cluster map came from a peer.
     MapFromPeer,
     ReaderLagged,
+    /// An owner had no room for a call, or a request was refused for want of processor time.
     Overloaded,
 }

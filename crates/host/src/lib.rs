@@ -23,6 +23,9 @@ pub use event::Event;
 pub use network::{Connection, Duplex, Network, Tcp};
 pub use real::RealMachine;
 pub use task::Task;
+/// Lets the other tasks that are ready run first. Outside tokio, as in a simulation, it only wakes
+/// its own task again.
+pub use tokio::task::yield_now;
 
 pub trait Machine: Send + Sync + 'static {
     fn now(&self) -> Instant;

@@ -2,32 +2,33 @@
 
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
 use freshet_host::{Duplex, Event};
 use freshet_metrics::{Call, Stopwatch};
-use freshet_node::{ClientMemory, Node};
+use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use tokio_util::sync::CancellationToken;
 
-use crate::auth::{Access, Authenticator, Identity, Wicket};
+use crate::auth::{Access, Authenticator, Identified, Identity, Wicket};
 use crate::origins::preflight;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::{self, Content, Exchange, Handler, Resources, Session, Upload};
+use crate::transport::{self, Content, Exchange, Handler, Session, Upload};
 use crate::{Hosts, Origins, Port, batch, listing, openapi, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
-pub async fn serve(port: Port, node: Node, memory: ClientMemory, closing: CancellationToken) {
+pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
     let Port { listener, tls, gate, origins, hosts } = port;
     let cache_bytes = node.config().token_cache_bytes();
     let wicket = Wicket::new(gate.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)));
+    let admission = node.admission().clone();
     let door = Door { node, wicket, origins, hosts, is_encrypted: tls.is_some() };
-    transport::serve(listener, tls, door, Resources::new(memory), closing).await;
+    transport::serve(listener, tls, door, admission, closing).await;
 }
 
 /// Serves one connection that has been made in some other way, until it ends.
-pub async fn serve_one(connection: impl Duplex + 'static, node: Node, memory: ClientMemory) {
+pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
+    let admission = node.admission().clone();
     let door = Door {
         node,
         wicket: Wicket::new(None),
@@ -35,7 +36,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node, memory: Cl
         hosts: Hosts::Any,
         is_encrypted: false,
     };
-    transport::serve_one(connection, door, Resources::new(memory)).await;
+    transport::serve_one(connection, door, admission).await;
 }
 
 #[derive(Clone)]
@@ -107,25 +108,23 @@ fn call(head: &Parts) -> Call {
 }
 
 impl Handler for Door {
-    type Identity = Identity;
-
-    fn first_tenant(&self) -> Tenant {
-        self.wicket.first_tenant()
+    fn wicket(&self) -> &Wicket {
+        &self.wicket
     }
 
-    fn identify(&self, head: &Parts) -> (Tenant, Identity) {
+    fn identify(&self, head: &Parts) -> Identified {
         let identified = self.wicket.identify(head);
         if identified.missed_cache {
             freshet_metrics::count_token_cache_miss();
         }
-        (identified.tenant, identified.identity)
+        identified
     }
 
-    fn refuse(&self, identity: Identity, head: &Parts) -> Response<()> {
+    fn refuse(&self, head: &Parts) -> Response<()> {
         let mut response = if head.method == Method::OPTIONS && self.origins.admit(head).is_ok() {
             Response::<Content>::from(preflight()).map(drop)
         } else {
-            Problem::not_admitted(identity.is_ok())
+            Problem::not_admitted()
         };
         if response.status() == StatusCode::TOO_MANY_REQUESTS {
             self.node.host().note(Event::Overloaded);

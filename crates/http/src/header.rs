@@ -1,4 +1,4 @@
-//! The names of the response headers that the `http` crate does not know.
+//! The names of the headers that the `http` crate does not know.
 
 macro_rules! names {
     ($($constant:ident = $name:literal,)*) => {
@@ -12,8 +12,10 @@ names! {
     FRESHET_FIRST_SEQ = "freshet-first-seq",
     FRESHET_OUTCOME = "freshet-outcome",
     FRESHET_RECORD_COUNT = "freshet-record-count",
+    FRESHET_REFUSAL_REASON = "freshet-refusal-reason",
     FRESHET_RETENTION = "freshet-retention",
     FRESHET_STREAM_EPOCH = "freshet-stream-epoch",
+    PREFER = "prefer",
     PRODUCER_EPOCH = "producer-epoch",
     PRODUCER_EXPECTED_SEQ = "producer-expected-seq",
     PRODUCER_RECEIVED_SEQ = "producer-received-seq",

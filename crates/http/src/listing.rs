@@ -12,8 +12,8 @@ use crate::compression::Coding;
 use crate::notation;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::scheduler::cost;
 use crate::transport::{Exchange, Upload};
+use freshet_admission::cost;
 
 pub struct Ask {
     prefix: String,
@@ -55,10 +55,16 @@ impl Ask {
         exchange: &Exchange,
     ) -> Result<Reply, Problem> {
         upload.ignore(cost::LISTING, exchange).await;
-        let page =
-            node.streams(exchange.tenant()).list(&self.prefix, self.after, self.limit).await?;
-        let body = serde_json::to_vec(&page).expect("a page is plain data");
-        exchange.room_for(body.len())?;
+        let streams = node.streams(exchange.requester());
+        let body = loop {
+            let page = streams.list(&self.prefix, self.after.clone(), self.limit).await?;
+            let body = serde_json::to_vec(&page).expect("a page is plain data");
+            let Err(refusal) = exchange.room_for(body.len()) else { break body };
+            drop((page, body));
+            if !exchange.wait_for_room().await {
+                return Err(refusal.into());
+            }
+        };
         let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-store");
         let reply = reply.fixed(CONTENT_TYPE, "application/json");
         Ok(self.coding.fill(reply, body.into(), node.host()).await)

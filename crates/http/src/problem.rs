@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use freshet_core::stream::Refusal;
+use freshet_core::stream::{Refusal, Shortage};
 use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Response, StatusCode};
 
@@ -52,19 +52,20 @@ impl From<Refusal> for Problem {
 }
 
 impl Problem {
-    /// The answer to a request that is not admitted: a 401 if it has no valid token, or else a 429.
-    /// It is only headers, and few of those, since an overloaded node sends very many.
-    pub fn not_admitted(is_authenticated: bool) -> Response<()> {
+    /// The answer to a request that would wait too long for a processor. It is only headers, and few of
+    /// those, since an overloaded node sends very many.
+    pub fn not_admitted() -> Response<()> {
+        freshet_metrics::count_refusal(&Refusal::Overloaded(Shortage::Cpu));
         let mut response = Response::new(());
-        if is_authenticated {
-            freshet_metrics::count_refusal(&Refusal::Overloaded);
-            *response.status_mut() = StatusCode::TOO_MANY_REQUESTS;
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
-            response.headers_mut().insert(FRESHET_OUTCOME, HeaderValue::from_static("refused"));
-        } else {
-            *response.status_mut() = StatusCode::UNAUTHORIZED;
-            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
+        *response.status_mut() = StatusCode::TOO_MANY_REQUESTS;
+        let headers = [
+            (RETRY_AFTER, "1"),
+            (FRESHET_OUTCOME, "refused"),
+            (FRESHET_REFUSAL_REASON, Shortage::Cpu.name()),
+        ];
+        response
+            .headers_mut()
+            .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
         response
     }
 }
@@ -126,7 +127,8 @@ fn explain(refusal: &Refusal) -> Reply {
         Refusal::BeyondTail { next } => {
             Reply::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, next)
         }
-        Refusal::Overloaded => retry(StatusCode::TOO_MANY_REQUESTS, "refused"),
+        Refusal::Overloaded(shortage) => retry(StatusCode::TOO_MANY_REQUESTS, "refused")
+            .fixed(FRESHET_REFUSAL_REASON, shortage.name()),
         Refusal::Unavailable => retry(StatusCode::SERVICE_UNAVAILABLE, "refused"),
         Refusal::StoreFull => retry(StatusCode::INSUFFICIENT_STORAGE, "refused"),
         Refusal::Unknown => retry(StatusCode::SERVICE_UNAVAILABLE, "unknown"),

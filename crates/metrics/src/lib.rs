@@ -3,18 +3,18 @@
 //!
 //! The metrics belong to the process, as a scrape does. The node itself knows nothing of them.
 
+mod port;
 mod requests;
 mod state;
 mod store;
-mod tokens;
 
 use freshet_node::Node;
 use prometheus::TextEncoder;
 
+pub use port::{count_eviction, count_token_cache_miss};
 pub use prometheus::TEXT_FORMAT as MEDIA_TYPE;
 pub use requests::{Call, Stopwatch, count_batch, count_refusal, count_response};
 pub use store::Metered;
-pub use tokens::count_token_cache_miss;
 
 /// In seconds. They are closest where a store's answers fall, and end at the promised 2 and 10.
 const LATENCY_BUCKETS: [f64; 18] = [

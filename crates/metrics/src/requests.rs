@@ -6,7 +6,7 @@ use std::array::from_fn;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use freshet_core::stream::{Outcome, Refusal};
+use freshet_core::stream::{Outcome, Refusal, Shortage};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus::local::{LocalHistogram, LocalIntCounter};
 use prometheus::{
@@ -30,7 +30,10 @@ pub enum Call {
 
 const CALLS: [&str; 6] = ["append", "create", "read", "batch", "other", "live"];
 const TIMED_CALLS: usize = Call::Live as usize;
-const REASONS: [&str; 4] = ["overloaded", "unavailable", "unknown", "damaged"];
+const REASONS: [&str; 7] = {
+    let [cpu, memory, log, link] = Shortage::ALL;
+    ["unavailable", "unknown", "damaged", cpu.name(), memory.name(), log.name(), link.name()]
+};
 
 /// One request, from its head's arrival to its response's.
 pub struct Stopwatch {
@@ -60,10 +63,10 @@ pub fn count_response(call: Call, status: u16) {
 /// Only a refusal that is the cluster's doing counts, and not one that answers the question.
 pub fn count_refusal(refusal: &Refusal) {
     let reason = match refusal {
-        Refusal::Overloaded => 0,
-        Refusal::Unavailable | Refusal::StoreFull => 1,
-        Refusal::Unknown => 2,
-        Refusal::Damaged(_) => 3,
+        Refusal::Unavailable | Refusal::StoreFull => 0,
+        Refusal::Unknown => 1,
+        Refusal::Damaged(_) => 2,
+        Refusal::Overloaded(shortage) => 3 + *shortage as usize,
         _ => return,
     };
     TOTALS.own_tally().refusals[reason].inc();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshet_admission::Admission;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, HashSeed, NameHash, NodeEpoch, StreamName};
@@ -85,6 +86,7 @@ impl Identity {
 pub(crate) struct Base {
     pub config: Config,
     pub host: Host,
+    pub admission: Arc<Admission>,
     pub bucket: Bucket,
     pub archive: Arc<Archive>,
     pub recovery_budget: RecoveryBudget,
@@ -115,6 +117,7 @@ impl Base {
         let archive = Arc::new(Archive::new(bucket.clone(), config.cache_sizes()));
         let reviews = Reviews::default();
         Ok(Arc::new(Self {
+            admission: Admission::new(&host, config.threads, config.client_memory()),
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
             claims: Claims::default(),
             hasher: TableHasher::new(&host),

@@ -15,6 +15,8 @@ pub struct Config {
     /// What the database knows the bucket by. It is the same on all nodes, and differs for a copy.
     pub bucket_name: String,
     pub weight: u16,
+    /// The number of threads that serve requests.
+    pub threads: usize,
     /// What the shares in [`crate::memory`] divide: `--memory`, less what the process needs anyway.
     pub memory_bytes: usize,
     /// The largest record that this node accepts from its clients.
@@ -58,6 +60,7 @@ impl Default for Config {
             peer_address: "127.0.0.1:4439".to_owned(),
             bucket_name: "bucket".to_owned(),
             weight: 1,
+            threads: 1,
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,

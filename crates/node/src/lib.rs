@@ -31,11 +31,11 @@ mod table_hash;
 mod verify;
 mod watch;
 
+pub use admission::Requester;
 pub use adopt_copy::adopt_copy;
 pub use base::World;
 pub use brake::{Fatal, Mismatch};
 pub use config::{Config, Tuning};
-pub use memory::ClientMemory;
 pub use node::{Gauges, Node};
 pub use peer::wire;
 pub use relay::{Series, Tail};

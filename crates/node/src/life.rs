@@ -61,6 +61,7 @@ impl Life {
         let (base, relay) = (self.base.clone(), self.relay.clone());
         let _follower = self.base.host.spawn(Lane::Live, async move { base.follower.run().await });
         let _relay = self.base.host.spawn(Lane::Live, async move { relay.run().await });
+        let _pacer = self.base.host.spawn(Lane::Live, self.relay.clone().pace_deferred_calls());
         let _reviews = self.base.host.spawn(Lane::Live, self.relay.clone().review_anchors());
         let (vital, live) = (self.base.clone(), self.base.clone());
         let _pulse = [

@@ -1,11 +1,12 @@
 //! How `--memory` is divided. Everything whose size depends on clients, peers or data has a share here.
 
+use freshet_admission::ClientMemory;
 use freshet_storage::run::{CacheSizes, Sizes};
 
 use crate::Config;
 
 /// What the process needs whatever its size: the program, its threads, the admin port,
-/// [`CLIENT_FLOOR_BYTES`] four times, and one largest request beyond each limit.
+/// [`CLIENT_FLOOR_BYTES`] five times, and one largest request beyond each limit.
 const FIXED_BYTES: usize = 96 << 20;
 /// Added to each of the clients' pools and to the token cache, so that a small node can serve a few
 /// large requests, and many small clients.
@@ -20,16 +21,16 @@ macro_rules! shares {
 }
 
 shares! {
-    /// Clients' connections, their open requests, and their tails.
+    /// Clients' connections and tails.
     CONNECTIONS = 14,
     /// Request bodies, until they have become calls.
     UPLOADS = 4,
     /// Responses that clients have not taken yet, and room for the results of batches.
     RESPONSES = 5,
-    /// Calls in the relay that wait for their answers.
-    RELAYED_CALLS = 7,
+    /// Requests that wait for their answers, with their calls in the relay.
+    REQUESTS = 7,
     /// Calls at the owner that wait for their stream, and reads' answers until a link has sent them.
-    WAITING_CALLS = RELAYED_CALLS,
+    WAITING_CALLS = 7,
     /// Records that wait for slow tails.
     INBOXES = 2,
     /// Acknowledgements and updates that wait for slow peers.
@@ -62,14 +63,6 @@ shares! {
 /// two large compactions and four small ones, that comes to about this many tables.
 const TABLES_IN_COMPACTION: usize = 10;
 
-/// The limits, in bytes, of the pools that the HTTP port draws on.
-#[derive(Clone, Copy, Debug)]
-pub struct ClientMemory {
-    pub connections: usize,
-    pub uploads: usize,
-    pub responses: usize,
-}
-
 impl Config {
     /// Keeps the whole process within `process_bytes`.
     pub fn set_process_memory(&mut self, process_bytes: usize) {
@@ -80,11 +73,12 @@ impl Config {
         self.memory_bytes / 100 * percent
     }
 
-    pub fn client_memory(&self) -> ClientMemory {
+    pub(crate) fn client_memory(&self) -> ClientMemory {
         let pool = |percent| self.share(percent) + CLIENT_FLOOR_BYTES;
         ClientMemory {
             connections: pool(CONNECTIONS),
             uploads: pool(UPLOADS),
+            requests: pool(REQUESTS),
             responses: pool(RESPONSES),
         }
     }
@@ -101,7 +95,6 @@ impl Config {
         self.share(LOG).min(1 << 30)
     }
 
-    /// The limit in the relay, and the same again at the owner.
     pub(crate) fn waiting_bytes(&self) -> usize {
         self.share(WAITING_CALLS)
     }

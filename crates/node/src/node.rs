@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_admission::{Tenant, TenantKey};
+use freshet_admission::{Admission, Tenant, TenantKey};
 use freshet_core::cluster::{ClusterMap, Command, JobEvent, Survey, placement};
 use freshet_core::listing::Page;
 use freshet_core::stream::fork::Fork;
@@ -20,7 +20,7 @@ use crate::brake::Fatal;
 use crate::claims::Claimant;
 use crate::life::Life;
 use crate::relay::{Series, Tail};
-use crate::{Config, Streams};
+use crate::{Config, Requester, Streams};
 
 /// Shards that have not left by then are recovered, as if the node had died.
 const DRAIN_LIMIT: Duration = Duration::from_secs(20);
@@ -46,7 +46,7 @@ pub struct Gauges {
     pub unchecked_bytes: usize,
     pub unchecked_limit_bytes: usize,
     pub cached_bytes: u64,
-    /// Of calls that wait for their answers.
+    /// Of requests that wait for their answers.
     pub waiting_bytes: usize,
     pub waiting_limit_bytes: usize,
     pub readers: usize,
@@ -68,8 +68,13 @@ impl Node {
         Ok(Self { life, _running: Arc::new(running) })
     }
 
-    pub fn streams(&self, tenant: Tenant) -> Streams<'_> {
-        Streams { relay: &self.life.relay, tenant }
+    pub fn streams(&self, requester: impl Into<Requester>) -> Streams<'_> {
+        Streams { relay: &self.life.relay, requester: requester.into() }
+    }
+
+    /// What a request must wait for before it makes any call.
+    pub fn admission(&self) -> &Arc<Admission> {
+        &self.life.base.admission
     }
 
     /// [`Streams::call`] for the default tenant, as the next four are its other methods.
@@ -167,10 +172,10 @@ impl Node {
         let Life { base, relay, .. } = &*self.life;
         let mut gauges = Gauges {
             cached_bytes: base.archive.cached_bytes(),
-            waiting_bytes: relay.memory.used(),
+            waiting_bytes: base.admission.requests.memory().used(),
             readers: relay.readers(),
             unchecked_limit_bytes: base.config.log_bytes(),
-            waiting_limit_bytes: base.config.waiting_bytes(),
+            waiting_limit_bytes: base.admission.requests.memory().limit(),
             store_silence_s: base.bucket.stalled().as_secs_f64(),
             database_silence_s: self.database_silence().as_secs_f64(),
             ..Gauges::default()

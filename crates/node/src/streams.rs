@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
 use freshet_core::StreamName;
 use freshet_core::listing::{Names, Page};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 
+use crate::Requester;
 use crate::peer::wire::Errand;
 use crate::relay::{Relay, Series, Tail};
 
@@ -15,32 +15,32 @@ use crate::relay::{Relay, Series, Tail};
 #[derive(Clone, Copy)]
 pub struct Streams<'a> {
     pub(crate) relay: &'a Arc<Relay>,
-    pub(crate) tenant: Tenant,
+    pub(crate) requester: Requester,
 }
 
 impl Streams<'_> {
-    /// Takes the op to the stream's owner, holding it through a handoff for up to 10 s. It is on
-    /// its way when this returns, but is dropped with the future for as long as it is held.
+    /// Takes the op to the stream's owner, holding it for up to 10 s through a handoff or an overload.
+    /// It is on its way when this returns, but is dropped with the future for as long as it is held.
     pub fn call(
         self,
         name: StreamName,
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
-        self.relay.submit(self.tenant, name, Errand::Do(op))
+        self.relay.submit(self.requester, name, Errand::Do(op))
     }
 
     /// For calls that must keep their order, without each waiting for the last.
     pub fn series(self) -> Series {
-        Series::new(self.relay.clone(), self.tenant)
+        Series::new(self.relay.clone(), self.requester)
     }
 
     /// Creates `name` as a fork, and answers as a create does.
     pub async fn fork(self, name: StreamName, fork: Fork) -> Outcome {
-        self.relay.fork(self.tenant, &name, &fork).await
+        self.relay.fork(self.requester.tenant, &name, &fork).await
     }
 
     pub fn tail(self, name: StreamName, from: Start) -> Tail {
-        Tail::new(self.relay.clone(), self.tenant, name, from)
+        Tail::new(self.relay.clone(), self.requester.tenant, name, from)
     }
 
     /// A page of the streams whose names begin with `prefix` and sort after `after`. It shows
@@ -51,6 +51,8 @@ impl Streams<'_> {
         after: Option<StreamName>,
         limit: usize,
     ) -> Result<Page, Refusal> {
-        self.relay.list(self.tenant, Names { prefix: prefix.to_owned(), after }, limit).await
+        self.relay
+            .list(self.requester.tenant, Names { prefix: prefix.to_owned(), after }, limit)
+            .await
     }
 }

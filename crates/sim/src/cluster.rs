@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::StreamName;
-use freshet_core::stream::{Op, Outcome, Refusal};
-use freshet_host::{Event, Host};
+use freshet_core::stream::{Op, Outcome, Refusal, Shortage};
+use freshet_host::{Event, Host, Lane};
 use freshet_meta::Memory;
-use freshet_node::{Config, Node, World};
+use freshet_node::{Config, Node, Requester, World};
 use parking_lot::Mutex;
 
 use crate::plan::{Plan, Plot};
-use crate::world::cpu::Core;
+use crate::world::cpu::{self, Core};
 use crate::world::executor::{self, Process};
 use crate::world::{Audit, Bucket, Internet, Machine, Place, Sql, Weather, dice};
 
@@ -42,15 +43,27 @@ pub struct Server {
     pub machine: usize,
     pub process: Process,
     pub node: Node,
-    hardware: Machine,
+    /// What its requests say of their clients.
+    pub patience: Patience,
 }
 
 impl Server {
-    /// Answers a client's call. It must run in the server's process.
+    /// Admits and answers a client's call, as the HTTP port does. It must run in the server's process.
     pub async fn call(self, name: StreamName, op: Op) -> Outcome {
+        let (host, scheduler) = (self.node.host(), &self.node.admission().scheduler);
+        let Self { patience, .. } = self;
+        let requester = Requester { tenant: Tenant::DEFAULT, patience, arrived: Some(host.now()) };
+        if !scheduler.admits(requester.tenant, patience) {
+            host.detach(async { cpu::charge(cpu::cost::REFUSAL) });
+            return Err(Refusal::Overloaded(Shortage::Cpu));
+        }
+        scheduler.take_turn(requester.tenant, patience, cost::REQUEST).await;
         let node = self.node.clone();
-        let handler = async move { node.call(name, op).await };
-        self.hardware.handle(self.node.host(), handler).await.unwrap_or(Err(Refusal::Overloaded))
+        let handler = async move {
+            cpu::charge(cpu::cost::REQUEST);
+            node.streams(requester).call(name, op).await
+        };
+        host.spawn(Lane::Live, handler).await
     }
 }
 
@@ -156,7 +169,7 @@ impl Cluster {
                 machine: index,
                 process: machine.process,
                 node,
-                hardware: machine.clone(),
+                patience: Patience::Waits,
             })
         };
         self.state.lock().machines.iter().filter_map(server).collect()

@@ -107,7 +107,7 @@ async fn insist(
         servers.retain(|server| Some(server.machine) != spared);
         if !servers.is_empty() {
             match workload.clients.call(&dice::pick(&servers), &stream.name, op()).await {
-                Err(Refusal::Unknown | Refusal::Unavailable | Refusal::Overloaded) => {}
+                Err(Refusal::Unknown | Refusal::Unavailable | Refusal::Overloaded(_)) => {}
                 outcome => return outcome,
             }
         }

@@ -111,8 +111,8 @@ pub enum Refusal {
     Trimmed { first: Seq },
     #[error("the stream ends at {next}; use an offset that it has returned")]
     BeyondTail { next: Seq },
-    #[error("the node is overloaded; try again shortly")]
-    Overloaded,
+    #[error("the node is overloaded: {0}; try again shortly")]
+    Overloaded(Shortage),
     #[error("the stream is not available just now; try again shortly")]
     Unavailable,
     #[error("the change may or may not have been stored; retry with the same producer counter")]
@@ -131,4 +131,33 @@ pub enum Refusal {
     StoreFull,
     #[error("records from {first} up to {next} were lost to damage in storage; read from {next}")]
     Lost { first: Seq, next: Seq },
+}
+
+/// What an overloaded node has too little of.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+pub enum Shortage {
+    #[error("its processors are busy")]
+    Cpu,
+    #[error("this tenant's share of its memory is in use")]
+    Memory,
+    #[error("its write-ahead log is waiting for the store or the database")]
+    Log,
+    #[error("its link to another node is backlogged")]
+    Link,
+}
+
+impl Shortage {
+    pub const ALL: [Self; 4] = [Self::Cpu, Self::Memory, Self::Log, Self::Link];
+
+    /// The reason that responses and metrics give for the refusal.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Cpu => "cpu",
+            Self::Memory => "memory",
+            Self::Log => "log",
+            Self::Link => "link",
+        }
+    }
 }

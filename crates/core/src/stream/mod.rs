@@ -14,7 +14,7 @@ mod retention;
 mod rules;
 mod settings;
 
-pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal};
+pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal, Shortage};
 pub use entry::{Birth, Change, Entry, Write};
 pub use expiry::{Tailed, Ttl, Usage, Use, lapse};
 pub use head::{Head, Origin};

@@ -92,7 +92,7 @@ impl From<Refusal> for Failure {
                 .because(format!("the records before {first} are gone; read --from {first}")),
             Refusal::BeyondTail { next } => Code::Conflict
                 .because(format!("the stream's next record is {next}; give a number up to that")),
-            Refusal::Overloaded | Refusal::Unavailable => Code::Unavailable.because(
+            Refusal::Overloaded(_) | Refusal::Unavailable => Code::Unavailable.because(
                 "the stream is not available just now; see `freshet cluster status`, and try again",
             ),
             Refusal::StoreFull => Code::Unavailable.because(refusal.to_string()),

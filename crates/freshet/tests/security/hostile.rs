@@ -1,7 +1,9 @@
 //! Clients that attack. After each, the node still serves and has stayed within `--memory`.
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use h2::Reason;
 use h2::client::SendRequest;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -58,13 +60,24 @@ pub fn get(path: &str) -> http::Request<()> {
     http::Request::get(format!("http://localhost{path}")).body(()).unwrap()
 }
 
+/// Waits until the node has closed so many of the connections.
+async fn closings(crowd: &mut [TcpStream], count: usize) {
+    let reads = FuturesUnordered::from_iter(crowd.iter_mut().map(|socket| socket.read_u8()));
+    let closed = reads.take(count).all(async |read| read.is_err());
+    assert!(timeout(PATIENCE, closed).await.unwrap());
+}
+
+fn use_all_allowed_files() {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let files = rustix::process::Rlimit { current: files.maximum, ..files };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, files).unwrap();
+}
+
 /// That they are dropped in the end is tested beside the transport, on a clock that can be hurried.
 #[tokio::test]
 async fn slow_headers_get_only_so_many_connections_and_keep_neither_operators_nor_old_clients_out()
 {
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    let files = rustix::process::Rlimit { current: files.maximum, ..files };
-    rustix::process::setrlimit(rustix::process::Resource::Nofile, files).unwrap();
+    use_all_allowed_files();
     let node = small_node().await;
     let unfinished = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(60_000));
     let mut crowd = Vec::new();
@@ -74,9 +87,7 @@ async fn slow_headers_get_only_so_many_connections_and_keep_neither_operators_no
         let _ = socket.write_all(unfinished.as_bytes()).await;
         crowd.push(socket);
     }
-    for refused in &mut crowd[CONNECTIONS..] {
-        assert!(timeout(PATIENCE, refused.read_u8()).await.unwrap().is_err());
-    }
+    closings(&mut crowd, 3 * CONNECTIONS).await;
     node.ask("GET /v1/stream/s").expect(200).await;
     node.new_client().build().unwrap().get(node.url(ADMIN, "/ready")).expect(200).await;
     drop(crowd);
@@ -84,17 +95,49 @@ async fn slow_headers_get_only_so_many_connections_and_keep_neither_operators_no
 }
 
 #[tokio::test]
-async fn a_crowd_of_connections_without_a_token_makes_way_for_a_newcomer() {
+async fn a_crowd_without_tokens_makes_way_for_a_newcomer_and_for_a_connection_opened_ahead_of_use()
+{
+    use_all_allowed_files();
     let node = Node::start(&format!("{AUTH} --memory {MEMORY_MIB}MiB")).await;
     let token = node.vault.token("--read * --write * --subject ann");
     node.ask("PUT /v1/stream/s 1").bearer_auth(&token).expect(201).await;
     let mut crowd = Vec::new();
-    for _ in 0..CONNECTIONS + 100 {
-        crowd.push(TcpStream::connect(node.address(CLIENTS)).await.unwrap());
+    let mut pooled = TcpStream::connect(node.address(CLIENTS)).await.unwrap();
+    for _ in 0..3 * CONNECTIONS {
+        let mut socket = TcpStream::connect(node.address(CLIENTS)).await.unwrap();
+        let _ = socket.write_all(b"GET /").await;
+        crowd.push(socket);
     }
     let newcomer = node.new_client().build().unwrap();
     newcomer.get(node.url(CLIENTS, "/v1/stream/s")).bearer_auth(&token).expect(200).await;
-    assert!(timeout(PATIENCE, crowd[0].read_u8()).await.unwrap().is_err());
+    closings(&mut crowd, CONNECTIONS).await;
+    let request = format!("HEAD /v1/stream/s HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n");
+    pooled.write_all(request.as_bytes()).await.unwrap();
+    let mut start = [0; 12];
+    pooled.read_exact(&mut start).await.unwrap();
+    assert_eq!(&start, b"HTTP/1.1 200");
+}
+
+#[tokio::test]
+async fn tenants_that_fill_the_node_with_tails_keep_no_other_from_connecting_or_tailing() {
+    let node = Node::start(&format!("{AUTH} --memory {MEMORY_MIB}MiB")).await;
+    let token =
+        |subject: &str| node.vault.token(&format!("--read * --write * --subject {subject}"));
+    let victim = token("victim");
+    node.ask("PUT /v1/stream/s 1").bearer_auth(&victim).expect(201).await;
+    let mut tails = Vec::new();
+    for attacker in ["a", "b", "c", "d", "e"].map(token) {
+        for streams in [10_000, 4_000, 2_000, 1_000, 500, 250, 120, 60, 30, 15, 8, 4, 2, 1] {
+            let follows = vec![r#"{"stream":"s","last":0}"#; streams].join(",");
+            let tail = node.ask(&format!("POST /v1/tail [{follows}]")).bearer_auth(&attacker);
+            tails.push(tail.send().await);
+        }
+    }
+    for _ in 0..20 {
+        let newcomer = node.new_client().build().unwrap();
+        let tail = newcomer.get(node.url(CLIENTS, TAIL)).bearer_auth(&victim);
+        tails.push(Ok(tail.expect(200).await));
+    }
 }
 
 #[tokio::test]
@@ -129,7 +172,7 @@ async fn a_compressed_body_is_neither_inflated_nor_stored() {
 }
 
 #[tokio::test]
-async fn a_flood_of_resets_leaves_nothing_behind() {
+async fn a_flood_of_resets_is_cut_off_and_leaves_nothing_behind() {
     let node = small_node().await;
     let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
         let length = (payload.len() as u32).to_be_bytes();
@@ -147,8 +190,8 @@ async fn a_flood_of_resets_leaves_nothing_behind() {
         let (mut from, mut to) = socket.split();
         let mut sink = tokio::io::sink();
         let send = async { to.write_all(&flood).await.and(to.shutdown().await) };
-        // The node may hang up at any point, or take it all.
-        let _ = tokio::join!(send, tokio::io::copy(&mut from, &mut sink));
+        let (sent, _) = tokio::join!(send, tokio::io::copy(&mut from, &mut sink));
+        assert!(sent.is_err(), "the node took every reset");
     };
     timeout(PATIENCE, join_all((0..8).map(attack))).await.unwrap();
     assert_unharmed(&node).await;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
-use freshet_admission::{Tenant, TenantKey};
-use freshet_node::ClientMemory;
+use freshet_admission::{Admission, ClientMemory, TenantKey};
+use freshet_host::{Host, RealMachine};
 use http::header::{ORIGIN, X_CONTENT_TYPE_OPTIONS};
 use http::request::Parts;
 use http::{HeaderValue, Request, Response, StatusCode};
@@ -18,7 +18,7 @@ use crate::auth::{Access, Authenticator, Identity, Wicket};
 use crate::origins::{own_page, unwelcome};
 use crate::problem::Problem;
 use crate::reply::{Reply, sandbox};
-use crate::transport::{self, Content, Exchange, Handler, Resources, Session, Upload};
+use crate::transport::{self, Content, Exchange, Handler, Session, Upload};
 use crate::{Hosts, Origins, Port};
 
 /// Probes cannot carry a token.
@@ -26,7 +26,7 @@ const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
 const MAX_REQUEST_BYTES: usize = 64 << 10;
 /// These are apart from the clients', so that a crowd there does not keep the operators out.
 const MEMORY: ClientMemory =
-    ClientMemory { connections: 8 << 20, uploads: 1 << 20, responses: 4 << 20 };
+    ClientMemory { connections: 8 << 20, uploads: 1 << 20, requests: 1 << 20, responses: 4 << 20 };
 const TOKEN_CACHE_BYTES: usize = 1 << 20;
 
 /// Serves `routes` for ever. They find the request's [`Access`] among its extensions.
@@ -37,7 +37,8 @@ pub async fn serve(port: Port, routes: Router) {
     aws_lc_rs::rand::fill(&mut tenant_key.0).expect("the system has random numbers");
     let wicket = Wicket::new(gate.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)));
     let guard = Guard { routes, wicket, origins, hosts };
-    transport::serve(listener, tls, guard, Resources::new(MEMORY), CancellationToken::new()).await;
+    let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, MEMORY);
+    transport::serve(listener, tls, guard, admission, CancellationToken::new()).await;
 }
 
 #[derive(Clone)]
@@ -49,19 +50,12 @@ struct Guard {
 }
 
 impl Handler for Guard {
-    type Identity = Identity;
-
-    fn first_tenant(&self) -> Tenant {
-        self.wicket.first_tenant()
+    fn wicket(&self) -> &Wicket {
+        &self.wicket
     }
 
-    fn identify(&self, head: &Parts) -> (Tenant, Identity) {
-        let identified = self.wicket.identify(head);
-        (identified.tenant, identified.identity)
-    }
-
-    fn refuse(&self, identity: Identity, _: &Parts) -> Response<()> {
-        Problem::not_admitted(identity.is_ok())
+    fn refuse(&self, _: &Parts) -> Response<()> {
+        Problem::not_admitted()
     }
 
     async fn handle(

@@ -8,7 +8,7 @@ mod keys;
 
 pub(crate) use access::Access;
 pub use gate::Gate;
-pub(crate) use gate::{Authenticator, Identity, Wicket};
+pub(crate) use gate::{Authenticator, Identified, Identity, Wicket};
 pub(crate) use grant::Right;
 pub use grant::{BadScope, Grant, Scope};
 pub use keys::{BadKeys, Claims};

@@ -4,9 +4,7 @@
 //! begun. So each read has a task of its own, which finds room for its chunk or lets it go.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use freshet_admission::Permit;
 use freshet_core::batch::Follow;
 use freshet_core::stream::{Chunk, Refusal};
 use freshet_host::Lane;
@@ -14,13 +12,12 @@ use freshet_node::{Node, Tail};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::records;
-use crate::transport::{Exchange, SMALL_BYTES};
+use crate::transport::{Exchange, Holding, SMALL_BYTES};
 
 /// A stream that is catching up takes at least one, until its chunk is in a frame. So one response
 /// has only so many reads, and only a small part of the node's room for their chunks.
 const TURNS: usize = 64;
 const BYTES_PER_TURN: usize = 128 << 10;
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
 
 /// A follower, back with its stream's next chunk.
 pub type Report = (Follower, Result<Chunk, Refusal>);
@@ -46,7 +43,7 @@ pub struct Follower {
     /// How many its next read waits for. None if it was up to date, as after a handoff.
     turns: usize,
     /// For the chunk that it reports with.
-    room: Option<Box<(OwnedSemaphorePermit, Permit)>>,
+    room: Option<Box<(OwnedSemaphorePermit, Arc<Holding>)>>,
     party: Arc<Party>,
 }
 
@@ -75,19 +72,17 @@ impl Follower {
     /// It waits out an overload. Giving up would bring the client back with all of its streams.
     async fn read(mut self) -> Report {
         let Party { node, exchange, turns } = &*self.party;
-        let pause = || node.host().sleep_about(OVERLOAD_PAUSE);
+        let mut awaited_room = None;
         loop {
             let mut taken =
                 turns.clone().acquire_many_owned(self.turns as u32).await.expect("never closed");
-            let open =
-                || node.streams(exchange.tenant()).tail(self.follow.name.clone(), self.follow.from);
+            let open = || {
+                node.streams(exchange.requester()).tail(self.follow.name.clone(), self.follow.from)
+            };
             let tail = self.tail.get_or_insert_with(open);
             let chunk = match tail.next().await {
                 Ok(chunk) => chunk,
-                Err(Refusal::Overloaded) => {
-                    pause().await;
-                    continue;
-                }
+                Err(Refusal::Overloaded(_)) => continue,
                 Err(refusal) => return (self, Err(refusal)),
             };
             let bytes = records::size(&chunk);
@@ -95,7 +90,10 @@ impl Follower {
             let lacking = needed.saturating_sub(self.turns);
             self.turns += lacking;
             if let Ok(more) = turns.clone().try_acquire_many_owned(lacking as u32)
-                && let Some(room) = exchange.read_ahead(bytes)
+                && let Some(room) = awaited_room
+                    .take()
+                    .filter(|it: &Arc<Holding>| it.bytes() >= bytes)
+                    .or_else(|| exchange.try_read_ahead(bytes))
             {
                 taken.merge(more);
                 self.room = Some(Box::new((taken, room)));
@@ -103,9 +101,8 @@ impl Follower {
                 return (self, Ok(chunk));
             }
             tail.take_back(chunk);
-            while exchange.read_ahead(bytes).is_none() {
-                pause().await;
-            }
+            drop(taken);
+            awaited_room = Some(exchange.read_ahead(bytes).await);
         }
     }
 }

@@ -6,9 +6,8 @@ mod tail;
 
 use std::sync::Arc;
 
-use freshet_admission::Permit;
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item, Routes};
-use freshet_core::stream::{Answer, Chunk, Op, Outcome, Refusal};
+use freshet_core::stream::{Answer, Chunk, Op, Outcome, Refusal, Shortage};
 use freshet_node::Node;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
@@ -23,8 +22,8 @@ use crate::compression::Coding;
 use crate::problem::Problem;
 use crate::records;
 use crate::reply::Reply;
-use crate::transport::scheduler::cost;
-use crate::transport::{Content, Exchange, Received, Upload};
+use crate::transport::{Content, Exchange, Holding, Received, Upload};
+use freshet_admission::cost;
 
 /// So many items are submitted before other requests get the thread.
 const ITEMS_PER_TURN: usize = 256;
@@ -73,7 +72,7 @@ impl Ask {
     /// `memory` is that of the body, and then of the items that are decoded from it.
     async fn answer_to(
         self,
-        Received { bytes: body, memory }: Received,
+        Received { bytes: body, mut memory }: Received,
         access: &Access,
         node: &Node,
         exchange: &Arc<Exchange>,
@@ -86,12 +85,15 @@ impl Ask {
         Ok(match self {
             Self::Batch(encoding, coding) => {
                 let items = encoding.items(&body)?;
+                if let Some(memory) = &mut memory {
+                    memory.resize(body.len() + size_of_val(&items[..]));
+                }
                 drop(body);
                 each(&items, |item| access.may_perform(&item.name, &item.op))?;
                 each(&items, |item| {
                     records::check_sizes(&item.op, node.config().max_record_bytes)
                 })?;
-                let _for_results = exchange.reserve_response(items.len() * RESULT_BYTES)?;
+                let _for_results = exchange.reserve_response(items.len() * RESULT_BYTES).await?;
                 let calls = submit(items, node, exchange).await;
                 drop(memory);
                 let (outcomes, _for_records) = collect(calls, encoding, exchange).await;
@@ -105,7 +107,7 @@ impl Ask {
             Self::Tail(encoding) => {
                 let follows = encoding.follows(&body)?;
                 each(&follows, |follow| access.may(Right::Read, &follow.name))?;
-                exchange.reserve_tails(follows.len())?;
+                exchange.reserve_tails(follows.len()).await?;
                 exchange.take_turn(cost::BATCH_ITEM * follows.len() as u32).await;
                 let frames = tail::frames(follows, encoding, node, exchange);
                 let frames = frames.take_until(access.lapse()).boxed();
@@ -135,7 +137,7 @@ async fn submit(
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
     let mut schedule = exchange.schedule(cost_of(&items));
-    let series = node.streams(exchange.tenant()).series();
+    let series = node.streams(exchange.requester()).series();
     let (mut calls, mut items) = (Vec::with_capacity(items.len()), items.into_iter());
     while items.len() > 0 {
         let count = items.len().min(ITEMS_PER_TURN);
@@ -153,11 +155,11 @@ async fn collect(
     mut calls: Vec<Submitted<impl Future<Output = Outcome> + Unpin>>,
     encoding: Encoding,
     exchange: &Exchange,
-) -> (Vec<Outcome>, Vec<Option<Permit>>) {
+) -> (Vec<Outcome>, Vec<Option<Arc<Holding>>>) {
     // Only a read can still be refused: a change has happened by the time that it is answered.
     let charge = |mut read: Outcome| match &mut read {
-        Ok(Answer::Read(chunk)) => match exchange.read_ahead(encoding.fit(chunk)) {
-            None => (Err(Refusal::Overloaded), None),
+        Ok(Answer::Read(chunk)) => match exchange.try_read_ahead(encoding.fit(chunk)) {
+            None => (Err(Refusal::Overloaded(Shortage::Memory)), None),
             memory => (read, memory),
         },
         _ => (read, None),

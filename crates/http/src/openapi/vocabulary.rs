@@ -72,6 +72,11 @@ const RESPONSE_HEADERS: &[Word] = &[
     ("Freshet-Retention", Number, "As the stream was created."),
     ("Freshet-Stream-Epoch", Number, "Rises whenever the stream gets a new owner."),
     ("Freshet-Outcome", OneOf(&["refused", "unknown"]), "Whether anything may have changed."),
+    (
+        "Freshet-Refusal-Reason",
+        OneOf(&["cpu", "memory", "log", "link"]),
+        "What the node is short of.",
+    ),
     ("ETag", Text, "Weak if the response may be compressed."),
     ("Location", Text, "The stream's URL."),
     ("Retry-After", Number, "In seconds."),

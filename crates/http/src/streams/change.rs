@@ -48,7 +48,7 @@ impl Creation {
         exchange: &Exchange,
     ) -> Result<Reply, Problem> {
         let Self { settings, closed, location, fork } = self;
-        let (is_fork, streams) = (fork.is_some(), node.streams(exchange.tenant()));
+        let (is_fork, streams) = (fork.is_some(), node.streams(exchange.requester()));
         let body = receive(upload, access, exchange).await?;
         let outcome = match fork {
             // Boxed, so that no other request's future has to make room for it.
@@ -152,7 +152,7 @@ impl Addition {
         let append = self
             .with_body(&receive(upload, access, exchange).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
-        match node.streams(exchange.tenant()).call(name, Op::Append(append)).await? {
+        match node.streams(exchange.requester()).call(name, Op::Append(append)).await? {
             Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
             _ => Err(mismatch()),
         }

@@ -4,15 +4,16 @@
 //! records. It is therefore never built whole: only its payload is kept, and each frame is encoded
 //! when the client is ready for it.
 
+use std::sync::Arc;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
-use freshet_admission::Permit;
 use freshet_core::stream::{Chunk, Refusal};
 
 use super::bookmark::Bookmark;
 use super::format::Format;
 use crate::notation::Offset;
-use crate::transport::Exchange;
+use crate::transport::{Exchange, Holding};
 
 /// The payload that goes into one frame. It is a multiple of 3, so base64 pads only the last.
 const FRAME_PAYLOAD_BYTES: usize = 96 << 10;
@@ -32,7 +33,7 @@ pub struct Frames {
     /// It goes out with the last frame.
     control: Option<Control>,
     /// For a payload that outlasts the first frame.
-    _memory: Option<Permit>,
+    _memory: Option<Arc<Holding>>,
 }
 
 struct Control {
@@ -52,7 +53,7 @@ impl Frames {
     ) -> Result<Self, Refusal> {
         let size = format.size(chunk);
         let is_large = size > FRAME_PAYLOAD_BYTES;
-        let _memory = is_large.then(|| exchange.reserve_response(size)).transpose()?;
+        let _memory = is_large.then(|| exchange.keep_for_response(size)).transpose()?;
         let has_data = !chunk.spans.is_empty();
         let control = Control {
             next: Offset::from(chunk.end()),

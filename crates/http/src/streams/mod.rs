@@ -24,8 +24,8 @@ use crate::auth::{Access, Right};
 use crate::notation;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::scheduler::cost;
 use crate::transport::{Exchange, Received, Upload};
+use freshet_admission::cost;
 
 pub const METHODS: &str = "GET, HEAD, POST, PUT, DELETE, OPTIONS";
 
@@ -91,7 +91,7 @@ impl Ask {
         };
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
         upload.ignore(cost::REQUEST, exchange).await;
-        match node.streams(exchange.tenant()).call(self.name, op).await? {
+        match node.streams(exchange.requester()).call(self.name, op).await? {
             Answer::Found(info) => Ok(change::describe(status, &info)),
             Answer::Deleted => Ok(Reply::new(status)),
             _ => Err(mismatch()),

@@ -56,11 +56,26 @@ impl Reading {
         node: &Node,
         exchange: &Arc<Exchange>,
     ) -> Result<Reply, Problem> {
-        let Query { from, live, format, cursor } = self.query;
-        let streams = node.streams(exchange.tenant());
-        if live.is_some() {
-            exchange.reserve_tails(1)?;
+        if self.query.live.is_some() {
+            exchange.reserve_tails(1).await?;
         }
+        loop {
+            let reply = self.read(name.clone(), access, node, exchange).await;
+            if reply.is_ok() || !exchange.wait_for_room().await {
+                return reply;
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        name: StreamName,
+        access: &Access,
+        node: &Node,
+        exchange: &Arc<Exchange>,
+    ) -> Result<Reply, Problem> {
+        let Query { from, live, format, cursor } = self.query;
+        let streams = node.streams(exchange.requester());
         match live {
             None => match streams.call(name, Op::read(from)).await? {
                 Answer::Read(chunk) => self.render(chunk, node.host(), exchange).await,

@@ -3,15 +3,15 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
-use freshet_admission::Tenant;
+use freshet_admission::{Patience, cost};
 use futures::FutureExt;
-use http::header::{CONNECTION, RETRY_AFTER};
+use http::header::CONNECTION;
 use http::request::Parts;
-use http::{HeaderValue, Request, Response, Version};
+use http::{HeaderValue, Request, Response, StatusCode, Version};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -20,38 +20,42 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::sleep;
 
 use super::content::{Content, Outgoing};
-use super::line::{Line, Round};
-use super::scheduler::cost;
-use super::socket::{Activity, Socket};
+use super::line::Line;
+use super::socket::Socket;
 use super::{Exchange, Turns, Upload};
+use crate::auth::{Identified, Identity, Wicket};
+use crate::header::PREFER;
 
+/// Time on a connection passes in rounds, so that no request or response needs a timer for it.
 const ROUND: Duration = Duration::from_secs(45);
 /// Longer than an SSE response can be silent, and than load balancers keep idle connections.
 const IDLE_ROUNDS: u32 = 2;
 /// At shutdown, how long an idle HTTP/1.1 connection waits for a request that may be on its way.
 const LAST_CALL: Duration = Duration::from_secs(1);
-/// A refused request holds a task until its body has run out, as well as its own slot.
-const SLOTS_OF_A_REFUSAL: usize = 2;
+/// Requests beyond this many on an HTTP/2 connection wait in the client. A gateway with more tails
+/// opens more connections, which also spreads them over the node's threads.
+const MOST_STREAMS: u32 = 4096;
+/// A client that says it will wait for less than this, in seconds, is taken to give up.
+const PATIENT_FROM_S: u64 = 10;
 
 pub trait Handler: Clone + Send + Sync + 'static {
-    /// What the handler has learnt from a request's credentials.
-    type Identity;
+    /// This connection's way of telling whose a request is.
+    fn wicket(&self) -> &Wicket;
 
-    /// Who pays for a connection before its first request.
-    fn first_tenant(&self) -> Tenant;
-
-    fn identify(&self, head: &Parts) -> (Tenant, Self::Identity);
+    fn identify(&self, head: &Parts) -> Identified {
+        self.wicket().identify(head)
+    }
 
     fn handle(
         session: Arc<Session<Self>>,
         exchange: Arc<Exchange>,
-        identity: Self::Identity,
+        identity: Identity,
         head: Parts,
         upload: Upload,
     ) -> impl Future<Output = Response<Content>> + Send + 'static;
 
     /// The answer to a request that is not admitted. It has no body, so that it holds no memory.
-    fn refuse(&self, identity: Self::Identity, head: &Parts) -> Response<()>;
+    fn refuse(&self, head: &Parts) -> Response<()>;
 }
 
 /// A connection's own copy of the handler, so that its requests count references among themselves
@@ -70,8 +74,8 @@ fn settings(turns: Turns) -> Builder<Turns> {
     builder.http1().max_buf_size(64 << 10).writev(true);
     builder
         .http2()
-        // A gateway brings all of its readers over a few connections, and drops many at once.
-        .max_concurrent_streams(32_768)
+        .max_concurrent_streams(MOST_STREAMS)
+        // A gateway drops many readers at once.
         .max_pending_accept_reset_streams(4_096)
         .initial_stream_window_size(1 << 20)
         // h2 hangs up when small frames, at 256 bytes each, fill half of this window. It must
@@ -101,15 +105,15 @@ async fn converse<H: Handler>(
     let is_http2 = AtomicBool::new(false);
     let service = service_fn(|request: Request<Incoming>| {
         is_http2.store(request.version() == Version::HTTP_2, Relaxed);
-        respond(&session, &line, request).never_error()
+        respond(&session, &line, &turns, request).never_error()
     });
-    let activity = Arc::<Activity>::default();
-    let socket = TokioIo::new(Socket::new(socket, line.clone(), activity.clone()));
-    let mut connection = pin!(settings(turns).serve_connection(socket, service).into_owned());
+    let read_in_poll_bytes = Arc::<AtomicUsize>::default();
+    let socket = TokioIo::new(Socket::new(socket, line.clone(), read_in_poll_bytes.clone()));
+    let mut connection =
+        pin!(settings(turns.clone()).serve_connection(socket, service).into_owned());
     let account = |polled: Poll<_>| {
-        if activity.end_poll() {
-            line.free_finished_slots();
-        }
+        read_in_poll_bytes.store(0, Relaxed);
+        line.free_finished_slots();
         polled
     };
     let shutdown = async {
@@ -124,12 +128,12 @@ async fn converse<H: Handler>(
         // An error here is the client's, and it has been told if it could be.
         _ = poll_fn(|context| account(connection.as_mut().poll(context))) => return,
         () = shutdown => {}
-        round = watch(&line, 0) => if round == Round::Stalled { return },
+        () = until_unused(&line, 0) => {}
     }
     connection.as_mut().graceful_shutdown();
     tokio::select! {
         _ = poll_fn(|context| account(connection.as_mut().poll(context))) => {}
-        _ = watch(&line, IDLE_ROUNDS - 1) => {}
+        () = until_unused(&line, IDLE_ROUNDS - 1) => {}
     }
 }
 
@@ -137,46 +141,50 @@ async fn converse<H: Handler>(
 fn respond<H: Handler>(
     session: &Arc<Session<H>>,
     line: &Arc<Line>,
+    turns: &Turns,
     request: Request<Incoming>,
 ) -> impl Future<Output = Response<Outgoing>> + use<H> {
     let (head, body) = request.into_parts();
-    let (tenant, identity) = session.handler().identify(&head);
-    let is_suspect = tenant == Tenant::UNAUTHENTICATED;
-    let cost = if is_suspect { cost::CHECKING_A_SIGNATURE } else { cost::PARSING_A_HEAD };
-    line.cpu_debt.fetch_add(cost, Relaxed);
-    line.note_use();
-    let upload = Upload::new(&head, body);
-    let Some(exchange) = Exchange::admit(line, tenant, head.uri.path()) else {
-        let mut refusal = session.handler().refuse(identity, &head).map(|()| Outgoing(None));
-        if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
-            *seconds = line.resources.scheduler.retry_after().into();
-        }
-        let occupancy = line.occupy(SLOTS_OF_A_REFUSAL);
-        return upload.discard().map(move |()| (refusal, occupancy).0).left_future();
-    };
-    let is_http2 = head.version == Version::HTTP_2;
+    let Identified { tenant, identity, missed_cache } = session.handler().identify(&head);
+    let signature = if missed_cache { cost::CHECKING_A_SIGNATURE } else { 0 };
+    line.cpu_debt.fetch_add(cost::PARSING_A_HEAD + signature, Relaxed);
+    let (upload, is_http2) = (Upload::new(&head, body), head.version == Version::HTTP_2);
+    let reset = || is_http2.then(|| turns.abort_handle());
+    let exchange =
+        match Exchange::admit(line.open_request(tenant), tenant, preference(&head), reset) {
+            Ok(exchange) => exchange,
+            Err(open) => {
+                let refusal = session.handler().refuse(&head).map(|()| Outgoing::default());
+                return upload.discard().map(move |()| (refusal, open).0).left_future();
+            }
+        };
     let answer = H::handle(session.clone(), exchange.clone(), identity, head, upload);
     let answer = answer.map(move |mut response| {
-        if !is_http2 && exchange.line().closing.is_cancelled() {
+        let is_unwelcome = || {
+            response.status() == StatusCode::TOO_MANY_REQUESTS && exchange.line().is_in_the_way()
+        };
+        if !is_http2 && (exchange.line().closing.is_cancelled() || is_unwelcome()) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        response.map(|content| Outgoing(Some((content, exchange))))
+        response.map(|content| Outgoing::new(content, exchange))
     });
     answer.right_future()
 }
 
-/// Resolves when the client stalls, or has been quiet for too long, given `quiet` rounds so far.
-async fn watch(line: &Line, mut quiet: u32) -> Round {
+/// What the client says of its patience, in `Prefer: wait=SECONDS` (RFC 7240).
+fn preference(head: &Parts) -> Option<Patience> {
+    let mut preferences = head.headers.get(PREFER)?.to_str().ok()?.split([',', ';']);
+    let seconds: u64 = preferences.find_map(|it| it.trim().strip_prefix("wait="))?.parse().ok()?;
+    Some(if seconds < PATIENT_FROM_S { Patience::GivesUp } else { Patience::Waits })
+}
+
+/// Resolves when nothing has moved on the connection for too long, given `quiet` rounds so far.
+async fn until_unused(line: &Line, mut quiet: u32) {
     while quiet < IDLE_ROUNDS {
         sleep(ROUND).await;
-        match line.end_round() {
-            Round::Stalled => return Round::Stalled,
-            Round::Busy => quiet = 0,
-            Round::Quiet => quiet += 1,
-        }
+        quiet = if line.was_used() { 0 } else { quiet + 1 };
     }
-    Round::Quiet
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

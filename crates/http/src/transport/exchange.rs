@@ -2,73 +2,95 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use bytes::{Buf, Bytes};
-use freshet_admission::{Permit, Priority, Tenant};
-use freshet_core::stream::Refusal;
+use freshet_admission::{Admission, ClientPool, Patience, Permit, Priority, Schedule, Tenant};
+use freshet_core::stream::{Refusal, Shortage};
+use freshet_node::Requester;
+use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tokio_util::sync::WaitForCancellationFuture;
 
-use super::Resources;
-use super::line::{Line, Occupancy};
-use super::resources::{ESSENTIAL, LARGE_BODY, NEW_WORK, READ_AHEAD, UNAUTHENTICATED_REQUEST};
-use super::scheduler::Schedule;
+use super::Holding;
+use super::line::{Line, OpenRequest};
+use super::priority::{self, SMALL_BYTES};
 
-/// What an open request holds, with a body or one parcel of up to [`PREPAID_BYTES`].
+/// What an open request holds, with a body or a piece of a response of up to [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
 pub(super) const PREPAID_BYTES: usize = 1 << 10;
 /// What each stream that a request tails adds to that.
 const TAIL_BYTES: usize = 4 << 10;
-/// Bodies up to this size go ahead of larger ones, so that a client that hoards those does not stop
-/// the appends of its whole tenant.
-pub const SMALL_BYTES: usize = 4 << 10;
 
-/// It lasts until the last parcel of the response has been written.
+pub(super) const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
+
+/// It lasts until the last piece of the response has been written.
 pub struct Exchange {
-    occupancy: Occupancy,
-    tenant: Tenant,
-    /// None for the one request that its connection has paid for.
-    memory: Option<Permit>,
-    tails: Mutex<Option<Permit>>,
-    prepaid_parcel_in_use: AtomicBool,
+    open: OpenRequest,
+    requester: Requester,
+    /// Resets the request. `None` over HTTP/1.1, where the connection pays for its one request.
+    reset: Option<AbortHandle>,
+    memory: Mutex<Memory>,
+    /// Whether a piece of the response is living on the memory that the request has paid for.
+    pub(super) has_prepaid_parcel: AtomicBool,
 }
 
-pub(super) fn priority_of_body(bytes: usize) -> Priority {
-    if bytes <= SMALL_BYTES { ESSENTIAL } else { LARGE_BODY }
+#[derive(Default)]
+struct Memory {
+    /// The request's own, except while it counts as an upload, a tail or a response.
+    request: Option<Permit>,
+    tails: Option<Arc<Holding>>,
+    /// The size of a response that found no room.
+    wanted_bytes: Option<usize>,
+    /// The room that was then waited for.
+    room: Option<Permit>,
 }
 
 impl Exchange {
-    /// Admits a request, unless its tenant is short of processor time or of memory.
-    pub(super) fn admit(line: &Arc<Line>, tenant: Tenant, path: &str) -> Option<Arc<Self>> {
-        let Resources { connections, scheduler, .. } = &*line.resources;
-        let priority = match tenant {
-            Tenant::UNAUTHENTICATED => UNAUTHENTICATED_REQUEST,
-            _ if !line.authenticate(tenant) || !scheduler.admits(tenant, path) => return None,
-            _ => NEW_WORK,
+    /// Admits a request, unless its client would give up before its turn at the processors.
+    pub(super) fn admit(
+        open: OpenRequest,
+        tenant: Tenant,
+        declared: Option<Patience>,
+        reset: impl FnOnce() -> Option<AbortHandle>,
+    ) -> Result<Arc<Self>, OpenRequest> {
+        let patience =
+            declared.unwrap_or(if open.is_alone { Patience::Waits } else { open.line.patience() });
+        // One waiting request for each connection is as much backpressure as there can be.
+        let waits_anyway = open.is_alone && patience == Patience::Waits;
+        if !waits_anyway && !open.line.admission.scheduler.admits(tenant, patience) {
+            return Err(open);
+        }
+        let requester = Requester { tenant, patience, arrived: Some(open.line.now()) };
+        let exchange = Self {
+            open,
+            requester,
+            reset: reset(),
+            memory: Mutex::default(),
+            has_prepaid_parcel: false.into(),
         };
-        let memory = match line.prepaid_in_use.swap(true, Relaxed) {
-            true => Some(connections.try_take(tenant, REQUEST_BYTES, priority)?),
-            false => None,
-        };
-        Some(Arc::new(Self {
-            occupancy: line.occupy(1),
-            tenant,
-            memory,
-            tails: Mutex::default(),
-            prepaid_parcel_in_use: false.into(),
-        }))
+        exchange.count_as_request();
+        Ok(Arc::new(exchange))
     }
 
-    pub fn tenant(&self) -> Tenant {
-        self.tenant
+    pub fn requester(&self) -> Requester {
+        self.requester
     }
 
-    pub(super) fn line(&self) -> &Line {
-        &self.occupancy.line
+    pub(super) fn line(&self) -> &Arc<Line> {
+        &self.open.line
     }
 
-    pub(super) fn resources(&self) -> &Resources {
-        &self.line().resources
+    pub(super) fn admission(&self) -> &Admission {
+        &self.line().admission
+    }
+
+    /// Whether no other request was open on its connection when it came.
+    pub(super) fn is_alone(&self) -> bool {
+        self.open.is_alone
+    }
+
+    pub(super) fn is_multiplexed(&self) -> bool {
+        self.reset.is_some()
     }
 
     /// Resolves when the node is shutting down, and readers should stop waiting.
@@ -76,90 +98,157 @@ impl Exchange {
         self.line().closing.cancelled()
     }
 
-    /// Waits until the tenant may have this much [processor time](super::scheduler::cost).
+    /// Waits until the tenant may have this much [processor time](freshet_admission::cost).
     pub fn take_turn(&self, cost: u32) -> impl Future<Output = ()> {
-        self.resources().scheduler.take_turn(self.tenant, cost)
+        self.admission().scheduler.take_turn(self.requester.tenant, self.requester.patience, cost)
     }
 
     /// The same for work that is done in parts.
     pub fn schedule(&self, total_cost: u32) -> Schedule<'_> {
-        self.resources().scheduler.schedule(self.tenant, total_cost)
+        let Requester { tenant, patience, .. } = self.requester;
+        self.admission().scheduler.schedule(tenant, patience, total_cost)
     }
 
-    /// Takes the memory for tailing so many streams, for as long as the exchange lasts.
-    pub fn reserve_tails(&self, streams: usize) -> Result<(), Refusal> {
-        let pool = &self.resources().connections;
-        let memory = pool.try_take(self.tenant, streams * TAIL_BYTES, NEW_WORK);
-        *self.tails.lock() = Some(memory.ok_or(Refusal::Overloaded)?);
+    /// Waits for memory, for as long as the client will.
+    pub(super) fn take(
+        &self,
+        pool: &ClientPool,
+        bytes: usize,
+        priority: Priority,
+    ) -> impl Future<Output = Result<Permit, Refusal>> {
+        self.take_within(self.requester.patience.longest_wait(), pool, bytes, priority)
+    }
+
+    pub(super) async fn take_within(
+        &self,
+        limit: Duration,
+        pool: &ClientPool,
+        bytes: usize,
+        priority: Priority,
+    ) -> Result<Permit, Refusal> {
+        let tenant = self.requester.tenant;
+        if let Some(permit) = pool.try_take(tenant, bytes, priority) {
+            return Ok(permit);
+        }
+        // Boxed, so that a request that does not wait carries no room for it.
+        let taking =
+            Box::pin(self.admission().host.timeout(limit, pool.take(tenant, bytes, priority)));
+        taking.await.flatten().ok_or(NO_MEMORY)
+    }
+
+    /// Lets `pool` take `memory` back by ending this request.
+    fn hold(&self, pool: &ClientPool, memory: Permit) -> Arc<Holding> {
+        Holding::new(pool, memory, self.open.line.clone(), self.reset.clone())
+    }
+
+    /// What the request itself takes, wherever that is counted.
+    pub(super) fn own_bytes(&self) -> usize {
+        if self.is_multiplexed() { REQUEST_BYTES } else { 0 }
+    }
+
+    /// Counts the request among those that the node is working on.
+    pub(super) fn count_as_request(&self) {
+        let pool = self.admission().requests.memory();
+        let charge = || pool.charge(self.requester.tenant, REQUEST_BYTES);
+        self.memory.lock().request = self.is_multiplexed().then(charge);
+    }
+
+    /// To be called when the request has begun to wait for its client, and is counted elsewhere.
+    pub(super) fn stop_counting_as_request(&self) {
+        self.memory.lock().request = None;
+    }
+
+    /// Takes the memory for tailing so many streams, until [`Self::end_tails`].
+    pub async fn reserve_tails(&self, streams: usize) -> Result<(), Refusal> {
+        let pool = &self.admission().connections;
+        let bytes = self.own_bytes() + streams * TAIL_BYTES;
+        let tails = self.hold(pool, self.take(pool, bytes, priority::TAIL).await?);
+        *self.memory.lock() = Memory { tails: Some(tails), ..Memory::default() };
         Ok(())
     }
 
-    /// Refuses a response while the tenant has left too many others untaken.
-    pub fn room_for(&self, bytes: usize) -> Result<(), Refusal> {
-        let is_prepaid = bytes <= PREPAID_BYTES && !self.prepaid_parcel_in_use.load(Relaxed);
-        let fits =
-            is_prepaid || self.resources().responses.admits(self.tenant, priority_of_body(bytes));
-        fits.then_some(()).ok_or(Refusal::Overloaded)
+    /// To be called when the response is complete, so that the client did not cancel it.
+    pub(super) fn end_tails(&self) {
+        self.memory.lock().tails = None;
     }
 
-    /// Takes the memory for a response that cannot be refused once its work has begun.
-    pub fn reserve_response(&self, bytes: usize) -> Result<Permit, Refusal> {
-        let pool = &self.resources().responses;
-        pool.try_take(self.tenant, bytes, priority_of_body(bytes)).ok_or(Refusal::Overloaded)
+    /// Fails if the tenant's clients have left too many responses unread to make one of this size.
+    /// What was to go into it must then be dropped, and may be read again after [`Self::wait_for_room`].
+    pub fn room_for(&self, bytes: usize) -> Result<(), Refusal> {
+        let pool = &self.admission().responses;
+        if bytes <= PREPAID_BYTES || pool.admits(self.requester.tenant, priority::of_body(bytes)) {
+            return Ok(());
+        }
+        let mut memory = self.memory.lock();
+        if memory.room.is_some() {
+            return Ok(());
+        }
+        memory.wanted_bytes = Some(bytes);
+        Err(NO_MEMORY)
+    }
+
+    /// The same, and counts the bytes for as long as the result is kept.
+    pub fn keep_for_response(&self, bytes: usize) -> Result<Arc<Holding>, Refusal> {
+        self.room_for(bytes)?;
+        let pool = &self.admission().responses;
+        Ok(self.hold(pool, pool.charge(self.requester.tenant, bytes)))
+    }
+
+    /// Waits for the room that [`Self::room_for`] has just not found. Returns false if it has not been
+    /// refused any, or the wait is in vain.
+    pub async fn wait_for_room(&self) -> bool {
+        let Some(bytes) = self.memory.lock().wanted_bytes.take() else { return false };
+        let Ok(room) = self.reserve_response(bytes).await else { return false };
+        self.memory.lock().room = Some(room);
+        true
+    }
+
+    /// Waits for the memory for a response that cannot be refused once its work has begun.
+    pub async fn reserve_response(&self, bytes: usize) -> Result<Permit, Refusal> {
+        self.take(&self.admission().responses, bytes, priority::of_body(bytes)).await
     }
 
     /// Takes the memory to keep records until the client is ready for them.
-    pub fn read_ahead(&self, bytes: usize) -> Option<Permit> {
-        let priority = if bytes <= SMALL_BYTES { ESSENTIAL } else { READ_AHEAD };
-        self.resources().responses.try_take(self.tenant, bytes, priority)
+    pub fn try_read_ahead(&self, bytes: usize) -> Option<Arc<Holding>> {
+        let pool = &self.admission().responses;
+        Some(
+            self.hold(
+                pool,
+                pool.try_take(self.requester.tenant, bytes, read_ahead_priority(bytes))?,
+            ),
+        )
     }
 
-    pub(super) fn parcel(self: &Arc<Self>, bytes: Bytes) -> Parcel {
-        let is_prepaid =
-            bytes.len() <= PREPAID_BYTES && !self.prepaid_parcel_in_use.swap(true, Relaxed);
-        let charge = || self.resources().responses.charge(self.tenant, bytes.len());
-        let memory = (!is_prepaid).then(charge);
-        Parcel { bytes, memory, parity: self.line().note_parcel(), exchange: self.clone() }
+    /// The same, with a wait of any length.
+    pub async fn read_ahead(&self, bytes: usize) -> Arc<Holding> {
+        let pool = &self.admission().responses;
+        let memory = pool.take_eventually(self.requester.tenant, bytes, read_ahead_priority(bytes));
+        self.hold(pool, memory.await)
     }
+
+    /// Counts a piece of the response until it has been written. `None` if it is paid for already.
+    pub(super) fn hold_response(&self, bytes: usize, may_be_prepaid: bool) -> Option<Arc<Holding>> {
+        let mut memory = self.memory.lock();
+        (memory.request, memory.room) = (None, None);
+        let own_bytes = if memory.tails.is_some() { 0 } else { self.own_bytes() };
+        if may_be_prepaid && bytes <= PREPAID_BYTES && own_bytes == 0 {
+            return None;
+        }
+        let pool = &self.admission().responses;
+        let holding = self.hold(pool, pool.charge(self.requester.tenant, own_bytes + bytes));
+        holding.begin_transfer();
+        Some(holding)
+    }
+}
+
+fn read_ahead_priority(bytes: usize) -> Priority {
+    if bytes <= SMALL_BYTES { priority::of_body(bytes) } else { priority::READ_AHEAD }
 }
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        if self.memory.is_none() {
-            self.line().prepaid_in_use.store(false, Relaxed);
-        }
-    }
-}
-
-/// A piece of a response body. It is accounted for until hyper has written it and drops it, which
-/// over HTTP/2 can be long after the request's task has ended.
-pub struct Parcel {
-    bytes: Bytes,
-    /// None for the one parcel that its exchange has paid for.
-    memory: Option<Permit>,
-    parity: usize,
-    exchange: Arc<Exchange>,
-}
-
-impl Buf for Parcel {
-    fn remaining(&self) -> usize {
-        self.bytes.len()
-    }
-
-    fn chunk(&self) -> &[u8] {
-        &self.bytes
-    }
-
-    fn advance(&mut self, count: usize) {
-        self.bytes.advance(count);
-    }
-}
-
-impl Drop for Parcel {
-    fn drop(&mut self) {
-        self.exchange.line().note_parcel_sent(self.parity);
-        if self.memory.is_none() {
-            self.exchange.prepaid_parcel_in_use.store(false, Relaxed);
+        if self.memory.get_mut().tails.is_some() {
+            self.line().ended_tails.fetch_add(1, Relaxed);
         }
     }
 }

@@ -1,206 +1,238 @@
 //! The state that the requests of one connection share: its memory, its debt of processor time, and
-//! the counts from which its health is judged.
+//! whether it is in use.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
-use freshet_admission::{Permit, Tenant};
+use freshet_admission::{Admission, Holder, Patience, Permit, Registration, Tenant};
+use freshet_host::Instant;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::Resources;
-use super::lobby::LobbyEntry;
-use super::resources::{ESSENTIAL, FAST_READS, LOBBY, NEW_WORK};
+use super::priority;
 
-/// A connection with small buffers and one request.
-const CONNECTION_BYTES: usize = 32 << 10;
-/// What its buffers add once they have grown, which they do for good.
-const GROWN_BUFFERS_BYTES: usize = 96 << 10;
+/// A connection that has sent nothing yet, as one that a pool has opened ahead of use.
+const SILENT_BYTES: usize = 8 << 10;
+/// A connection with small buffers, and one request over HTTP/1.1.
+pub(super) const SMALL_BUFFERS_BYTES: usize = 32 << 10;
+/// The same once its buffers have grown, which they do for good.
+pub(super) const GROWN_BUFFERS_BYTES: usize = 128 << 10;
 /// h2 keeps tables as large as the most streams that were ever open at once.
 const STREAM_SLOT_BYTES: usize = 1 << 10;
 /// Slots are paid for so many at a time, after the first so many.
 const SLOTS_AT_ONCE: usize = 16;
-/// A connection that needs more than this before it has shown a valid token is closed.
-const MOST_UNAUTHENTICATED_BYTES: usize = 1 << 20;
 
-/// Time on a connection passes in rounds, so that no request or response needs a timer for it.
 pub(super) struct Line {
-    pub resources: Arc<Resources>,
+    pub admission: Arc<Admission>,
     /// This connection's own token: waiting on the node's would share one lock among all readers.
     pub closing: CancellationToken,
     hang_up: AbortHandle,
-    account: Mutex<Account>,
-    /// The slots of requests that are open, or whose responses may not have been written yet.
-    slots: AtomicUsize,
-    finished_slots: AtomicUsize,
-    /// Whether some request is living on the memory that the connection has paid for.
-    pub prepaid_in_use: AtomicBool,
-    /// The cost of what the connection has done, which it must pay before it reads again.
+    state: Mutex<State>,
+    /// The cost of what the connection has done, which it must pay before it reads much more.
     pub cpu_debt: AtomicU32,
-    round: AtomicUsize,
-    /// How many parcels of even and of odd rounds are not written yet.
-    unsent: [AtomicUsize; 2],
-    /// Whether a request or a parcel has come in this round.
+    /// The bytes still to come of the large bodies whose reading has been paid for.
+    pub prepaid_bytes: AtomicUsize,
+    /// The tails that the client has cancelled since its patience was last judged.
+    pub ended_tails: AtomicUsize,
+    /// The number of reasons for which the node has stopped reading.
+    pauses: AtomicUsize,
+    /// Whether anything has happened since [`Self::was_used`].
     used: AtomicBool,
+    _registration: Registration,
 }
 
-/// The connection's own memory. It is charged to the tenant of its first valid token.
-struct Account {
+struct State {
+    /// Charged to the tenant of its tokens. A gateway's, which brings those of several tenants, is
+    /// charged to the default tenant, so that it is not evicted for what one of them does.
     memory: Permit,
-    lobby: Option<LobbyEntry>,
+    buffer_bytes: usize,
     paid_slots: usize,
-    has_grown_buffers: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Round {
-    Busy,
-    Quiet,
-    /// The client has left a parcel untaken for a whole round.
-    Stalled,
+    open_requests: usize,
+    /// Those that are over, but whose responses may not have been written yet.
+    finished_requests: usize,
+    /// Of its latest request. Its reads wait in this tenant's queues.
+    tenant: Tenant,
+    patience: Patience,
+    /// When it was opened, or last had a request with a valid token.
+    last_used: Instant,
+    last_paused: Instant,
+    write_blocked_since: Option<Instant>,
 }
 
 impl Line {
-    /// Admits a new connection, if there is memory for it. `hang_up` ends it at once.
-    pub fn admit(
-        resources: Arc<Resources>,
+    /// Waits for the memory for a new connection. `hang_up` ends it at once.
+    pub async fn open(
+        admission: Arc<Admission>,
         tenant: Tenant,
         closing: CancellationToken,
         hang_up: AbortHandle,
     ) -> Option<Arc<Self>> {
-        let (pool, in_lobby) = (&resources.connections, tenant == Tenant::UNAUTHENTICATED);
-        let has_room = match in_lobby {
-            true => pool.admits(tenant, LOBBY) || resources.lobby.evict_oldest(),
-            false => pool.admits(tenant, NEW_WORK),
+        let state = State {
+            memory: admission.connections.take(tenant, SILENT_BYTES, priority::CONNECTION).await?,
+            buffer_bytes: SILENT_BYTES,
+            paid_slots: 0,
+            open_requests: 0,
+            finished_requests: 0,
+            tenant,
+            patience: Patience::Waits,
+            last_used: admission.host.now(),
+            last_paused: Instant::default(),
+            write_blocked_since: None,
         };
-        let account = has_room.then(|| Account {
-            memory: pool.charge(tenant, CONNECTION_BYTES),
-            lobby: in_lobby.then(|| resources.lobby.enter(hang_up.clone())),
-            paid_slots: SLOTS_AT_ONCE,
-            has_grown_buffers: false,
-        })?;
-        Some(Arc::new(Self {
-            resources,
+        Some(Arc::new_cyclic(|this: &Weak<Self>| Self {
+            _registration: admission.connections.register(this.clone()),
+            admission,
             closing,
             hang_up,
-            account: account.into(),
-            slots: 0.into(),
-            finished_slots: 0.into(),
-            prepaid_in_use: false.into(),
+            state: state.into(),
             cpu_debt: 0.into(),
-            round: 0.into(),
-            unsent: Default::default(),
+            prepaid_bytes: 0.into(),
+            ended_tails: 0.into(),
+            pauses: 0.into(),
             used: false.into(),
         }))
     }
 
-    #[cfg(test)]
-    pub fn for_test(resources: &Arc<Resources>) -> Arc<Self> {
-        let (closing, hang_up) = (CancellationToken::new(), AbortHandle::new_pair().0);
-        Self::admit(resources.clone(), Tenant::DEFAULT, closing, hang_up).unwrap()
+    pub fn now(&self) -> Instant {
+        self.admission.host.now()
     }
 
     pub fn tenant(&self) -> Tenant {
-        self.account.lock().memory.tenant()
+        self.state.lock().tenant
     }
 
-    pub fn is_short_of_memory(&self) -> bool {
-        !self.resources.connections.admits(self.tenant(), FAST_READS)
+    /// Whether its tenant has no memory for another connection.
+    pub fn is_in_the_way(&self) -> bool {
+        !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
     }
 
-    /// Takes the connection out of the lobby, if it is there. Fails if the tenant has no room for it.
-    pub fn authenticate(&self, tenant: Tenant) -> bool {
-        let mut account = self.account.lock();
-        if account.lobby.is_some() {
-            let pool = &self.resources.connections;
-            let Some(memory) = pool.try_take(tenant, account.memory.bytes(), NEW_WORK) else {
-                return false;
-            };
-            (account.memory, account.lobby) = (memory, None);
-        }
-        true
+    pub fn set_patience(&self, patience: Patience) {
+        self.state.lock().patience = patience;
     }
 
-    pub fn note_grown_buffers(&self) {
-        let mut account = self.account.lock();
-        if !std::mem::replace(&mut account.has_grown_buffers, true) {
-            self.grow(&mut account, GROWN_BUFFERS_BYTES);
-        }
+    pub fn patience(&self) -> Patience {
+        self.state.lock().patience
     }
 
-    /// Counts a request, whether or not it is admitted, as so many slots.
-    pub fn occupy(self: &Arc<Self>, slots: usize) -> Occupancy {
-        let occupied = self.slots.fetch_add(slots, Relaxed) + slots;
-        let mut account = self.account.lock();
-        if occupied > account.paid_slots {
-            account.paid_slots += SLOTS_AT_ONCE;
-            self.grow(&mut account, SLOTS_AT_ONCE * STREAM_SLOT_BYTES);
-        }
-        Occupancy { line: self.clone(), slots }
-    }
-
-    /// To be called when the socket has taken all that there was to write.
-    pub fn free_finished_slots(&self) {
-        if self.finished_slots.load(Relaxed) > 0 {
-            self.slots.fetch_sub(self.finished_slots.swap(0, Relaxed), Relaxed);
-        }
-    }
-
-    /// The memory is in use already, so if there is no room for it the connection must go.
-    fn grow(&self, account: &mut Account, more_bytes: usize) {
-        let bytes = account.memory.bytes() + more_bytes;
-        let fits = match account.lobby {
-            None => account.memory.try_grow(bytes, ESSENTIAL),
-            Some(_) if bytes > MOST_UNAUTHENTICATED_BYTES => false,
-            Some(_) => account.memory.try_grow(bytes, LOBBY) || self.make_room(account, bytes),
+    /// Counts a request as open, whether or not it is admitted.
+    pub fn open_request(self: &Arc<Self>, tenant: Tenant) -> OpenRequest {
+        self.note_use();
+        let state = &mut *self.state.lock();
+        let payer = match state.memory.tenant() {
+            payer if tenant == payer || tenant == Tenant::UNAUTHENTICATED => payer,
+            Tenant::UNAUTHENTICATED => tenant,
+            _ => Tenant::DEFAULT,
         };
-        if !fits {
-            self.hang_up.abort();
+        state.tenant = tenant;
+        state.open_requests += 1;
+        if state.open_requests + state.finished_requests > state.paid_slots + SLOTS_AT_ONCE {
+            state.paid_slots += SLOTS_AT_ONCE;
+        }
+        self.recharge(state, payer);
+        OpenRequest { line: self.clone(), is_alone: state.open_requests == 1 }
+    }
+
+    pub fn grow_buffers(&self, bytes: usize) {
+        let state = &mut *self.state.lock();
+        state.buffer_bytes = bytes.max(state.buffer_bytes);
+        self.recharge(state, state.memory.tenant());
+    }
+
+    /// The memory is in use already, so it is not asked for. If there is no room, the pool makes some.
+    fn recharge(&self, state: &mut State, payer: Tenant) {
+        let bytes = state.buffer_bytes + state.paid_slots * STREAM_SLOT_BYTES;
+        if (payer, bytes) != (state.memory.tenant(), state.memory.bytes()) {
+            state.memory.resize(0);
+            state.memory = self.admission.connections.charge(payer, bytes);
         }
     }
 
-    /// Evicts from the lobby enough connections to let this one grow, which may include itself.
-    fn make_room(&self, account: &mut Account, bytes: usize) -> bool {
-        let victims = (bytes - account.memory.bytes()).div_ceil(CONNECTION_BYTES);
-        account.memory.resize(bytes);
-        (0..victims).all(|_| self.resources.lobby.evict_oldest())
+    pub fn note_write(&self, is_blocked: bool) {
+        if is_blocked {
+            self.state.lock().write_blocked_since.get_or_insert_with(|| self.now());
+            self.grow_buffers(GROWN_BUFFERS_BYTES);
+        } else {
+            self.state.lock().write_blocked_since = None;
+        }
+    }
+
+    /// To be called after each poll of the connection, which writes all that the socket takes.
+    pub fn free_finished_slots(&self) {
+        let mut state = self.state.lock();
+        if state.write_blocked_since.is_none() {
+            state.finished_requests = 0;
+        }
+    }
+
+    /// Stops the socket being read until the result is dropped. That must happen in the connection's
+    /// own task, which then reads on.
+    pub fn pause_reading(self: &Arc<Self>) -> Pause {
+        self.pauses.fetch_add(1, Relaxed);
+        Pause(self.clone())
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.pauses.load(Relaxed) > 0
+    }
+
+    /// Since when a lack of progress has been the client's fault, and not that of a pause.
+    pub fn waiting_for_client_since(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        state.write_blocked_since.or((!self.is_paused()).then_some(state.last_paused))
     }
 
     pub fn note_use(&self) {
         self.used.store(true, Relaxed);
     }
 
-    /// Counts a parcel as unsent, and returns the parity of its round.
-    pub fn note_parcel(&self) -> usize {
-        let parity = self.round.load(Relaxed) % 2;
-        self.unsent[parity].fetch_add(1, Relaxed);
-        self.note_use();
-        parity
-    }
-
-    pub fn note_parcel_sent(&self, parity: usize) {
-        self.unsent[parity].fetch_sub(1, Relaxed);
-    }
-
-    pub fn end_round(&self) -> Round {
-        let next = self.round.load(Relaxed) + 1;
-        if self.unsent[next % 2].load(Relaxed) > 0 {
-            return Round::Stalled;
-        }
-        self.round.store(next, Relaxed);
-        if self.used.swap(false, Relaxed) { Round::Busy } else { Round::Quiet }
+    pub fn was_used(&self) -> bool {
+        self.used.swap(false, Relaxed)
     }
 }
 
-/// The slots of one request in its connection's tables.
-pub(super) struct Occupancy {
-    pub line: Arc<Line>,
-    slots: usize,
+impl Holder for Line {
+    fn usage(&self) -> (Tenant, usize) {
+        let memory = &self.state.lock().memory;
+        (memory.tenant(), memory.bytes())
+    }
+
+    fn idle_since(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        let is_unused = state.memory.tenant() == Tenant::UNAUTHENTICATED
+            || state.open_requests == 0 && !self.is_paused();
+        if is_unused { Some(state.last_used) } else { state.write_blocked_since }
+    }
+
+    fn evict(&self) {
+        freshet_metrics::count_eviction();
+        self.hang_up.abort();
+    }
 }
 
-impl Drop for Occupancy {
+pub(super) struct Pause(Arc<Line>);
+
+impl Drop for Pause {
     fn drop(&mut self) {
-        self.line.finished_slots.fetch_add(self.slots, Relaxed);
+        self.0.state.lock().last_paused = self.0.now();
+        self.0.pauses.fetch_sub(1, Relaxed);
+    }
+}
+
+/// One request's place on its connection.
+pub(super) struct OpenRequest {
+    pub line: Arc<Line>,
+    /// No other request was open when it came.
+    pub is_alone: bool,
+}
+
+impl Drop for OpenRequest {
+    fn drop(&mut self) {
+        let mut state = self.line.state.lock();
+        state.open_requests -= 1;
+        state.finished_requests += 1;
+        if state.open_requests == 0 && state.memory.tenant() != Tenant::UNAUTHENTICATED {
+            state.last_used = self.line.now();
+        }
     }
 }

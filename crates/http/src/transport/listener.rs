@@ -4,23 +4,23 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Admission;
 use freshet_host::Duplex;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::line::Line;
-use super::{Handler, Resources, connection};
+use super::{Handler, connection};
 
 /// Longer than the node holds a request.
 const FINISH_WITHIN: Duration = Duration::from_secs(15);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
-const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// Serves until `closing` is cancelled and the requests in flight have been answered.
@@ -28,38 +28,33 @@ pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
     handler: impl Handler,
-    resources: Arc<Resources>,
+    admission: Arc<Admission>,
     closing: CancellationToken,
 ) {
     let connections = TaskTracker::new();
-    let mut quiet_until = Instant::now();
-    let mut open = |socket: TcpStream| {
+    let open = async |socket: TcpStream| {
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
         let (hang_up, hung_up) = AbortHandle::new_pair();
-        let (handler, closing) = (handler.clone(), closing.child_token());
-        match (Line::admit(resources.clone(), handler.first_tenant(), closing, hang_up), &tls) {
-            (Some(line), Some(tls)) => {
-                let serving = serve_encrypted(socket, tls.clone().into(), handler, line);
-                connections.spawn(Abortable::new(serving, hung_up));
-            }
-            (Some(line), None) => {
-                connections
-                    .spawn(Abortable::new(connection::serve(socket, handler, line), hung_up));
-            }
-            (None, _) if Instant::now() >= quiet_until => {
-                quiet_until = Instant::now() + COMPLAIN_EVERY;
-                tracing::warn!(open = connections.len(), "refusing connections: there is no room");
-            }
-            (None, _) => {}
-        }
+        let (handler, tenant) = (handler.clone(), handler.wicket().first_tenant());
+        let line = Line::open(admission.clone(), tenant, closing.child_token(), hang_up).await?;
+        let serving = match &tls {
+            Some(tls) => serve_encrypted(socket, tls.clone().into(), handler, line).boxed(),
+            None => connection::serve(socket, handler, line).boxed(),
+        };
+        Some(connections.spawn(Abortable::new(serving, hung_up)))
     };
-    while let Some(socket) = closing.run_until_cancelled(accept(&listener)).await {
-        open(socket);
+    // While there is no memory for one connection, the next ones wait in the kernel's backlog.
+    while let Some(socket) = closing.run_until_cancelled(accept(&listener, &admission)).await {
+        tokio::select! {
+            biased;
+            _ = open(socket) => {}
+            () = closing.cancelled() => {}
+        }
     }
     // Whoever is still in the backlog believes itself connected, and would be reset.
     while let Some(Ok((socket, _))) = tokio::task::unconstrained(listener.accept()).now_or_never() {
-        open(socket);
+        open(socket).now_or_never();
     }
     drop(listener);
     connections.close();
@@ -83,22 +78,24 @@ async fn serve_encrypted(
 pub async fn serve_one(
     socket: impl Duplex + 'static,
     handler: impl Handler,
-    resources: Arc<Resources>,
+    admission: Arc<Admission>,
 ) {
     let (closing, (hang_up, hung_up)) = (CancellationToken::new(), AbortHandle::new_pair());
-    if let Some(line) = Line::admit(resources, handler.first_tenant(), closing, hang_up) {
+    let tenant = handler.wicket().first_tenant();
+    if let Some(line) = Line::open(admission, tenant, closing, hang_up).await {
         let _ = Abortable::new(connection::serve(socket, handler, line), hung_up).await;
     }
 }
 
-async fn accept(listener: &TcpListener) -> TcpStream {
+async fn accept(listener: &TcpListener, admission: &Admission) -> TcpStream {
     loop {
         match listener.accept().await {
             Ok((socket, _)) => return socket,
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-            // Most likely the process is out of files. The backlog holds clients until some close.
+            // Most likely the process is out of files. The backlog holds clients meanwhile.
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
+                admission.connections.evict_some();
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         }

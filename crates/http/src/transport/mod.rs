@@ -1,27 +1,26 @@
-//! HTTP/1.1 and HTTP/2, plain or in TLS, with admission control.
+//! HTTP/1.1 and HTTP/2, plain or in TLS, under [admission control](freshet_admission).
 //!
 //! A request is admitted on its head alone, and becomes an [`Exchange`]. Whatever it then holds or
-//! does is charged to its tenant: memory in the pools of the port's [`Resources`], and processor
-//! time in its [`scheduler`].
+//! does is charged to its tenant. While its tenant is short of processor time or memory, its
+//! [`socket`] is not read.
 
-mod aging;
 mod connection;
 mod content;
 mod exchange;
+mod frames;
+mod holding;
 mod line;
 mod listener;
-mod lobby;
-mod resources;
-mod retry_after;
-pub mod scheduler;
+mod priority;
 mod socket;
 mod turns;
 mod upload;
 
 pub use connection::{Handler, Session};
 pub use content::Content;
-pub use exchange::{Exchange, SMALL_BYTES};
+pub use exchange::Exchange;
+pub use holding::Holding;
 pub use listener::{serve, serve_one};
-pub use resources::Resources;
+pub use priority::SMALL_BYTES;
 pub use turns::Turns;
 pub use upload::{Received, Upload};

@@ -1,72 +1,133 @@
-//! A client's socket, whose reads are scheduled and accounted for, and whose small writes are gathered.
+//! A client's socket, which is read only in its turn, and whose small writes are gathered.
+//!
+//! This is where backpressure reaches the client. While the socket waits for processor time or
+//! memory, its requests stay in the kernel's buffers, and then in the client.
 
 use std::io::{IoSlice, Result};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use freshet_admission::{Holder, cost};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::line::Line;
-use super::scheduler::cost;
+use super::frames::FrameCounter;
+use super::line::{GROWN_BUFFERS_BYTES, Line, SMALL_BUFFERS_BYTES};
+use super::priority::MORE_REQUESTS;
 
 /// How much is read in one poll of a connection. h2 would otherwise parse all that the socket has,
-/// into memory that nothing counts, before the first of those requests could be refused.
+/// into memory that nothing counts, before the first of those requests was seen.
 const READ_PER_POLL_BYTES: usize = 16 << 10;
-/// The same while its tenant is short of memory, so that the connection need not grow and be closed.
-const TRICKLE_BYTES: usize = 512;
+/// The same in a turn that was waited for, while the bodies of many requests are still to come. Some
+/// clients send all of their heads first, and requests that are half read only take up memory.
+const LONGEST_READ_BYTES: usize = 1 << 20;
+/// The processor time that a connection may owe before it has to wait for a turn.
+const CREDIT: u32 = cost::of_reading(READ_PER_POLL_BYTES);
+/// About the memory of the requests that one poll brings.
+const REQUESTS_PER_POLL_BYTES: usize = 256 << 10;
 /// A connection's buffers stay at their first size until it reads this much without answering.
 const SMALL_BUFFER_BYTES: usize = 8 << 10;
 
 pub(super) struct Socket<S> {
     socket: S,
     line: Arc<Line>,
-    activity: Arc<Activity>,
-    /// The wait for the processor time that earlier reads have taken.
-    paying: Option<BoxFuture<'static, ()>>,
+    /// What has been read in this poll of the connection. Whoever polls it sets this back to zero.
+    read_in_poll_bytes: Arc<AtomicUsize>,
+    frames: FrameCounter,
+    waiting: Option<BoxFuture<'static, ()>>,
+    has_waited: bool,
     read_since_write_bytes: usize,
     has_written: bool,
 }
 
-/// What a socket tells the code that polls its connection, from inside hyper.
-#[derive(Default)]
-pub(super) struct Activity {
-    read_bytes: AtomicUsize,
-    is_write_blocked: AtomicBool,
-}
-
-impl Activity {
-    /// To be called after each poll of the connection. Returns whether it wrote all that it had.
-    pub fn end_poll(&self) -> bool {
-        self.read_bytes.store(0, Relaxed);
-        !self.is_write_blocked.load(Relaxed)
-    }
-}
-
 impl<S> Socket<S> {
-    pub fn new(socket: S, line: Arc<Line>, activity: Arc<Activity>) -> Self {
-        Self { socket, line, activity, paying: None, read_since_write_bytes: 0, has_written: false }
+    pub fn new(socket: S, line: Arc<Line>, read_in_poll_bytes: Arc<AtomicUsize>) -> Self {
+        Self {
+            socket,
+            line,
+            read_in_poll_bytes,
+            frames: FrameCounter::default(),
+            waiting: None,
+            has_waited: false,
+            read_since_write_bytes: 0,
+            has_written: false,
+        }
     }
 
-    fn note_read(&mut self, bytes: usize) {
-        self.activity.read_bytes.fetch_add(bytes, Relaxed);
-        self.read_since_write_bytes += bytes;
-        if self.read_since_write_bytes > SMALL_BUFFER_BYTES {
-            self.line.note_grown_buffers();
+    /// Resolves when the connection may be read. By now the requests of the last poll have joined
+    /// their queues, so it waits behind them.
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.waiting.is_none() {
+            self.waiting = self.begin_waiting();
         }
-        let cost = self.line.cpu_debt.swap(0, Relaxed) + cost::of_reading(bytes);
-        self.paying = self.line.resources.scheduler.pay_for_reads(self.line.tenant(), cost);
+        self.has_waited = self.waiting.is_some();
+        if let Some(waiting) = &mut self.waiting {
+            ready!(waiting.poll_unpin(context));
+            self.waiting = None;
+        }
+        // Over HTTP/1.1, hyper itself reads no more of a body than its request has asked for.
+        if self.frames.is_http2() && self.line.is_paused() {
+            Poll::Pending
+        } else {
+            Poll::Ready(())
+        }
+    }
+
+    /// Pays for what the connection has done. Returns the wait, if it may not read on at once.
+    fn begin_waiting(&mut self) -> Option<BoxFuture<'static, ()>> {
+        let (line, tenant) = (&self.line, self.line.tenant());
+        let patience = self.frames.patience(line.ended_tails.swap(0, Relaxed), || line.now());
+        line.set_patience(patience);
+        let mut debt = line.cpu_debt.load(Relaxed);
+        if debt > 0 && line.admission.scheduler.try_take_turn(debt) {
+            line.cpu_debt.fetch_sub(std::mem::take(&mut debt), Relaxed);
+        }
+        // An HTTP/1.1 connection has one request, which waits by itself.
+        let is_multiplexed = self.frames.is_http2();
+        let lacks_memory = is_multiplexed && !line.admission.requests.admits(tenant, MORE_REQUESTS);
+        if debt < CREDIT && !lacks_memory {
+            return None;
+        }
+        line.cpu_debt.fetch_sub(debt, Relaxed);
+        let (admission, pause) = (line.admission.clone(), line.pause_reading());
+        let waiting = async move {
+            admission.scheduler.take_turn_to_read(tenant, patience, debt).await;
+            if is_multiplexed {
+                admission
+                    .requests
+                    .take_eventually(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS)
+                    .await;
+            }
+            drop(pause);
+        };
+        Some(waiting.boxed())
+    }
+
+    fn note_read(&mut self, bytes: &[u8]) {
+        self.frames.count(bytes);
+        if self.frames.is_rapid_reset_attack() {
+            tracing::debug!(
+                "closing a connection that resets its requests as soon as it sends them"
+            );
+            self.line.evict();
+        }
+        self.read_in_poll_bytes.fetch_add(bytes.len(), Relaxed);
+        let prepaid =
+            self.line.prepaid_bytes.update(Relaxed, Relaxed, |it| it.saturating_sub(bytes.len()));
+        self.line
+            .cpu_debt
+            .fetch_add(cost::of_reading(bytes.len().saturating_sub(prepaid)), Relaxed);
+        self.read_since_write_bytes += bytes.len();
+        let has_grown = self.read_since_write_bytes > SMALL_BUFFER_BYTES;
+        self.line.grow_buffers(if has_grown { GROWN_BUFFERS_BYTES } else { SMALL_BUFFERS_BYTES });
     }
 
     fn note_write(&mut self, written: Poll<Result<usize>>) -> Poll<Result<usize>> {
         (self.has_written, self.read_since_write_bytes) = (true, 0);
-        self.activity.is_write_blocked.store(written.is_pending(), Relaxed);
-        if written.is_pending() {
-            self.line.note_grown_buffers();
-        }
+        self.line.note_write(written.is_pending());
         written
     }
 }
@@ -77,26 +138,22 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
-        if let Some(paying) = &mut self.paying {
-            ready!(paying.poll_unpin(context));
-            self.paying = None;
-        }
-        let trickles = self.line.is_short_of_memory();
-        let most_bytes = if trickles { TRICKLE_BYTES } else { READ_PER_POLL_BYTES };
-        if self.activity.read_bytes.load(Relaxed) >= most_bytes {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+        let reads_on = self.has_waited && self.frames.has_bodies_to_come();
+        let most_bytes = if reads_on { LONGEST_READ_BYTES } else { READ_PER_POLL_BYTES };
+        match self.read_in_poll_bytes.load(Relaxed) {
+            0 => ready!(self.poll_turn(context)),
+            bytes if bytes < most_bytes => {}
+            _ => {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
         }
         let before = buffer.filled().len();
-        if trickles {
-            let mut bytes = [0; TRICKLE_BYTES];
-            let mut little = ReadBuf::new(&mut bytes[..TRICKLE_BYTES.min(buffer.remaining())]);
-            ready!(Pin::new(&mut self.socket).poll_read(context, &mut little))?;
-            buffer.put_slice(little.filled());
-        } else {
-            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        if Pin::new(&mut self.socket).poll_read(context, buffer)?.is_pending() {
+            self.frames.forget_open_bodies();
+            return Poll::Pending;
         }
-        self.note_read(buffer.filled().len() - before);
+        self.note_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }
@@ -145,22 +202,23 @@ mod tests {
     use tokio::io::{AsyncReadExt, repeat};
 
     use super::*;
-    use crate::transport::Resources;
-    use crate::transport::resources::PLENTY;
+    use crate::transport::connection::tests::{PLENTY, admission, open_line};
 
     #[tokio::test]
     async fn other_work_waits_for_only_a_little_of_a_flood_however_many_bring_it() {
-        let (resources, bytes) = (Resources::new(PLENTY), Arc::new(AtomicUsize::new(0)));
+        let (admission, bytes) = (admission(PLENTY), Arc::new(AtomicUsize::new(0)));
         for _ in 0..500 {
-            let (activity, bytes) = (Arc::<Activity>::default(), bytes.clone());
-            let mut socket = Socket::new(repeat(0), Line::for_test(&resources), activity.clone());
+            let (read_in_poll, bytes) = (Arc::<AtomicUsize>::default(), bytes.clone());
+            let mut socket =
+                Socket::new(repeat(0), open_line(&admission).await.0, read_in_poll.clone());
             tokio::spawn(async move {
                 let mut flood = pin!(async {
                     while let Ok(count) = socket.read(&mut [0; 16 << 10]).await {
                         bytes.fetch_add(count, Relaxed);
                     }
                 });
-                poll_fn(|context| (flood.poll_unpin(context), activity.end_poll()).0).await;
+                poll_fn(|context| (flood.poll_unpin(context), read_in_poll.store(0, Relaxed)).0)
+                    .await;
             });
         }
         let mut turns = Vec::new();

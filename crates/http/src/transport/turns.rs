@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
 
-use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{AbortHandle, AbortRegistration, Abortable, BoxFuture};
 use futures::stream::FuturesUnordered;
 use futures::task::AtomicWaker;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::task::{unconstrained, yield_now};
 
@@ -21,16 +21,36 @@ const PASSES_PER_TURN: usize = 3;
 
 /// Where hyper hands in each new request.
 #[derive(Clone, Default)]
-pub struct Turns(Arc<Mutex<Vec<BoxFuture<'static, ()>>>>);
+pub struct Turns(Arc<Mutex<Arrivals>>);
+
+#[derive(Default)]
+struct Arrivals {
+    requests: Vec<BoxFuture<'static, ()>>,
+    /// For the request that hyper is about to hand in.
+    next_abort: Option<AbortRegistration>,
+}
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Turns {
     fn execute(&self, request: F) {
         // Otherwise they would share one task's ration of work, and most be polled in vain.
-        self.0.lock().push(Box::pin(unconstrained(request)));
+        let request = unconstrained(request);
+        let mut arrivals = self.0.lock();
+        let request = match arrivals.next_abort.take() {
+            Some(abort) => Abortable::new(request, abort).map(drop).boxed(),
+            None => request.boxed(),
+        };
+        arrivals.requests.push(request);
     }
 }
 
 impl Turns {
+    /// A handle that drops the request for which hyper is calling the service, and so resets it.
+    pub fn abort_handle(&self) -> AbortHandle {
+        let (handle, registration) = AbortHandle::new_pair();
+        self.0.lock().next_abort = Some(registration);
+        handle
+    }
+
     /// Requests that are still open when the connection ends are dropped with it.
     pub async fn run(self, mut connection: Pin<&mut impl Future<Output = ()>>) {
         let mut requests = FuturesUnordered::new();
@@ -42,10 +62,10 @@ impl Turns {
                 bell.has_rung.store(false, SeqCst);
                 while let Poll::Ready(Some(())) = requests.poll_next_unpin(context) {}
                 if connection.as_mut().poll(context).is_ready() {
-                    return self.0.lock().clear();
+                    return self.0.lock().requests.clear();
                 }
                 let open = requests.len();
-                requests.extend(self.0.lock().drain(..));
+                requests.extend(self.0.lock().requests.drain(..));
                 if requests.len() > open {
                     ring.wake_by_ref();
                 } else if !bell.has_rung.load(SeqCst) {

@@ -2,11 +2,15 @@
 
 use std::mem::{replace, take};
 use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_admission::Permit;
+use freshet_admission::{Permit, cost};
 use freshet_core::stream::Refusal;
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable};
 use http::StatusCode;
 use http::header::{CONTENT_ENCODING, EXPECT};
 use http::request::Parts;
@@ -14,14 +18,18 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use super::Exchange;
-use super::exchange::{PREPAID_BYTES, priority_of_body};
-use super::scheduler::cost;
+use super::exchange::{NO_MEMORY, PREPAID_BYTES};
+use super::{Exchange, Holding, priority};
 use crate::problem::Problem;
 
 const ARRIVE_WITHIN: Duration = Duration::from_secs(30);
+/// How long a body may wait for memory if it shares its connection. The connection is not read
+/// meanwhile, so its other uploads cannot finish, and they may be the ones that hold the memory.
+const SHARED_PAUSE: Duration = Duration::from_millis(250);
 const DISCARD_WITHIN: Duration = Duration::from_secs(5);
 const DISCARD_BYTES: usize = 64 << 20;
+/// A larger body waits once to be read. On a busy node, a wait for each piece would take minutes.
+const READ_IN_ONE_TURN_FROM_BYTES: usize = 32 << 10;
 const BLOCK_BYTES: usize = 256 << 10;
 
 /// A request body that has not been read yet.
@@ -109,66 +117,148 @@ impl Upload {
         limit_bytes: usize,
         exchange: &Exchange,
     ) -> Result<Received, Problem> {
-        let too_large =
-            || Problem::too_large(format_args!("send at most {limit_bytes} bytes in one request"));
-        if self.body.size_hint().lower() > limit_bytes as u64 {
-            return Err(too_large());
-        }
+        let declared = self.body.size_hint().exact().map(|bytes| bytes as usize);
+        check_size(declared.unwrap_or(0), limit_bytes)?;
         if self.compressed {
             let advice = "send the body as it is, with no Content-Encoding";
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice));
         }
-        self.withheld = false;
-        let mut arrived = Arrived { full: Vec::new(), last: Vec::new(), memory: None, exchange };
-        while let Some(frame) = self.body.frame().await {
-            let frame = frame.map_err(|_| Problem::bad("the body broke off; send it again"))?;
-            let Ok(data) = frame.into_data() else { continue };
-            if arrived.len() + data.len() > limit_bytes {
-                return Err(too_large());
+        // Asking for a body that the client withholds tells it to go on, so that needs memory first.
+        let first =
+            if self.withheld { None } else { self.next_piece().now_or_never().transpose()? };
+        let first = match first {
+            Some((whole, true)) => {
+                check_size(whole.len(), limit_bytes)?;
+                return Received::new(whole, None, exchange).await;
             }
-            if arrived.len() == 0 && self.body.is_end_stream() {
-                arrived.charge(data.len())?;
-                return Ok(Received { bytes: data, memory: arrived.memory });
+            piece => piece.unwrap_or_default().0,
+        };
+        let (evict, evicted) = AbortHandle::new_pair();
+        let arrived = Arrived { full: Vec::new(), last: Vec::new(), memory: None, evict, exchange };
+        // Boxed, so that the usual request carries no room for this.
+        let rest = Box::pin(self.collect_rest(first, arrived, declared, limit_bytes));
+        Abortable::new(rest, evicted).await.unwrap_or(Err(NO_MEMORY.into()))
+    }
+
+    /// Receives a body that has not come whole with its head. It begins with `piece`.
+    async fn collect_rest(
+        &mut self,
+        mut piece: Bytes,
+        mut arrived: Arrived<'_>,
+        declared_bytes: Option<usize>,
+        limit_bytes: usize,
+    ) -> Result<Received, Problem> {
+        let mut is_last = false;
+        loop {
+            check_size(arrived.len() + piece.len(), limit_bytes)?;
+            arrived.push(&piece);
+            if is_last {
+                return Received::new(arrived.join().into(), arrived.memory, arrived.exchange)
+                    .await;
             }
-            arrived.push(&data)?;
+            let guess = if arrived.len() < BLOCK_BYTES { BLOCK_BYTES } else { limit_bytes };
+            arrived.reserve(declared_bytes.unwrap_or(guess).min(limit_bytes)).await?;
+            self.withheld = false;
+            (piece, is_last) = self.next_piece().await?;
         }
-        Ok(Received { bytes: arrived.join().into(), memory: arrived.memory })
+    }
+
+    /// The next bytes of the body, and whether they are the last.
+    async fn next_piece(&mut self) -> Result<(Bytes, bool), Problem> {
+        let Some(frame) = self.body.frame().await else { return Ok((Bytes::new(), true)) };
+        let frame = frame.map_err(|_| Problem::bad("the body broke off; send it again"))?;
+        Ok((frame.into_data().unwrap_or_default(), self.body.is_end_stream()))
     }
 }
 
-/// The start of a body. It is charged for what has come, since announcing a length costs nothing.
+fn check_size(bytes: usize, limit_bytes: usize) -> Result<(), Problem> {
+    if bytes > limit_bytes {
+        return Err(Problem::too_large(format_args!(
+            "send at most {limit_bytes} bytes in one request"
+        )));
+    }
+    Ok(())
+}
+
+impl Received {
+    /// Moves a body that has arrived from the pool for uploads to that for requests. A large one
+    /// waits for room there, which the node's work will make.
+    async fn new(
+        bytes: Bytes,
+        upload: Option<Arc<Holding>>,
+        exchange: &Exchange,
+    ) -> Result<Self, Problem> {
+        if let Some(upload) = &upload {
+            upload.end_transfer();
+            exchange.count_as_request();
+        }
+        let pool = &exchange.admission().requests;
+        let memory = match bytes.len() {
+            ..=PREPAID_BYTES => None,
+            // It is in memory already, and its connection is not read while the pool is short.
+            length if upload.is_none() && exchange.is_multiplexed() => {
+                Some(pool.memory().charge(exchange.requester().tenant, length))
+            }
+            length => Some(exchange.take(pool, length, priority::MORE_REQUESTS).await?),
+        };
+        Ok(Self { bytes, memory })
+    }
+}
+
+/// The start of a body.
 ///
 /// It is kept in blocks of one size. A single buffer that doubles leaves behind a trail of smaller
 /// ones, which the allocator holds on to and no budget counts.
 struct Arrived<'a> {
     full: Vec<Vec<u8>>,
     last: Vec<u8>,
-    memory: Option<Permit>,
+    memory: Option<Arc<Holding>>,
+    /// Refuses the request, if the pool takes that memory back.
+    evict: AbortHandle,
     exchange: &'a Exchange,
 }
 
 impl Arrived<'_> {
+    /// Takes the memory for the whole body. Uploads that each took only what had come could fill the
+    /// pool between them, with none able to finish.
+    async fn reserve(&mut self, body_bytes: usize) -> Result<(), Refusal> {
+        let Self { exchange, evict, memory, .. } = self;
+        let bytes = body_bytes + exchange.own_bytes();
+        if bytes <= memory.as_ref().map_or(PREPAID_BYTES, |memory| memory.bytes()) {
+            return Ok(());
+        }
+        let (pool, priority) = (&exchange.admission().uploads, priority::of_body(body_bytes));
+        let patience = exchange.requester().patience;
+        let limit = if exchange.is_alone() { patience.longest_wait() } else { SHARED_PAUSE };
+        let permit = match pool.try_take(exchange.requester().tenant, bytes, priority) {
+            Some(permit) => permit,
+            None => {
+                let _pause = exchange.line().pause_reading();
+                exchange.take_within(limit, pool, bytes, priority).await?
+            }
+        };
+        exchange.stop_counting_as_request();
+        let holding = Holding::new(pool, permit, exchange.line().clone(), Some(evict.clone()));
+        if body_bytes > READ_IN_ONE_TURN_FROM_BYTES {
+            exchange.take_turn(cost::of_reading(body_bytes)).await;
+            exchange.line().prepaid_bytes.fetch_add(body_bytes, Relaxed);
+        }
+        memory.insert(holding).begin_transfer();
+        Ok(())
+    }
+
     fn len(&self) -> usize {
         self.full.len() * BLOCK_BYTES + self.last.len()
     }
 
-    fn push(&mut self, mut data: &[u8]) -> Result<(), Refusal> {
+    fn push(&mut self, mut data: &[u8]) {
+        self.memory.iter().for_each(|memory| memory.note_progress(data.len()));
         while let Some(fitting) = data.split_off(..BLOCK_BYTES - self.last.len()) {
             self.last.reserve_exact(fitting.len());
             self.last.extend_from_slice(fitting);
             self.full.push(replace(&mut self.last, Vec::with_capacity(BLOCK_BYTES)));
         }
         self.last.extend_from_slice(data);
-        self.charge(self.full.len() * BLOCK_BYTES + self.last.capacity())
-    }
-
-    fn charge(&mut self, bytes: usize) -> Result<(), Refusal> {
-        if bytes <= PREPAID_BYTES {
-            return Ok(());
-        }
-        let (pool, tenant) = (&self.exchange.resources().uploads, self.exchange.tenant());
-        let memory = self.memory.get_or_insert_with(|| pool.charge(tenant, 0));
-        memory.try_grow(bytes, priority_of_body(bytes)).then_some(()).ok_or(Refusal::Overloaded)
     }
 
     fn join(&mut self) -> Vec<u8> {
@@ -176,6 +266,6 @@ impl Arrived<'_> {
             return take(&mut self.last);
         }
         self.full.push(take(&mut self.last));
-        self.full.concat()
+        take(&mut self.full).concat()
     }
 }

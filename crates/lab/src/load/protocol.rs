@@ -22,7 +22,7 @@ static CLOSED: HeaderName = HeaderName::from_static("stream-closed");
 static FIRST_SEQ: HeaderName = HeaderName::from_static("freshet-first-seq");
 static RECORD_COUNT: HeaderName = HeaderName::from_static("freshet-record-count");
 static STREAM_EPOCH: HeaderName = HeaderName::from_static("freshet-stream-epoch");
-static REFUSAL_REASON: HeaderName = HeaderName::from_static("refusal-reason");
+static REFUSAL_REASON: HeaderName = HeaderName::from_static("freshet-refusal-reason");
 
 /// A reason to send a request again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

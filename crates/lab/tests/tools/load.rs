@@ -90,7 +90,7 @@ impl Server {
                     return Response::builder()
                         .status(503)
                         .header("retry-after", 1)
-                        .header("refusal-reason", "doubt");
+                        .header("freshet-refusal-reason", "doubt");
                 }
                 (5, Fault::Impatience) => return Response::builder().status(408),
                 (5, Fault::Silence) => std::future::pending().await,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshet_core::stream::fork::{Step, decide_step};
 use freshet_core::stream::{
-    self, Answer, Change, Context, Decision, Entry, Op, Outcome, ProducerId, Refusal,
+    self, Answer, Change, Context, Decision, Entry, Op, Outcome, ProducerId, Refusal, Shortage,
 };
 use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::Event;
@@ -136,13 +136,14 @@ impl Owner {
         if job.reply.share.is_some() || matches!(job.call.errand, Errand::Unfollow) {
             return Some(job);
         }
-        self.overloaded(job.reply);
+        self.overloaded(job.reply, Shortage::Memory);
         None
     }
 
-    pub(super) fn overloaded(&self, reply: Reply) {
+    /// Refuses a call that has had no effect. Its relay sends it again, if its client can wait.
+    pub(super) fn overloaded(&self, reply: Reply, shortage: Shortage) {
         self.base.host.note(Event::Overloaded);
-        reply.send(Err(Refusal::Overloaded));
+        reply.send(Err(Refusal::Overloaded(shortage)));
     }
 
     /// Decides the job, and then the early appends that it lets through. If one of them needs a
@@ -172,7 +173,8 @@ impl Owner {
     }
 
     fn decide(self: &Arc<Self>, holding: &Holding, stream: &mut Stream, job: Job) {
-        let Job { call: Call { id, name, epoch, first_sent, class, errand }, reply, patient } = job;
+        let Job { call: Call { id, name, epoch, first_sent, class, errand }, mut reply, patient } =
+            job;
         if matches!(errand, Errand::Unfollow) {
             return stream.unfollow(&reply.caller, self.base.host.wall());
         }
@@ -180,7 +182,7 @@ impl Owner {
         let now = self.base.host.wall();
         let mut batch = self.log.open();
         if errand.is_change() && batch.refuses(class.tenant) {
-            return self.overloaded(reply);
+            return self.overloaded(reply, Shortage::Log);
         }
         let after = Moment { epoch, batch: batch.number() + 1 };
         let context = Context {
@@ -192,6 +194,7 @@ impl Owner {
             inline_producers: self.base.config.tuning.inline_producers,
             producer_row: None,
         };
+        let bytes = errand.bytes();
         let inspects = matches!(errand, Errand::Do(Op::Inspect));
         self.let_time_pass(stream, &mut batch, &errand, &context);
 
@@ -241,6 +244,11 @@ impl Owner {
             Decision::Early(_, refusal) if !patient => {
                 self.answer(stream, &mut batch, reply, Err(refusal))
             }
+            Decision::Early(_, gap) if !self.make_room_to_wait(stream, &mut reply, bytes) => {
+                // An earlier sending of this call may be waiting here, and may yet be stored.
+                let refusal = if first_sent.is_some() { Refusal::Unknown } else { gap };
+                self.answer(stream, &mut batch, reply, Err(refusal))
+            }
             Decision::Early(append, _) => {
                 drop(batch);
                 let stamp = append.stamp.clone().expect("only a stamped append can be early");
@@ -286,7 +294,11 @@ impl Owner {
     }
 
     pub(super) fn answer_after(&self, batch: &mut OpenBatch, reply: Reply, outcome: Outcome) {
-        if batch.is_oversized() { self.overloaded(reply) } else { batch.hold(reply, outcome) }
+        if batch.is_oversized() {
+            self.overloaded(reply, Shortage::Log)
+        } else {
+            batch.hold(reply, outcome)
+        }
     }
 
     pub(super) fn log_change(

@@ -12,10 +12,10 @@ use freshet_host::{Event, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::Owner;
 use super::accept::Job;
 use super::producers::ProducerCache;
 use super::streams::Stream;
+use super::{Owner, Reply};
 use crate::admission::SPECULATIVE;
 
 /// Long enough for a predecessor that was refused to be sent again, a second later.
@@ -83,13 +83,19 @@ impl EarlyAppends {
 }
 
 impl Owner {
-    pub(super) fn set_aside(&self, stream: &mut Stream, stamp: Stamp, mut job: Job) {
-        job.reply.share = None;
-        let (tenant, bytes) = (job.reply.class.tenant, job.call.errand.bytes());
-        job.reply.share = self.waiting.try_take(tenant, bytes, SPECULATIVE);
-        if job.reply.share.is_none() || stream.early.0.len() >= MOST_PER_STREAM {
-            return self.overloaded(job.reply);
-        }
+    /// Whether an early append of `bytes` may wait. If not, its producer is told of the gap.
+    pub(super) fn make_room_to_wait(
+        &self,
+        stream: &Stream,
+        reply: &mut Reply,
+        bytes: usize,
+    ) -> bool {
+        reply.share = None;
+        reply.share = self.waiting.try_take(reply.class.tenant, bytes, SPECULATIVE);
+        reply.share.is_some() && stream.early.0.len() < MOST_PER_STREAM
+    }
+
+    pub(super) fn set_aside(&self, stream: &mut Stream, stamp: Stamp, job: Job) {
         self.base.host.note(Event::AppendWaited);
         let place = (stamp, self.early.count.fetch_add(1, Relaxed));
         let early = EarlyAppend { job, stream: existing(&stream.head) };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::listing::{Listed, MAX_LIMIT, Page};
-use freshet_core::stream::Refusal;
+use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NameHash};
 use freshet_host::Lane;
 use freshet_storage::run::{Census, Count};
@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 
 use super::Owner;
 use super::holdings::{Holding, Holdings};
+use crate::admission::NORMAL;
 use crate::peer::Caller;
 use crate::peer::wire::{Findings, Inquiry, Response};
 
@@ -27,8 +28,11 @@ const SPARE_STREAMS: usize = 16;
 impl Owner {
     pub fn list(self: &Arc<Self>, inquiry: Inquiry, caller: &Caller) {
         let (this, caller, serial) = (self.clone(), caller.clone(), inquiry.serial);
-        let Some(share) = Inquiry::take_memory(inquiry.tenant, &self.waiting) else {
-            return caller.send(Response::Findings(serial, Err(Refusal::Overloaded)));
+        // On a very small node, one listing must not take the whole pool.
+        let bytes = Inquiry::BYTES.min(self.waiting.limit() / 7);
+        let Some(share) = self.waiting.try_take(inquiry.tenant, bytes, NORMAL) else {
+            return caller
+                .send(Response::Findings(serial, Err(Refusal::Overloaded(Shortage::Memory))));
         };
         self.base.host.detach(async move {
             let host = &this.base.host;

@@ -41,7 +41,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_admission::{FairQueue, MemoryPool, Permit};
-use freshet_core::stream::{Answer, Outcome, Refusal};
+use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Lane, watch};
 use freshet_storage::Mint;
@@ -59,8 +59,8 @@ use crate::peer::Caller;
 use crate::peer::wire::{Response, Ticket};
 use crate::stripes::Stripes;
 
-/// A batch that has waited for this long is several round trips to the store late.
-const BEHIND_LOG_LAG: Duration = Duration::from_millis(500);
+/// A node is behind if a batch has waited for this long, or requests have queued for this long on end.
+const BEHIND_LAG: Duration = Duration::from_millis(500);
 /// More loads than this queue for the store.
 const BEHIND_LOADS: usize = 256;
 
@@ -109,7 +109,9 @@ impl Reply {
         let is_bulky = matches!(&outcome, Ok(Answer::Read(chunk)) if !chunk.spans.is_empty());
         let is_heavy_user = |share: &Permit| share.pool().is_heavy_user(share.tenant());
         if is_bulky && self.caller.is_congested() && self.share.as_ref().is_none_or(is_heavy_user) {
-            return self.caller.send(Response::Answer(self.ticket, Err(Refusal::Overloaded)));
+            return self
+                .caller
+                .send(Response::Answer(self.ticket, Err(Refusal::Overloaded(Shortage::Memory))));
         }
         let answer = Response::Answer(self.ticket, outcome);
         if is_bulky && !self.is_tail {
@@ -166,7 +168,8 @@ impl Owner {
     /// Whether work is queueing for the node's threads, its log, or its loads of cold streams.
     pub fn is_behind(&self) -> bool {
         let loads = self.loads_under_way.load(Relaxed);
-        self.base.pulse.is_busy() || self.stalled() > BEHIND_LOG_LAG || loads > BEHIND_LOADS
+        let lag = self.stalled().max(self.base.admission.scheduler.saturated_for());
+        self.base.pulse.is_busy() || lag > BEHIND_LAG || loads > BEHIND_LOADS
     }
 
     /// Returns when the epoch is over: it has been sealed, or can write no more.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_core::stream::fork::{Loan, Word};
-use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal, Start};
+use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal, Shortage, Start};
 use freshet_core::{Seq, Span, Timestamp, portion};
 use freshet_storage::run::Replay;
 
@@ -111,7 +111,7 @@ impl Owner {
             let bytes = spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum();
             reply.share = reply.class.try_take(&self.waiting, bytes);
             if reply.share.is_none() {
-                return self.overloaded(reply);
+                return self.overloaded(reply, Shortage::Memory);
             }
         }
         let start = spans.first().map_or(info.next, |span| span.first);

@@ -13,7 +13,7 @@ use super::handshake::Purpose;
 use super::link::{Link, Remote};
 use super::pipe;
 use super::probe::{Finding, TICK};
-use super::wire::{Request, Response};
+use super::wire::Response;
 use crate::relay::Relay;
 
 /// In ticks: when a silent peer is probed, when it is reported, when its link is given up, and when
@@ -98,8 +98,7 @@ impl Relay {
                 match response {
                     Response::Durable(durable) => remote.durable.store(durable.0, Relaxed),
                     Response::Pong => {
-                        let in_flight = &remote.pings_in_flight;
-                        in_flight.update(Relaxed, Relaxed, |pings| pings.saturating_sub(1));
+                        remote.pongs.fetch_add(1, Relaxed);
                         remote.since_pong.store(0, Relaxed);
                         heard();
                     }
@@ -146,10 +145,7 @@ impl Relay {
                 let is_flowing = remote.since_bytes.fetch_add(1, Relaxed) < BROKEN;
                 let is_only_slow = probe.silent < UNREACHABLE && (probe.is_busy || is_flowing);
                 match remote.unanswered.fetch_add(1, Relaxed) {
-                    0 => {
-                        remote.pings_in_flight.fetch_add(1, Relaxed);
-                        remote.outbox.send(&Request::Ping);
-                    }
+                    0 => drop(remote.ping()),
                     BROKEN.. if !is_only_slow => return Err(io::ErrorKind::TimedOut.into()),
                     _ => {}
                 }

@@ -12,8 +12,8 @@ use super::wire::{Call, Inquiry, Request, Response};
 use crate::owner::Owner;
 
 /// A busy link gets a ping each tick for as long as anything comes back, so this many in flight mean
-/// a queueing delay of 600 ms. A peer that is dead or paused never has more than two.
-const BACKLOGGED_PINGS: u32 = 4;
+/// a queueing delay of 600 ms. A peer that is dead or paused never has more than three.
+const BACKLOGGED_PINGS: u64 = 4;
 
 /// The relay's end. Once closed it stays closed, and the next connection is a new link.
 pub(crate) struct Link {
@@ -36,12 +36,22 @@ pub(super) struct Remote {
     pub unanswered: AtomicU32,
     /// Ticks since a ping was last answered.
     pub since_pong: AtomicU32,
-    /// Pings that are queued among the calls, or whose pongs are among the answers.
-    pub pings_in_flight: AtomicU32,
+    /// The pings sent and the pongs received so far. They queue among the calls and the answers.
+    pings: AtomicU64,
+    pub pongs: AtomicU64,
     /// Ticks since any bytes arrived.
     pub since_bytes: AtomicU32,
     /// A call has been sent since the last tick.
     pub used: AtomicBool,
+}
+
+impl Remote {
+    /// Returns the number of pongs at which this ping has been answered.
+    pub fn ping(&self) -> u64 {
+        let number = self.pings.fetch_add(1, Relaxed) + 1;
+        self.outbox.send(&Request::Ping);
+        number
+    }
 }
 
 impl Link {
@@ -102,7 +112,23 @@ impl Link {
 
     /// Whether the owner is answering, but calls queue on their way to it or back.
     pub fn is_backlogged(&self) -> bool {
-        matches!(&self.way, Way::Remote(r) if r.pings_in_flight.load(Relaxed) >= BACKLOGGED_PINGS)
+        let Way::Remote(remote) = &self.way else { return false };
+        remote.pings.load(Relaxed) >= remote.pongs.load(Relaxed) + BACKLOGGED_PINGS
+    }
+
+    /// Sends a ping behind the calls so far, and returns its number for [`Self::has_answered`].
+    pub fn ping(&self) -> u64 {
+        match &self.way {
+            Way::Local(..) => 0,
+            Way::Remote(remote) => remote.ping(),
+        }
+    }
+
+    pub fn has_answered(&self, ping: u64) -> bool {
+        match &self.way {
+            Way::Local(..) => true,
+            Way::Remote(remote) => remote.pongs.load(Relaxed) >= ping,
+        }
     }
 
     pub fn is_closed(&self) -> bool {

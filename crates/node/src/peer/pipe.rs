@@ -4,16 +4,14 @@
 //! or an acknowledgement waits for a slice, and not for every large read that was answered first.
 
 use std::collections::VecDeque;
-use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use freshet_admission::{MemoryPool, Permit, Priority, Tenant};
 use freshet_core::codec;
-use freshet_host::Host;
+use freshet_host::{Host, yield_now};
 use freshet_storage::frame;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
@@ -268,17 +266,4 @@ pub(super) async fn read_packets<T: DeserializeOwned>(
             yield_now().await;
         }
     }
-}
-
-/// Lets other tasks run, and the other futures of this one.
-async fn yield_now() {
-    let mut has_yielded = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

@@ -1,8 +1,6 @@
 //! What a relay and an owner say to each other.
 
-use std::sync::Arc;
-
-use freshet_admission::{MemoryPool, Permit, Tenant};
+use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{Names, Page};
 use freshet_core::stream::fork::Step;
@@ -36,11 +34,8 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    /// Takes roughly the memory that a page needs while it is put together. On a very small node that
-    /// is only a part of the pool, or one listing would shut out even the calls that are starving.
-    pub(crate) fn take_memory(tenant: Tenant, pool: &Arc<MemoryPool>) -> Option<Permit> {
-        TrafficClass::normal(tenant).try_take(pool, (pool.limit() / 7).min(512 << 10))
-    }
+    /// Roughly the memory that a page needs while it is put together.
+    pub(crate) const BYTES: usize = 512 << 10;
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,14 +1,15 @@
 //! Calls on their way to an owner and back. Changes to one stream are sent in the order in which
-//! they were submitted. Calls that cannot go just now are [`held`](super::held).
+//! they were submitted. Calls that cannot go just now are [`held`](super::held), and those
+//! that an owner has no room for are [deferred](super::pacer).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_admission::{Permit, Tenant};
+use freshet_admission::{MemoryPool, Patience, Permit};
 use freshet_core::stream::fork::Word;
-use freshet_core::stream::{Answer, Op, Outcome, Refusal};
+use freshet_core::stream::{Answer, Op, Outcome, Read, Refusal, Shortage};
 use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use futures::FutureExt;
@@ -16,13 +17,16 @@ use hashbrown::HashTable;
 use tokio::sync::oneshot;
 
 use super::Relay;
+use super::pacer::Deferral;
 use super::series::{Sequel, SeriesId};
-use crate::admission::{Applicant, TrafficClass};
+use crate::admission::{Requester, TrafficClass};
 use crate::peer::Link;
 use crate::peer::wire::{Call, Errand, Ticket};
 
 /// A little under the 10 s within which a client is promised an answer.
 pub(super) const PATIENCE: Duration = Duration::from_millis(9500);
+/// What a call gets even if its request has queued for all that time: enough to become durable.
+pub(super) const LEAST_PATIENCE: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Queues {
@@ -34,6 +38,8 @@ pub(super) struct Queues {
 pub(super) struct Queue {
     pub hash: NameHash,
     pub calls: VecDeque<Pending>,
+    /// The highest serial of a change that is no longer out, and may have been done.
+    pub last_change_done: u64,
 }
 
 pub(super) struct Pending {
@@ -43,8 +49,9 @@ pub(super) struct Pending {
     pub sent: Option<(Arc<Link>, Moment)>,
     pub series: Option<SeriesId>,
     pub sequel: Sequel,
-    /// Since when its stream has been asking in vain.
-    since: Instant,
+    patience: Patience,
+    /// Set while the [pacer](super::pacer) has it.
+    pub deferral: Option<Deferral>,
     pub deadline: Instant,
     pub done: oneshot::Sender<Outcome>,
     _memory: Permit,
@@ -61,6 +68,27 @@ pub(crate) type Answering = futures::future::Map<
     oneshot::Receiver<Outcome>,
     fn(Result<Outcome, oneshot::error::RecvError>) -> Outcome,
 >;
+
+impl Queue {
+    /// To be called when nothing more will be heard of a call's last sending.
+    pub fn note_outcome(&mut self, pending: &Pending) {
+        if pending.may_have_applied() {
+            self.last_change_done = self.last_change_done.max(pending.call.id.serial);
+        }
+    }
+
+    /// The change that the call at `index` must not overtake. A read may overtake any, and a change
+    /// may overtake those that wait for another tenant's turn.
+    fn change_before(&self, index: usize) -> Option<&Pending> {
+        let Call { class, errand, .. } = &self.calls[index].call;
+        if !errand.is_change() {
+            return None;
+        }
+        let is_passable =
+            |it: &Pending| it.deferral.is_some() && it.call.class.tenant != class.tenant;
+        self.calls.range(..index).rev().find(|it| it.call.errand.is_change() && !is_passable(it))
+    }
+}
 
 impl Pending {
     pub fn is_out_on(&self, link: &Arc<Link>, epoch: StreamEpoch) -> bool {
@@ -82,17 +110,25 @@ impl Pending {
 }
 
 impl Relay {
-    pub fn submit(self: &Arc<Self>, tenant: Tenant, name: StreamName, errand: Errand) -> Answering {
-        self.enqueue(tenant, name, errand, None, None)
-    }
-
-    /// A call that another has led to counts as having waited `since` that one has.
-    pub(super) fn enqueue(
+    pub fn submit(
         self: &Arc<Self>,
-        tenant: Tenant,
+        requester: impl Into<Requester>,
         name: StreamName,
         errand: Errand,
-        since: Option<Instant>,
+    ) -> Answering {
+        self.enqueue(requester.into(), name, errand, None)
+    }
+
+    /// Where calls are counted. They are never refused for it: the port stops reading instead.
+    pub(super) fn memory(&self) -> &Arc<MemoryPool> {
+        self.base.admission.requests.memory()
+    }
+
+    pub(super) fn enqueue(
+        self: &Arc<Self>,
+        Requester { tenant, patience, arrived }: Requester,
+        name: StreamName,
+        errand: Errand,
         series: Option<SeriesId>,
     ) -> Answering {
         let (done, answer) = oneshot::channel();
@@ -100,51 +136,79 @@ impl Relay {
             answer.map((|answer| answer.unwrap_or(Err(Refusal::Unknown))) as fn(Result<_, _>) -> _);
         let hash = self.base.hash(&name);
         let mut queues = self.calls.lock(hash);
-        let (now, applicant) = (self.base.host.now(), Applicant::new(hash, &errand));
-        let since = self.line.leave(applicant, now).min(since.unwrap_or(now));
-        let class = TrafficClass { tenant, priority: applicant.priority(now - since) };
         if queues.shut {
             let _ = done.send(Err(Refusal::Unavailable));
             return answer;
         }
-        let route = self.route(hash);
-        // An owner that others overload pushes back through its links, on those who ask the most.
-        let is_shed = matches!(&route, Route::Open(link, _) if link.is_backlogged())
-            && self.memory.is_heavy_user(tenant)
-            && !applicant.is_starving(now - since);
-        let Some(memory) = class.try_take(&self.memory, errand.bytes()).filter(|_| !is_shed) else {
-            self.line.join(applicant, since, now);
-            self.base.host.note(Event::Overloaded);
-            let _ = done.send(Err(Refusal::Overloaded));
-            return answer;
+        let is_urgent = matches!(errand, Errand::Follow(Read { stream: Some(_), .. }));
+        let class = TrafficClass { tenant, is_urgent };
+        let now = self.base.host.now();
+        let pending = Pending {
+            _memory: self.memory().charge(tenant, errand.bytes()),
+            call: Call {
+                id: self.mint_id(),
+                name,
+                epoch: StreamEpoch(0),
+                first_sent: None,
+                class,
+                errand,
+            },
+            sent: None,
+            series,
+            sequel: Sequel::None,
+            patience,
+            deferral: None,
+            deadline: (arrived.unwrap_or(now) + PATIENCE).max(now + LEAST_PATIENCE),
+            done,
         };
-        let id = self.mint_id();
-        let call = Call { id, name, epoch: StreamEpoch(0), first_sent: None, class, errand };
-        let deadline = now + PATIENCE;
-        let (sent, sequel) = (None, Sequel::None);
-        let mut pending =
-            Pending { call, sent, series, sequel, since, deadline, done, _memory: memory };
+        let route = self.route(hash);
+        let pushback = self.pushback(&route, &pending.call, patience);
+        if let Some(shortage) = pushback.filter(|_| patience == Patience::GivesUp) {
+            self.complete(pending, Err(Refusal::Overloaded(shortage)));
+            return answer;
+        }
 
         let rehash = |queue: &Queue| self.queue_hash(queue.hash);
         let found = queues.by_hash.entry(self.queue_hash(hash), |q| q.hash == hash, rehash);
-        let queue =
-            found.or_insert_with(|| Queue { hash, calls: VecDeque::with_capacity(1) }).into_mut();
-        if let Route::Open(link, epoch) = &route {
-            let mut changes =
-                queue.calls.iter().rev().filter(|earlier| earlier.call.errand.is_change());
-            if !pending.call.errand.is_change()
-                || changes.next().is_none_or(|e| e.is_out_on(link, *epoch))
-            {
-                pending.send(link, *epoch);
+        let queue = found
+            .or_insert_with(|| Queue {
+                hash,
+                calls: VecDeque::with_capacity(1),
+                last_change_done: 0,
+            })
+            .into_mut();
+        pending.follow(&mut queue.calls);
+        queue.calls.push_back(pending);
+        let last = queue.calls.len() - 1;
+        self.dispatch(queue, last, &route, pushback);
+        answer
+    }
+
+    /// Sends the call at `index` of the queue, unless it must be deferred or held.
+    pub(super) fn dispatch(
+        &self,
+        queue: &mut Queue,
+        index: usize,
+        route: &Route,
+        pushback: Option<Shortage>,
+    ) {
+        if let Route::Open(link, epoch) = route {
+            let previous = queue.change_before(index);
+            let is_in_order = previous.is_none_or(|change| change.is_out_on(link, *epoch));
+            let deferred_for =
+                previous.and_then(|change| change.deferral.as_ref()).map(|it| it.shortage);
+            if let Some(shortage) = pushback.or(deferred_for) {
+                return self.pacer.defer(&mut queue.calls[index], queue.hash, link, shortage);
+            }
+            if is_in_order {
+                queue.calls[index].send(link, *epoch);
             }
         }
-        if pending.sent.is_none() {
+        queue.calls[index].deferral = None;
+        if queue.calls[index].sent.is_none() {
             self.base.host.note(Event::CallHeld);
             self.hold(route.hindrance());
         }
-        pending.follow(&mut queue.calls);
-        queue.calls.push_back(pending);
-        answer
     }
 
     /// A queue's place in its table. Names with one [`NameHash`] share a queue, like calls for one name.
@@ -184,40 +248,53 @@ impl Relay {
         }
     }
 
-    /// Runs `act` on the call with this ticket and its place in its queue, if it is out on `link`.
-    fn with_call(
-        &self,
-        link: &Arc<Link>,
-        ticket: Ticket,
-        act: impl FnOnce(&mut VecDeque<Pending>, usize),
-    ) {
+    /// Runs `act` on the queue of the call with this ticket and its place there, if it is still pending.
+    pub(super) fn with_call(&self, ticket: Ticket, act: impl FnOnce(&mut Queue, usize)) {
         let mut queues = self.calls.lock(ticket.hash);
         let Ok(mut entry) =
             queues.by_hash.find_entry(self.queue_hash(ticket.hash), |q| q.hash == ticket.hash)
         else {
             return;
         };
-        let calls = &mut entry.get_mut().calls;
-        if let Ok(at) = calls.binary_search_by_key(&ticket.serial, |pending| pending.call.id.serial)
-            && calls[at].sent.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, link))
-        {
-            act(calls, at);
+        let queue = entry.get_mut();
+        if let Ok(at) = queue.calls.binary_search_by_key(&ticket.serial, |it| it.call.id.serial) {
+            act(queue, at);
         }
-        if calls.is_empty() {
+        if queue.calls.is_empty() {
             entry.remove();
         }
     }
 
+    /// The same, if the call is out on `link`.
+    fn with_sent_call(
+        &self,
+        link: &Arc<Link>,
+        ticket: Ticket,
+        act: impl FnOnce(&mut Queue, usize),
+    ) {
+        self.with_call(ticket, |queue, at| {
+            if queue.calls[at].sent.as_ref().is_some_and(|(own, _)| Arc::ptr_eq(own, link)) {
+                act(queue, at);
+            }
+        });
+    }
+
     pub(super) fn answer(self: &Arc<Self>, link: &Arc<Link>, ticket: Ticket, outcome: Outcome) {
-        self.with_call(link, ticket, |calls, at| {
-            let mut pending = calls.remove(at).expect("it has just been found");
+        self.with_sent_call(link, ticket, |queue, at| {
+            if let Err(Refusal::Overloaded(shortage)) = outcome
+                && queue.calls[at].patience == Patience::Waits
+            {
+                return self.pacer.defer(&mut queue.calls[at], ticket.hash, link, shortage);
+            }
+            let mut pending = queue.calls.remove(at).expect("it has just been found");
+            queue.note_outcome(&pending);
             pending.sent = None;
-            pending.pass(calls.range_mut(..at));
+            pending.pass(queue.calls.range_mut(..at));
             let is_read =
                 matches!(pending.call.errand, Errand::Do(Op::Read(_)) | Errand::Follow(_));
             match outcome {
                 Ok(Answer::Word(word)) if is_read => self.complete_elsewhere(pending, *word),
-                outcome => self.conclude(pending, outcome),
+                outcome => self.complete(pending, outcome),
             }
         });
     }
@@ -230,28 +307,18 @@ impl Relay {
         let this = self.clone();
         self.base.host.detach(async move {
             let Call { name, class, .. } = &pending.call;
-            let read = this.read_inherited(class.tenant, name, info, source, loan, pending.since);
+            let read = this.read_inherited(class.tenant, name, info, source, loan);
             let outcome =
                 this.base.host.timeout(pending.deadline - this.base.host.now(), read).await;
-            this.conclude(pending, outcome.unwrap_or(Err(Refusal::Unavailable)));
+            this.complete(pending, outcome.unwrap_or(Err(Refusal::Unavailable)));
         });
     }
 
     pub(super) fn turn_back(&self, link: &Arc<Link>, ticket: Ticket) {
-        self.with_call(link, ticket, |calls, at| {
+        self.with_sent_call(link, ticket, |Queue { calls, .. }, at| {
             (calls[at].sent, calls[at].call.epoch) = (None, calls[at].call.epoch + 1);
         });
         self.stir();
-    }
-
-    /// Completes a call that has been answered. One that found no room keeps its place in the line.
-    fn conclude(&self, pending: Pending, outcome: Outcome) {
-        if matches!(outcome, Err(Refusal::Overloaded)) {
-            let applicant =
-                Applicant::new(self.base.hash(&pending.call.name), &pending.call.errand);
-            self.line.join(applicant, pending.since, self.base.host.now());
-        }
-        self.complete(pending, outcome);
     }
 
     pub(super) fn complete(&self, pending: Pending, outcome: Outcome) {
@@ -259,7 +326,7 @@ impl Relay {
         // These refusals, unlike the others, do not show that no earlier sending took effect.
         let inconclusive = matches!(
             outcome,
-            Err(Overloaded | Unavailable | StoreFull | Damaged(_) | StaleProducer { .. })
+            Err(Overloaded(_) | Unavailable | StoreFull | Damaged(_) | StaleProducer { .. })
         );
         let outcome =
             if inconclusive && pending.may_have_applied() { Err(Unknown) } else { outcome };

@@ -10,7 +10,6 @@ use freshet_core::{Moment, Seq, StreamName};
 
 use super::Relay;
 use super::calls::PATIENCE;
-use crate::admission::TrafficClass;
 use crate::peer::wire::Errand;
 
 /// An attempt is lost if the name is taken or deleted between its probe and its birth.
@@ -27,8 +26,7 @@ impl Drop for Doubt<'_> {
 
 impl Relay {
     pub async fn fork(self: &Arc<Self>, tenant: Tenant, name: &StreamName, fork: &Fork) -> Outcome {
-        let share = TrafficClass::normal(tenant).try_take(&self.memory, fork.bodies.packed().len());
-        let _share = share.ok_or(Refusal::Overloaded)?;
+        let _memory = self.memory().charge(tenant, fork.bodies.packed().len());
         let attempts = async {
             for _ in 0..ATTEMPTS {
                 if let Some(answer) = self.attempt(tenant, name, fork).await? {

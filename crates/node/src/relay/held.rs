@@ -32,7 +32,7 @@ impl Route {
 
 impl Pending {
     fn is_held(&self) -> bool {
-        self.sent.as_ref().is_none_or(|(link, _)| link.is_closed())
+        self.deferral.is_none() && self.sent.as_ref().is_none_or(|(link, _)| link.is_closed())
     }
 }
 
@@ -56,10 +56,12 @@ impl Relay {
         hindrance
     }
 
-    /// On a node that is cut off, a tail is better ended, since its client can resume it elsewhere.
     fn is_overdue(&self, pending: &Pending, now: Instant) -> bool {
+        let is_tail = matches!(pending.call.errand, Errand::Follow(_));
+        // On a node that is cut off, waiting is in vain, and another can serve the client at once. But
+        // a peer that refuses connections shows that the network works, and only a tail ends then.
         now >= pending.deadline
-            || self.cut_off.is_certain() && matches!(pending.call.errand, Errand::Follow(_))
+            || self.cut_off.is_certain() && (is_tail || self.links.refused().is_empty())
     }
 
     fn attend_to(
@@ -73,13 +75,20 @@ impl Relay {
         for _ in 0..queue.calls.len() {
             let mut pending = queue.calls.pop_front().expect("each is put back at most once");
             let is_change = pending.call.errand.is_change();
-            let overdue = self.is_overdue(&pending, now).then_some(Err(Refusal::Unavailable));
-            if let Some(outcome) = self.take_back(&mut pending, &route, fates).or(overdue) {
+            let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
+                Some(deferral) => Err(Refusal::Overloaded(deferral.shortage)),
+                None => Err(Refusal::Unavailable),
+            });
+            let outcome = self.take_back(&mut pending, &route, fates).or(overdue);
+            if outcome.is_some() || pending.sent.is_none() {
+                queue.note_outcome(&pending);
+            }
+            if let Some(outcome) = outcome {
                 self.complete(pending, outcome);
                 continue;
             }
             match &route {
-                _ if pending.sent.is_some() => {}
+                _ if pending.sent.is_some() || pending.deferral.is_some() => {}
                 // Its client has gone, and so cannot tell this from a refusal.
                 _ if pending.done.is_closed() => continue,
                 Route::Stopped(reason) => {

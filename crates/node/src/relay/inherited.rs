@@ -10,10 +10,10 @@ use freshet_admission::Tenant;
 use freshet_core::stream::fork::{Loan, Step, Word};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal};
 use freshet_core::{Seq, Span, StreamName};
-use freshet_host::{Event, Instant};
+use freshet_host::Event;
 
 use super::Relay;
-use crate::admission::TrafficClass;
+use crate::admission::NORMAL;
 
 impl Relay {
     /// `info` is the fork's, and `loan` is what its owner said to ask of `source`.
@@ -24,7 +24,6 @@ impl Relay {
         info: Info,
         source: StreamName,
         loan: Loan,
-        waiting_since: Instant,
     ) -> Outcome {
         self.base.host.note(Event::InheritedRead);
         let own = Loan { stream: info.id, records: loan.records.end..info.next, since: loan.since };
@@ -36,8 +35,7 @@ impl Relay {
                 continue;
             }
             let end = loan.records.end;
-            let lend = Step::Lend(loan.clone()).into();
-            let lending = self.enqueue(tenant, lender.clone(), lend, Some(waiting_since), None);
+            let lending = self.submit(tenant, lender.clone(), Step::Lend(loan.clone()).into());
             let lent = match lending.await {
                 Ok(Answer::Read(chunk)) => chunk.spans,
                 Ok(Answer::Word(word)) => {
@@ -61,7 +59,7 @@ impl Relay {
             spans.extend(lent.into_iter().filter_map(|span| span.ending_at(end)));
             bytes += lent_bytes;
             let is_cut_short = spans.last().is_some_and(|last| last.end() < end);
-            match TrafficClass::normal(tenant).try_take(&self.memory, lent_bytes) {
+            match self.memory().try_take(tenant, lent_bytes, NORMAL) {
                 _ if is_cut_short || bytes >= self.base.config.chunk_bytes() / 2 => break,
                 None if !spans.is_empty() => break,
                 share => shares.extend(share),

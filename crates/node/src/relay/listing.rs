@@ -11,7 +11,7 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{Listed, MAX_LIMIT, Names, Page};
-use freshet_core::stream::{Answer, Op, Refusal};
+use freshet_core::stream::{Answer, Op, Refusal, Shortage};
 use freshet_core::{HashRange, NodeEpoch, StreamName};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 
 use super::Relay;
 use super::calls::PATIENCE;
+use crate::admission::NORMAL;
 use crate::peer::wire::{Errand, Findings, Inquiry};
 
 const PARALLEL_OWNERS: usize = 64;
@@ -54,9 +55,9 @@ impl Relay {
         names: Names,
         limit: usize,
     ) -> Result<Page, Refusal> {
-        let share = Inquiry::take_memory(tenant, &self.memory);
-        let _share = share.ok_or(Refusal::Overloaded)?;
         let page = async {
+            let memory = self.base.admission.requests.take(tenant, Inquiry::BYTES, NORMAL).await;
+            let _memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
             let (page, lapsed) = self.gather(tenant, &names, limit.clamp(1, MAX_LIMIT)).await?;
             let streams = page.streams.into_iter().map(|it| self.settle(tenant, it, &lapsed));
             let streams = try_join_all(streams).await?.into_iter().flatten().collect();
@@ -88,7 +89,7 @@ impl Relay {
                         page.absorb(findings.page, limit);
                         lapsed.extend(findings.lapsed);
                     }
-                    Err(Refusal::Unavailable) => unheard.extend(hashes),
+                    Err(Refusal::Unavailable | Refusal::Overloaded(_)) => unheard.extend(hashes),
                     Err(refusal) => return Err(refusal),
                 }
             }

@@ -8,6 +8,7 @@ mod forks;
 mod held;
 mod inherited;
 mod listing;
+mod pacer;
 mod reviews;
 mod series;
 mod stand_in;
@@ -29,7 +30,6 @@ use self::held::Hindrance;
 pub(crate) use self::reviews::Reviews;
 pub use self::series::Series;
 pub use self::tail::Tail;
-use crate::admission::Line;
 use crate::base::Base;
 use crate::peer::wire::Response;
 use crate::peer::{Link, Links};
@@ -39,7 +39,7 @@ use crate::stripes::Stripes;
 const ANXIOUS: Duration = Duration::from_millis(20);
 const CALM: Duration = Duration::from_millis(250);
 
-/// Locks are taken in this order: feeds, calls, the line or links, and then the local owner's.
+/// Locks are taken in this order: feeds, calls, the pacer or links, and then the local owner's.
 pub(crate) struct Relay {
     pub base: Arc<Base>,
     pub links: Links,
@@ -48,9 +48,7 @@ pub(crate) struct Relay {
     stand_ins: stand_in::StandIns,
     inquiries: listing::Inquiries,
     serial: AtomicU64,
-    /// For calls that wait for their answers.
-    pub memory: Arc<MemoryPool>,
-    line: Line,
+    pacer: pacer::Pacer,
     inbox_memory: Arc<MemoryPool>,
     /// The worst that has come up since the calls were last looked over.
     hindrance: Mutex<Hindrance>,
@@ -67,8 +65,7 @@ impl Relay {
             stand_ins: stand_in::StandIns::default(),
             inquiries: listing::Inquiries::default(),
             serial: AtomicU64::new(0),
-            memory: MemoryPool::new(base.config.waiting_bytes()),
-            line: Line::default(),
+            pacer: pacer::Pacer::default(),
             inbox_memory: MemoryPool::new(base.config.inbox_bytes()),
             hindrance: Mutex::default(),
             stirred: Notify::new(),

@@ -8,19 +8,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshet_admission::Tenant;
 use freshet_core::StreamName;
 use freshet_core::stream::{Op, Outcome};
 
 use super::Relay;
 use super::calls::Pending;
+use crate::Requester;
 use crate::peer::wire::Errand;
 
 /// Each stream's changes are done in the order in which they are asked for here, or not at all.
 /// Only an append that waits for its producer's last one can be passed.
 pub struct Series {
     relay: Arc<Relay>,
-    tenant: Tenant,
+    requester: Requester,
     id: SeriesId,
 }
 
@@ -38,8 +38,8 @@ pub(super) enum Sequel {
 }
 
 impl Series {
-    pub(crate) fn new(relay: Arc<Relay>, tenant: Tenant) -> Self {
-        Self { id: SeriesId(relay.serial.fetch_add(1, Relaxed)), relay, tenant }
+    pub(crate) fn new(relay: Arc<Relay>, requester: Requester) -> Self {
+        Self { id: SeriesId(relay.serial.fetch_add(1, Relaxed)), relay, requester }
     }
 
     /// As [`Streams::call`](crate::Streams::call).
@@ -49,7 +49,7 @@ impl Series {
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
         let series = op.is_change().then_some(self.id);
-        self.relay.enqueue(self.tenant, name, Errand::Do(op), None, series)
+        self.relay.enqueue(self.requester, name, Errand::Do(op), series)
     }
 }
 

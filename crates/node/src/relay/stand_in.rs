@@ -61,6 +61,6 @@ async fn follow(relay: Arc<Relay>, reader: Reader) -> Option<Reader> {
     }
     let mut tail = Tail::new(relay.clone(), Tenant::DEFAULT, reader.name.clone(), Start::Last(0));
     let outcome = tail.next().await;
-    let is_transient = matches!(outcome, Err(Refusal::Unavailable | Refusal::Overloaded));
+    let is_transient = matches!(outcome, Err(Refusal::Unavailable | Refusal::Overloaded(_)));
     (is_transient && !relay.is_shut(relay.base.hash(&reader.name))).then_some(reader)
 }

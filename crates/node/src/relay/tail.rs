@@ -98,7 +98,7 @@ impl Tail {
                 Ok(Some(chunk))
             }
             Ok(other) => unreachable!("a read was answered with {other:?}"),
-            Err(Refusal::Unavailable | Refusal::Overloaded)
+            Err(Refusal::Unavailable | Refusal::Overloaded(_))
                 if self.reached.is_some()
                     && !self.relay.is_shut(self.hash)
                     && !self.relay.cut_off.is_certain() =>

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::Seq;
-use freshet_core::stream::{Op, Refusal};
+use freshet_core::stream::{Op, Refusal, Shortage};
 use freshet_host::Event;
 use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name, read_all, stamped};
+use crate::rig::{Rig, append, create, impatient, name, read_all, stamped};
 
 #[tokio::test(start_paused = true)]
 async fn a_call_that_is_refused_for_want_of_room_leaves_no_work_behind() {
@@ -21,8 +22,10 @@ async fn a_call_that_is_refused_for_want_of_room_leaves_no_work_behind() {
     let _owner = rig.start(1).await;
     (rig.config.memory_bytes, rig.config.weight) = (roomy, 0);
     let relay = &rig.start(1).await[0];
-    let answers = join_all(names.iter().map(|name| relay.call(name.clone(), Op::Inspect))).await;
-    assert!(answers.contains(&Err(Refusal::Overloaded)));
+    let impatient = relay.streams(impatient(Tenant::DEFAULT));
+    let answers =
+        join_all(names.iter().map(|name| impatient.call(name.clone(), Op::Inspect))).await;
+    assert!(answers.contains(&Err(Refusal::Overloaded(Shortage::Memory))));
     let served = answers.iter().filter(|answer| answer.is_ok()).count();
     assert_eq!(rig.host.count(Event::StreamLoaded), served as u64);
 }

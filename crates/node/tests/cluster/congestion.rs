@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_admission::Tenant;
 use freshet_core::Bodies;
 use freshet_core::stream::{Append, Op, Refusal};
 use freshet_host::Event;
-use freshet_node::{Config, Node};
+use freshet_node::{Config, Node, Requester};
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, name};
+use crate::rig::{Rig, create, impatient, name};
 use crate::short_store::{Limits, ShortStore};
 
 const STREAMS: usize = 600;
@@ -53,6 +54,10 @@ impl Cluster {
     }
 
     async fn load(&self, limits: Limits, seconds: u32) -> Outcome {
+        self.load_from(impatient(Tenant::DEFAULT), limits, seconds).await
+    }
+
+    async fn load_from(&self, client: Requester, limits: Limits, seconds: u32) -> Outcome {
         let host = &self.rig.host;
         *self.store.limits.lock() = limits;
         let before = self.store.traffic.lock().log_puts;
@@ -63,9 +68,13 @@ impl Cluster {
             let op =
                 Op::Append(Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() });
             let sent = host.now();
-            match self.nodes[0].call(name(host.random() as usize % STREAMS), op).await {
+            match self.nodes[0]
+                .streams(client)
+                .call(name(host.random() as usize % STREAMS), op)
+                .await
+            {
                 Ok(_) => Some(host.now() - sent),
-                Err(Refusal::Overloaded) => None,
+                Err(Refusal::Overloaded(_)) => None,
                 Err(refusal) => panic!("{refusal:?}"),
             }
         };
@@ -106,6 +115,15 @@ async fn appends_beyond_the_stores_bandwidth_are_refused_and_the_rest_stay_quick
     cluster.recovers().await;
     assert!(short.refused > 0 && short.latencies.len() > short.refused / 4);
     assert!(short.p99() < Duration::from_secs(3), "{:?}", short.p99());
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
+    let cluster = Cluster::start().await;
+    let short = cluster.load_from(Requester::default(), bandwidth(0.8), 2).await;
+    cluster.recovers().await;
+    assert!(cluster.rig.host.count(Event::Overloaded) > 0, "the log never lagged");
+    assert_eq!(short.refused, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::StreamName;
-use freshet_core::stream::Refusal;
+use freshet_core::stream::{Refusal, Shortage};
 use freshet_meta::{Database, Wanted};
 use futures::future::join_all;
 
@@ -46,7 +46,7 @@ async fn without_the_database_an_owner_serves_until_its_memory_is_spent() {
         }
         assert!(stored as usize * body.len() < rig.config.memory_bytes, "it never pushed back");
     };
-    assert_eq!(refusal, Refusal::Overloaded);
+    assert_eq!(refusal, Refusal::Overloaded(Shortage::Log));
     assert!(stored > 20, "it pushed back after {stored} appends");
     assert_eq!(read_all(&node, &name(1)).await.unwrap(), ["small"]);
 

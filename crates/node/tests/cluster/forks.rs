@@ -8,6 +8,8 @@ use freshet_core::{Seq, StreamName};
 use freshet_host::Event;
 use freshet_node::Node;
 
+use futures::FutureExt;
+
 use crate::rig::{Rig, append, create, name, name_at, read_all};
 
 /// Merges as soon as there is anything to reclaim.
@@ -164,30 +166,21 @@ async fn the_deepest_chain_reads_whole_and_cannot_be_forked() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_keeps_its_place_in_the_line_all_the_way_up_a_chain_on_a_full_node() {
+async fn a_read_goes_all_the_way_up_a_chain_on_a_full_node() {
     const DEPTH: usize = 8;
-    // As clients are told to, and so soon that the first tries end part of the way up.
-    for pause in [1000, 100].map(Duration::from_millis) {
-        let mut rig = Rig::new();
-        rig.config.memory_bytes = 256 << 10;
-        let (node, faults) = rig.start_faulty().await;
-        fill(&node, &name(0), 1).await;
-        for depth in 1..=DEPTH {
-            fork(&node, name(depth), Fork::of(name(depth - 1))).await;
-        }
-
-        let _stuck = faults.hold("put log/");
-        let create = |number| node.call(name(number), Op::Create(Create::default()));
-        let _crowd = Vec::from_iter((100..200).map(create));
-        let since = rig.host.now();
-        assert_eq!(read_all(&node, &name(DEPTH)).await, Err(Refusal::Overloaded));
-        loop {
-            rig.host.sleep(pause).await;
-            match read_all(&node, &name(DEPTH)).await {
-                Err(Refusal::Overloaded) if rig.host.now() - since < Duration::from_secs(10) => {}
-                read => break assert_eq!(read.unwrap(), ["0"]),
-            }
-        }
-        assert_eq!(create(200).await, Err(Refusal::Overloaded), "the read outwaited the crowd");
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 256 << 10;
+    let (node, faults) = rig.start_faulty().await;
+    fill(&node, &name(0), 1).await;
+    for depth in 1..=DEPTH {
+        fork(&node, name(depth), Fork::of(name(depth - 1))).await;
     }
+
+    let _stuck = faults.hold("put log/");
+    let create = |number| node.call(name(number), Op::Create(Create::default()));
+    let crowd = Vec::from_iter((100..20_000).map(create));
+    let gauges = node.gauges();
+    assert!(gauges.waiting_bytes > gauges.waiting_limit_bytes);
+    assert_eq!(read_all(&node, &name(DEPTH)).await.unwrap(), ["0"]);
+    assert!(crowd.into_iter().all(|call| call.now_or_never().is_none()), "the read outwaited them");
 }

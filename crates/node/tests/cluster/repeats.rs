@@ -70,3 +70,19 @@ async fn a_first_sending_cannot_arrive_after_the_second() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_early_append_is_not_told_of_a_gap_while_its_first_sending_still_waits() {
+    let mut rig = Rig::new();
+    // The owner has room for one such append to wait.
+    rig.config.memory_bytes = 256 << 10;
+    let (tap, large) = (Wiretap::new(&mut rig).await, "x".repeat(6000));
+    let mut stray = tap.catch(stamped(1, &large)).await;
+    stray.to_owner.write_all(&stray.bytes).await.unwrap();
+    tap.reconnect(async {
+        assert_eq!(stray.outcome.await, Err(Refusal::Unknown));
+        tap.relay.call(name(0), stamped(0, "first")).await.unwrap();
+        assert_eq!(read_all(&tap.relay, &name(0)).await.unwrap(), ["first", &large]);
+    })
+    .await;
+}

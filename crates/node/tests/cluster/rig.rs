@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
 use freshet_meta::{Database, Incarnation, Memory};
-use freshet_node::{Config, Fatal, Mismatch, Node, Verification, World, verify};
+use freshet_node::{Config, Fatal, Mismatch, Node, Requester, Verification, World, verify};
 use freshet_storage::{Cloud, Put, Store};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -226,4 +227,9 @@ pub async fn read_all(node: &Node, name: &StreamName) -> Result<Vec<String>, Ref
         }
         from = Start::At(chunk.end());
     }
+}
+
+/// A client that gives up, and so is refused where another would be made to wait.
+pub fn impatient(tenant: Tenant) -> Requester {
+    Requester { patience: Patience::GivesUp, ..tenant.into() }
 }

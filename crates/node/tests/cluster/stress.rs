@@ -68,7 +68,7 @@ fn body(name: &StreamName, number: u64) -> String {
 }
 
 fn is_passing(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::Unavailable | Refusal::Overloaded | Refusal::Unknown)
+    matches!(refusal, Refusal::Unavailable | Refusal::Overloaded(_) | Refusal::Unknown)
 }
 
 async fn insist(node: &Node, name: &StreamName, op: Op) -> Outcome {

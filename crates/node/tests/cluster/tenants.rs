@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Append, Create, Op, Refusal};
+use freshet_core::stream::{Append, Create, Op, Outcome, Refusal, Shortage};
 use freshet_core::{Bodies, StreamName};
 use freshet_host::{Event, Network};
-use freshet_node::{Node, Streams};
+use freshet_node::{Node, Requester, Streams};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::rig::{Rig, create, name, read_all, soon};
+use crate::rig::{Rig, create, impatient, name, read_all, soon};
 use crate::short_store::ShortStore;
 
 fn noisy(node: &Node) -> Streams<'_> {
@@ -44,17 +44,23 @@ async fn a_flood_of_relayed_cold_reads_leaves_the_owner_room_for_another_tenants
 
     let (_owner, relay) = small_owner(&mut rig).await;
     let flood = join_all(names[1..].iter().map(|it| noisy(&relay).call(it.clone(), Op::Inspect)));
+    let mut flood = flood.shared();
     quiet(&relay).call(name(0), Op::Inspect).await.unwrap();
-    assert!(flood.await.contains(&Err(Refusal::Overloaded)));
+    assert!(rig.host.count(Event::Overloaded) > 0 && (&mut flood).now_or_never().is_none());
+    assert!(flood.await.iter().all(Result::is_ok));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_relayed_listings_leaves_the_owner_room_for_another_tenants() {
-    let (_owner, relay) = small_owner(&mut Rig::new()).await;
-    let flood = join_all((0..128).map(|_| noisy(&relay).list("", None, 10)));
-    let (flood, listed) = futures::join!(flood, quiet(&relay).list("", None, 10));
-    listed.unwrap();
-    assert!(flood.iter().any(|page| matches!(page, Err(Refusal::Overloaded))));
+    let mut rig = Rig::new();
+    let (_owner, relay) = small_owner(&mut rig).await;
+    let list = async |streams: Streams<'_>| {
+        streams.list("", None, 10).await.unwrap();
+        rig.host.now()
+    };
+    let flood = join_all((0..128).map(|_| list(noisy(&relay))));
+    let (flood, listed_at) = futures::join!(flood, list(quiet(&relay)));
+    assert!(flood.iter().filter(|&&at| at > listed_at).count() > 100);
 }
 
 #[tokio::test(start_paused = true)]
@@ -68,7 +74,10 @@ async fn a_tenant_that_has_filled_the_log_is_refused_before_any_other() {
     for _ in 0..10 {
         quiet(&node).call(name(1), append_of(100)).await.unwrap();
     }
-    assert_eq!(noisy(&node).call(name(0), append_of(100)).await, Err(Refusal::Overloaded));
+    assert_eq!(
+        noisy(&node).call(name(0), append_of(100)).await,
+        Err(Refusal::Overloaded(Shortage::Log))
+    );
 }
 
 /// Carries each connection to `owner`, which takes only 200 KB a second from it.
@@ -90,8 +99,12 @@ async fn carry_slowly(rig: &Rig, middle: impl Network) {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_owner_that_falls_behind_its_link_has_the_relay_refuse_the_tenant_that_floods_it() {
+/// An append's outcome, and how long it took.
+type Timed = (Outcome, Duration);
+
+/// Sends twice what the owner takes for so many seconds, beside another tenant's trickle, which must
+/// not suffer.
+async fn flood_a_slow_owner(flooder: Requester, seconds: u64) -> Vec<Timed> {
     let mut rig = Rig::new();
     let owner = rig.start(1).await.remove(0);
     let middle = rig.intercept(&owner, "owner");
@@ -108,9 +121,9 @@ async fn an_owner_that_falls_behind_its_link_has_the_relay_refuse_the_tenant_tha
     let clients = async {
         join_all((0..997).map(async |stream| create(&owner, &name(stream)).await)).await;
         relay.call(name(0), Op::Inspect).await.unwrap();
-        // Twice what the owner takes, for 20 s.
-        let flood = join_all((0..4000).map(|call| timed(call * 5, noisy(&relay), 2000)));
-        let trickle = join_all((0..40).map(|call| timed(call * 500, quiet(&relay), 10)));
+        let flood =
+            join_all((0..200 * seconds).map(|call| timed(call * 5, relay.streams(flooder), 2000)));
+        let trickle = join_all((0..2 * seconds).map(|call| timed(call * 500, quiet(&relay), 10)));
         futures::join!(flood, trickle)
     };
     let (flood, trickle) = tokio::select! {
@@ -118,11 +131,41 @@ async fn an_owner_that_falls_behind_its_link_has_the_relay_refuse_the_tenant_tha
         outcomes = clients => outcomes,
         () = carry_slowly(&rig, middle) => unreachable!(),
     };
-    let slowest = flood.iter().chain(&trickle).map(|(_, time)| *time).max().unwrap();
+    assert!(
+        trickle.iter().all(|(outcome, time)| outcome.is_ok() && *time < Duration::from_secs(2))
+    );
+    flood
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_falls_behind_its_link_has_the_relay_hold_back_a_flood_that_waits() {
+    let flood = flood_a_slow_owner(Tenant::from_hash(1).into(), 6).await;
+    assert!(flood.iter().all(|(outcome, _)| outcome.is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_falls_behind_its_link_has_the_relay_refuse_a_flood_that_gives_up() {
+    let flood = flood_a_slow_owner(impatient(Tenant::from_hash(1)), 20).await;
+    let slowest = flood.iter().map(|(_, time)| *time).max().unwrap();
     assert!(slowest < Duration::from_secs(2), "a call took {slowest:?}");
-    assert!(trickle.iter().all(|(outcome, _)| outcome.is_ok()));
     let stored = flood.iter().filter(|(outcome, _)| outcome.is_ok()).count();
     assert!(stored >= 1600, "of the 2,000 that the owner could take, {stored} were stored");
+}
+
+#[tokio::test(start_paused = true)]
+async fn appends_that_a_full_log_has_turned_back_are_stored_once_and_in_order_when_it_has_room() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 16 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let outage = faults.hold("sql");
+    let sizes = 50_000..50_100;
+    let appends = join_all(sizes.clone().map(|bytes| node.call(name(0), append_of(bytes))));
+    rig.host.sleep(Duration::from_secs(3)).await;
+    assert!(rig.host.count(Event::Overloaded) > 0);
+    drop(outage);
+    assert_eq!(appends.await.into_iter().find_map(Result::err), None);
+    assert!(read_all(&node, &name(0)).await.unwrap().iter().map(String::len).eq(sizes));
 }
 
 #[tokio::test(start_paused = true)]

@@ -32,7 +32,8 @@ impl Wiretap {
     pub async fn catch(&self, op: Op) -> Stray<impl Future<Output = Outcome> + use<>> {
         let (name, mut link) = (name(0), self.next_link().await);
         carry(&mut link, create(&self.relay, &name)).await;
-        let (outcome, mut bytes) = (self.relay.call(name.clone(), op), Vec::with_capacity(4096));
+        let (outcome, mut bytes) =
+            (self.relay.call(name.clone(), op), Vec::with_capacity(16 << 10));
         while !String::from_utf8_lossy(&bytes).contains(name.as_str()) {
             link.0.read_buf(&mut bytes).await.unwrap();
         }

@@ -197,7 +197,7 @@ impl Transcript {
             ) => Reply::Conflict(nothing),
             &Err(Refusal::ProducerGap { expected, .. }) => Reply::ProducerGap { expected },
             Err(Refusal::EpochStartsLate) => Reply::Rejected,
-            Err(Refusal::Overloaded | Refusal::Unavailable | Refusal::StoreFull) => {
+            Err(Refusal::Overloaded(_) | Refusal::Unavailable | Refusal::StoreFull) => {
                 Reply::Unavailable
             }
             Err(Refusal::Damaged(what)) => {

@@ -195,11 +195,9 @@ impl Workload {
         use Refusal::*;
         for _ in 0..dice::scale(1..12) {
             match self.call(stream, op.clone()).await {
-                Err(Unknown | Unavailable | Overloaded | ProducerGap { .. } | EpochStartsLate)
-                    if !self.over.load(Relaxed) =>
-                {
-                    sleep(dice::millis(1..300)).await
-                }
+                Err(
+                    Unknown | Unavailable | Overloaded(_) | ProducerGap { .. } | EpochStartsLate,
+                ) if !self.over.load(Relaxed) => sleep(dice::millis(1..300)).await,
                 outcome => return outcome.is_ok(),
             }
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use freshet_admission::Patience;
 use freshet_core::stream::{Append, Op, Refusal, Start};
 use futures::future::join;
 use parking_lot::Mutex;
@@ -101,7 +102,7 @@ impl Load {
             if backends.is_empty() {
                 return;
             }
-            let server = dice::pick(&backends);
+            let server = Server { patience: Patience::GivesUp, ..dice::pick(&backends) };
             last_tried = Some(server.machine);
             let op = if is_read {
                 Op::read(Start::Last(1))
@@ -110,7 +111,8 @@ impl Load {
                 Op::Append(Append { bodies, or_create, ..Append::default() })
             };
             match timeout(TIMEOUT, clients.call(&server, &stream.name, op)).await {
-                None | Some(Err(Refusal::Unknown | Refusal::Unavailable | Refusal::Overloaded)) => {
+                None
+                | Some(Err(Refusal::Unknown | Refusal::Unavailable | Refusal::Overloaded(_))) => {
                     sleep(dice::millis(50..1000)).await;
                 }
                 Some(_) => {

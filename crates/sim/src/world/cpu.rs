@@ -208,7 +208,7 @@ mod tests {
                 let (done, ended) = oneshot::channel();
                 let work = async move {
                     charge(Duration::from_secs(1));
-                    executor::yield_now().await;
+                    freshet_host::yield_now().await;
                     done.send(executor::now().as_millis() / 100).unwrap();
                 };
                 scheduler.spawn(lane, work.boxed());

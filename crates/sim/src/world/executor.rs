@@ -5,7 +5,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
@@ -231,19 +230,6 @@ pub fn sleep(duration: Duration) -> Sleep {
 
 pub fn spawn(work: impl Future<Output = ()> + Send + 'static) {
     Process::WORLD.spawn(0, work.boxed());
-}
-
-/// Lets other tasks run first.
-pub async fn yield_now() {
-    let mut has_yielded = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }
 
 pub async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -> Option<T> {

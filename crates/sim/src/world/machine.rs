@@ -5,13 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::Timestamp;
-use freshet_host::{Host, Instant, Lane};
+use freshet_host::{Instant, Lane};
 use futures::future::BoxFuture;
 
-use super::cpu::{Core, Scheduler, charge, cost};
+use super::cpu::{Core, Scheduler};
 use super::dice;
 use super::executor::{self, Process};
-use super::gate::Gate;
 
 #[derive(Clone)]
 pub struct Machine {
@@ -20,8 +19,8 @@ pub struct Machine {
     sloth: u64,
     /// What its time of day would have been when the seed began.
     origin: Arc<AtomicU64>,
-    /// Without these, work takes no time and every request is begun at once.
-    limits: Option<(Scheduler, Gate)>,
+    /// Without this, work takes no time.
+    scheduler: Option<Scheduler>,
 }
 
 impl Machine {
@@ -30,31 +29,12 @@ impl Machine {
 
     pub fn new(name: String, sloth: u64) -> Self {
         let origin = Arc::new(Self::ORIGIN.0.into());
-        Self { process: Process::new(name), sloth, origin, limits: None }
+        Self { process: Process::new(name), sloth, origin, scheduler: None }
     }
 
     /// Makes all lanes but the vital one share `core`.
     pub fn run_on(&mut self, core: Arc<Core>) {
-        let scheduler = Scheduler::start(self.process, core);
-        let gate = Gate::start(&scheduler);
-        self.limits = Some((scheduler, gate));
-    }
-
-    /// Handles a client's request as the HTTP server would. Returns `None` if it is refused.
-    pub async fn handle<T: Send + 'static>(
-        &self,
-        host: &Host,
-        handler: impl Future<Output = T> + Send + 'static,
-    ) -> Option<T> {
-        let Some((_, gate)) = &self.limits else { return Some(handler.await) };
-        if !gate.admit().await {
-            return None;
-        }
-        let charged = async {
-            charge(cost::REQUEST);
-            handler.await
-        };
-        Some(host.spawn(Lane::Live, charged).await)
+        self.scheduler = Some(Scheduler::start(self.process, core));
     }
 
     /// Makes its time of day wrong by up to `most`, either way.
@@ -78,7 +58,7 @@ impl freshet_host::Machine for Machine {
     }
 
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
-        if let Some((scheduler, _)) = self.limits.as_ref().filter(|_| lane != Lane::Vital) {
+        if let Some(scheduler) = self.scheduler.as_ref().filter(|_| lane != Lane::Vital) {
             return scheduler.spawn(lane, task);
         }
         let sloth = match lane {

@@ -6,7 +6,6 @@ pub mod cpu;
 mod database;
 pub mod dice;
 pub mod executor;
-mod gate;
 mod machine;
 mod network;
 mod remote;

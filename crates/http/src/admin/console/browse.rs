@@ -108,7 +108,7 @@ fn preview(body: &[u8]) -> (String, usize) {
 /// The page starts afresh after a 404, whichever way it has lost its place.
 fn refused(refusal: Refusal) -> Problem {
     match refusal {
-        Refusal::Overloaded | Refusal::Unavailable | Refusal::Damaged(_) => unavailable(refusal),
+        Refusal::Overloaded(_) | Refusal::Unavailable | Refusal::Damaged(_) => unavailable(refusal),
         _ => Problem::not_found(refusal),
     }
 }

@@ -173,7 +173,7 @@ fn error(refusal: &Refusal) -> Value {
         Refusal::Trimmed { first } => json!({"code": "trimmed", "first": first}),
         Refusal::Lost { first, next } => json!({"code": "lost", "first": first, "next": next}),
         Refusal::BeyondTail { next } => json!({"code": "beyond_tail", "next": next}),
-        Refusal::Overloaded => json!({"code": "overloaded"}),
+        Refusal::Overloaded(shortage) => json!({"code": "overloaded", "reason": shortage.name()}),
         Refusal::Unavailable => json!({"code": "unavailable"}),
         Refusal::StoreFull => json!({"code": "store_full"}),
         Refusal::Unknown => json!({"code": "unknown"}),

@@ -1,72 +1,107 @@
 //! Clients that misbehave, on a clock that runs as fast as it can.
 
-use freshet_node::ClientMemory;
+use freshet_admission::{Admission, ClientMemory, Tenant};
+use freshet_host::{Host, RealMachine};
+use futures::future::{AbortHandle, AbortRegistration, Abortable, join_all};
 use http::StatusCode;
-use http_body_util::Empty;
+use http_body_util::{BodyExt, Empty};
+use hyper::client::conn::http2::SendRequest;
 use hyper_util::rt::TokioExecutor;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::*;
 use crate::problem::Problem;
 use crate::reply::Reply;
-use crate::transport::Resources;
-use crate::transport::resources::PLENTY;
 
+pub const PLENTY: ClientMemory =
+    ClientMemory { connections: 1 << 30, uploads: 1 << 30, requests: 1 << 30, responses: 1 << 30 };
 const BUDGET_BYTES: usize = 100_000;
 const EVENTUALLY: Duration = Duration::from_secs(600);
+/// How long the node works on a request for `/slow`.
+const SLOW: Duration = Duration::from_secs(1);
 
 /// Reads the body, and answers a GET with more than the budget.
 #[derive(Clone)]
-struct Bulky;
+struct Bulky(Wicket);
 
 impl Handler for Bulky {
-    type Identity = ();
-
-    fn first_tenant(&self) -> Tenant {
-        Tenant::DEFAULT
+    fn wicket(&self) -> &Wicket {
+        &self.0
     }
 
-    fn identify(&self, _: &Parts) -> (Tenant, ()) {
-        (Tenant::DEFAULT, ())
-    }
-
-    fn refuse(&self, (): (), _: &Parts) -> Response<()> {
-        Problem::not_admitted(true)
+    fn refuse(&self, _: &Parts) -> Response<()> {
+        Problem::not_admitted()
     }
 
     async fn handle(
         _: Arc<Session<Self>>,
         exchange: Arc<Exchange>,
-        (): (),
+        _: Identity,
         head: Parts,
         upload: Upload,
     ) -> Response<Content> {
         let reply_bytes = if head.method == "GET" { 10 * BUDGET_BYTES } else { 0 };
-        match upload.read(1 << 20, &exchange).await {
-            Ok(_) => Reply::new(StatusCode::OK).body(vec![0; reply_bytes]).into(),
-            Err(problem) => Reply::from(problem).into(),
-        }
+        let answer = async {
+            let _body = upload.read(1 << 20, &exchange).await?;
+            if head.uri.path() == "/slow" {
+                sleep(SLOW).await;
+            }
+            while let Err(refusal) = exchange.room_for(reply_bytes) {
+                exchange.wait_for_room().await.then_some(()).ok_or(refusal)?;
+            }
+            Ok::<_, Problem>(Reply::new(StatusCode::OK).body(vec![0; reply_bytes]))
+        };
+        answer.await.unwrap_or_else(Reply::from).into()
     }
 }
 
-fn scarce() -> Arc<Resources> {
-    Resources::new(ClientMemory { uploads: BUDGET_BYTES, responses: BUDGET_BYTES, ..PLENTY })
+pub fn admission(memory: ClientMemory) -> Arc<Admission> {
+    Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, memory)
 }
 
-fn connect(resources: &Arc<Resources>) -> (DuplexStream, JoinHandle<()>) {
+fn scarce() -> Arc<Admission> {
+    let (uploads, requests, responses) = (BUDGET_BYTES, 10 * BUDGET_BYTES, BUDGET_BYTES);
+    admission(ClientMemory { uploads, requests, responses, ..PLENTY })
+}
+
+pub async fn open_line(admission: &Arc<Admission>) -> (Arc<Line>, AbortRegistration) {
+    let (hang_up, hung_up) = AbortHandle::new_pair();
+    let line = Line::open(admission.clone(), Tenant::DEFAULT, CancellationToken::new(), hang_up);
+    (line.await.unwrap(), hung_up)
+}
+
+async fn connect(admission: &Arc<Admission>) -> (DuplexStream, JoinHandle<()>) {
     let (client, server) = duplex(4096);
-    let line = Line::for_test(resources);
-    (client, tokio::spawn(serve(server, Bulky, line)))
+    let (line, hung_up) = open_line(admission).await;
+    let serving = Abortable::new(serve(server, Bulky(Wicket::new(None)), line), hung_up);
+    (client, tokio::spawn(serving.map(drop)))
+}
+
+/// A client that lets only a kibibyte of each response be sent until it reads that.
+async fn connect_http2(admission: &Arc<Admission>) -> SendRequest<Empty<&'static [u8]>> {
+    let (sender, driver) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())
+        .initial_stream_window_size(1024)
+        .handshake(TokioIo::new(connect(admission).await.0))
+        .await
+        .unwrap();
+    tokio::spawn(driver);
+    sender
+}
+
+fn request(method: &str, path: &str) -> Request<Empty<&'static [u8]>> {
+    let request = Request::builder().method(method).uri(format!("http://node{path}"));
+    request.body(Empty::new()).unwrap()
 }
 
 async fn post(
-    resources: &Arc<Resources>,
+    admission: &Arc<Admission>,
     declared_bytes: usize,
     sent_bytes: usize,
 ) -> DuplexStream {
-    let (mut client, _) = connect(resources);
+    let (mut client, _) = connect(admission).await;
     let head = format!("POST / HTTP/1.1\r\ncontent-length: {declared_bytes}\r\n\r\n");
     client.write_all(head.as_bytes()).await.unwrap();
     client.write_all(&vec![0; sent_bytes]).await.unwrap();
@@ -81,55 +116,71 @@ async fn status(client: &mut DuplexStream) -> String {
 
 #[tokio::test(start_paused = true)]
 async fn an_http1_client_that_never_reads_loses_its_response() {
-    let resources = scarce();
-    let (mut client, served) = connect(&resources);
+    let admission = scarce();
+    let (mut client, served) = connect(&admission).await;
     client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert_eq!(status(&mut client).await, "200");
-    assert!(resources.responses.used() > BUDGET_BYTES);
+    assert!(admission.responses.memory().used() > BUDGET_BYTES);
     timeout(EVENTUALLY, served).await.unwrap().unwrap();
-    assert!(resources.responses.used() == 0);
+    assert!(admission.responses.memory().used() == 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_http2_client_cannot_keep_an_unread_response_by_staying_busy() {
-    let resources = scarce();
-    let (client, _) = connect(&resources);
-    let (mut sender, driver) = hyper::client::conn::http2::Builder::new(TokioExecutor::new())
-        .initial_stream_window_size(1024)
-        .handshake(TokioIo::new(client))
-        .await
-        .unwrap();
-    tokio::spawn(driver);
-    let request = |method| {
-        let request = Request::builder().method(method).uri("http://node/");
-        request.body(Empty::<&[u8]>::new()).unwrap()
-    };
-    let _unread = sender.send_request(request("GET")).await.unwrap();
-    assert!(resources.responses.used() > BUDGET_BYTES);
-    let busy = async {
-        while sender.send_request(request("POST")).await.is_ok() {
-            sleep(Duration::from_secs(1)).await;
-        }
-    };
-    timeout(EVENTUALLY, busy).await.unwrap();
-    assert!(resources.responses.used() == 0);
+async fn an_unread_http2_response_is_reset_for_the_next_and_its_connection_is_spared() {
+    let admission = scarce();
+    let (mut sender, began) = (connect_http2(&admission).await, Instant::now());
+    let unread = sender.send_request(request("GET", "/")).await.unwrap();
+    assert!(admission.responses.memory().used() > BUDGET_BYTES);
+    let next = sender.send_request(request("GET", "/")).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(2));
+    assert_eq!(next.collect().await.unwrap().to_bytes().len(), 10 * BUDGET_BYTES);
+    assert!(unread.collect().await.is_err());
+    assert!(admission.responses.memory().used() == 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_client_that_never_finishes_its_headers_is_dropped() {
     for start in ["", "PRI * HTTP/2", "GET / HTTP/1.1\r\nhost:"] {
-        let (mut client, served) = connect(&scarce());
+        let (mut client, served) = connect(&scarce()).await;
         client.write_all(start.as_bytes()).await.unwrap();
         timeout(Duration::from_secs(136), served).await.unwrap().unwrap();
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_unfinished_body_holds_up_only_large_ones_and_only_until_it_times_out() {
-    let resources = scarce();
-    let mut hoarder = post(&resources, 500_000, BUDGET_BYTES).await;
-    assert_eq!(status(&mut post(&resources, 50_000, 50_000).await).await, "429");
-    assert_eq!(status(&mut post(&resources, 100, 100).await).await, "200");
-    assert_eq!(status(&mut hoarder).await, "408");
-    assert_eq!(status(&mut post(&resources, 50_000, 50_000).await).await, "200");
+async fn an_unfinished_body_times_out() {
+    assert_eq!(status(&mut post(&scarce(), 500_000, BUDGET_BYTES).await).await, "408");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unfinished_body_holds_up_only_large_ones_and_only_until_it_is_evicted() {
+    let (admission, began) = (scarce(), Instant::now());
+    let mut hoarder = post(&admission, 500_000, BUDGET_BYTES).await;
+    assert_eq!(status(&mut post(&admission, 100, 100).await).await, "200");
+    assert_eq!(began.elapsed(), Duration::ZERO);
+    assert_eq!(status(&mut post(&admission, 50_000, 50_000).await).await, "200");
+    assert!(began.elapsed() < Duration::from_secs(2));
+    assert_eq!(status(&mut hoarder).await, "429");
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_large_bodies_than_fit_at_once_take_turns() {
+    let admission = scarce();
+    let upload = async |_| status(&mut post(&admission, 90_000, 90_000).await).await;
+    assert_eq!(join_all((0..9).map(upload)).await, ["200"; 9]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_for_which_there_is_no_memory_wait_in_their_socket() {
+    let admission = scarce();
+    let sender = connect_http2(&admission).await;
+    let ask = async |_| {
+        let response = sender.clone().send_request(request("POST", "/slow")).await.unwrap();
+        (response.status(), admission.requests.memory().used())
+    };
+    // Together they would take six times the pool, and the socket's buffer holds about half of that.
+    for (status, used_bytes) in join_all((0..2000).map(ask)).await {
+        assert_eq!(status, StatusCode::OK);
+        assert!(used_bytes < 25 * BUDGET_BYTES, "{used_bytes} bytes were in use");
+    }
 }

@@ -1,4 +1,4 @@
-//! Clients' tokens: how many took a signature check.
+//! What a port does beside answering: checking signatures, and evicting clients.
 
 use std::sync::LazyLock;
 
@@ -10,6 +10,16 @@ static CACHE_MISSES: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Requests whose token was in no cache, so that its signature had to be checked.";
     register_int_counter!("freshet_token_cache_misses_total", help).expect(SOUND)
 });
+
+static EVICTIONS: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help =
+        "Connections and requests that were ended to take back their memory, or as an attack.";
+    register_int_counter!("freshet_evictions_total", help).expect(SOUND)
+});
+
+pub fn count_eviction() {
+    EVICTIONS.inc();
+}
 
 pub fn count_token_cache_miss() {
     CACHE_MISSES.inc();

@@ -1,0 +1,233 @@
+//! A pool of memory that clients can wait for, and that takes back what it has lent.
+//!
+//! A tenant may fill most of an idle pool, and its clients decide when some of that comes free. So
+//! while anybody waits, the pool [evicts](crate::eviction) what they have left idle.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use freshet_host::{Host, Lane, Task};
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::sync::{Notify, oneshot};
+
+use crate::eviction::{Demand, Holder, evict_for};
+use crate::{MemoryPool, Permit, Priority, Tenant};
+
+/// How often waiters are looked at. Freeing memory is on every request's path, so it wakes nobody.
+const GRANT_EVERY: Duration = Duration::from_millis(5);
+/// How often holders are evicted. The memory of the last ones has come free by then.
+const EVICT_EVERY: Duration = Duration::from_millis(50);
+/// The pool's size, divided by this, is what a round of evictions frees beyond the need of the moment.
+const SLACK_DIVISOR: usize = 16;
+/// A tenant's waiters may ask for this many times the pool in all. Even if its clients all stall, the
+/// pool turns over once a second, so the last of them is served within 10 s.
+const POOLFULS_QUEUED: usize = 8;
+/// How long work that cannot be refused rests, if so much is queued already.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// How far the pool may be overdrawn before that alone evicts: by the largest request.
+const OVERDRAFT_BYTES: usize = 10 << 20;
+
+pub struct ClientPool {
+    shared: Arc<Shared>,
+    _server: Task<()>,
+}
+
+struct Shared {
+    host: Host,
+    memory: Arc<MemoryPool>,
+    queues: Mutex<BTreeMap<(Tenant, Priority), Queue>>,
+    /// Lets the usual request skip the lock on `queues`.
+    has_waiters: AtomicBool,
+    holders: Mutex<Slab<Weak<dyn Holder>>>,
+    ran_short: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiters: VecDeque<Waiter>,
+    bytes: usize,
+}
+
+struct Waiter {
+    bytes: usize,
+    grant: oneshot::Sender<Permit>,
+}
+
+/// A holder's place among those that may be evicted, which it leaves by dropping this.
+pub struct Registration {
+    shared: Arc<Shared>,
+    key: usize,
+}
+
+impl ClientPool {
+    pub(crate) fn new(host: &Host, limit_bytes: usize) -> Self {
+        let shared = Arc::new(Shared {
+            host: host.clone(),
+            memory: MemoryPool::new(limit_bytes),
+            queues: Mutex::default(),
+            has_waiters: AtomicBool::new(false),
+            holders: Mutex::default(),
+            ran_short: Notify::new(),
+        });
+        Self { _server: host.spawn(Lane::Live, shared.clone().serve()), shared }
+    }
+
+    pub fn memory(&self) -> &Arc<MemoryPool> {
+        &self.shared.memory
+    }
+
+    /// Whether the tenant could take memory now, without passing a waiter of its own.
+    pub fn admits(&self, tenant: Tenant, priority: Priority) -> bool {
+        self.memory().admits(tenant, priority) && !self.has_queue(tenant, priority)
+    }
+
+    pub fn try_take(&self, tenant: Tenant, bytes: usize, priority: Priority) -> Option<Permit> {
+        if self.has_queue(tenant, priority) {
+            return None;
+        }
+        self.memory().try_take(tenant, bytes, priority)
+    }
+
+    /// Waits for `bytes`. Fails if the wait would be over 10 s, or if the memory is
+    /// [lasting](Priority::lasting) and none can be taken back, since then none is due to come free.
+    pub async fn take(&self, tenant: Tenant, bytes: usize, priority: Priority) -> Option<Permit> {
+        if let Some(permit) = self.try_take(tenant, bytes, priority) {
+            return Some(permit);
+        }
+        self.join_queue(tenant, bytes, priority)?.await.ok()
+    }
+
+    /// The same for work that cannot be refused, however long it has to wait.
+    pub async fn take_eventually(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        priority: Priority,
+    ) -> Permit {
+        loop {
+            if let Some(permit) = self.take(tenant, bytes, priority).await {
+                return permit;
+            }
+            self.shared.host.sleep_about(RETRY_AFTER).await;
+        }
+    }
+
+    /// Counts memory that is in use already. If the pool is far overdrawn, holders are evicted.
+    pub fn charge(&self, tenant: Tenant, bytes: usize) -> Permit {
+        let permit = self.memory().charge(tenant, bytes);
+        if self.shared.overdraft().is_some() {
+            self.shared.ran_short.notify_one();
+        }
+        permit
+    }
+
+    /// Evicts the heaviest tenant's holders for the sake of something else that they use up, such as
+    /// file descriptors.
+    pub fn evict_some(&self) {
+        let shortfall_bytes = self.memory().used() / SLACK_DIVISOR;
+        self.shared.evict(&Demand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes });
+    }
+
+    pub fn register(&self, holder: Weak<dyn Holder>) -> Registration {
+        Registration { key: self.shared.holders.lock().insert(holder), shared: self.shared.clone() }
+    }
+
+    fn join_queue(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        priority: Priority,
+    ) -> Option<oneshot::Receiver<Permit>> {
+        let mut queues = self.shared.queues.lock();
+        let queue = queues.entry((tenant, priority)).or_default();
+        if queue.bytes > POOLFULS_QUEUED * self.memory().limit() {
+            return None;
+        }
+        let (grant, granted) = oneshot::channel();
+        queue.bytes += bytes;
+        queue.waiters.push_back(Waiter { bytes, grant });
+        self.shared.has_waiters.store(true, Relaxed);
+        self.shared.ran_short.notify_one();
+        Some(granted)
+    }
+
+    fn has_queue(&self, tenant: Tenant, priority: Priority) -> bool {
+        let Shared { queues, has_waiters, .. } = &*self.shared;
+        has_waiters.load(Relaxed) && queues.lock().contains_key(&(tenant, priority))
+    }
+}
+
+impl Shared {
+    async fn serve(self: Arc<Self>) {
+        let host = &self.host;
+        let mut next_eviction = host.now();
+        loop {
+            let unmet = self.grant();
+            let Some(demand) = self.overdraft().or(unmet) else {
+                self.ran_short.notified().await;
+                continue;
+            };
+            let now = host.now();
+            if now >= next_eviction {
+                next_eviction = now + EVICT_EVERY;
+                if !self.evict(&demand) {
+                    self.queues.lock().retain(|(_, priority), _| !priority.is_lasting);
+                }
+            }
+            host.sleep(GRANT_EVERY).await;
+        }
+    }
+
+    /// Serves the waiters for whom there is room, those of the lightest tenants first. Returns the
+    /// most modest demand that is left.
+    fn grant(&self) -> Option<Demand> {
+        let mut queues = self.queues.lock();
+        let mut in_order = Vec::from_iter(queues.iter_mut());
+        in_order.sort_by_cached_key(|((tenant, _), _)| self.memory.held_by(*tenant));
+        let unmet = in_order.into_iter().filter_map(|(&key, queue)| self.grant_from(queue, key));
+        let demand = unmet.min_by_key(|demand| demand.held_bytes + demand.wanted_bytes);
+        queues.retain(|_, queue| !queue.waiters.is_empty());
+        self.has_waiters.store(!queues.is_empty(), Relaxed);
+        demand
+    }
+
+    fn grant_from(
+        &self,
+        queue: &mut Queue,
+        (tenant, priority): (Tenant, Priority),
+    ) -> Option<Demand> {
+        let shortfall = |waiter: &Waiter| self.memory.shortfall(tenant, waiter.bytes, priority);
+        while let Some(waiter) =
+            queue.waiters.pop_front_if(|it| shortfall(it) == 0 || it.grant.is_closed())
+        {
+            queue.bytes -= waiter.bytes;
+            let _ = waiter.grant.send(self.memory.charge(tenant, waiter.bytes));
+        }
+        queue.waiters.front().map(|waiter| Demand {
+            held_bytes: self.memory.held_by(tenant),
+            wanted_bytes: waiter.bytes,
+            shortfall_bytes: shortfall(waiter) + self.memory.limit() / SLACK_DIVISOR,
+        })
+    }
+
+    fn overdraft(&self) -> Option<Demand> {
+        let shortfall_bytes = self.memory.used().saturating_sub(self.memory.limit());
+        let demand = Demand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes };
+        (shortfall_bytes > OVERDRAFT_BYTES).then_some(demand)
+    }
+
+    fn evict(&self, demand: &Demand) -> bool {
+        // The lock is let go first, since the last reference to a holder unregisters it.
+        let holders = Vec::from_iter(self.holders.lock().iter().map(|(_, it)| it.clone()));
+        evict_for(demand, holders.iter().filter_map(Weak::upgrade), &self.memory, self.host.now())
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.shared.holders.lock().remove(self.key);
+    }
+}

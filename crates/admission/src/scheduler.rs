@@ -1,0 +1,200 @@
+//! Lets clients' work begin only as fast as the node finishes what it has, and fairly by tenant.
+//!
+//! Requests share their threads with the log's writer and the links to peers, which must never wait
+//! behind a flood. So work costs permits, and a [`QUANTUM`] more of them is handed out only when
+//! every other task that was ready has had its turn. The rest waits in a [`FairQueue`], where its
+//! delay can be foreseen, and where a request whose client has gone leaves without being done.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_host::{Host, Lane, Task, yield_now};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{FairQueue, Flow, Patience, Reservation, Tenant};
+
+/// Estimates of processor time in microseconds. Only their proportions need be right.
+pub mod cost {
+    pub const REQUEST: u32 = 25;
+    pub const BATCH_ITEM: u32 = 10;
+    pub const LISTING: u32 = 1000;
+    pub const PARSING_A_HEAD: u32 = 8;
+    pub const CHECKING_A_SIGNATURE: u32 = 100;
+
+    /// Of reading from a socket.
+    pub const fn of_reading(bytes: usize) -> u32 {
+        (bytes >> 8) as u32
+    }
+
+    /// Of checking, copying, compressing and uploading a body, and later compacting it.
+    pub fn of_storing(bytes: usize) -> u32 {
+        (bytes >> 6) as u32
+    }
+}
+
+/// The cost of the work that each thread may begin before other tasks get a turn.
+const QUANTUM: u32 = 1000;
+/// About how far back the rate of service is averaged.
+const AVERAGED_OVER: Duration = Duration::from_millis(500);
+
+/// The classes of a tenant's flows.
+const WAITING: u8 = 0;
+const IMPATIENT: u8 = 1;
+const IMPATIENT_READS: u8 = 2;
+
+pub struct Scheduler {
+    shared: Arc<Shared>,
+    _pacer: Task<()>,
+}
+
+struct Shared {
+    queue: FairQueue,
+    /// The permits of one round, for all threads.
+    round: u32,
+    running_low: Notify,
+    service: Mutex<ServiceRate>,
+}
+
+/// How fast each flow is served while some have to wait.
+struct ServiceRate {
+    cost: f32,
+    time: Duration,
+    /// Since the last round that left nobody waiting.
+    saturated_for: Duration,
+}
+
+impl ServiceRate {
+    fn record(&mut self, cost: u64, time: Duration) {
+        // A round that took longer was a pause of the process, and says nothing of the next.
+        let time = time.min(AVERAGED_OVER / 2);
+        self.saturated_for += time;
+        let kept = 1.0 - time.div_duration_f32(AVERAGED_OVER);
+        self.cost = self.cost * kept + cost as f32;
+        self.time = self.time.mul_f32(kept) + time;
+    }
+
+    /// How long it takes to serve a flow this much.
+    fn time_for(&self, cost: u64) -> Duration {
+        self.time.mul_f32(cost as f32 / self.cost.max(1.0))
+    }
+}
+
+/// Clients that give up have a flow of their own, or the backlog of those who wait would shut them out.
+fn requests_of(tenant: Tenant, patience: Patience) -> Flow {
+    match patience {
+        Patience::Waits => Flow { tenant, class: WAITING },
+        Patience::GivesUp => Flow { tenant, class: IMPATIENT },
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn new(host: &Host, threads: usize) -> Self {
+        let round = QUANTUM * threads as u32;
+        // Until there is a measurement, the costs are taken at their word.
+        let cost = (AVERAGED_OVER * threads as u32).as_micros() as f32;
+        let service =
+            ServiceRate { cost, time: AVERAGED_OVER, saturated_for: Duration::ZERO }.into();
+        let (queue, running_low) = (FairQueue::new(round), Notify::new());
+        let shared = Arc::new(Shared { queue, round, running_low, service });
+        Self { _pacer: host.spawn(Lane::Live, shared.clone().pace(host.clone())), shared }
+    }
+
+    /// Whether a new request would have its turn before its client's patience runs out.
+    pub fn admits(&self, tenant: Tenant, patience: Patience) -> bool {
+        let Shared { queue, service, .. } = &*self.shared;
+        if queue.available() > 0 {
+            return true;
+        }
+        let backlog = queue.backlog(requests_of(tenant, patience));
+        service.lock().time_for(backlog) <= patience.longest_wait()
+    }
+
+    /// For how long some work or other has been waiting for its turn.
+    pub fn saturated_for(&self) -> Duration {
+        self.shared.service.lock().saturated_for
+    }
+
+    /// Waits until a request may have this much processor time.
+    pub async fn take_turn(&self, tenant: Tenant, patience: Patience, cost: u32) {
+        self.shared.spend(requests_of(tenant, patience), cost).await;
+    }
+
+    /// Waits until a connection may be read again, after reads that have cost this much.
+    ///
+    /// A client that waits is read only after the requests that its tenant has queued, so its backlog
+    /// stays in its socket, where it costs nothing. One that gives up is read ahead of them, so that it
+    /// hears of a refusal in time, but only in a flow of its own: refusals cannot take all of the node.
+    pub async fn take_turn_to_read(&self, tenant: Tenant, patience: Patience, cost: u32) {
+        let flow = match patience {
+            Patience::Waits => requests_of(tenant, patience),
+            Patience::GivesUp => Flow { tenant, class: IMPATIENT_READS },
+        };
+        self.shared.spend(flow, cost).await;
+    }
+
+    /// Takes a turn at once, if nobody is waiting.
+    #[must_use]
+    pub fn try_take_turn(&self, cost: u32) -> bool {
+        self.shared.try_spend(cost)
+    }
+
+    /// Takes one place in the queue for long work, which is done in parts so that other tasks can run.
+    pub fn schedule(&self, tenant: Tenant, patience: Patience, total_cost: u32) -> Schedule<'_> {
+        let place = self.shared.queue.reserve(requests_of(tenant, patience), total_cost.into());
+        Schedule { shared: &self.shared, place }
+    }
+}
+
+pub struct Schedule<'a> {
+    shared: &'a Shared,
+    place: Reservation<'a>,
+}
+
+impl Schedule<'_> {
+    pub async fn take_turn(&mut self, cost: u32) {
+        self.place.acquire(cost).await.spend();
+        self.shared.refill_if_low();
+    }
+}
+
+impl Shared {
+    async fn spend(&self, flow: Flow, cost: u32) {
+        self.queue.acquire(flow, cost).await.spend();
+        self.refill_if_low();
+    }
+
+    fn try_spend(&self, cost: u32) -> bool {
+        let spent = self.queue.try_spend(cost);
+        if spent {
+            self.refill_if_low();
+        }
+        spent
+    }
+
+    /// The next round begins early, so that a node with time to spare keeps nobody waiting.
+    fn is_low(&self) -> bool {
+        self.queue.available() < i64::from(self.round / 2)
+    }
+
+    fn refill_if_low(&self) {
+        if self.is_low() {
+            self.running_low.notify_one();
+        }
+    }
+
+    /// Hands out a round of permits each time that the runtime has been through its other tasks.
+    async fn pace(self: Arc<Self>, host: Host) {
+        loop {
+            while !self.is_low() {
+                self.running_low.notified().await;
+            }
+            let begun = host.now();
+            yield_now().await;
+            match self.queue.refill(self.round) {
+                Some(served) => self.service.lock().record(served, host.now() - begun),
+                None => self.service.lock().saturated_for = Duration::ZERO,
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Who gives way when a pool is full.
+#![allow(clippy::disallowed_methods, reason = "these tests run on tokio's paused clock")]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_admission::{Admission, ClientMemory, Holder, Permit, Priority, Registration, Tenant};
+use freshet_host::{Host, Instant, RealMachine};
+use parking_lot::Mutex;
+
+const POOL_BYTES: usize = 1_000_000;
+const TAIL_BYTES: usize = 10_000;
+const TAIL: Priority = Priority::fraction(7, 8).lasting();
+const BODY: Priority = Priority::fraction(3, 4);
+
+struct Held {
+    memory: Mutex<Permit>,
+    idle_since: Option<Instant>,
+}
+
+impl Holder for Held {
+    fn usage(&self) -> (Tenant, usize) {
+        let memory = self.memory.lock();
+        (memory.tenant(), memory.bytes())
+    }
+
+    fn idle_since(&self) -> Option<Instant> {
+        self.idle_since
+    }
+
+    fn evict(&self) {
+        self.memory.lock().resize(0);
+    }
+}
+
+struct Node(Arc<Admission>);
+
+impl Node {
+    fn new() -> Self {
+        let memory =
+            ClientMemory { connections: POOL_BYTES, uploads: 0, requests: 0, responses: 0 };
+        Self(Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, memory))
+    }
+
+    /// Anything but a tail is idle from the start.
+    async fn hold(
+        &self,
+        tenant: u64,
+        bytes: usize,
+        priority: Priority,
+    ) -> Option<(Arc<Held>, Registration)> {
+        let pool = &self.0.connections;
+        let memory = pool.take(Tenant::from_hash(tenant), bytes, priority).await?.into();
+        let held =
+            Arc::new(Held { memory, idle_since: (priority != TAIL).then(|| self.0.host.now()) });
+        let registration = pool.register(Arc::<Held>::downgrade(&held));
+        Some((held, registration))
+    }
+
+    async fn fill_with_tails(&self, tenant: u64) -> Vec<(Arc<Held>, Registration)> {
+        let mut tails = Vec::new();
+        while let Some(tail) = self.hold(tenant, TAIL_BYTES, TAIL).await {
+            tails.push(tail);
+        }
+        tails
+    }
+
+    fn held_by(&self, tenant: u64) -> usize {
+        self.0.connections.memory().held_by(Tenant::from_hash(tenant))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn however_many_tenants_have_filled_a_pool_with_tails_the_next_gets_its_share() {
+    let (node, mut tails) = (Node::new(), Vec::new());
+    for tenant in 1..=10 {
+        tails.push(node.fill_with_tails(tenant).await);
+        let share = POOL_BYTES / tenant as usize;
+        assert!(node.held_by(tenant) >= share / 3, "tenant {tenant} got {}", node.held_by(tenant));
+        assert!(node.0.connections.memory().used() <= POOL_BYTES / 8 * 7);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_wants_more_than_its_share_evicts_nobodys_tails() {
+    let node = Node::new();
+    let _tails = [node.fill_with_tails(1).await, node.fill_with_tails(2).await];
+    let before = [1, 2].map(|tenant| node.held_by(tenant));
+    assert!(node.hold(3, POOL_BYTES / 2, TAIL).await.is_none());
+    for tenant in [1, 2, 1, 2] {
+        assert!(node.hold(tenant, TAIL_BYTES, TAIL).await.is_none());
+    }
+    assert_eq!([1, 2].map(|tenant| node.held_by(tenant)), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_holder_gives_way_at_once_to_a_lighter_tenant_and_after_a_second_to_its_own() {
+    for (tenant, waits_ms) in [(2, 0..100), (1, 1000..1100)] {
+        let node = Node::new();
+        let _hoard = node.hold(1, POOL_BYTES, BODY).await.unwrap();
+        node.hold(tenant, 1000, BODY).await.unwrap();
+        assert!(waits_ms.contains(&node.0.host.now().0.as_millis()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiters_that_would_be_behind_too_many_stalled_ones_are_refused_early() {
+    let node = Node::new();
+    let hoard = async |_| (node.hold(1, POOL_BYTES / 10, BODY).await, node.0.host.now());
+    let answers = futures::future::join_all((0..1000).map(hoard)).await;
+    for (held, at) in &answers {
+        assert!(at.0 < Duration::from_secs(if held.is_some() { 12 } else { 2 }), "{at:?}");
+    }
+    assert!(answers.iter().filter(|(held, _)| held.is_some()).count() > 80);
+}

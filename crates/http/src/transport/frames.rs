@@ -1,0 +1,156 @@
+//! Counts the HTTP/2 frames that a client sends, to learn what hyper does not tell: whether it gives up.
+//!
+//! A backlogged connection is read late. A request that its client has cancelled meanwhile is then
+//! answered before its reset is read, so only the frames show the cancellation.
+
+use std::time::Duration;
+
+use freshet_admission::Patience;
+use freshet_host::Instant;
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const HEADER_BYTES: usize = 9;
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const END_STREAM: u8 = 1;
+
+const MANY_BODIES: usize = 32;
+/// A client gives up if it cancels more than one request in so many, and so many cancellations in all.
+/// A gateway's users close their tabs far less often than that.
+const REQUESTS_PER_CANCELLATION: i64 = 16;
+const CANCELLATIONS: i64 = 8;
+/// It counts as such for this long. Refusals keep it from cancelling, so their absence proves nothing.
+const IMPATIENT_FOR: Duration = Duration::from_secs(60);
+/// A connection is closed once the requests that were reset as soon as they were sent outnumber the
+/// others by this many. That is the "rapid reset" attack, which gets round the limit on open streams.
+const MOST_RAPID_RESETS: i64 = 5_000;
+
+#[derive(Default)]
+pub(super) struct FrameCounter {
+    /// `None` until the first bytes have shown.
+    is_http2: Option<bool>,
+    header: Vec<u8>,
+    payload_left: usize,
+    /// The requests whose bodies have not ended. It is a little too high after a reset.
+    open_bodies: usize,
+    /// Rises with each cancellation, and falls with each request.
+    cancellations: i64,
+    impatient_until: Instant,
+    rapid_resets: i64,
+}
+
+impl FrameCounter {
+    pub fn is_http2(&self) -> bool {
+        self.is_http2 == Some(true)
+    }
+
+    /// Takes the bytes of one read.
+    pub fn count(&mut self, mut bytes: &[u8]) {
+        let mut first_new_stream = u32::MAX;
+        while !bytes.is_empty() && self.is_http2 != Some(false) {
+            let skipped = self.payload_left.min(bytes.len());
+            self.payload_left -= skipped;
+            let wanted = (HEADER_BYTES - self.header.len()).min(bytes.len() - skipped);
+            self.header.extend_from_slice(&bytes[skipped..][..wanted]);
+            bytes = &bytes[skipped + wanted..];
+            if let Ok(header) = self.header[..].try_into() {
+                self.header.clear();
+                self.count_frame(header, &mut first_new_stream);
+            }
+        }
+    }
+
+    fn count_frame(&mut self, header: [u8; HEADER_BYTES], first_new_stream: &mut u32) {
+        if self.is_http2.is_none() {
+            self.is_http2 = Some(PREFACE.starts_with(&header));
+            self.payload_left = PREFACE.len() - HEADER_BYTES;
+            return;
+        }
+        let [l1, l2, l3, kind, flags, stream @ ..] = header;
+        let (stream, is_last) = (u32::from_be_bytes(stream), flags & END_STREAM != 0);
+        self.payload_left = u32::from_be_bytes([0, l1, l2, l3]) as usize;
+        match kind {
+            HEADERS => {
+                *first_new_stream = stream.min(*first_new_stream);
+                self.open_bodies += usize::from(!is_last);
+                self.cancellations -= 1;
+                self.rapid_resets = (self.rapid_resets - 1).max(0);
+            }
+            DATA if is_last => self.open_bodies = self.open_bodies.saturating_sub(1),
+            RST_STREAM => {
+                self.cancellations += REQUESTS_PER_CANCELLATION;
+                self.rapid_resets += if stream >= *first_new_stream { 2 } else { 0 };
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the client has sent the heads of many requests ahead of their bodies.
+    pub fn has_bodies_to_come(&self) -> bool {
+        self.open_bodies > MANY_BODIES
+    }
+
+    /// To be called when the socket is empty, so that errors in the count do not add up.
+    pub fn forget_open_bodies(&mut self) {
+        self.open_bodies = 0;
+    }
+
+    pub fn is_rapid_reset_attack(&self) -> bool {
+        self.rapid_resets > MOST_RAPID_RESETS
+    }
+
+    /// Judges the client by the frames so far. Its `ended_tails` since the last call were also
+    /// cancellations, but that is how a tail ends.
+    pub fn patience(&mut self, ended_tails: usize, now: impl Fn() -> Instant) -> Patience {
+        let excused = ended_tails as i64 * REQUESTS_PER_CANCELLATION;
+        self.cancellations = (self.cancellations - excused).max(0);
+        if self.cancellations >= CANCELLATIONS * REQUESTS_PER_CANCELLATION {
+            (self.cancellations, self.impatient_until) = (0, now() + IMPATIENT_FOR);
+        }
+        let has_given_up = self.impatient_until != Instant::default();
+        if has_given_up && now() < self.impatient_until {
+            Patience::GivesUp
+        } else {
+            Patience::Waits
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(kind: u8, stream: u32) -> Vec<u8> {
+        [&[0, 0, 4, kind, END_STREAM][..], &stream.to_be_bytes(), &[RST_STREAM; 4]].concat()
+    }
+
+    /// The patience of a client that sends 1,000 requests and cancels one in `every`.
+    fn patience(every: u32, are_tails: bool) -> Patience {
+        let (mut counter, mut patience) = (FrameCounter::default(), Patience::Waits);
+        counter.count(PREFACE);
+        for stream in 1..=1000 {
+            let cancels = stream % every == 0;
+            let reset = if cancels { frame(RST_STREAM, stream) } else { Vec::new() };
+            [frame(HEADERS, stream), reset].concat().chunks(5).for_each(|it| counter.count(it));
+            patience = counter.patience(usize::from(cancels && are_tails), Instant::default);
+        }
+        assert!(!counter.is_rapid_reset_attack());
+        patience
+    }
+
+    #[test]
+    fn a_client_that_often_cancels_gives_up_unless_it_cancels_tails() {
+        assert_eq!(patience(5, false), Patience::GivesUp);
+        assert_eq!(patience(50, false), Patience::Waits);
+        assert_eq!(patience(1, true), Patience::Waits);
+    }
+
+    #[test]
+    fn the_body_of_an_http1_request_is_not_taken_for_frames() {
+        let mut counter = FrameCounter::default();
+        counter.count(b"POST / HTTP/1.1\r\n\r\n");
+        counter.count(&[frame(HEADERS, 1), frame(RST_STREAM, 1)].concat().repeat(10_000));
+        assert!(!counter.is_http2() && !counter.is_rapid_reset_attack());
+    }
+}

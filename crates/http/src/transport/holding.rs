@@ -1,0 +1,93 @@
+//! Memory that a request holds until its client acts, and that its pool may take back.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use freshet_admission::{ClientPool, Holder, Permit, Registration, Tenant};
+use freshet_host::Instant;
+use futures::future::AbortHandle;
+use parking_lot::Mutex;
+
+use super::line::Line;
+
+/// A transfer counts as idle until it has moved this much more, so a trickle does not keep it alive.
+const PROGRESS_BYTES: usize = 64 << 10;
+/// If aborting a request has freed nothing after this long, its client is not reading the socket.
+const HANG_UP_AFTER: Duration = Duration::from_millis(250);
+
+/// The memory of a tail, an upload or a piece of a response.
+pub struct Holding {
+    memory: Permit,
+    line: Arc<Line>,
+    /// Ends the request, and spares its connection. Over HTTP/1.1 only an upload has such a way.
+    abort: Option<AbortHandle>,
+    state: Mutex<State>,
+    _registration: Registration,
+}
+
+#[derive(Default)]
+struct State {
+    idle_since: Option<Instant>,
+    moved_bytes: usize,
+    aborted_at: Option<Instant>,
+}
+
+impl Holding {
+    /// `memory` must be from `pool`.
+    pub(super) fn new(
+        pool: &ClientPool,
+        memory: Permit,
+        line: Arc<Line>,
+        abort: Option<AbortHandle>,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this: &Weak<Self>| {
+            let _registration = pool.register(this.clone());
+            Self { memory, line, abort, state: Mutex::default(), _registration }
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.memory.bytes()
+    }
+
+    /// From now on, it is idle unless the client keeps it moving.
+    pub(super) fn begin_transfer(&self) {
+        self.state.lock().idle_since = Some(self.line.now());
+    }
+
+    pub(super) fn end_transfer(&self) {
+        self.state.lock().idle_since = None;
+    }
+
+    pub(super) fn note_progress(&self, bytes: usize) {
+        let mut state = self.state.lock();
+        state.moved_bytes += bytes;
+        if state.moved_bytes >= PROGRESS_BYTES {
+            (state.idle_since, state.moved_bytes) = (Some(self.line.now()), 0);
+            self.line.note_use();
+        }
+    }
+}
+
+impl Holder for Holding {
+    fn usage(&self) -> (Tenant, usize) {
+        (self.memory.tenant(), self.memory.bytes())
+    }
+
+    fn idle_since(&self) -> Option<Instant> {
+        let since = self.state.lock().idle_since;
+        Some(since?.max(self.line.waiting_for_client_since()?))
+    }
+
+    fn evict(&self) {
+        let now = self.line.now();
+        let aborted_at = *self.state.lock().aborted_at.get_or_insert(now);
+        match &self.abort {
+            Some(abort) if now - aborted_at < HANG_UP_AFTER => {
+                freshet_metrics::count_eviction();
+                abort.abort();
+            }
+            _ => self.line.evict(),
+        }
+    }
+}
