@@ -28,7 +28,8 @@ at a time ([why](simulation.md#one-seed-in-3000-with-quarantine)).
 `a_node_that_is_sealed_while_it_joins_does_not_blame_the_store` told a client that an innocent log was
 quarantined, and seed 358 left an innocent shard so. I had guessed that three or four deaths in one job
 would be too rare by chance. With a slow store and a kill every 0.8 s, they are not. So a spent budget now
-only *suspends* a job, which clients see as a slow failover, and it is retried after 1, 4 and 16 s. Only then
+only *suspends* a job, which clients see as a slow failover, and it is retried after 1, 4 and 6 s. (The last was 16 s,
+until the simulation showed that this alone breaks P4 when the deaths have an outside cause and then stop.) Only then
 is it quarantined. The simulation's tests pass unchanged. The price is three more deaths for a guilty job: 7
 for a poisoned log, where the first version took 5 (`cargo test -p freshet-node --test cluster quarantine`).
 

@@ -17,7 +17,7 @@ use crate::base::Base;
 
 /// The waits before a job that has crashed nodes is retried. They are short, since deaths prove no guilt.
 const RETRY_AFTER: [Duration; RETRIES_BEFORE_QUARANTINE as usize] =
-    [Duration::from_secs(1), Duration::from_secs(4), Duration::from_secs(16)];
+    [Duration::from_secs(1), Duration::from_secs(4), Duration::from_secs(6)];
 /// The first and the longest wait for a quarantined job. Each process counts it for itself, so
 /// only a steward that has stayed alive for that long orders a retry. It doubles,
 /// since retrying a guilty job costs a node, and so is about as long as the trouble has lasted.
