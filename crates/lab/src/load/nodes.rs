@@ -168,12 +168,15 @@ impl Node {
     ) -> Result<Reply, Setback> {
         let is_full =
             route == Route::Http1 && self.pool(route).leases.get() >= self.http1_limit.get();
+        let was_answering = self.answering.get();
         let mut lease = Lease::new(self, if is_full { Route::Usual } else { route });
         lease.channel = lease.node.pool(lease.route).idle_channel().await;
         if lease.channel.is_none() {
             // In a task of its own, so that a request that times out does not end a connection
             // attempt for which others are waiting.
-            lease = spawn_local(lease.with_new_channel()).await.map_err(|_| Setback::Unsent)??;
+            lease = spawn_local(lease.with_new_channel(was_answering))
+                .await
+                .map_err(|_| Setback::Unsent)??;
         }
         let Lease { channel, node, .. } = &mut lease;
         if let Some(authorization) = &node.authorization {
@@ -185,8 +188,9 @@ impl Node {
         Ok(Reply { status: head.status, headers: head.headers, body, lease })
     }
 
-    async fn new_channel(&self, pool: &Pool) -> Result<Channel, Setback> {
-        let was_answering = self.answering.get();
+    /// Fails if the node `was_answering` when the request began, and has been given up since. Such
+    /// requests would otherwise take turns at waiting out a connection attempt.
+    async fn new_channel(&self, pool: &Pool, was_answering: bool) -> Result<Channel, Setback> {
         // An HTTP/1.1 connection serves only the request that opens it, so none waits for another.
         let _turn =
             OptionFuture::from((pool.http == Http::V2).then(|| pool.connecting.lock())).await;
@@ -245,8 +249,9 @@ impl Lease {
         Self { channel: None, node, route }
     }
 
-    async fn with_new_channel(mut self) -> Result<Self, Setback> {
-        self.channel = Some(self.node.new_channel(self.node.pool(self.route)).await?);
+    async fn with_new_channel(mut self, was_answering: bool) -> Result<Self, Setback> {
+        self.channel =
+            Some(self.node.new_channel(self.node.pool(self.route), was_answering).await?);
         Ok(self)
     }
 }
