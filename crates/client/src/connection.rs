@@ -35,11 +35,12 @@ const MAX_STREAMS: usize = 1024;
 /// on a tail every 5 s.
 pub const SILENCE: Duration = Duration::from_secs(15);
 /// After this much silence with a request open, hyper sends a ping.
-const PING_AFTER: Duration = Duration::from_secs(1);
+const PING_AFTER: Duration = Duration::from_millis(500);
 /// After this much, the ping is overdue and we dial a second connection.
-const PROBE_AFTER: Duration = Duration::from_secs(2);
-/// After this much on both connections, the node counts as frozen.
-const FROZEN_AFTER: Duration = Duration::from_secs(4);
+const PROBE_AFTER: Duration = Duration::from_secs(1);
+/// After this much on both connections, the node counts as frozen. That is a little after its
+/// peers have sealed it, and before its shards have new owners.
+const FROZEN_AFTER: Duration = Duration::from_millis(2250);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// What a tail that nobody reads can pile up here.
 const WINDOW_BYTES: u32 = 4 << 20;
