@@ -56,6 +56,8 @@ impl Ticker {
     }
 
     pub async fn run(&self) {
+        // The time that the node took to start is no delay of a tick.
+        self.last.lock().0 = self.host.now();
         loop {
             self.host.sleep(TICK).await;
             let (now, mut last) = (self.host.now(), self.last.lock());
@@ -70,6 +72,15 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_was_slow_to_start_is_not_busy() {
+        let host = Host::new(RealMachine::on_current_runtime());
+        let pulse = Pulse::new(host.clone());
+        host.sleep(BUSY * 2).await;
+        host.timeout(TICK * 3 / 2, pulse.live.run()).await;
+        assert!(!pulse.is_busy());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_pause_shows_before_anything_has_run_and_passes_by_itself() {

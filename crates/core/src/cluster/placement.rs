@@ -121,8 +121,8 @@ pub fn pace(map: &ClusterMap, survey: &Survey, orders: &mut Vec<Order>) {
         Some(Plan::Move(_)) => loads.get(&shard).copied().unwrap_or_default(),
         _ => 0,
     };
-    // Each round costs extra checkpoints, so in a small cluster a quarter of a node's load moves at once.
-    let part = MOVING_PART.min(4 * map.live().count().max(1) as u64);
+    // Each round costs extra checkpoints, so in a small cluster half of a node's load moves at once.
+    let part = MOVING_PART.min(2 * map.live().count().max(1) as u64);
     let limit = (loads.values().sum::<u64>() / part).max(LEAST_MOVING_OPS_PER_S);
     let mut moving: u64 = map.shards().iter().map(|shard| traffic(shard.id(), shard.plan)).sum();
     orders.retain(|order| {
