@@ -248,21 +248,27 @@ impl Relay {
         }
     }
 
-    /// Runs `act` on the queue of the call with this ticket and its place there, if it is still pending.
-    pub(super) fn with_call(&self, ticket: Ticket, act: impl FnOnce(&mut Queue, usize)) {
-        let mut queues = self.calls.lock(ticket.hash);
-        let Ok(mut entry) =
-            queues.by_hash.find_entry(self.queue_hash(ticket.hash), |q| q.hash == ticket.hash)
+    /// Runs `act` on the calls for a name, if there are any.
+    pub(super) fn with_queue(&self, hash: NameHash, act: impl FnOnce(&mut Queue)) {
+        let mut queues = self.calls.lock(hash);
+        let Ok(mut entry) = queues.by_hash.find_entry(self.queue_hash(hash), |q| q.hash == hash)
         else {
             return;
         };
-        let queue = entry.get_mut();
-        if let Ok(at) = queue.calls.binary_search_by_key(&ticket.serial, |it| it.call.id.serial) {
-            act(queue, at);
-        }
-        if queue.calls.is_empty() {
+        act(entry.get_mut());
+        if entry.get().calls.is_empty() {
             entry.remove();
         }
+    }
+
+    /// Runs `act` on the queue of the call with this ticket and its place there, if it is still pending.
+    pub(super) fn with_call(&self, ticket: Ticket, act: impl FnOnce(&mut Queue, usize)) {
+        self.with_queue(ticket.hash, |queue| {
+            if let Ok(at) = queue.calls.binary_search_by_key(&ticket.serial, |it| it.call.id.serial)
+            {
+                act(queue, at);
+            }
+        });
     }
 
     /// The same, if the call is out on `link`.

@@ -21,7 +21,7 @@ const PEERS_SEALED_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct CutOff {
-    /// Since when the node has reached no peer and served no shard of its own.
+    /// Since when the node has been isolated and has served no shard of its own.
     useless_since: Mutex<Option<Instant>>,
     is_certain: AtomicBool,
 }
@@ -36,7 +36,10 @@ impl CutOff {
         let serves_own_shards =
             || map.shards_of(links.own_epoch()).next().is_some() && base.bucket.stalled() < STALL;
         let (now, mut since) = (base.host.now(), self.useless_since.lock());
-        *since = (links.reaches_nobody(map) && !serves_own_shards()).then(|| since.unwrap_or(now));
+        // A node that still reaches some peer may hear from it that the others have sealed it.
+        let is_shut_out = || !map.is_live(links.own_epoch()) && !links.unreachable(map).is_empty();
+        let is_isolated = links.reaches_nobody(map) || is_shut_out();
+        *since = (is_isolated && !serves_own_shards()).then(|| since.unwrap_or(now));
         let is_certain = since.is_some_and(|since| {
             now - since >= PEERS_SEALED_WITHIN || base.follower.silence() >= STALL / 2
         });

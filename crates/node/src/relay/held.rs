@@ -38,18 +38,22 @@ impl Pending {
 
 impl Relay {
     /// Takes calls back from lost links, gives up on the overdue, and sends what can be sent.
+    ///
+    /// The streams that have waited longest go first. After a failover the new owners take seconds
+    /// to load them all, and in any other order some stream would wait for the outage plus all that.
     pub(super) fn attend_to_held(self: &Arc<Self>, fates: &mut Fates) -> Hindrance {
         let (now, mut hindrance) = (self.base.host.now(), Hindrance::None);
-        for mut queues in self.calls.each() {
-            queues.by_hash.retain(|queue| {
-                if queue
-                    .calls
-                    .iter()
-                    .any(|pending| pending.is_held() || self.is_overdue(pending, now))
-                {
-                    hindrance = hindrance.max(self.attend_to(queue, fates, now));
-                }
-                !queue.calls.is_empty()
+        let is_due = |pending: &&Pending| pending.is_held() || self.is_overdue(pending, now);
+        let mut due = Vec::new();
+        for queues in self.calls.each() {
+            due.extend(queues.by_hash.iter().filter_map(|queue| {
+                Some((queue.calls.iter().find(is_due)?.call.id.serial, queue.hash))
+            }));
+        }
+        due.sort_unstable();
+        for (_, hash) in due {
+            self.with_queue(hash, |queue| {
+                hindrance = hindrance.max(self.attend_to(queue, fates, now));
             });
         }
         fates.read_logs(self);

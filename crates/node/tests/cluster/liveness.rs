@@ -4,14 +4,16 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use freshet_core::Timestamp;
-use freshet_core::stream::{Refusal, Start};
+use freshet_core::stream::{Op, Refusal, Start};
 use freshet_host::{Event, Host, Instant, Lane, Machine, Network, RealMachine};
 use freshet_node::Node;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, name_at, read_all};
+use crate::rig::{Rig, append, create, name, name_at, read_all, stamped};
 
 /// A machine on which only the vital lane runs while `is_starved` is set.
 struct Starvable {
@@ -157,4 +159,42 @@ async fn a_node_that_is_cut_off_from_everything_sends_its_clients_elsewhere() {
     let ended = rig.host.timeout(Duration::from_secs(3), tail.next()).await;
     assert_eq!(ended.map(Result::err), Some(Some(Refusal::Unavailable)));
     assert!(!relay.is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_node_that_still_reaches_one_peer_sends_its_clients_elsewhere() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    let name = name_at(&owner);
+    rig.config.weight = 0;
+    let reachable = rig.try_start().await.unwrap();
+    create(&reachable, &name).await;
+    let _black_hole = rig.intercept(&owner, "owner");
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let relay = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+
+    let _database = faults.hold("sql");
+    let outcome = rig.host.timeout(Duration::from_secs(4), relay.call(name, Op::Inspect)).await;
+    assert_eq!(outcome, Some(Err(Refusal::Unavailable)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_calls_go_on_oldest_first() {
+    let mut rig = Rig::new();
+    let owner = rig.start(1).await.remove(0);
+    for number in 0..20 {
+        create(&owner, &name(number)).await;
+    }
+    let gate = rig.intercept(&owner, "owner");
+    rig.config.weight = 0;
+    let relay = rig.try_start().await.unwrap();
+    let call = |number| relay.call(name(number), stamped(0, "a")).map(move |_| number);
+    let answered = FuturesUnordered::from_iter((0..20).map(call)).collect::<Vec<_>>();
+
+    let (mut near, mut far) = (gate.accept().await.unwrap(), gate.connect("owner").await.unwrap());
+    tokio::select! {
+        biased;
+        order = answered => assert_eq!(order, Vec::from_iter(0..20)),
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link broke"),
+    }
 }
