@@ -77,7 +77,8 @@ these runs still refused what would wait 1.6 s for a core.
 
 **The two bold runs are not explained.** A window starts at 32 and narrows only when a call has settled, so 512 producers can
 send 16,000 small calls before they learn anything, and a call that is refused goes again as small as it was. A slow start would
-stop that, at the price of latency after each idle spell. It has not been tried.
+stop that, at the price of latency after each idle spell. It has not been tried. Against a node that makes its clients wait,
+on a quiet machine, four runs of four acknowledged 97,000 to 101,000 records a second, with a p99 of at most 751 ms.
 
 **Retries** stay inside their call and keep its place in the window. Sending them back through the queue, as Kafka does, would
 join them too, but needs a second copy of the rules about doubt and order. They draw on one budget for the client. gRPC's and
@@ -88,7 +89,7 @@ Finagle's fail a call when it is empty, which would lose records, so ours delays
 
 The client hung up on a node that left a ping unanswered for 3 s. A node that pushes back by not reading does just that, and
 every call on the connection would have been sent again. A longer limit would slow every failover from a frozen node.
-So after 2 s of silence the client dials a second connection, and gives up at 4 s only if that is silent too. Behind a
+So after 1 s of silence the client dials a second connection, and gives up at 2.25 s only if that is silent too. Behind a
 load balancer another node may answer it, and then the wait is 15 s.
 
 hyper queues requests beyond a server's limit on streams, where their timeouts would run unsent, and tails never give

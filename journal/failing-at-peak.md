@@ -54,6 +54,46 @@ timeout (3 s for impatient clients, 30 s for stock ones) short of the clients' e
 **Seals are read from the nodes' logs.** The command log is cut short by snapshots, and its format changes between the
 versions that are to be compared. If a hurt node's seal is not found the run fails, so a reworded message cannot pass for no seals.
 
+## With the mix of clients, and backpressure
+
+These runs had machines of eight cores to themselves, builds without LTO, and the log's lag limit as it was at `bddea2d`.
+Each scenario was run three times. No run gave a wrong answer or sealed a healthy node.
+
+| `freshet-lab chaos` | CPU when quiet | Longest unavailable, s | Latency back after, s | Passed |
+|---|---|---|---|---|
+| `failure-at-peak --variant third-lost` | 47, 53, 56% | 1.7, 1.7, 2.0 | 4, 4, 7 | 3 |
+| `--variant busy` | 62, 66, 73% | Kill: 2.0 to 2.8. Pause: **5.3 to 6.9**. Cut: **4.9 to 7.0** | 6 to 9 in two runs; **12, 13 and not in 15** in one | **0** |
+| `--variant nearly-full` | 84, 86, 89% | **19, 21, 36** | **Never in time.** Two runs had not been read back 45 s after their end. | **0** |
+| `resize` | | 4.2, 4.7, 7.0 | p99 over quiet: **17, 20, 26** growing, and **2.2** shrinking. Two runs still grew after 60 s. | **0** |
+
+**What was found and changed.**
+
+- **Calibration** ended with a step that it never measured, and one rate took from 61 to 79% of the CPU in steps of 5 s, probably as
+  compactions came and went. Asking for two good steps in a row still missed in two runs of five. It now starts at a quarter of the
+  plan's rate and follows the mean of four steps, and a quiet phase that falls short is run again at a higher rate. No limit changed.
+  None of the 18 runs since was short, and the highest was 8 points over.
+- **Every new node was "behind" for 2 s,** which held back its shards. The time that it took to start had counted as a late tick.
+- **Half of a node's share moves at once,** where a quarter did. Over the three returns of `busy`, latency was back after 9 to 13 s with
+  a quarter (two runs), 9 to 13 with a third (one), and 5 to 9 with a half in 14 returns of 18. The whole share at once made streams
+  unavailable for 4 to 5 s (one run). A node that was sealed also sits out 3 s of probation.
+- **A cut that cost 10 s.** The node still had a link to one peer, so it never counted as cut off, and held its calls to their
+  deadline. A node that hears that it is sealed, and cannot reach some peer, now counts as cut off too. The link escapes the lab's
+  proxy, probably because it was dialled before the node had an epoch, by which the proxy knows its caller. That leak is still there.
+- **The Rust client gives up a frozen node after 2.25 s,** and not 4. Resending when the map moves would be a second mechanism, and no sooner.
+- **Held calls go on oldest first.** They went in the order of a hash table. The gain is within the noise between runs.
+- **One stream was unavailable for 18 s in a pause,** until the node resumed. By reading, requests in the generator could take turns at
+  waiting out a connection attempt to a node that had been given up. They now fail at once, and it has not been seen since.
+
+**What still misses.**
+
+- In `busy`, a silent node is sealed after 1.8 s, and its shards are adopted after 2.4 to 3.4 s. Then the three survivors work off
+  the backlog at 95% of their CPU for 2 to 3 s. That profile is flat; the largest part, about a tenth, is the search of directory
+  blocks for cold heads. Four seconds needs an earlier seal, or heads that are loaded while the log is recovered.
+- In `nearly-full` the survivors have about as much capacity as there is load. Once waits pass 3 s, impatient clients cancel and
+  retry, tens of thousands of appends overtake their predecessors, and the backlog grows. Before the changes above, four runs gave
+  14 to 19 s, so these may have made it worse. Whether the Rust client now hangs up on nodes that are only overloaded was not checked.
+- `resize` puts 80 nodes on eight cores, where the generator itself ran 70 to 160 ms late. It was not run on a larger machine.
+
 ## Mistakes
 
 - The appends in flight when a fault began counted towards the calm phase before it. At the small size that made the quiet

@@ -49,7 +49,8 @@ These are from `chaos failure-at-peak --variant busy` on four nodes, in the 15 s
 | 1/32 of the cluster's traffic | 283; 0.8 (one run), and still moving 20 s later | 2.1, and not done within 60 s |
 | 1/16 | 287 to 1,245; 0.8 to 10.8 (eight runs) | 3.8, done in 37 s |
 | Half of a node's share | 449 to 1,696; 1.1 to 4.7 (eight runs) | |
-| **A quarter of a node's share, or 1/24** | 276 to 313; 0.7 to 0.9 (three runs; a fourth was still overloaded) | Not run |
+| A quarter of a node's share, or 1/24 | 276 to 313; 0.7 to 0.9 (three runs; a fourth was still overloaded) | Not run |
 
+Since nodes push back instead of refusing, **half of a node's share, or 1/24,** [does better](failing-at-peak.md#with-the-mix-of-clients-and-backpressure).
 `resize` misses its target of 1.5, shrinking too (2.1). The next step is a shorter move: upload the last checkpoint while
 the log is flushed, and send the hot heads over the peer link.
