@@ -1,13 +1,13 @@
 # Holding the server to its documents
 
 The other checks were written with the server in view. `scripts/promise-check/run` was written from the
-README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl for HTTP/2 and
-OpenSSL for signatures. It takes about seven minutes after the build, and exits with 1 if anything is
-broken. It has found seventeen faults in the server or its documents: [Findings](#findings) says how each was closed.
-**No run of all five stages has held in every check since the 24th**, though none has found a lost or wrong record: see [Runs](#runs).
-`--only` picks a stage, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
+README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl and its libnghttp2 for HTTP/2,
+OpenSSL for signatures, and the AWS CLI for the restore drill. It takes about seven minutes after the build, and exits with 1 if anything is
+broken. It has found 22 faults in the server or its documents: [Findings](#findings) says what became of each.
+**No run of all stages has held in every check since the 24th**, though none has found a lost or wrong record: see [Runs](#runs).
+`--only` picks a stage, `--drill` some drills, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
-Five stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
+Seven stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
 
 - **Outages.** About 450 appends and 200 reads a second, and 108 tails (SSE, long-poll, `/v1/tail`). The node with
@@ -28,6 +28,11 @@ takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them l
   cancelled waits and a restart, while a node is dead and shards move, and then fails over. Nodes restart on a wrong
   `--store`. One shares a core with seven busy loops under a flood. Two are cut from the store, and three are stopped
   together. Last, an old backup is put back under the running nodes.
+- **Floods.** Each node can send the store 1 MB/s. One tenant keeps about 200 appends of 24 KB in flight, beside another's
+  steady load: plain ones, pipelined producers, batches, many on one HTTP/2 connection, and some with `Prefer: wait=2`.
+  After 25 s nodes are killed, paused, cut off and terminated.
+- **Copies.** Beside the steady load, the restore drill is taken out of `docs/operating.md` and run, with only its ports
+  changed. Then nodes and `adopt-copy` are given each mix of originals and copies, before and after the copies are adopted.
 - **Drills.** Single nodes on SQLite and a directory, for what needs a special set-up or would ruin a cluster.
 
 Each check says how many cases it judged, and runs twice: on the record, and on a copy doctored to
@@ -74,6 +79,9 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 32 | With the fixes for findings 13 to 15; only the outages | 71-94 | **Nothing**, in 32 checks |
 | 33 | `88f44c3`; the outages, crowds and drills | 63-123 | Findings 16 and 17. The other 87 checks hold. |
 | 34 | With the fixes for those; the outages and drills | 25-101 | **Nothing**, in 67 checks |
+| 35 | `31b4f10` shortly before it landed; a development build, as are all that follow | 14-51 | Finding 21, and four drills that expected prompt refusals. The other 158 checks hold. |
+| 36 | The same, or `bddea2d`; the new stages and drills, as they were written | 17-49 | Findings 18 to 22, and a control that gave up on a 429 after 4 s, which is finding 20 |
+| 37 | `bddea2d` | 26-75 | Findings 19 to 22, in five checks. The other 222 hold. The floods missed finding 18, so it gained a drill. |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -131,8 +139,22 @@ connections after all nodes were killed, and the stage was stopped. In the secon
 up to 6 s late and a node was sealed as `Isolated`. With the search back in its own thread, that fault and its two neighbours
 held twice over. So the proxy is the likely cause, but **no whole run has been made with it as it now is**.
 
-**Tails that outlast their tokens** ended 1.4 to 3.4 s late, against the check's 1 s, and none got a later record. The
-churn runs at a low priority, and at `b56282b` none was late on quiet cores. It has not been run there since.
+**Tails that outlast their tokens** ended 1.4 to 3.4 s late, against the check's 1 s, and none got a later record. We blamed
+the busy machine, since at `b56282b` none was late on quiet cores. Run 35 showed a fault in the server instead: finding 21.
+
+**Checks that were replaced after run 35,** because the documents now make clients wait where they used to refuse them:
+
+| It was | It is |
+|---|---|
+| Without the database, appends get 429 by 12% of `--memory`, and are taken within 20 s of its return | The same bound, for a client with `Prefer: wait=9`, and the reason is `log`. One without it gets 429 after 7 to 9 s. One that is waiting when the database returns gets 204. |
+| Some of a flood of 400 appends get 429; a client might get no answer | Every one is answered, with 204 or 429. The floods and the drill of processors show that 429s still come. |
+| Beside too many slow bodies, a large one gets 429 | It gets 204. The stalled ones get 408 or 429, the first after 1 to 3 s, and none goes unanswered. The body that must get 408 after 30 s is sent while nobody needs its memory. |
+| Connections beyond a tenant's share are closed, to within 6 | Each makes a request. No more stay open than before, and at least nine tenths of that, since idle ones may now be taken back. The share is read from `docs/operating.md`. |
+| The crowds' 48 streams expire once their readers have left | Half do so as before, and half in the same time while every shard moves every 3 s. |
+
+Every stage also gained two rules. A 429 names its reason. And a client that waits gets none within 7 s, unless one of the
+listed cases applies. The documents also allow it for a request that "is about to wait" 8 s, which a client cannot see, so
+for that the check allows only the one second.
 
 **Where the model was widened**, in runs 9 to 14. The documents were silent on the first three, which harm nothing;
 [the promises](../docs/promises.md) now state them. A producer's first try may be answered as a duplicate. The answer to
@@ -255,6 +277,24 @@ two more. Both depend on chance, so their own tests show more than run 34 does.
 17. **`freshet cluster move` returned just before its shard left the node.** The balancer had ordered it away before the pin, which
     the record of owners showed. The command now waits for that move, and for the shard's return.
 
+Runs 35 and 36 found five more. None lost a record.
+
+18. **A very slow store turns one small burst into an outage.** With 1 MB/s in all, an idle node got 50 appends of 20 KB at once. It sent
+    69 MB of log objects, 49 of the appends got 503, and every small one in the next 12 s got 503 or 429. A second's worth did the
+    same at 2 MB/s, and took 5.1 s at 3 MB/s and 3.1 s at 4. In the floods, the light tenant got nothing but 503 for the first 18 s.
+19. **Clients that are still sending are cut off without an answer,** where they are said to wait: 80 of 400 that each sent 64 KiB at once to a
+    node with 256 MiB, and 27 of 1,500 with 128 KiB at 1 GiB.
+20. **A stalled upload gets its 429 after 6 s,** not "as soon as" its memory is needed. The request that needed it was served after 1.3 s.
+21. **An SSE response that is still opening outlasts its token.** If its first read waits for an owner or the store, it is answered
+    after the expiry, records included. In run 35, 2 of 283 tails ended 1.9 and 3.7 s late, each just as a fault did. Long-polls
+    and `/v1/tail` end in time.
+22. **One tenant fills the whole share for connections,** not three quarters: 1,085 at 256 MiB, against 825.
+
+No check fails on this, since no time is promised under overload: in the floods a dead node's recovery took 22 and 25 s, and after
+several faults three quarters of the light tenant's appends got 503 for 35 s.
+
+All five are open, and their checks fail. `--drill 'a_burst|a_flood|slow_clients|still_opening|are_bounded'` shows them.
+
 ## Each promise
 
 The counts are the cases of run 24, summed over the stages. *O* is the outages, *C* the churn, and *D* a drill. A script is an exchange without faults.
@@ -284,7 +324,7 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | A store that overwrites is refused | D: a proxy hides `If-None-Match` | Holds |
 | A log has lost a batch | D: lost, damaged or cut short; 500, `verify`, `resume`, and the reuse of numbers | Holds, 21 |
 | Changed bytes are never served | D: twelve harms to runs and stream objects; each stream is whole or a 500 names the object; so does `verify`; restoring it mends all | Holds, 310 |
-| Overload | D: 400 large appends at once; 429 with `Retry-After`; none of those is stored; no seal | Holds, 788 |
+| Overload | D: 400 large appends at once; each is answered; none that gets 429 is stored; no seal | Finding 19 |
 | Deleted data leaves within `--reclaim-within` | D: random records are sought in the bucket after a delete, trim, expiry, retention or last fork, and a kill | Holds, 21 |
 | `freshet verify` | O, C: it passes after the faults | Holds |
 | The README's five minutes | D: with a `kill -9` under the tail | Holds, 13 |
@@ -347,7 +387,29 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | Quarantine | D: a proxy kills the node whenever it reads one log, or writes a run; at most 7 deaths, 500, `retry`, and every record | Holds |
 | An accepted loss | D: ten harms, half of them under a running node, with writers meanwhile. Each record is the one that had its number, none is missing without a 410, a tail skips none, and a kill changes nothing | Finding 10; now holds |
 | `--allow-hosts`, `loopback` origins, the sandbox, `Vary: Authorization`, a body that outlasts its token | D | Holds |
-| Connections have a share of `--memory` | D: 825 at 256 MiB, as the table of shares gives | Holds |
+| Connections have a share of `--memory` | D: as many at 256 MiB as the table of shares gives | Finding 22 |
+
+### Promised since `4c988f6`
+
+*F* is the floods and *K* the copies, which are held to the same promises of safety.
+
+| Promise | How it is checked | Found |
+|---|---|---|
+| The restore drill works, and harms nothing | K: it passes as written; the original refuses no request and seals nobody; a copy has all that was acknowledged before it was made | Holds |
+| A node with one copy and one original refuses to start; so does `adopt-copy` | K: with two copies, both succeed; what the copy deletes, the original keeps | Holds |
+| A stopped log is kept and read again; `retry` and `resume` lose nothing that was restored | D: through a restart; also for a log that the store denies | Holds |
+| A long gap is found after the failover | D: listings take 3 s; served, then stopped, until `resume`; the rest of the log is kept | Holds |
+| A denied run is damage, and spares newer streams; an outage or refused credentials are not | D: a proxy answers 403 or 500, for one object or all; 500 or 503; the status names the object and the error | Holds |
+| A recovery that hangs is overdue after 15 s | D: not before 14 s, and by 20; 503; every record once it is mended | Holds |
+| Quarantined work is retried after 30 s | D: not within 20 s, and by 35 | Holds |
+| Moves do not renew a TTL's grace | W: most of the streams move three times after their readers have left | Holds |
+| A client that waits is not refused within 8 s; a refusal names its reason | Every cluster. D: 4 s of work at once over HTTP/2, on a shared core | Holds |
+| A client that gives up is refused at once | F: within 2 s, and half within 0.5 s. D: by `Prefer`, or by cancelling, which `Prefer: wait=30` rules out; never a connection's only request | Holds |
+| Appends that are turned back are stored once and in order | F: P1, P2 and P5, and the order of producers and batches | Holds |
+| The heaviest tenant waits, and locks no other out | F: before any fault. D: one tenant and forty, with idle connections, tails, stalled uploads and untaken responses | F: finding 18, in one run of two. D holds. |
+| A store that is short of bandwidth only slows appends | D: a second's worth at once, at 1 MB/s | Finding 18 |
+| What is idle is taken back | D: the same; stalled uploads get 429 | Finding 20 |
+| A tail ends with its token while it waits for the store | D | Finding 21 |
 
 ### Not checked
 
@@ -356,18 +418,19 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
   the peer protocol for a peer without the secret.
 - **They have checks of their own, which are not independent:** stock clients (`scripts/conformance`), the Rust
   client's calls that the command line does not make, the stored formats, and all figures.
-- **They were left out:** the bounds on memory and on responses that are not taken; turns under overload; `--weight 0`;
+- **They were left out:** the bounds on memory; `--weight 0`;
   `--tls-ports` and TLS between two nodes; the sweep of a crashed merge's copy; the counts in `/stats`; OpenAPI's
-  contents; clocks that differ within a cluster; damage and overload in a cluster; times under churn;
+  contents; clocks that differ within a cluster; damage in a cluster; times under churn;
   a node cut from a store that also fails many of its PUTs (here it fails 1%), the compound fault of `27b18e3`;
   a backup that only a moved shard dates; that no failover happens and
   no node starts while the database is down; the 64 empty objects of a sealed epoch; `/ready` just after a pause;
   P4's 10 s and SIGTERM's 38 s for an owner with a large backlog; that a node refuses a format, schema or peer protocol
   of an unknown version; that both halves of a pinned shard stay pinned; that a node's weight and pins end with its epoch.
-- **Of the newer promises, these were left out:** fairness between tenants, and connections without a token; that `--memory`
+- **Of the newer promises, these were left out:** connections without a token; a gateway's connection;
+  that over HTTP/2 only one request is reset; the reasons `link` and `memory`, which no load is built to provoke; that `--memory`
   bounds the process and a recovery; a store that throttles; the pace of moves; a node that hangs for 4 s but still beats;
-  quarantine of a compaction, in a cluster, and its own retry after 15 minutes; that compaction goes on around damage, how
-  much a salvage may lose, and a salvage in a cluster; an old copy of the bucket; a failover of PostgreSQL behind PgBouncer.
+  quarantine of a compaction, and in a cluster; an overdue adoption; the loss of a zone, and a restart of more than four nodes; that compaction goes on around damage, how
+  much a salvage may lose, and a salvage in a cluster; the copies that cannot be told apart, and `--store-name`; a failover of PostgreSQL behind PgBouncer.
 
 The forgeries show that the checks can fail, not that this load would provoke every bug. `d7a51e1` fixed a listing that
 failed on a source that had just expired, which runs 9 to 13 had missed because they listed no such stream.

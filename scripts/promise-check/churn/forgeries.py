@@ -7,6 +7,7 @@ from churn import kinship as k
 from churn import lapses as la
 from churn import lifetimes as li
 from churn import pipes as p
+from floods import patience
 from outages import forgeries, safety
 from rig.record import middle
 
@@ -69,7 +70,7 @@ def overstate_what_is_stored(h):
 
 
 # P1, P2, P3's reads, P4's single owner and P5 hold whatever fails, and so here as well.
-FORGERIES = {check: forge for check, forge in forgeries.FORGERIES.items() if check.__module__ == safety.__name__} | {
+FORGERIES = {check: forge for check, forge in forgeries.FORGERIES.items() if check.__module__ == safety.__name__} | patience.FORGERIES | {
     safety.scripted_claims_hold: lambda h: middle(h.claim).update(got="forged"),
     k.every_familys_history_is_linearizable: lose_an_inherited_record,
     k.a_record_has_one_number_time_and_predecessor_in_every_fork_and_tail: splice_a_tail,

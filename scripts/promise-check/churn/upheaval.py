@@ -55,6 +55,15 @@ class Upheaval:
                 to = random.choice(members)["epoch"]
                 await self.order(f"/unpin/{shard['start']}" if shard["pin"] else f"/pin/{shard['start']}/{to}")
 
+    async def rotate_shards(self):
+        """Every shard is sent on to the next node, again and again."""
+        while True:
+            cluster = (await self.cluster.admin(0, "/cluster")).json()
+            self.note("map", epochs=[shard["stream_epoch"] for shard in cluster["shards"]])
+            members, turn = [member["epoch"] for member in cluster["nodes"]], int(now() / 3)
+            await asyncio.gather(*(self.order(f"/pin/{s['start']}/{members[(n + turn) % len(members)]}") for n, s in enumerate(cluster["shards"])))
+            await asyncio.sleep(3 - now() % 3)
+
     async def restart(self, *nodes):
         self.cluster.kill(*nodes)
         await a_while(2)

@@ -1,6 +1,7 @@
 """The checks of this stage, each with a way to doctor the real record so that it breaks that promise."""
 
 from crowds import bodies, producers, vigils
+from floods import patience
 from outages import forgeries as outages
 from outages import safety as s
 from rig.record import middle
@@ -20,7 +21,7 @@ def expire_after_a_death(h):
     middle([visit for visit, last in vigils.returns_in_time(h) if last["end"] == "broken"]).update(end="expired")
 
 
-SAFETY = {check: forge for check, forge in outages.FORGERIES.items() if check.__module__ == s.__name__} | {
+SAFETY = {check: forge for check, forge in outages.FORGERIES.items() if check.__module__ == s.__name__} | patience.FORGERIES | {
     s.p1_acknowledged_records_keep_their_numbers: garble_a_body,
     s.a_batch_keeps_each_streams_order: lambda h: h.truth["hot/0/0"]["values"].reverse(),
     s.scripted_claims_hold: lambda h: middle(h.claim).update(got="forged"),

@@ -41,9 +41,8 @@ async def observe(out):
         recorder.claim("no node exited by itself", [node.poll() for node in cluster.nodes.values()], [None] * len(NODES))
         await upheaval.inflict(upheaval.kill_all)
         recorder.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
-        await asyncio.gather(*(each.conclude() for each in (*writers, readers)))
-        await load.read_back(out, cluster.ports, recorder)
-        recorder.claim("freshet verify finds the bucket sound", await cluster.verify(), 0)
+        await asyncio.gather(*(writer.conclude() for writer in writers), readers.conclude(upheaval))
+        await load.read_back_and_verify(cluster, recorder)
     finally:
         if steady:
             steady.kill()

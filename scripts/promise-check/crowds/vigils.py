@@ -54,14 +54,27 @@ class Vigils:
             return "expired" if str(error) == "status 404" else "broken"
         return "ended"
 
-    async def conclude(self):
+    async def conclude(self, upheaval):
+        """Half of the readers leave in calm, and the rest while every shard keeps moving."""
+        readers = random.sample(range(len(self.readers)), len(self.readers))
         await asyncio.sleep(GRACE + TTL)  # Until every reader is back, and shards have come to rest.
-        for reader in self.readers:
-            reader.cancel()
+        await self.leave(readers[::2], "in calm")
+        moving = asyncio.create_task(upheaval.rotate_shards())
+        await asyncio.sleep(3)
+        staying = [self.streams[reader] for reader in readers[1::2]]
+        before = await upheaval.cluster.owners(staying)
+        await self.leave(readers[1::2], "under moves")
+        after = await upheaval.cluster.owners(staying)
+        self.claim("most of those streams moved three times", sum(after[s][1] >= before[s][1] + 3 for s in staying) > len(staying) / 2)
+        moving.cancel()
+
+    async def leave(self, readers, when):
+        for reader in readers:
+            self.readers[reader].cancel()
         await asyncio.sleep(GRACE + TTL * 17 / 16 + 2)
-        for stream in self.streams.values():
-            answer = await call(random.choice(self.ports), "HEAD", path(stream))
-            self.claim(f"{stream} expires once its reader has left", answer.status, 404)
+        streams = [self.streams[reader] for reader in readers]
+        for stream, answer in zip(streams, await asyncio.gather(*(call(random.choice(self.ports), "HEAD", path(s)) for s in streams))):
+            self.claim(f"{stream} expires {when} once its reader has left", answer.status, 404)
 
 
 def promised(visit):

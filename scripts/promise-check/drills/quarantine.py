@@ -30,6 +30,9 @@ class Poisoned:
             self.deaths += 1
         return data
 
+    async def reading_its_log(self):
+        return b"GET /freshet/log/%d-" % (await call(self.node.admin, "GET", "/cluster")).json()["node_epoch"]
+
     async def start(self):
         await self.node.start(*ON_S3, "--checkpoint-every=1h", **self.store)
 
@@ -56,8 +59,7 @@ class Poisoned:
 
 async def a_log_that_crashes_its_readers_is_quarantined_and_nothing_is_lost(node):
     victim = await Poisoned(node).set_up()
-    reading_its_log = b"GET /freshet/log/%d-" % (await call(node.admin, "GET", "/cluster")).json()["node_epoch"]
-    node.claim("the log says so", await victim.crash_loop(reading_its_log, lambda: "is quarantined" in node.log()))
+    node.claim("the log says so", await victim.crash_loop(await victim.reading_its_log(), lambda: "is quarantined" in node.log()))
     node.claim("at most 7 nodes died", victim.deaths <= 7 or victim.deaths)
     node.claim("so does the status", "quarantined" in (await node.command("cluster", "status")).text.lower())
     for method, body in (("GET", b""), ("PUT", b""), ("POST", [0])):
@@ -65,6 +67,14 @@ async def a_log_that_crashes_its_readers_is_quarantined_and_nothing_is_lost(node
     victim.poison = None
     node.claim("retry succeeds", (await node.command("cluster", "retry")).code, 0)
     node.claim("every record is there", await until(victim.whole, 20))
+
+
+async def quarantined_work_is_retried_by_itself_after_30_s(node):
+    victim = await Poisoned(node).set_up()
+    assert await victim.crash_loop(await victim.reading_its_log(), lambda: "is quarantined" in node.log())
+    victim.poison = None
+    node.claim("nothing is tried for a while", await until(victim.whole, 20), False)
+    node.claim("and then every record is there", await until(victim.whole, 15))
 
 
 async def a_recovery_that_crashes_some_times_loses_nothing(node):
@@ -81,4 +91,7 @@ async def a_recovery_that_crashes_some_times_loses_nothing(node):
     node.claim("and after a restart", await victim.whole())
 
 
-DRILLS = [a_log_that_crashes_its_readers_is_quarantined_and_nothing_is_lost, a_recovery_that_crashes_some_times_loses_nothing]
+DRILLS = [
+    quarantined_work_is_retried_by_itself_after_30_s, a_log_that_crashes_its_readers_is_quarantined_and_nothing_is_lost,
+    a_recovery_that_crashes_some_times_loses_nothing,
+]

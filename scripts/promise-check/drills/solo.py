@@ -25,18 +25,23 @@ async def stand_in_store(*flags):
     return port
 
 
+class Reply(bytes):
+    """What a proxy sends back, in place of passing a request on."""
+
+
 async def meddling_proxy(target, meddle):
     """Starts a proxy that passes on `meddle(bytes)` in place of the bytes, and returns its port."""
-    async def pump(reader, writer):
+    async def pump(reader, writer, back):
         with suppress(OSError):
             while data := await reader.read(1 << 16):
-                writer.write(meddle(data))
+                data = meddle(data)
+                (back if isinstance(data, Reply) else writer).write(data)
         writer.close()
 
     async def carry(reader, writer):
         far_reader, far_writer = await asyncio.open_connection("127.0.0.1", target)
         with suppress(asyncio.CancelledError):  # At the stage's end.
-            await asyncio.gather(pump(reader, far_writer), pump(far_reader, writer))
+            await asyncio.gather(pump(reader, far_writer, writer), pump(far_reader, writer, far_writer))
 
     await asyncio.start_server(carry, "127.0.0.1", port := next(ports))
     return port
@@ -90,6 +95,14 @@ class Solo(Script):
     def command(self, *arguments, **options):
         addresses = {"FRESHET_SERVER": f"http://127.0.0.1:{self.port}", "FRESHET_ADMIN": f"http://127.0.0.1:{self.admin}"}
         return freshet(*arguments, cwd=self.folder, env=addresses, **options)
+
+    async def status_says(self, *words, within=5):
+        """True, or else what `freshet cluster status` said last."""
+        async def said():
+            self.status = (await self.command("cluster", "status")).text
+            return all(word in self.status for word in words)
+
+        return await until(said, within) or self.status
 
     async def get(self, target, headers=None):
         return await call(self.port, "GET", target, headers=headers)

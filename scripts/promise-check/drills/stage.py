@@ -1,16 +1,21 @@
 """Drills, each on a node of its own, for what needs a special set-up or would ruin a cluster."""
 
 import asyncio
+import os
+import re
 import shutil
 import traceback
 from types import SimpleNamespace
 
-from drills import backups, buckets, clocks, commands, doors, extensions, operating, pressure, producers, quarantine, salvage, storage
+from drills import backups, buckets, clocks, commands, denials, doors, extensions, logs, operating, overload, pressure, producers
+from drills import quarantine, salvage, storage
 from drills.solo import Solo, started
 from rig.record import Recorder, middle, unless
 
-SUBJECTS = (pressure, salvage, quarantine, storage, clocks, extensions, commands, doors, operating, backups, buckets, producers)
-DRILLS = [drill for subject in SUBJECTS for drill in subject.DRILLS]
+SUBJECTS = (
+    pressure, salvage, quarantine, denials, logs, overload, storage, clocks, extensions, commands, doors, operating, backups, buckets, producers,
+)
+DRILLS = [drill for subject in SUBJECTS for drill in subject.DRILLS if re.search(os.environ.get("PROMISE_CHECK_DRILLS", ""), drill.__name__)]
 
 
 async def conduct(drill, out, turns):
@@ -28,7 +33,7 @@ async def conduct(drill, out, turns):
 
 
 async def observe(out):
-    turns = asyncio.Semaphore(4)
+    turns = asyncio.Semaphore(6)
     try:
         await asyncio.gather(*(conduct(drill, out, turns) for drill in DRILLS))
     finally:

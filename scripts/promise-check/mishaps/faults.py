@@ -1,21 +1,19 @@
 """Failovers of the database, a wrong `--store`, a node that is short of CPU, and faults of several nodes at once."""
 
 import asyncio
-import os
 import random
 import signal
-import subprocess
-import sys
 from contextlib import asynccontextmanager
 from time import monotonic as now
 
 from churn.upheaval import Upheaval
 from outages.faults import HOLD, Faults
 from rig.cluster import NODES
+from rig.command import sharing_a_core
 from rig.wire import call, until
 
 WRONG_STORE, WRONG_BUCKET = "s3://freshet/typo", "this is not the bucket of the database's cluster"
-HOGS, FLOODERS = 7, 48
+FLOODERS = 48
 
 
 class Mishaps(Faults):
@@ -144,28 +142,19 @@ class Mishaps(Faults):
     @asynccontextmanager
     async def starved(self, node):
         """It shares one core with some busy loops, and is sent more requests than it can parse."""
-        def confine(cores):
-            subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(self.cluster.nodes[node].pid)], capture_output=True)
-
         async def flood():
             while True:
                 await call(self.cluster.ports[node], "POST", "/v1/batch", looks)
                 await asyncio.sleep(0.1)
 
-        cores = sorted(os.sched_getaffinity(0))
-        core, looks = random.choice(cores), b"[%s]" % b",".join(b'{"inspect":{"stream":"absent/%d"}}' % n for n in range(2000))
-        hogs = [subprocess.Popen(["taskset", "-c", str(core), sys.executable, "-c", "while True: pass"]) for _ in range(HOGS)]
+        looks = b"[%s]" % b",".join(b'{"inspect":{"stream":"absent/%d"}}' % n for n in range(2000))
         floods = [asyncio.create_task(flood()) for _ in range(FLOODERS)]
-        confine([core])
         try:
-            yield
+            with sharing_a_core(self.cluster.nodes[node].pid):
+                yield
         finally:
-            confine(cores)
             for task in floods:
                 task.cancel()
-            for hog in hogs:
-                hog.kill()
-                hog.wait()
 
     async def starve(self, node):
         async with self.starved(node):

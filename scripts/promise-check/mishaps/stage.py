@@ -38,8 +38,7 @@ async def observe(out):
         await writing
         assert not any([process.wait() for process in loads]), "a load process failed"
         await bodies.conclude()
-        await load.read_back(out, cluster.ports, recorder)
-        recorder.claim("freshet verify finds the bucket sound", await cluster.verify(), 0)
+        await load.read_back_and_verify(cluster, recorder)
         await restore_under_running_nodes(cluster, recorder)
     finally:
         for process in loads:

@@ -3,9 +3,10 @@
 import asyncio
 import subprocess
 
+from floods import patience
+from outages import forgeries
 from outages.claims import KEPT_ALIVE, Claims
 from outages.faults import Faults
-from outages.forgeries import FORGERIES
 from outages.safety import History
 from outages.tenures import record_tenures
 from outages.timeliness import describe
@@ -15,6 +16,7 @@ from rig.record import Recorder
 from rig.wire import until
 
 __all__ = ["observe", "History", "FORGERIES", "describe"]
+FORGERIES = forgeries.FORGERIES | patience.FORGERIES
 WORKERS = range(3)
 
 

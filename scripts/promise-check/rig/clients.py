@@ -10,9 +10,12 @@ from rig.wire import BROKEN, call, lines, offset, path, position, producer_heade
 
 BATCH_RESULTS = {"overloaded": "refused", "unavailable": "refused", "unknown": "unknown"}
 HTTP_RESULTS = {0: "unanswered", 200: "stored", 204: "stored", 412: "not_next"}
+REASONS = ("cpu", "memory", "log", "link")
 
 
 def result_of(answer, producer=None):
+    if answer.status == 429 and answer.headers.get("freshet-refusal-reason") not in REASONS:
+        return "no reason"
     if answer.status in (429, 503):
         signalled = "retry-after" in answer.headers and answer.headers.get("freshet-outcome")
         return signalled or "no retry signal"
@@ -24,7 +27,8 @@ def result_of(answer, producer=None):
 
 
 def complaint(answer):
-    return {"status": answer.status, "said": answer.body.decode()} if answer.status >= 400 else {}
+    reason = {"reason": answer.headers.get("freshet-refusal-reason")} if answer.status == 429 else {}
+    return {"status": answer.status, "said": answer.body.decode(), **reason} if answer.status >= 400 else {}
 
 
 class Client:
@@ -36,12 +40,22 @@ class Client:
         """Records that no other append has."""
         return [f"{os.getpid()}.{next(self.counter)}" for _ in range(count)]
 
+    async def post(self, node, target, body, headers=None, patience=30):
+        return await call(self.ports[node], "POST", target, body, headers, patience)
+
+    def records(self, values):
+        """For a subclass that sends more than the record should hold. `values` undoes it."""
+        return values
+
+    def values(self, records):
+        return records
+
     async def append(self, node, stream, values, producer=None, if_next=None, patience=30, **marks):
         headers = producer_headers(*producer) if producer else {}
         if if_next is not None:
             headers["Freshet-If-Next"] = offset(if_next)
         t0 = now()
-        answer = await call(self.ports[node], "POST", path(stream), values, headers, patience)
+        answer = await self.post(node, path(stream), self.records(values), headers, patience)
         result, end = result_of(answer, producer), answer.number("stream-next-offset")
         self.note(
             "append", t0=t0, node=node, stream=stream, values=values, producer=producer, if_next=if_next,
@@ -50,16 +64,17 @@ class Client:
         )
         return result, end
 
-    async def batch(self, node, streams):
+    async def batch(self, node, streams, **marks):
         items = [{"stream": stream, "records": self.fresh(2), "create": True} for stream in streams]
         t0 = now()
-        answer = await call(self.ports[node], "POST", "/v1/batch", [{"append": item} for item in items])
+        answer = await self.post(node, "/v1/batch", [{"append": item | {"records": self.records(item["records"])}} for item in items])
         for index, (item, got) in enumerate(zip(items, answer.json() if answer.status == 200 else [{}] * len(items))):
             done, code = got.get("appended", {}), got.get("error", {}).get("code")
+            why = {"reason": got["error"].get("reason")} if code == "overloaded" else complaint(answer)
             self.note(
                 "append", t0=t0, node=node, stream=item["stream"], values=item["records"], producer=None,
                 if_next=None, result=BATCH_RESULTS.get(code, code) or result_of(answer), first=done.get("first"),
-                next=done.get("next"), epoch=done.get("stream_epoch"), item=index, code=code, **complaint(answer),
+                next=done.get("next"), epoch=done.get("stream_epoch"), item=index, code=code, **why, **marks,
             )
 
     async def read(self, node, stream, method):
@@ -85,7 +100,7 @@ class Client:
                 continue
             read = got.get("read")
             if read:
-                values += read["records"]
+                values += self.values(read["records"])
                 times += read["timestamps_ms"]
             if not read or read["up_to_date"]:
                 said = None if read else f"{answer.status} {answer.body.decode()}"

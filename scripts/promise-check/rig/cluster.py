@@ -77,9 +77,8 @@ class Cluster:
         for links in self.links:
             links.stdout.readline()
 
-    def freshet(self, command, node, *flags, database="postgres", store=None, **options):
-        sql = f"postgres://freshet@{self.database_hosts(node)}/{database}"
-        environment = {
+    def environment(self, node):
+        return {
             "PATH": os.environ["PATH"],
             "NO_COLOR": "1",
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.routes[f'store{node}'][0]}",
@@ -87,8 +86,11 @@ class Cluster:
             "AWS_ACCESS_KEY_ID": "any",
             "AWS_SECRET_ACCESS_KEY": "any",
         }
+
+    def freshet(self, command, node, *flags, database="postgres", store=None, **options):
+        sql = f"postgres://freshet@{self.database_hosts(node)}/{database}"
         line = [BINARIES / "freshet", command, "--sql", sql, "--store", store or self.store, *flags]
-        return subprocess.Popen(line, env=environment, stderr=subprocess.STDOUT, **options)
+        return subprocess.Popen(line, env=self.environment(node), stderr=subprocess.STDOUT, **options)
 
     def start(self, node, **places):
         route = {f"peers{node}": self.routes[f"peers{node}"]}

@@ -2,13 +2,18 @@
 
 import asyncio
 import os
+import random
+import subprocess
+import sys
 from asyncio.subprocess import PIPE
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
 PREBUILT = os.environ.get("FRESHET_BIN")  # A `freshet` to check in place of a new build, with `freshet-lab` beside it.
 BINARIES = Path(PREBUILT).resolve().parent if PREBUILT else ROOT / "target/release"
+HOGS = 7
 
 
 @dataclass
@@ -38,3 +43,22 @@ async def finish(process, given=b"", patience=90):
 
 async def freshet(*arguments, given=b"", patience=90, **options):
     return await finish(await begin(*arguments, **options), given, patience)
+
+
+@contextmanager
+def sharing_a_core(pid):
+    """Confines a process to one core, beside some busy loops."""
+    def confine(cores):
+        subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)], capture_output=True)
+
+    cores = sorted(os.sched_getaffinity(0))
+    core = random.choice(cores)
+    hogs = [subprocess.Popen(["taskset", "-c", str(core), sys.executable, "-c", "while True: pass"]) for _ in range(HOGS)]
+    confine([core])
+    try:
+        yield
+    finally:
+        confine(cores)
+        for hog in hogs:
+            hog.kill()
+            hog.wait()

@@ -3,6 +3,7 @@ It opens the links whose names begin with its argument.
 
 A cut link holds its bytes and delivers them when it is mended, so writes also arrive very late.
 Cutting `store0` holds both directions, `store0>` only what is sent to it, and `store0<` only its answers.
+`bytes_per_s` limits what is sent to each link that it names.
 """
 
 import asyncio
@@ -13,9 +14,10 @@ import struct
 import sys
 from contextlib import suppress
 from functools import partial
+from time import monotonic as now
 
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
-state = {"cut": [], "pids": []}
+state, busy_until = {"cut": [], "pids": [], "bytes_per_s": {}}, {}
 
 
 def inode(port, far_port):
@@ -48,9 +50,12 @@ async def mended(names):
         await asyncio.sleep(0.02)
 
 
-async def pump(names, reader, writer):
+async def pump(names, reader, writer, link=None):
     with suppress(OSError):
-        while data := await reader.read(1 << 18):
+        while data := await reader.read(1 << 14 if link in state["bytes_per_s"] else 1 << 18):
+            if rate := state["bytes_per_s"].get(link):
+                busy_until[link] = max(now(), busy_until.get(link, 0)) + len(data) / rate
+                await asyncio.sleep(busy_until[link] - now())
             await mended(names)
             writer.write(data)
             await writer.drain()
@@ -69,7 +74,7 @@ async def carry(name, port, target, reader, writer):
     if name.startswith("peers"):
         names.add(f"peers{dialler(writer.get_extra_info('peername')[1], port)}")
     there, back = (names | {f"{name}{way}"} for way in "><")
-    await asyncio.gather(pump(there, reader, far_writer), pump(back, far_reader, writer))
+    await asyncio.gather(pump(there, reader, far_writer, name), pump(back, far_reader, writer))
 
 
 async def main(kind):

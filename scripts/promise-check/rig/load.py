@@ -36,6 +36,11 @@ async def read_back(out, ports, recorder):
         await asyncio.gather(*(client.replay(node, s) for s in streams[start : start + 32] for node in nodes))
 
 
+async def read_back_and_verify(cluster, recorder):
+    await read_back(cluster.out, cluster.ports, recorder)
+    recorder.claim("freshet verify finds the bucket sound", await cluster.verify(), 0)
+
+
 class Load:
     def __init__(self, client, tasks):
         self.client, self.spawn = client, tasks.create_task

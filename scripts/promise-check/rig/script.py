@@ -15,8 +15,8 @@ class Script:
     def __init__(self, ports, recorder):
         self.ports, self.claim, self.note = itertools.cycle(ports), recorder.claim, recorder.note
 
-    async def send(self, method, stream, body=b"", headers=None, query=""):
-        return await call(next(self.ports), method, path(stream, query), body, headers)
+    async def send(self, method, stream, body=b"", headers=None, query="", patience=30):
+        return await call(next(self.ports), method, path(stream, query), body, headers, patience)
 
     async def expect(self, says, expected, *request, show=(), **options):
         """`expected` is the status, and then each header in `show`, or the body."""

@@ -1,0 +1,88 @@
+"""What "Damaged logs" in docs/operating.md says of a dead node's log that has a gap."""
+
+import asyncio
+import re
+import shutil
+import sqlite3
+from contextlib import closing
+
+from drills.solo import ON_S3, aws, stand_in_store
+from drills.storage import flip_bits, lose, restore
+from rig.script import BYTES
+from rig.wire import call, until
+
+
+async def killed_after(node, appends):
+    records = []
+    for _ in range(appends):
+        records.append(await node.noise("s", 100))
+        await asyncio.sleep(0.03)
+    node.kill()
+    return records
+
+
+async def a_restored_log_loses_nothing(node):
+    """By itself it is read again after 1 s, and then half as often each time."""
+    async def whole():
+        return (await node.replay("s"))[0] == b"".join(records)
+
+    await node.start("--checkpoint-every=1h")
+    records = await killed_after(node, 12)
+    sound = shutil.copytree(node.data, node.folder / "sound")
+    for harm, order, within in ((lose, None, 15), (flip_bits, ["retry"], 3), (lose, ["resume", 1], 3)):
+        restore(node, sound)
+        says, log = f"{harm.__name__}, then {order}:", {file: file.read_bytes() for file in node.objects("log")}
+        for file in (harmed := [file for file in log if records[4] in log[file]]):
+            harm(file)
+        await node.start("--sweep-every=1s")
+        node.claim(f"{says} the status names the object", await node.status_says("stopped", "log/1-"))
+        await asyncio.sleep(5)
+        node.kill()
+        await node.start("--sweep-every=1s")
+        await asyncio.sleep(4)
+        await node.expect(f"{says} retries and a restart leave it stopped", [500], "GET", "s")
+        node.claim(f"{says} nothing of the log is deleted", [str(f) for f in log if f not in harmed and not (f.exists() and f.read_bytes() == log[f])], [])
+        for file in reversed(harmed):
+            file.write_bytes(log[file])
+        if order:
+            node.claim(f"{says} the order succeeds", (await node.command("cluster", *order)).code, 0)
+        node.claim(f"{says} every record is back", await until(whole, within))
+        await node.expect(f"{says} no number is used again", [204, len(records)], "POST", "s", b"x", BYTES, show=["freshet-first-seq"])
+        node.claim(f"{says} verify passes", (await node.command("verify")).code, 0)
+        node.kill()
+
+
+async def a_long_gap_is_found_after_the_failover(node):
+    """Listings take 3 s, longer than a recovery waits. The database is locked, so that no heartbeat tells of the log's end."""
+    async def keys():
+        return re.findall(r"<Key>(.*?)</Key>", (await call(store, "GET", "/freshet?list-type=2&prefix=log/1-")).body.decode())
+
+    async def answers(status):
+        statuses.append((await node.send("HEAD", "s")).status)
+        return statuses[-1] == status
+
+    store, statuses = await stand_in_store("--latency=uniform:2-5", "--put-failure-rate=0", "--list-delay-ms=3000"), []
+    await node.start(*ON_S3, "--checkpoint-every=1h", **aws(store))
+    first = await node.noise("s", 100)
+    await asyncio.sleep(1)
+    with closing(sqlite3.connect(node.folder / "meta.db", isolation_level=None)) as database:
+        database.execute("begin exclusive")
+        records = [first, *await killed_after(node, 100)]
+    log = await keys()
+    for key in log[20:-10]:
+        assert (await call(store, "DELETE", f"/freshet/{key}")).status == 204
+    await node.start(*ON_S3, "--checkpoint-every=200ms", "--sweep-every=1s", **aws(store))
+    node.claim("it is served at first, and then stopped", [await until(lambda: answers(500), 20), 200 in statuses], [True, True])
+    node.claim("the status says that the streams have gone on", await node.status_says("log/1-", "gone on"))
+    await node.command("cluster", "retry")
+    node.kill()
+    await node.start(*ON_S3, "--sweep-every=1s", **aws(store))
+    node.claim("what is left of the log is kept", sorted(set(log[-10:]) - set(await keys())), [])
+    await node.expect("a retry and a restart leave it stopped", [500], "POST", "s", b"x", BYTES)
+    node.claim("resume succeeds", (await node.command("cluster", "resume", 1)).code, 0)
+    await until(lambda: answers(200), 10)
+    kept = (await node.replay("s"))[0]
+    node.claim("the stream has what came before the gap", [len(kept) >= 100 * 10, b"".join(records).startswith(kept)], [True, True])
+
+
+DRILLS = [a_restored_log_loses_nothing, a_long_gap_is_found_after_the_failover]
