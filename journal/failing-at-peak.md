@@ -74,7 +74,7 @@ Each scenario was run three times. No run gave a wrong answer or sealed a health
   None of the 18 runs since was short, and the highest was 8 points over.
 - **Every new node was "behind" for 2 s,** which held back its shards. The time that it took to start had counted as a late tick.
 - **Half of a node's share moves at once,** where a quarter did. Over the three returns of `busy`, latency was back after 9 to 13 s with
-  a quarter (two runs), 9 to 13 with a third (one), and 5 to 9 with a half in 14 returns of 18. The whole share at once made streams
+  a quarter (two runs), 9 to 13 with a third (one), and 5 to 9 with a half in 17 returns of 21. The whole share at once made streams
   unavailable for 4 to 5 s (one run). A node that was sealed also sits out 3 s of probation.
 - **A cut that cost 10 s.** The node still had a link to one peer, so it never counted as cut off, and held its calls to their
   deadline. A node that hears that it is sealed, and cannot reach some peer, now counts as cut off too. The link escapes the lab's
@@ -90,7 +90,7 @@ Each scenario was run three times. No run gave a wrong answer or sealed a health
   the backlog at 95% of their CPU for 2 to 3 s. That profile is flat; the largest part, about a tenth, is the search of directory
   blocks for cold heads. Four seconds needs an earlier seal, or heads that are loaded while the log is recovered.
 - In `nearly-full` the survivors have about as much capacity as there is load. Once waits pass 3 s, impatient clients cancel and
-  retry, tens of thousands of appends overtake their predecessors, and the backlog grows. Before the changes above, four runs gave
+  retry, tens of thousands of appends overtake their predecessors, and the backlog grows. Five earlier runs, with none or only some of the changes above, gave
   14 to 19 s, so these may have made it worse. Whether the Rust client now hangs up on nodes that are only overloaded was not checked.
 - `resize` puts 80 nodes on eight cores, where the generator itself ran 70 to 160 ms late. It was not run on a larger machine.
 
