@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use freshet_admission::{Holder, cost};
+use freshet_admission::{Holder, Tenant, cost};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -24,6 +24,9 @@ const READ_PER_POLL_BYTES: usize = 16 << 10;
 /// The same in a turn that was waited for, while the bodies of many requests are still to come. Some
 /// clients send all of their heads first, and requests that are half read only take up memory.
 const LONGEST_READ_BYTES: usize = 1 << 20;
+/// The same until a valid token has come. A connection pays for its reads afterwards, and one that is
+/// evicted never does, so a crowd of new ones would get a thousand heads each parsed for nothing.
+const ANONYMOUS_READ_BYTES: usize = 512;
 /// The processor time that a connection may owe before it has to wait for a turn.
 const CREDIT: u32 = cost::of_reading(READ_PER_POLL_BYTES);
 /// About the memory of the requests that one poll brings.
@@ -139,7 +142,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
         let reads_on = self.has_waited && self.frames.has_bodies_to_come();
-        let most_bytes = if reads_on { LONGEST_READ_BYTES } else { READ_PER_POLL_BYTES };
+        let is_anonymous = self.line.tenant() == Tenant::UNAUTHENTICATED;
+        let most_bytes = match (is_anonymous, reads_on) {
+            (true, _) => ANONYMOUS_READ_BYTES,
+            (false, true) => LONGEST_READ_BYTES,
+            (false, false) => READ_PER_POLL_BYTES,
+        };
         match self.read_in_poll_bytes.load(Relaxed) {
             0 => ready!(self.poll_turn(context)),
             bytes if bytes < most_bytes => {}
@@ -149,13 +157,33 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
             }
         }
         let before = buffer.filled().len();
-        if Pin::new(&mut self.socket).poll_read(context, buffer)?.is_pending() {
+        let socket = Pin::new(&mut self.socket);
+        let polled = if is_anonymous {
+            poll_read_at_most(ANONYMOUS_READ_BYTES, socket, context, buffer)
+        } else {
+            socket.poll_read(context, buffer)
+        };
+        if polled?.is_pending() {
             self.frames.forget_open_bodies();
             return Poll::Pending;
         }
         self.note_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
+}
+
+fn poll_read_at_most(
+    bytes: usize,
+    socket: Pin<&mut impl AsyncRead>,
+    context: &mut Context<'_>,
+    buffer: &mut ReadBuf<'_>,
+) -> Poll<Result<()>> {
+    let bytes = bytes.min(buffer.remaining());
+    let mut part = ReadBuf::new(buffer.initialize_unfilled_to(bytes));
+    ready!(socket.poll_read(context, &mut part))?;
+    let filled = part.filled().len();
+    buffer.advance(filled);
+    Poll::Ready(Ok(()))
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
