@@ -17,6 +17,7 @@ scenario at peak.
 | The same | Requests sent are 90% of the planned rate | The same for `impatient`. For the other kinds, records offered. | A client that waits sends only as fast as it is answered. This target checks the generator. |
 | `nearly-full` | Latency is normal within 10 s | Within 1.5 times what the spare capacity needs for the backlog, from 10 to 60 s | Three of four nodes cannot carry 85% of four, so a backlog grows, and what is spare afterwards clears it only so fast. |
 | `nearly-full`, `impatient` alone | Unavailable for at most 10 s; latency normal within 10 s of each fault's end | Unavailable for at most 26 s; normal within 30 s once the load falls to 60% | Their retries can keep an overload going. 26 s is what nodes that refuse early gave in one earlier run, so nothing may be worse than that. |
+| `short-store --variant too-narrow` | Some appends are refused, and the p99 of the accepted is at most 2 s | The same two, judged on the impatient clients alone, and not at all if there are none. "Accepted over due" is still everybody's. | A client that waits is accepted after as long as the backlog takes, which was 18 s. With `--clients impatient` nothing has changed. [The p99 is still missed](store-congestion.md#a-log-that-lags). |
 
 The words had to become figures in four places:
 

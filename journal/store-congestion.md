@@ -26,7 +26,7 @@ added for one symptom ([overload.md](overload.md)), and none knew of the others.
   yield only once the carry is gone. Each class has a least window, and compaction at its least also rests half the time.
 - **Throttling** cuts the class's rate to what was accepted. The log then cuts fewer, larger batches, and keeps its carry.
 - **No attempt is abandoned for being slow.** Another is sent beside it, and much later if the store is congested.
-- **A log that lags** by half a second accepts only what it makes durable in a second (`owner/lag_limit.rs`).
+- **A log that lags** by half a second accepts only what it makes durable in 0.75 s ([below](#a-log-that-lags)).
   Its largest entry is not counted: at first, one slow append of 8 MiB got a third of all small ones refused.
 - **Jitter.** Each checkpoint's interval is drawn anew, and compactions begin after [a random delay](many-nodes-at-once.md) and with a slow start.
 
@@ -54,7 +54,7 @@ Wrong guesses:
 - *That only the log's own delay should cut the carry.* Under fair sharing a small PUT is delayed last. Carry then kept
   bandwidth that checkpoints and compaction lacked, and their transfers delayed the log all the same.
 - *That a verdict comes soon enough.* In the half second that it takes, carry sent 12 times the records' rate. It now
-  also stops at once while several PUTs are very late.
+  also stops at once while several PUTs are late.
 - *That a 503 is silence.* Two throttled nodes were sealed as stalled. It now counts as an answer.
 - *That a refused PUT of the log should be retried first.* Its retries took the turns of the new objects that would have
   carried it. It now waits, and is dropped once it is covered.
@@ -78,6 +78,36 @@ to the finished recovery took 0.5 and 0.8 s with slow LISTs, and 0.5 s without.
 
 An earlier run of `failovers`, in which the marks were still listed, had a third of the streams out for 15 s. The backlog
 then got six healthy nodes sealed as stalled in 90 s. The cause was not found, and the three runs since have not shown it.
+
+## A log that lags
+
+`owner/lag_limit.rs`. When the store narrowed to 0.8 of the records' rate, the log accepted nothing for 4 s. A trace of every
+cut on the simulated clock showed why, and three more faults besides.
+
+| Fault | Now |
+|---|---|
+| Carry grows with the square of the lag, and went on until two PUTs were twice late. That was 15 objects, and seconds of the narrow store's time. | It stops once two are late. |
+| Batches that were only queued were sent again, twice. | While the limit applies, none is before 1.7 s. |
+| The limit ended 2 s after the last lag, even while it was refusing, which let in the clients' whole backlog. | It lasts while it refuses. |
+| The whole allowance went into one PUT, so the log stopped and went, and a checkpoint got as much bandwidth. | It is spread over three batches or more. |
+
+`appends_beyond_the_stores_bandwidth_wait_if_their_clients_do` had failed with a burst of 4 s. With the first three mended it failed in
+14 runs of 60, with checkpoints put off while the log lags in 5, and with the spread in none. In some 500 later runs it failed once.
+The price of the spread is that checkpoints fall behind for longer: `too-narrow` accepts 0.7 to 0.8 of its load for its 20 s, where it
+accepted 0.5, and the rest waits in memory. The limit shrinks as that fills. A narrow store that lasts for minutes was not tried.
+
+**Lag that is the node's own.** After a failover at peak, the writer went unpolled for 0.5 to 0.7 s, took that for the store's
+lag, and refused 16,400 appends in one `failure-at-peak --variant busy`. Lag now counts only while the writer runs on time. Two runs
+then refused 94 and 2,391.
+
+**A throttled node could starve**, and be sealed, in 3 runs of 120 of `a_store_that_throttles`. Its twenty refused objects were
+retried oldest first at five a second, though the newest carried them all; the log's queue is now newest first. That left 4 failures
+in 300: one node cut exactly every 20 ms, and took every turn of the store's just before the others. With jitter, 0 of 400 failed.
+
+**The p99 of `too-narrow` is still 2.8 to 2.9 s, and the log is not why.** The port takes a client for patient until it has cancelled
+requests, and the lab's impatient ones cancel after 3 s. Until then they queue in the relay, whose delay rises through 2 s to 3, and
+all of that is accepted. When we made them send `Prefer: wait=3`, the p99 was 0.98 s.
+We first blamed appends that wait 2 s for a refused predecessor. Refusing those made the p99 no better (2.0 s against 1.3, one run each).
 
 ## What it costs, and what is not known
 

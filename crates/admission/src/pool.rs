@@ -74,6 +74,11 @@ impl MemoryPool {
         (self.used() + headroom + reserve).saturating_sub(self.limit)
     }
 
+    /// Whether more than one tenant holds any of it.
+    pub fn is_shared(&self) -> bool {
+        self.holders.load(Relaxed) > 1
+    }
+
     /// Whether the tenant holds at least half as much as the average holder. When a queue that this
     /// memory waits in has grown too long, these are the tenants to refuse.
     pub fn is_heavy_user(&self, tenant: Tenant) -> bool {

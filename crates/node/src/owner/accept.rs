@@ -13,7 +13,7 @@ use freshet_storage::run::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
 
 use super::holdings::Holding;
-use super::log::OpenBatch;
+use super::log::{CREATE_COST, OpenBatch};
 use super::presence::usage;
 use super::streams::{Resident, Stream, Stripe};
 use super::{Owner, Reply};
@@ -195,6 +195,8 @@ impl Owner {
             producer_row: None,
         };
         let bytes = errand.bytes();
+        let creates = matches!(errand, Errand::Do(Op::Create(_)));
+        let cost = errand.record_bytes() + if creates { CREATE_COST } else { 0 };
         let inspects = matches!(errand, Errand::Do(Op::Inspect));
         self.let_time_pass(stream, &mut batch, &errand, &context);
 
@@ -218,7 +220,7 @@ impl Owner {
             Decision::Log(id, change, answer) => {
                 let bytes_before = batch.entry_bytes();
                 self.log_change(stream, &mut batch, id, change);
-                batch.attribute(class.tenant, batch.entry_bytes() - bytes_before);
+                batch.attribute(class.tenant, batch.entry_bytes() - bytes_before, cost);
                 batch.hold(reply, Ok(answer));
             }
             Decision::Answer(Ok(Answer::Found(info))) if inspects => {

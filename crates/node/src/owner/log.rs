@@ -17,11 +17,24 @@ use crate::table_hash::StreamKey;
 
 /// The open batch grows only while the window is full, and this is where that ends.
 const LARGEST_BATCH_BYTES: usize = 32 << 20;
+/// A lagging log spreads what it may take on over at least this many batches. With all of it in one
+/// PUT, the log would stop and go, and get no more of the store's bandwidth than a checkpoint does.
+const LEAST_BATCHES_WHILE_LAGGING: usize = 3;
+/// What one tenant's changes that are not durable may cost while other tenants write too, in bytes.
+/// It is half of what an object carries by default, so the others' batches keep their carry.
+const TENANT_COST_LIMIT: usize = 1 << 20;
+/// That limit is for a tenant whose changes cost over this many times everybody else's together.
+const DOMINANCE: usize = 3;
+/// What a create costs besides its records, in bytes. It is small in the log, but its head takes
+/// memory from other streams, and processor time in the checkpoint.
+pub(super) const CREATE_COST: usize = 3 << 10;
 
 pub(super) struct WriteAhead {
     open: Mutex<Batch>,
     /// Whose the entries are that no checkpoint holds. Its limit is the hard one.
     usage: Arc<MemoryPool>,
+    /// The cost of each tenant's changes that are not durable. Its own limit is not used.
+    costs: Arc<MemoryPool>,
     /// The open batch has just stopped being empty.
     pub begun: Notify,
     durable: AtomicU64,
@@ -46,9 +59,16 @@ pub(super) struct Batch {
     pub entry_bytes: usize,
     pub largest_entry_bytes: usize,
     /// Each tenant's part of the entries.
-    usage: BTreeMap<Tenant, Permit>,
+    charges: BTreeMap<Tenant, Charge>,
     /// To be sent once the batch is durable.
     pub answers: Vec<(Reply, Outcome)>,
+}
+
+struct Charge {
+    /// Held until the entries are in a checkpoint.
+    usage: Permit,
+    /// Held until they are durable.
+    cost: Permit,
 }
 
 impl Batch {
@@ -71,7 +91,7 @@ struct Durable {
     entries: Arc<Vec<Entry>>,
     keys: Vec<StreamKey>,
     bytes: usize,
-    usage: BTreeMap<Tenant, Permit>,
+    usage: Vec<Permit>,
 }
 
 /// Durable batches on their way into a checkpoint.
@@ -101,30 +121,49 @@ impl OpenBatch<'_> {
         self.batch.entry_bytes + answer_bytes > LARGEST_BATCH_BYTES
     }
 
-    /// Whether changes must be refused, because the store or the database is not keeping up.
-    fn is_full(&self) -> bool {
+    pub fn has_reached_lag_limit(&self) -> bool {
         let exempt = self.log.largest_in_flight.load(Ordering::Relaxed);
         let also_exempt = self.batch.largest_entry_bytes.saturating_sub(exempt);
+        self.batch.entry_bytes - also_exempt >= self.log.open_limit.load(Ordering::Relaxed)
+    }
+
+    /// Whether changes must be refused, because the store or the database is not keeping up.
+    fn is_full(&self) -> bool {
         self.is_oversized()
-            || self.batch.entry_bytes - also_exempt >= self.log.open_limit.load(Ordering::Relaxed)
+            || self.has_reached_lag_limit()
             || self.log.bytes() + self.batch.entry_bytes > self.log.limit
+    }
+
+    /// Whether more of this tenant's changes would slow down those of other tenants.
+    fn is_crowded_by(&self, tenant: Tenant) -> bool {
+        let WriteAhead { usage, costs, .. } = self.log;
+        let cost = costs.held_by(tenant);
+        cost >= TENANT_COST_LIMIT
+            && cost > DOMINANCE * costs.used().saturating_sub(cost)
+            && usage.is_shared()
     }
 
     /// Whether this tenant's changes must be refused. Those who have filled the log go first.
     pub fn refuses(&self, tenant: Tenant) -> bool {
         let usage = &self.log.usage;
         let is_overfull = || self.log.bytes() + self.batch.entry_bytes > usage.limit();
-        self.is_full() && (usage.is_heavy_user(tenant) || self.is_oversized() || is_overfull())
+        self.is_crowded_by(tenant)
+            || self.is_full()
+                && (usage.is_heavy_user(tenant) || self.is_oversized() || is_overfull())
     }
 
     pub fn entry_bytes(&self) -> usize {
         self.batch.entry_bytes
     }
 
-    pub fn attribute(&mut self, tenant: Tenant, bytes: usize) {
-        let own =
-            self.batch.usage.entry(tenant).or_insert_with(|| self.log.usage.charge(tenant, 0));
-        own.resize(own.bytes() + bytes);
+    /// Charges the tenant for `bytes` of entries. Their `cost` is their records' bytes, and any
+    /// [`CREATE_COST`].
+    pub fn attribute(&mut self, tenant: Tenant, bytes: usize, cost: usize) {
+        let WriteAhead { usage, costs, .. } = self.log;
+        let nothing = || Charge { usage: usage.charge(tenant, 0), cost: costs.charge(tenant, 0) };
+        let charge = self.batch.charges.entry(tenant).or_insert_with(nothing);
+        charge.usage.resize(charge.usage.bytes() + bytes);
+        charge.cost.resize(charge.cost.bytes() + cost);
     }
 
     pub fn add(&mut self, key: StreamKey, entry: Entry) {
@@ -158,6 +197,7 @@ impl WriteAhead {
         Self {
             open,
             usage,
+            costs: MemoryPool::new(hard_limit),
             begun,
             durable,
             waiting_since,
@@ -184,8 +224,10 @@ impl WriteAhead {
         });
         self.largest_in_flight.store(largest, Ordering::Relaxed);
         let free = 1.0 - self.bytes() as f64 / self.limit as f64;
-        let room =
-            |allowed| ((allowed as f64 * free.max(0.25)) as usize).saturating_sub(total - largest);
+        let room = |allowed: usize| {
+            let left = ((allowed as f64 * free.max(0.25)) as usize).saturating_sub(total - largest);
+            left.min(allowed / LEAST_BATCHES_WHILE_LAGGING)
+        };
         self.open_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
     }
 
@@ -214,7 +256,7 @@ impl WriteAhead {
             keys: Vec::with_capacity(open.keys.len() * 9 / 8),
             entry_bytes: 0,
             largest_entry_bytes: 0,
-            usage: BTreeMap::new(),
+            charges: BTreeMap::new(),
             answers: Vec::with_capacity(open.answers.len() * 9 / 8),
         };
         std::mem::replace(&mut open, next)
@@ -227,7 +269,8 @@ impl WriteAhead {
 
     /// Takes the next batch, which is durable and has been answered.
     pub fn shelve(&self, batch: Batch, now: Instant) {
-        let Batch { entries, keys, entry_bytes: bytes, usage, .. } = batch;
+        let Batch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
+        let usage = charges.into_values().map(|charge| charge.usage).collect();
         let entries = Arc::new(entries);
         self.backlog.send_modify(|backlog| {
             backlog.unretired.push_back((backlog.end, entries.clone()));
@@ -269,7 +312,7 @@ impl WriteAhead {
             while let Some(batch) = backlog.batches.pop_front_if(|_| stretch.bytes < limit) {
                 stretch.since.get_or_insert(batch.since);
                 stretch.bytes += batch.bytes;
-                stretch.usage.extend(batch.usage.into_values());
+                stretch.usage.extend(batch.usage);
                 stretch.batches.push(batch.entries);
                 stretch.keys.extend(batch.keys);
             }

@@ -13,7 +13,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
 use super::Owner;
-use super::lag_limit::LagLimit;
+use super::lag_limit::{LagLimit, TARGET_LAG, UPDATE_EVERY};
 use super::log::Batch;
 use crate::peer::wire::Update;
 use crate::table_hash::StreamKey;
@@ -41,9 +41,12 @@ impl Owner {
             let (now, capacity) = (host.now(), self.base.bucket.log_capacity());
             let lag = pending.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
             let in_flight = pending.iter().map(|(_, batch)| batch);
-            self.log.limit_lag(lag_limit.bytes(now, lag), in_flight);
-            let hedge_after =
-                HEDGE_AFTER + capacity.queueing_delay.map_or(Duration::ZERO, |delay| delay * 2);
+            let allowed = lag_limit.update(now, lag, self.log.open().has_reached_lag_limit());
+            self.log.limit_lag(allowed, in_flight);
+            // A batch that is only queued must not be sent again: that takes what the store lacks.
+            let least_wait = if allowed.is_some() { TARGET_LAG } else { Duration::ZERO };
+            let queued_for = capacity.queueing_delay.unwrap_or_default().max(least_wait);
+            let hedge_after = HEDGE_AFTER + queued_for * 2;
 
             // With nothing in flight, a torn upload has left a batch that no object is bringing.
             let stranded = writes.is_empty() && !window.is_empty();
@@ -80,11 +83,16 @@ impl Owner {
                 self.log.waiting_since.lock().get_or_insert(now);
                 // Timers fire late. Counting from when this cut was due keeps the rate all the same.
                 let interval = self.cut_interval().max(least_interval(&capacity));
+                // Without jitter, nodes keep their phases, and at a store that throttles, the same one
+                // always comes first (the phase effects of Floyd and Jacobson, 1992).
+                let interval = interval * 7 / 8 + host.part_of(interval / 4);
                 next_cut = (next_cut + interval).max(now + interval * 3 / 4);
                 continue;
             }
 
-            let timer = OptionFuture::from(due.map(|due| host.sleep(due - now)));
+            let update = (!pending.is_empty() || allowed.is_some()).then_some(now + UPDATE_EVERY);
+            let wake = due.into_iter().chain(update).min();
+            let timer = OptionFuture::from(wake.map(|wake| host.sleep(wake - now)));
             tokio::select! {
                 biased;
                 Some((landing, object)) = writes.next() => match landing {

@@ -120,7 +120,7 @@ async fn appends_beyond_the_stores_bandwidth_are_refused_and_the_rest_stay_quick
 #[tokio::test(start_paused = true)]
 async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
     let cluster = Cluster::start().await;
-    let short = cluster.load_from(Requester::default(), bandwidth(0.8), 2).await;
+    let short = cluster.load_from(Requester::default(), bandwidth(0.8), 4).await;
     cluster.recovers().await;
     assert!(cluster.rig.host.count(Event::Overloaded) > 0, "the log never lagged");
     assert_eq!(short.refused, 0);

@@ -6,7 +6,7 @@ use freshet_admission::Tenant;
 use freshet_core::stream::{Append, Create, Op, Outcome, Refusal, Shortage};
 use freshet_core::{Bodies, StreamName};
 use freshet_host::{Event, Network};
-use freshet_node::{Node, Requester, Streams};
+use freshet_node::{Config, Node, Requester, Streams};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -241,4 +241,24 @@ async fn a_storm_of_creates_does_not_make_another_tenants_streams_cold() {
     let loaded = rig.host.count(Event::StreamLoaded);
     try_join_all((0..200).map(|n| quiet(&node).call(name(n), append_of(1)))).await.unwrap();
     assert_eq!(rig.host.count(Event::StreamLoaded), loaded);
+}
+
+/// How many of 64 appends of 256 KiB, sent at once by an impatient client, are accepted.
+async fn accepted_of_a_burst(has_neighbour: bool) -> usize {
+    let mut rig = Rig::new();
+    rig.config = Config::default();
+    let node = rig.start(1).await.remove(0);
+    let own = || node.streams(impatient(Tenant::from_hash(1)));
+    own().call(name(0), Op::Create(Create::default())).await.unwrap();
+    if has_neighbour {
+        quiet(&node).call(name(1), Op::Create(Create::default())).await.unwrap();
+    }
+    let burst = (0..64).map(async |_| own().call(name(0), append_of(256 << 10)).await);
+    join_all(burst).await.iter().flatten().count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_leaves_room_for_carry_only_while_another_writes_too() {
+    assert_eq!(accepted_of_a_burst(false).await, 64);
+    assert_eq!(accepted_of_a_burst(true).await, 4);
 }

@@ -55,7 +55,7 @@ impl Class {
             signal: DelaySignal::default(),
             window: Window::new(policy),
             pacer: Pacer::new(policy),
-            queue: Queue::new(),
+            queue: Queue::new(policy.order),
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
         }
@@ -65,12 +65,12 @@ impl Class {
         self.queue.len()
     }
 
-    /// How many attempts have been in flight for twice as long as makes them late.
-    pub fn very_late(&self, now: Instant) -> usize {
-        let is_very_late = |(attempt, sent): &&(Attempt, Instant)| {
-            attempt.late_after.is_some_and(|limit| now - *sent > limit * 2)
+    /// How many attempts have been in flight for long enough to be late.
+    pub fn late(&self, now: Instant) -> usize {
+        let is_late = |(attempt, sent): &&(Attempt, Instant)| {
+            attempt.late_after.is_some_and(|limit| now - *sent > limit)
         };
-        self.in_flight.values().filter(is_very_late).count()
+        self.in_flight.values().filter(is_late).count()
     }
 
     pub fn enqueue(

@@ -57,7 +57,7 @@ pub struct LogCapacity {
     pub carried_batches: usize,
     /// From 0 while the store has no room for carry, to 1 when it has as much as usual.
     pub carry_share: f64,
-    /// Whether several PUTs in flight are very late. It shows congestion before any verdict can.
+    /// Whether several PUTs in flight are late. It shows congestion before any verdict can.
     pub is_backed_up: bool,
     /// How long the next PUT would wait for its turn, because the store is throttling.
     pub wait: Duration,
@@ -158,7 +158,7 @@ impl Controller {
         let log = state.class(Priority::Log);
         LogCapacity {
             wait: log.pacer.wait(now, log.waiting()),
-            is_backed_up: log.very_late(now) >= 2,
+            is_backed_up: log.late(now) >= 2,
             carried_batches: state.carry.batches(now) as usize,
             carry_share: state.carry.share(now),
             queueing_delay: state.queueing_delay(now),

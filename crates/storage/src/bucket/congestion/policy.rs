@@ -1,5 +1,6 @@
 //! What each priority class may ask of the store, at best and at worst.
 
+use super::queue::Order;
 use crate::Priority;
 
 const KIB: u64 = 1 << 10;
@@ -22,6 +23,7 @@ pub(super) struct Policy {
     /// The attempts for each accepted one that are borne without slowing down. Classes that
     /// somebody waits for bear more, since some stores throttle at random, whatever the rate.
     pub attempts_per_accept: f64,
+    pub order: Order,
 }
 
 impl Policy {
@@ -44,6 +46,7 @@ impl Policy {
             most_requests,
             least_rate,
             attempts_per_accept: if is_awaited { 1.5 } else { 1.1 },
+            order: if priority == Log { Order::NewestFirst } else { Order::OldestFirst },
         }
     }
 }

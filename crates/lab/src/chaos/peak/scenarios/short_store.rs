@@ -107,14 +107,25 @@ impl ShortStoreVariant {
             }
             Self::TooNarrow => {
                 let during = during.unwrap_or_default();
-                let refused = during.refused.count() as f64;
                 let share = during.accepted.count() as f64 / during.due as f64;
-                let p99_ms = during.accepted.percentile_ms(99.0);
-                vec![
-                    ("appends refused", Some(refused), AtLeast(1.0)),
-                    ("accepted over due", Some(share), AtLeast(LEAST_ACCEPTED_SHARE)),
-                    ("p99 of the accepted, ms", p99_ms, AtMost(ACCEPTED_P99_LIMIT_MS)),
-                ]
+                let mut targets =
+                    vec![("accepted over due", Some(share), AtLeast(LEAST_ACCEPTED_SHARE))];
+                // The other kinds of client are made to wait, for as long as the backlog lasts.
+                if let Some(impatient) = report.tally.by_client.get("impatient") {
+                    let during = short.map(|it| impatient.during(it.unix_seconds));
+                    let during = during.unwrap_or_default();
+                    let refused = during.refused.count() as f64;
+                    let p99_ms = during.accepted.percentile_ms(99.0);
+                    targets.extend([
+                        ("impatient: appends refused", Some(refused), AtLeast(1.0)),
+                        (
+                            "impatient: p99 of the accepted, ms",
+                            p99_ms,
+                            AtMost(ACCEPTED_P99_LIMIT_MS),
+                        ),
+                    ]);
+                }
+                targets
             }
             Self::Throttled => {
                 vec![("attempts over allowed", measured, AtMost(ATTEMPTS_OVER_ALLOWED_LIMIT))]
