@@ -56,7 +56,7 @@ cores, so a starved thread that held a lock is one guess. And the second failed 
 ### Pacing the flood at the log
 
 The flood gets every cycle that others leave idle, and then its checkpoints take theirs. So the log now turns back the changes of a
-tenant that crowds it (`owner/log.rs`), and the relay makes its clients wait. These runs are at full size on quiet machines, one each.
+tenant that crowds it (`owner/log.rs`), and the relay makes its clients wait. These runs are at full size on quiet machines, and each figure is one run.
 In the trials the limits applied to a tenant with over half of the log, and counted entries as they lie in memory.
 
 | Not durable, at most | Awaiting a checkpoint, at most | Large appends | Creates |
@@ -66,7 +66,7 @@ In the trials the limits applied to a tenant with over half of the log, and coun
 | 512 KiB | No limit | 1.03 | 1.44 |
 | 512 KiB | 8 MiB | 0.96 | 1.13, and 768 of the others' appends were refused |
 | 128 KiB | No limit | 1.01 | 1.11 |
-| **1 MiB of records, with 3 KiB for each create (kept)** | No limit | 1.05, 1.05 | 1.16, 1.36 |
+| **1 MiB of records, with 3 KiB for each create (kept)** | No limit | 1.05, 1.05, 1.00, **1.87** | 1.16, **1.36**, 1.10, **1.72** |
 
 The two rows that met both targets would hold any busy tenant with a small neighbour to about 5,000 small appends a second on a
 node. So the limit counts records' bytes, of which small appends have few, and charges a create for what it costs later. A tenant
@@ -76,11 +76,12 @@ that writes alone has no limit, and nor have two that flood alike.
 
 A connection pays for a read afterwards, and one that is evicted never does. So each new connection got 16 KiB of heads parsed for
 nothing. With 64 of those, the others' p99 was 9.1 and 6.6 times the quiet one, and 31 and 7 of their requests failed. Until a valid
-token has come, a read now takes 512 bytes (`transport/socket.rs`). The next run had 1.4, and no failure.
+token has come, a read now takes 512 bytes (`transport/socket.rs`). The next two runs had 1.4 and 3.8, and no failure.
 
 ## What still misses at full size
 
 - **Five subjects together** fail 10,000 to 17,000 of the others' requests, and no append is lost. By arithmetic, not by
   measurement: tails may take 124 MB of a node of 1 GiB, which is 14 MB for each of nine tenants, and each ordinary tenant's 2,000 tails
   take that much. So the ordinary ones are among the heaviest, and give way. At the small size nothing fails.
-- **Cold loads** make the others' p99 2.6 to 5.2 times the quiet one. We have not looked into why.
+- **Cold loads** make the others' p99 2.3 to 5.2 times the quiet one. We have not looked into why.
+- **Large appends and creates** miss in some runs, and **the crowd without tokens** in all, as above.

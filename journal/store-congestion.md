@@ -104,7 +104,7 @@ then refused 94 and 2,391.
 retried oldest first at five a second, though the newest carried them all; the log's queue is now newest first. That left 4 failures
 in 300: one node cut exactly every 20 ms, and took every turn of the store's just before the others. With jitter, 0 of 400 failed.
 
-**The p99 of `too-narrow` is still 2.8 to 2.9 s, and the log is not why.** The port takes a client for patient until it has cancelled
+**The p99 of `too-narrow` is still 2.7 to 2.9 s, and the log is not why.** The port takes a client for patient until it has cancelled
 requests, and the lab's impatient ones cancel after 3 s. Until then they queue in the relay, whose delay rises through 2 s to 3, and
 all of that is accepted. When we made them send `Prefer: wait=3`, the p99 was 0.98 s.
 We first blamed appends that wait 2 s for a refused predecessor. Refusing those made the p99 no better (2.0 s against 1.3, one run each).
