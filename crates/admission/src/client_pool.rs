@@ -4,7 +4,7 @@
 //! while anybody waits, the pool [evicts](crate::eviction) what they have left idle.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -41,7 +41,8 @@ struct Shared {
     queues: Mutex<BTreeMap<(Tenant, Priority), Queue>>,
     /// Lets the usual request skip the lock on `queues`.
     has_waiters: AtomicBool,
-    holders: Mutex<Slab<Weak<dyn Holder>>>,
+    holders: Mutex<Slab<(u64, Weak<dyn Holder>)>>,
+    registrations: AtomicU64,
     ran_short: Notify,
 }
 
@@ -70,6 +71,7 @@ impl ClientPool {
             queues: Mutex::default(),
             has_waiters: AtomicBool::new(false),
             holders: Mutex::default(),
+            registrations: AtomicU64::new(0),
             ran_short: Notify::new(),
         });
         Self { _server: host.spawn(Lane::Live, shared.clone().serve()), shared }
@@ -132,7 +134,11 @@ impl ClientPool {
     }
 
     pub fn register(&self, holder: Weak<dyn Holder>) -> Registration {
-        Registration { key: self.shared.holders.lock().insert(holder), shared: self.shared.clone() }
+        let serial = self.shared.registrations.fetch_add(1, Relaxed);
+        Registration {
+            key: self.shared.holders.lock().insert((serial, holder)),
+            shared: self.shared.clone(),
+        }
     }
 
     fn join_queue(
@@ -222,7 +228,12 @@ impl Shared {
     fn evict(&self, demand: &Demand) -> bool {
         // The lock is let go first, since the last reference to a holder unregisters it.
         let holders = Vec::from_iter(self.holders.lock().iter().map(|(_, it)| it.clone()));
-        evict_for(demand, holders.iter().filter_map(Weak::upgrade), &self.memory, self.host.now())
+        evict_for(
+            demand,
+            holders.iter().filter_map(|(serial, it)| Some((*serial, it.upgrade()?))),
+            &self.memory,
+            self.host.now(),
+        )
     }
 }
 

@@ -37,6 +37,7 @@ pub(crate) struct Demand {
 struct Candidate {
     holder: Arc<dyn Holder>,
     tenant: Tenant,
+    serial: u64,
     bytes: usize,
     idle_for: Option<Duration>,
 }
@@ -49,27 +50,28 @@ struct Usage {
     idle_holders: usize,
 }
 
-/// Evicts holders until the shortfall is made up, and returns whether it evicted any.
+/// Evicts holders until the shortfall is made up, and returns whether it evicted any. Their serials
+/// are in the order of their arrival.
 ///
 /// A stalled holder gives way to any tenant that has no more than its own does, its own included.
 /// Any other gives way only to a tenant that will have under half as much, so that two tenants
 /// never take turns in evicting each other.
 pub(crate) fn evict_for(
     demand: &Demand,
-    holders: impl Iterator<Item = Arc<dyn Holder>>,
+    holders: impl Iterator<Item = (u64, Arc<dyn Holder>)>,
     pool: &MemoryPool,
     now: Instant,
 ) -> bool {
     let mut tenants = BTreeMap::<Tenant, Usage>::new();
     let mut candidates = Vec::new();
-    for holder in holders {
+    for (serial, holder) in holders {
         let (tenant, bytes) = holder.usage();
         let idle_for = holder.idle_since().map(|since| now - since);
         let usage = tenants.entry(tenant).or_default();
         usage.bytes = pool.held_by(tenant);
         usage.idle_bytes += idle_for.map_or(0, |_| bytes);
         usage.idle_holders += usize::from(idle_for.is_some());
-        candidates.push(Candidate { holder, tenant, bytes, idle_for });
+        candidates.push(Candidate { holder, tenant, serial, bytes, idle_for });
     }
     let is_stalled = |candidate: &Candidate| {
         let usage = &tenants[&candidate.tenant];
@@ -80,7 +82,9 @@ pub(crate) fn evict_for(
     let is_much_heavier = |bytes| bytes > 2 * (demand.held_bytes + demand.wanted_bytes);
     candidates.retain(|it| is_stalled(it) || is_much_heavier(tenants[&it.tenant].bytes));
     candidates.sort_by_cached_key(|it| {
-        Reverse((tenants[&it.tenant].bytes, is_stalled(it), it.bytes, it.idle_for))
+        // Of what is in use, the newest goes first. A gateway's connection is large, but old.
+        let stalled = is_stalled(it).then_some((it.bytes, it.idle_for));
+        Reverse((stalled.is_some(), tenants[&it.tenant].bytes, stalled, it.serial))
     });
 
     let mut freed = BTreeMap::<Tenant, usize>::new();

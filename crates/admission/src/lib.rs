@@ -35,6 +35,8 @@ pub struct Admission {
     pub scheduler: Scheduler,
     /// Connections and tails, which last for as long as the client likes.
     pub connections: ClientPool,
+    /// Counts the tails among those again. Its limit is half of that pool.
+    pub tails: Arc<MemoryPool>,
     /// Requests whose bodies are on their way. Reading from the client frees it.
     pub uploads: ClientPool,
     /// Requests that have arrived, and their calls to owners. The node's own work frees it.
@@ -59,6 +61,7 @@ impl Admission {
             host: host.clone(),
             scheduler: Scheduler::new(host, threads),
             connections: ClientPool::new(host, memory.connections),
+            tails: MemoryPool::new(memory.connections / 2),
             uploads: ClientPool::new(host, memory.uploads),
             requests: ClientPool::new(host, memory.requests),
             responses: ClientPool::new(host, memory.responses),

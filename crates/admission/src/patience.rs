@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+const MOST_RETRY_AFTER_S: u32 = 4;
+
 /// Making a client wait costs the node nothing, and refusing it costs nearly half of an append. But
 /// work for a client that has given up is wasted, and it comes back as a retry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,7 +21,13 @@ impl Patience {
         match self {
             // This leaves time to make it durable.
             Self::Waits => Duration::from_secs(8),
-            Self::GivesUp => Duration::from_secs(1),
+            Self::GivesUp => Duration::from_millis(500),
         }
+    }
+
+    /// The seconds after which to ask a client back whose request would have had to `wait` so long.
+    /// The further behind the node is, the later, or refusing the retries would take all of its time.
+    pub fn retry_after_s(self, wait: Duration) -> u32 {
+        (wait.div_duration_f32(self.longest_wait()).ceil() as u32).clamp(1, MOST_RETRY_AFTER_S)
     }
 }

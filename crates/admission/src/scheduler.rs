@@ -5,21 +5,24 @@
 //! every other task that was ready has had its turn. The rest waits in a [`FairQueue`], where its
 //! delay can be foreseen, and where a request whose client has gone leaves without being done.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::{Host, Lane, Task, yield_now};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{FairQueue, Flow, Patience, Reservation, Tenant};
 
 /// Estimates of processor time in microseconds. Only their proportions need be right.
 pub mod cost {
+    /// Of a request whose head has been parsed.
     pub const REQUEST: u32 = 25;
     pub const BATCH_ITEM: u32 = 10;
     pub const LISTING: u32 = 1000;
-    pub const PARSING_A_HEAD: u32 = 8;
+    /// It is most of what a refusal costs.
+    pub const PARSING_A_HEAD: u32 = 12;
     pub const CHECKING_A_SIGNATURE: u32 = 100;
 
     /// Of reading from a socket.
@@ -41,10 +44,14 @@ const AVERAGED_OVER: Duration = Duration::from_millis(500);
 /// The classes of a tenant's flows.
 const WAITING: u8 = 0;
 const IMPATIENT: u8 = 1;
-const IMPATIENT_READS: u8 = 2;
+/// Batch calls, which are so long that the requests behind them would hardly move.
+const LONG_WORK: u8 = 2;
 
 pub struct Scheduler {
     shared: Arc<Shared>,
+    /// For each flow, the places of the backlogged connections whose turn is next.
+    readers: Mutex<BTreeMap<Flow, Arc<Semaphore>>>,
+    threads: usize,
     _pacer: Task<()>,
 }
 
@@ -97,17 +104,22 @@ impl Scheduler {
             ServiceRate { cost, time: AVERAGED_OVER, saturated_for: Duration::ZERO }.into();
         let (queue, running_low) = (FairQueue::new(round), Notify::new());
         let shared = Arc::new(Shared { queue, round, running_low, service });
-        Self { _pacer: host.spawn(Lane::Live, shared.clone().pace(host.clone())), shared }
+        Self {
+            _pacer: host.spawn(Lane::Live, shared.clone().pace(host.clone())),
+            shared,
+            readers: Mutex::default(),
+            threads,
+        }
     }
 
-    /// Whether a new request would have its turn before its client's patience runs out.
-    pub fn admits(&self, tenant: Tenant, patience: Patience) -> bool {
+    /// How long a new request would wait for its turn.
+    pub fn delay(&self, tenant: Tenant, patience: Patience) -> Duration {
         let Shared { queue, service, .. } = &*self.shared;
         if queue.available() > 0 {
-            return true;
+            return Duration::ZERO;
         }
         let backlog = queue.backlog(requests_of(tenant, patience));
-        service.lock().time_for(backlog) <= patience.longest_wait()
+        service.lock().time_for(backlog)
     }
 
     /// For how long some work or other has been waiting for its turn.
@@ -120,16 +132,22 @@ impl Scheduler {
         self.shared.spend(requests_of(tenant, patience), cost).await;
     }
 
-    /// Waits until a connection may be read again, after reads that have cost this much.
+    /// Waits until a backlogged connection may be read again, after reads that have cost this much.
     ///
-    /// A client that waits is read only after the requests that its tenant has queued, so its backlog
-    /// stays in its socket, where it costs nothing. One that gives up is read ahead of them, so that it
-    /// hears of a refusal in time, but only in a flow of its own: refusals cannot take all of the node.
+    /// Such connections take turns, a few at a time, each behind the requests that its tenant has queued.
+    /// So the backlog stays in their sockets, where it costs nothing, and the queue stays short for
+    /// the connections that have little to say.
     pub async fn take_turn_to_read(&self, tenant: Tenant, patience: Patience, cost: u32) {
-        let flow = match patience {
-            Patience::Waits => requests_of(tenant, patience),
-            Patience::GivesUp => Flow { tenant, class: IMPATIENT_READS },
+        let flow = requests_of(tenant, patience);
+        let readers_per_thread = match patience {
+            // Enough that the threads are not idle while a client refills its socket.
+            Patience::Waits => 4,
+            // What is read must be done within its client's short patience.
+            Patience::GivesUp => 1,
         };
+        let fresh = || Arc::new(Semaphore::new(readers_per_thread * self.threads));
+        let readers = self.readers.lock().entry(flow).or_insert_with(fresh).clone();
+        let _place = readers.acquire().await;
         self.shared.spend(flow, cost).await;
     }
 
@@ -140,8 +158,8 @@ impl Scheduler {
     }
 
     /// Takes one place in the queue for long work, which is done in parts so that other tasks can run.
-    pub fn schedule(&self, tenant: Tenant, patience: Patience, total_cost: u32) -> Schedule<'_> {
-        let place = self.shared.queue.reserve(requests_of(tenant, patience), total_cost.into());
+    pub fn schedule(&self, tenant: Tenant, total_cost: u32) -> Schedule<'_> {
+        let place = self.shared.queue.reserve(Flow { tenant, class: LONG_WORK }, total_cost.into());
         Schedule { shared: &self.shared, place }
     }
 }

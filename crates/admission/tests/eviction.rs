@@ -113,3 +113,16 @@ async fn waiters_that_would_be_behind_too_many_stalled_ones_are_refused_early() 
     }
     assert!(answers.iter().filter(|(held, _)| held.is_some()).count() > 80);
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_is_stalled_goes_before_anything_in_use_and_then_the_newest() {
+    let node = Node::new();
+    let tails = node.fill_with_tails(1).await;
+    let (before, _stalled) = (node.held_by(1), node.hold(2, POOL_BYTES / 10, BODY).await);
+    node.0.host.sleep(Duration::from_secs(1)).await;
+    node.0.connections.evict_some();
+    assert_eq!([node.held_by(1), node.held_by(2)], [before, 0]);
+    node.0.connections.evict_some();
+    let is_open = Vec::from_iter(tails.iter().map(|(tail, _)| tail.usage().1 > 0));
+    assert!(is_open.contains(&false) && is_open.is_sorted_by(|older, newer| older >= newer));
+}

@@ -7,7 +7,7 @@ use crate::Config;
 
 /// What the process needs whatever its size: the program, its threads, the admin port,
 /// [`CLIENT_FLOOR_BYTES`] five times, and one largest request beyond each limit.
-const FIXED_BYTES: usize = 96 << 20;
+const FIXED_BYTES: usize = 128 << 20;
 /// Added to each of the clients' pools and to the token cache, so that a small node can serve a few
 /// large requests, and many small clients.
 const CLIENT_FLOOR_BYTES: usize = 12 << 20;

@@ -141,6 +141,16 @@ async fn tenants_that_fill_the_node_with_tails_keep_no_other_from_connecting_or_
 }
 
 #[tokio::test]
+async fn more_uploads_than_a_small_node_has_memory_for_all_wait_their_turn() {
+    use_all_allowed_files();
+    let node = small_node().await;
+    let append = format!("POST /v1/stream/t \"{}\"", "x".repeat(64 << 10));
+    node.ask("PUT /v1/stream/t []").expect(201).await;
+    join_all((0..400).map(|_| node.ask(&append).expect(204))).await;
+    assert_unharmed(&node).await;
+}
+
+#[tokio::test]
 async fn endless_headers_and_endless_bodies_are_cut_off() {
     let node = small_node().await;
     let filler = "1".repeat(0x10000);

@@ -35,7 +35,11 @@ pub async fn answer(
     host: &Host,
     exchange: &Arc<Exchange>,
 ) -> Result<Reply, Problem> {
-    let mut first = tail.next().await?;
+    let mut first = tokio::select! {
+        biased;
+        lapsed = access.lapse() => return Err(lapsed),
+        chunk = tail.next() => chunk?,
+    };
     if resumes.is_some_and(|stream| stream != first.info.id) {
         return Err(Refusal::NotFound.into());
     }

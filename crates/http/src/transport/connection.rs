@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_admission::{Patience, cost};
 use futures::FutureExt;
-use http::header::CONNECTION;
+use http::header::{CONNECTION, RETRY_AFTER};
 use http::request::Parts;
 use http::{HeaderValue, Request, Response, StatusCode, Version};
 use hyper::body::Incoming;
@@ -153,12 +153,16 @@ fn respond<H: Handler>(
     let exchange =
         match Exchange::admit(line.open_request(tenant), tenant, preference(&head), reset) {
             Ok(exchange) => exchange,
-            Err(open) => {
-                let refusal = session.handler().refuse(&head).map(|()| Outgoing::default());
+            Err((open, retry_after_s)) => {
+                let mut refusal = session.handler().refuse(&head).map(|()| Outgoing::default());
+                if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
+                    *seconds = retry_after_s.into();
+                }
                 return upload.discard().map(move |()| (refusal, open).0).left_future();
             }
         };
-    let answer = H::handle(session.clone(), exchange.clone(), identity, head, upload);
+    // Boxed here, or hyper would copy its kilobytes several times, and for each refusal too.
+    let answer = H::handle(session.clone(), exchange.clone(), identity, head, upload).boxed();
     let answer = answer.map(move |mut response| {
         let is_unwelcome = || {
             response.status() == StatusCode::TOO_MANY_REQUESTS && exchange.line().is_in_the_way()

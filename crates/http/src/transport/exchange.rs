@@ -20,6 +20,8 @@ const REQUEST_BYTES: usize = 3 << 10;
 pub(super) const PREPAID_BYTES: usize = 1 << 10;
 /// What each stream that a request tails adds to that.
 const TAIL_BYTES: usize = 4 << 10;
+/// How long a tail waits for memory. Only evictions can free any for it, and they take less.
+const EVICTION_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
 
@@ -38,7 +40,7 @@ pub struct Exchange {
 struct Memory {
     /// The request's own, except while it counts as an upload, a tail or a response.
     request: Option<Permit>,
-    tails: Option<Arc<Holding>>,
+    tails: Option<(Arc<Holding>, Permit)>,
     /// The size of a response that found no room.
     wanted_bytes: Option<usize>,
     /// The room that was then waited for.
@@ -46,19 +48,25 @@ struct Memory {
 }
 
 impl Exchange {
-    /// Admits a request, unless its client would give up before its turn at the processors.
+    /// Admits a request, unless its client would give up before its turn at the processors. It is then
+    /// given back, with the seconds after which to retry.
     pub(super) fn admit(
         open: OpenRequest,
         tenant: Tenant,
         declared: Option<Patience>,
         reset: impl FnOnce() -> Option<AbortHandle>,
-    ) -> Result<Arc<Self>, OpenRequest> {
-        let patience =
-            declared.unwrap_or(if open.is_alone { Patience::Waits } else { open.line.patience() });
-        // One waiting request for each connection is as much backpressure as there can be.
-        let waits_anyway = open.is_alone && patience == Patience::Waits;
-        if !waits_anyway && !open.line.admission.scheduler.admits(tenant, patience) {
-            return Err(open);
+    ) -> Result<Arc<Self>, (OpenRequest, u32)> {
+        let (line, is_alone) = (&open.line, open.is_alone);
+        let patience = declared.unwrap_or(if is_alone { Patience::Waits } else { open.patience });
+        let delay = || line.admission.scheduler.delay(tenant, patience);
+        let wait = match patience {
+            // One waiting request for each connection is as much backpressure as there can be.
+            Patience::Waits if is_alone => Duration::ZERO,
+            Patience::Waits => delay(),
+            Patience::GivesUp => open.unread_for + delay(),
+        };
+        if wait > patience.longest_wait() {
+            return Err((open, patience.retry_after_s(wait)));
         }
         let requester = Requester { tenant, patience, arrived: Some(open.line.now()) };
         let exchange = Self {
@@ -105,8 +113,7 @@ impl Exchange {
 
     /// The same for work that is done in parts.
     pub fn schedule(&self, total_cost: u32) -> Schedule<'_> {
-        let Requester { tenant, patience, .. } = self.requester;
-        self.admission().scheduler.schedule(tenant, patience, total_cost)
+        self.admission().scheduler.schedule(self.requester.tenant, total_cost)
     }
 
     /// Waits for memory, for as long as the client will.
@@ -162,8 +169,18 @@ impl Exchange {
     pub async fn reserve_tails(&self, streams: usize) -> Result<(), Refusal> {
         let pool = &self.admission().connections;
         let bytes = self.own_bytes() + streams * TAIL_BYTES;
-        let tails = self.hold(pool, self.take(pool, bytes, priority::TAIL).await?);
-        *self.memory.lock() = Memory { tails: Some(tails), ..Memory::default() };
+        let Admission { tails, .. } = self.admission();
+        let tenant = self.requester.tenant;
+        let memory = match streams {
+            // Most of what this costs is its connection, which has been admitted.
+            1 if !self.is_multiplexed() => pool.charge(tenant, bytes),
+            1 if tails.used() < tails.limit() => {
+                self.take_within(EVICTION_WAIT, pool, bytes, priority::EARLY_TAIL).await?
+            }
+            _ => self.take_within(EVICTION_WAIT, pool, bytes, priority::TAIL).await?,
+        };
+        let tails = Some((self.hold(pool, memory), tails.charge(tenant, bytes)));
+        *self.memory.lock() = Memory { tails, ..Memory::default() };
         Ok(())
     }
 

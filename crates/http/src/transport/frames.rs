@@ -10,12 +10,9 @@ use freshet_host::Instant;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
-const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
-const END_STREAM: u8 = 1;
 
-const MANY_BODIES: usize = 32;
 /// A client gives up if it cancels more than one request in so many, and so many cancellations in all.
 /// A gateway's users close their tabs far less often than that.
 const REQUESTS_PER_CANCELLATION: i64 = 16;
@@ -32,10 +29,10 @@ pub(super) struct FrameCounter {
     is_http2: Option<bool>,
     header: Vec<u8>,
     payload_left: usize,
-    /// The requests whose bodies have not ended. It is a little too high after a reset.
-    open_bodies: usize,
+    new_requests: u32,
     /// Rises with each cancellation, and falls with each request.
     cancellations: i64,
+    was_kept_waiting: bool,
     impatient_until: Instant,
     rapid_resets: i64,
 }
@@ -67,17 +64,16 @@ impl FrameCounter {
             self.payload_left = PREFACE.len() - HEADER_BYTES;
             return;
         }
-        let [l1, l2, l3, kind, flags, stream @ ..] = header;
-        let (stream, is_last) = (u32::from_be_bytes(stream), flags & END_STREAM != 0);
+        let [l1, l2, l3, kind, _flags, stream @ ..] = header;
+        let stream = u32::from_be_bytes(stream);
         self.payload_left = u32::from_be_bytes([0, l1, l2, l3]) as usize;
         match kind {
             HEADERS => {
                 *first_new_stream = stream.min(*first_new_stream);
-                self.open_bodies += usize::from(!is_last);
+                self.new_requests += 1;
                 self.cancellations -= 1;
                 self.rapid_resets = (self.rapid_resets - 1).max(0);
             }
-            DATA if is_last => self.open_bodies = self.open_bodies.saturating_sub(1),
             RST_STREAM => {
                 self.cancellations += REQUESTS_PER_CANCELLATION;
                 self.rapid_resets += if stream >= *first_new_stream { 2 } else { 0 };
@@ -86,14 +82,15 @@ impl FrameCounter {
         }
     }
 
-    /// Whether the client has sent the heads of many requests ahead of their bodies.
-    pub fn has_bodies_to_come(&self) -> bool {
-        self.open_bodies > MANY_BODIES
+    /// The number of requests that have begun since the last call.
+    pub fn take_new_requests(&mut self) -> u32 {
+        std::mem::take(&mut self.new_requests)
     }
 
-    /// To be called when the socket is empty, so that errors in the count do not add up.
-    pub fn forget_open_bodies(&mut self) {
-        self.open_bodies = 0;
+    /// Says how long the next reads have had to wait. A client that cancels only because it has been
+    /// kept waiting for longer than is promised does not count as one that gives up.
+    pub fn note_wait(&mut self, waited: Duration) {
+        self.was_kept_waiting = waited > Patience::Waits.longest_wait();
     }
 
     pub fn is_rapid_reset_attack(&self) -> bool {
@@ -105,6 +102,9 @@ impl FrameCounter {
     pub fn patience(&mut self, ended_tails: usize, now: impl Fn() -> Instant) -> Patience {
         let excused = ended_tails as i64 * REQUESTS_PER_CANCELLATION;
         self.cancellations = (self.cancellations - excused).max(0);
+        if std::mem::take(&mut self.was_kept_waiting) {
+            self.cancellations = 0;
+        }
         if self.cancellations >= CANCELLATIONS * REQUESTS_PER_CANCELLATION {
             (self.cancellations, self.impatient_until) = (0, now() + IMPATIENT_FOR);
         }
@@ -122,7 +122,7 @@ mod tests {
     use super::*;
 
     fn frame(kind: u8, stream: u32) -> Vec<u8> {
-        [&[0, 0, 4, kind, END_STREAM][..], &stream.to_be_bytes(), &[RST_STREAM; 4]].concat()
+        [&[0, 0, 4, kind, 0][..], &stream.to_be_bytes(), &[RST_STREAM; 4]].concat()
     }
 
     /// The patience of a client that sends 1,000 requests and cancels one in `every`.

@@ -3,6 +3,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use freshet_admission::{Admission, Holder, Patience, Permit, Registration, Tenant};
 use freshet_host::Instant;
@@ -12,12 +13,13 @@ use tokio_util::sync::CancellationToken;
 
 use super::priority;
 
-/// A connection that has sent nothing yet, as one that a pool has opened ahead of use.
-const SILENT_BYTES: usize = 8 << 10;
 /// A connection with small buffers, and one request over HTTP/1.1.
-pub(super) const SMALL_BUFFERS_BYTES: usize = 32 << 10;
-/// The same once its buffers have grown, which they do for good.
-pub(super) const GROWN_BUFFERS_BYTES: usize = 128 << 10;
+const CONNECTION_BYTES: usize = 32 << 10;
+/// How much of that it uses until it has sent something. So one that a pool has opened ahead of use
+/// is evicted after those that have sent anything else than a token.
+const SILENT_BYTES: usize = 8 << 10;
+/// What its buffers add once they have grown, which they do for good.
+const GROWN_BUFFERS_BYTES: usize = 96 << 10;
 /// h2 keeps tables as large as the most streams that were ever open at once.
 const STREAM_SLOT_BYTES: usize = 1 << 10;
 /// Slots are paid for so many at a time, after the first so many.
@@ -46,7 +48,8 @@ struct State {
     /// Charged to the tenant of its tokens. A gateway's, which brings those of several tenants, is
     /// charged to the default tenant, so that it is not evicted for what one of them does.
     memory: Permit,
-    buffer_bytes: usize,
+    is_silent: bool,
+    has_grown_buffers: bool,
     paid_slots: usize,
     open_requests: usize,
     /// Those that are over, but whose responses may not have been written yet.
@@ -54,6 +57,7 @@ struct State {
     /// Of its latest request. Its reads wait in this tenant's queues.
     tenant: Tenant,
     patience: Patience,
+    unread_for: Duration,
     /// When it was opened, or last had a request with a valid token.
     last_used: Instant,
     last_paused: Instant,
@@ -69,13 +73,18 @@ impl Line {
         hang_up: AbortHandle,
     ) -> Option<Arc<Self>> {
         let state = State {
-            memory: admission.connections.take(tenant, SILENT_BYTES, priority::CONNECTION).await?,
-            buffer_bytes: SILENT_BYTES,
+            memory: admission
+                .connections
+                .take(tenant, CONNECTION_BYTES, priority::CONNECTION)
+                .await?,
+            is_silent: true,
+            has_grown_buffers: false,
             paid_slots: 0,
             open_requests: 0,
             finished_requests: 0,
             tenant,
             patience: Patience::Waits,
+            unread_for: Duration::ZERO,
             last_used: admission.host.now(),
             last_paused: Instant::default(),
             write_blocked_since: None,
@@ -107,12 +116,10 @@ impl Line {
         !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
     }
 
-    pub fn set_patience(&self, patience: Patience) {
-        self.state.lock().patience = patience;
-    }
-
-    pub fn patience(&self) -> Patience {
-        self.state.lock().patience
+    /// Sets what the requests of the next read are told of their client.
+    pub fn begin_read(&self, patience: Patience, unread_for: Duration) {
+        let mut state = self.state.lock();
+        (state.patience, state.unread_for) = (patience, unread_for);
     }
 
     /// Counts a request as open, whether or not it is admitted.
@@ -130,18 +137,32 @@ impl Line {
             state.paid_slots += SLOTS_AT_ONCE;
         }
         self.recharge(state, payer);
-        OpenRequest { line: self.clone(), is_alone: state.open_requests == 1 }
+        let State { patience, unread_for, .. } = *state;
+        OpenRequest { line: self.clone(), is_alone: state.open_requests == 1, patience, unread_for }
     }
 
-    pub fn grow_buffers(&self, bytes: usize) {
+    pub fn end_silence(&self) {
+        self.state.lock().is_silent = false;
+    }
+
+    /// Whether bodies must be read in small pieces, for lack of memory to let the buffers grow.
+    pub fn must_keep_buffers_small(&self) -> bool {
+        let state = self.state.lock();
+        let may_grow =
+            || self.admission.connections.admits(state.memory.tenant(), priority::BUFFERS);
+        !state.has_grown_buffers && state.open_requests > 0 && !may_grow()
+    }
+
+    pub fn grow_buffers(&self) {
         let state = &mut *self.state.lock();
-        state.buffer_bytes = bytes.max(state.buffer_bytes);
+        state.has_grown_buffers = true;
         self.recharge(state, state.memory.tenant());
     }
 
     /// The memory is in use already, so it is not asked for. If there is no room, the pool makes some.
     fn recharge(&self, state: &mut State, payer: Tenant) {
-        let bytes = state.buffer_bytes + state.paid_slots * STREAM_SLOT_BYTES;
+        let grown_bytes = if state.has_grown_buffers { GROWN_BUFFERS_BYTES } else { 0 };
+        let bytes = CONNECTION_BYTES + grown_bytes + state.paid_slots * STREAM_SLOT_BYTES;
         if (payer, bytes) != (state.memory.tenant(), state.memory.bytes()) {
             state.memory.resize(0);
             state.memory = self.admission.connections.charge(payer, bytes);
@@ -151,7 +172,7 @@ impl Line {
     pub fn note_write(&self, is_blocked: bool) {
         if is_blocked {
             self.state.lock().write_blocked_since.get_or_insert_with(|| self.now());
-            self.grow_buffers(GROWN_BUFFERS_BYTES);
+            self.grow_buffers();
         } else {
             self.state.lock().write_blocked_since = None;
         }
@@ -193,8 +214,8 @@ impl Line {
 
 impl Holder for Line {
     fn usage(&self) -> (Tenant, usize) {
-        let memory = &self.state.lock().memory;
-        (memory.tenant(), memory.bytes())
+        let State { memory, is_silent, .. } = &*self.state.lock();
+        (memory.tenant(), if *is_silent { SILENT_BYTES } else { memory.bytes() })
     }
 
     fn idle_since(&self) -> Option<Instant> {
@@ -224,6 +245,10 @@ pub(super) struct OpenRequest {
     pub line: Arc<Line>,
     /// No other request was open when it came.
     pub is_alone: bool,
+    /// What the connection has shown of its client.
+    pub patience: Patience,
+    /// How long it may have lain in the socket.
+    pub unread_for: Duration,
 }
 
 impl Drop for OpenRequest {

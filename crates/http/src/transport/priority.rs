@@ -9,7 +9,12 @@ pub const SMALL_BYTES: usize = 4 << 10;
 const MEDIUM_BYTES: usize = 128 << 10;
 
 pub(super) const CONNECTION: Priority = Priority::fraction(15, 16);
-/// Tails stop before connections do, so that a node that is full of readers still takes appends.
+/// Letting a connection's buffers grow, which only makes it faster.
+pub(super) const BUFFERS: Priority = Priority::fraction(1, 2);
+/// While tails have under half of the pool they go before new connections, so that a crowd of those
+/// cannot displace readers that poll.
+pub(super) const EARLY_TAIL: Priority = Priority::fraction(63, 64);
+/// Beyond that they stop before connections do, so that a node that is full of readers still takes appends.
 pub(super) const TAIL: Priority = Priority::fraction(7, 8).lasting();
 /// Reading more requests from a connection, and taking on a large one that has been read.
 pub(super) const MORE_REQUESTS: Priority = Priority::fraction(7, 8);

@@ -8,31 +8,41 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use freshet_admission::{Holder, Tenant, cost};
+use freshet_admission::{Admission, Holder, Patience, Tenant, cost};
+use freshet_host::Instant;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::frames::FrameCounter;
-use super::line::{GROWN_BUFFERS_BYTES, Line, SMALL_BUFFERS_BYTES};
+use super::line::Line;
 use super::priority::MORE_REQUESTS;
 
 /// How much is read in one poll of a connection. h2 would otherwise parse all that the socket has,
 /// into memory that nothing counts, before the first of those requests was seen.
 const READ_PER_POLL_BYTES: usize = 16 << 10;
-/// The same in a turn that was waited for, while the bodies of many requests are still to come. Some
-/// clients send all of their heads first, and requests that are half read only take up memory.
-const LONGEST_READ_BYTES: usize = 1 << 20;
 /// The same until a valid token has come. A connection pays for its reads afterwards, and one that is
 /// evicted never does, so a crowd of new ones would get a thousand heads each parsed for nothing.
 const ANONYMOUS_READ_BYTES: usize = 512;
+/// A backlogged connection is emptied in its turn, which lasts this long or for this much. Every request
+/// then waits for one round of turns, however many others its connection brings, and few overtake each
+/// other. An empty socket does not end the turn, since most of the backlog may still be in the client.
+const TURN: Duration = Duration::from_millis(100);
+const TURN_BYTES: usize = 2 << 20;
+/// How much of that is read in one poll.
+const LARGE_READ_BYTES: usize = 256 << 10;
+/// A connection is backlogged if one poll has brought so many requests.
+const BACKLOGGED_REQUESTS: u32 = 32;
 /// The processor time that a connection may owe before it has to wait for a turn.
 const CREDIT: u32 = cost::of_reading(READ_PER_POLL_BYTES);
 /// About the memory of the requests that one poll brings.
 const REQUESTS_PER_POLL_BYTES: usize = 256 << 10;
 /// A connection's buffers stay at their first size until it reads this much without answering.
 const SMALL_BUFFER_BYTES: usize = 8 << 10;
+/// They also do if each read is only this large.
+const TRICKLE_BYTES: usize = 4 << 10;
 
 pub(super) struct Socket<S> {
     socket: S,
@@ -40,10 +50,20 @@ pub(super) struct Socket<S> {
     /// What has been read in this poll of the connection. Whoever polls it sets this back to zero.
     read_in_poll_bytes: Arc<AtomicUsize>,
     frames: FrameCounter,
-    waiting: Option<BoxFuture<'static, ()>>,
-    has_waited: bool,
+    waiting: Option<Wait>,
+    patience: Patience,
+    turn: Option<Turn>,
     read_since_write_bytes: usize,
     has_written: bool,
+}
+
+/// A wait to be read. It says how long it took, and what turn it has won.
+type Wait = BoxFuture<'static, (Duration, Option<Turn>)>;
+
+/// A backlogged connection's turn at being read.
+struct Turn {
+    ends: Instant,
+    left_bytes: usize,
 }
 
 impl<S> Socket<S> {
@@ -54,7 +74,8 @@ impl<S> Socket<S> {
             read_in_poll_bytes,
             frames: FrameCounter::default(),
             waiting: None,
-            has_waited: false,
+            patience: Patience::Waits,
+            turn: None,
             read_since_write_bytes: 0,
             has_written: false,
         }
@@ -63,13 +84,20 @@ impl<S> Socket<S> {
     /// Resolves when the connection may be read. By now the requests of the last poll have joined
     /// their queues, so it waits behind them.
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        if self.waiting.is_none() {
-            self.waiting = self.begin_waiting();
+        let line = &self.line;
+        // Within a turn, the requests take their memory unasked. So it ends when that runs short.
+        let has_memory = || line.admission.requests.memory().admits(line.tenant(), MORE_REQUESTS);
+        self.turn.take_if(|turn| turn.left_bytes == 0 || line.now() >= turn.ends || !has_memory());
+        if self.waiting.is_none() && self.turn.is_none() {
+            self.patience = self.frames.patience(line.ended_tails.swap(0, Relaxed), || line.now());
+            line.begin_read(self.patience, Duration::ZERO);
+            self.waiting = self.begin_waiting(self.patience);
         }
-        self.has_waited = self.waiting.is_some();
         if let Some(waiting) = &mut self.waiting {
-            ready!(waiting.poll_unpin(context));
-            self.waiting = None;
+            let (waited, turn) = ready!(waiting.poll_unpin(context));
+            (self.waiting, self.turn) = (None, turn);
+            self.frames.note_wait(waited);
+            self.line.begin_read(self.patience, waited);
         }
         // Over HTTP/1.1, hyper itself reads no more of a body than its request has asked for.
         if self.frames.is_http2() && self.line.is_paused() {
@@ -79,37 +107,48 @@ impl<S> Socket<S> {
         }
     }
 
-    /// Pays for what the connection has done. Returns the wait, if it may not read on at once.
-    fn begin_waiting(&mut self) -> Option<BoxFuture<'static, ()>> {
+    /// Pays for what the connection has done. If it may not read on at once, returns the wait.
+    fn begin_waiting(&mut self, patience: Patience) -> Option<Wait> {
         let (line, tenant) = (&self.line, self.line.tenant());
-        let patience = self.frames.patience(line.ended_tails.swap(0, Relaxed), || line.now());
-        line.set_patience(patience);
-        let mut debt = line.cpu_debt.load(Relaxed);
-        if debt > 0 && line.admission.scheduler.try_take_turn(debt) {
-            line.cpu_debt.fetch_sub(std::mem::take(&mut debt), Relaxed);
-        }
-        // An HTTP/1.1 connection has one request, which waits by itself.
         let is_multiplexed = self.frames.is_http2();
+        let is_backlogged =
+            is_multiplexed && self.frames.take_new_requests() >= BACKLOGGED_REQUESTS;
+        // An HTTP/1.1 connection has one request, which waits for its memory by itself.
         let lacks_memory = is_multiplexed && !line.admission.requests.admits(tenant, MORE_REQUESTS);
-        if debt < CREDIT && !lacks_memory {
-            return None;
+        let debt = line.cpu_debt.swap(0, Relaxed);
+        if !is_backlogged && !lacks_memory {
+            if debt == 0 || line.admission.scheduler.try_take_turn(debt) {
+                return None;
+            } else if debt < CREDIT {
+                line.cpu_debt.fetch_add(debt, Relaxed);
+                return None;
+            }
         }
-        line.cpu_debt.fetch_sub(debt, Relaxed);
-        let (admission, pause) = (line.admission.clone(), line.pause_reading());
+        let (admission, pause, began) = (line.admission.clone(), line.pause_reading(), line.now());
         let waiting = async move {
-            admission.scheduler.take_turn_to_read(tenant, patience, debt).await;
+            let Admission { scheduler, requests, host, .. } = &*admission;
+            match is_backlogged {
+                true => scheduler.take_turn_to_read(tenant, patience, debt).await,
+                false => scheduler.take_turn(tenant, patience, debt).await,
+            }
             if is_multiplexed {
-                admission
-                    .requests
-                    .take_eventually(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS)
-                    .await;
+                requests.take_eventually(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS).await;
             }
             drop(pause);
+            let now = host.now();
+            (
+                now - began,
+                is_backlogged.then_some(Turn { ends: now + TURN, left_bytes: TURN_BYTES }),
+            )
         };
         Some(waiting.boxed())
     }
 
     fn note_read(&mut self, bytes: &[u8]) {
+        self.turn
+            .iter_mut()
+            .for_each(|it| it.left_bytes = it.left_bytes.saturating_sub(bytes.len()));
+        self.line.end_silence();
         self.frames.count(bytes);
         if self.frames.is_rapid_reset_attack() {
             tracing::debug!(
@@ -123,9 +162,6 @@ impl<S> Socket<S> {
         self.line
             .cpu_debt
             .fetch_add(cost::of_reading(bytes.len().saturating_sub(prepaid)), Relaxed);
-        self.read_since_write_bytes += bytes.len();
-        let has_grown = self.read_since_write_bytes > SMALL_BUFFER_BYTES;
-        self.line.grow_buffers(if has_grown { GROWN_BUFFERS_BYTES } else { SMALL_BUFFERS_BYTES });
     }
 
     fn note_write(&mut self, written: Poll<Result<usize>>) -> Poll<Result<usize>> {
@@ -141,12 +177,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
-        let reads_on = self.has_waited && self.frames.has_bodies_to_come();
         let is_anonymous = self.line.tenant() == Tenant::UNAUTHENTICATED;
-        let most_bytes = match (is_anonymous, reads_on) {
-            (true, _) => ANONYMOUS_READ_BYTES,
-            (false, true) => LONGEST_READ_BYTES,
-            (false, false) => READ_PER_POLL_BYTES,
+        let most_bytes = match &self.turn {
+            _ if is_anonymous => ANONYMOUS_READ_BYTES,
+            Some(_) => LARGE_READ_BYTES,
+            None => READ_PER_POLL_BYTES,
         };
         match self.read_in_poll_bytes.load(Relaxed) {
             0 => ready!(self.poll_turn(context)),
@@ -157,15 +192,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
             }
         }
         let before = buffer.filled().len();
-        let socket = Pin::new(&mut self.socket);
-        let polled = if is_anonymous {
-            poll_read_at_most(ANONYMOUS_READ_BYTES, socket, context, buffer)
+        if is_anonymous {
+            ready!(poll_read_at_most(ANONYMOUS_READ_BYTES, &mut self.socket, context, buffer))?;
+        } else if self.line.must_keep_buffers_small() {
+            ready!(poll_read_at_most(TRICKLE_BYTES, &mut self.socket, context, buffer))?;
         } else {
-            socket.poll_read(context, buffer)
-        };
-        if polled?.is_pending() {
-            self.frames.forget_open_bodies();
-            return Poll::Pending;
+            ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+            self.read_since_write_bytes += buffer.filled().len() - before;
+            if self.read_since_write_bytes > SMALL_BUFFER_BYTES {
+                self.line.grow_buffers();
+            }
         }
         self.note_read(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
@@ -174,13 +210,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
 
 fn poll_read_at_most(
     bytes: usize,
-    socket: Pin<&mut impl AsyncRead>,
+    socket: &mut (impl AsyncRead + Unpin),
     context: &mut Context<'_>,
     buffer: &mut ReadBuf<'_>,
 ) -> Poll<Result<()>> {
     let bytes = bytes.min(buffer.remaining());
     let mut part = ReadBuf::new(buffer.initialize_unfilled_to(bytes));
-    ready!(socket.poll_read(context, &mut part))?;
+    ready!(Pin::new(socket).poll_read(context, &mut part))?;
     let filled = part.filled().len();
     buffer.advance(filled);
     Poll::Ready(Ok(()))

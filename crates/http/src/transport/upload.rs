@@ -35,7 +35,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 /// A request body that has not been read yet.
 pub struct Upload {
     body: Incoming,
-    /// The client sends nothing until the first read tells it to continue.
+    /// The client is sending nothing: it waits to be told to continue, or has stalled.
     withheld: bool,
     /// No body is ever inflated, and to store one as it came would surprise its readers.
     compressed: bool,
@@ -137,7 +137,10 @@ impl Upload {
         let arrived = Arrived { full: Vec::new(), last: Vec::new(), memory: None, evict, exchange };
         // Boxed, so that the usual request carries no room for this.
         let rest = Box::pin(self.collect_rest(first, arrived, declared, limit_bytes));
-        Abortable::new(rest, evicted).await.unwrap_or(Err(NO_MEMORY.into()))
+        let outcome = Abortable::new(rest, evicted).await;
+        // A client that has stalled is told at once, and not waited for again.
+        self.withheld |= outcome.is_err();
+        outcome.unwrap_or(Err(NO_MEMORY.into()))
     }
 
     /// Receives a body that has not come whole with its head. It begins with `piece`.

@@ -77,16 +77,11 @@ impl Queue {
         }
     }
 
-    /// The change that the call at `index` must not overtake. A read may overtake any, and a change
-    /// may overtake those that wait for another tenant's turn.
+    /// The change that the call at `index` must not overtake. A read may overtake any.
     fn change_before(&self, index: usize) -> Option<&Pending> {
-        let Call { class, errand, .. } = &self.calls[index].call;
-        if !errand.is_change() {
-            return None;
-        }
-        let is_passable =
-            |it: &Pending| it.deferral.is_some() && it.call.class.tenant != class.tenant;
-        self.calls.range(..index).rev().find(|it| it.call.errand.is_change() && !is_passable(it))
+        let is_change = |pending: &&Pending| pending.call.errand.is_change();
+        self.calls.get(index).filter(is_change)?;
+        self.calls.range(..index).rev().find(is_change)
     }
 }
 

@@ -103,8 +103,8 @@ async fn carry_slowly(rig: &Rig, middle: impl Network) {
 type Timed = (Outcome, Duration);
 
 /// Sends twice what the owner takes for so many seconds, beside another tenant's trickle, which must
-/// not suffer.
-async fn flood_a_slow_owner(flooder: Requester, seconds: u64) -> Vec<Timed> {
+/// not suffer. On a stream that both write, it would have to wait behind the flood's deferred appends.
+async fn flood_a_slow_owner(flooder: Requester, seconds: u64, shares_streams: bool) -> Vec<Timed> {
     let mut rig = Rig::new();
     let owner = rig.start(1).await.remove(0);
     let middle = rig.intercept(&owner, "owner");
@@ -112,14 +112,13 @@ async fn flood_a_slow_owner(flooder: Requester, seconds: u64) -> Vec<Timed> {
     let relay = rig.try_start().await.unwrap();
     let timed = async |delay_ms: u64, streams: Streams<'_>, bytes: usize| {
         rig.host.sleep(Duration::from_millis(delay_ms)).await;
+        let is_apart = bytes == 10 && !shares_streams;
+        let stream = if is_apart { 997 } else { delay_ms as usize % 997 };
         let begun = rig.host.now();
-        (
-            streams.call(name(delay_ms as usize % 997), append_of(bytes)).await,
-            rig.host.now() - begun,
-        )
+        (streams.call(name(stream), append_of(bytes)).await, rig.host.now() - begun)
     };
     let clients = async {
-        join_all((0..997).map(async |stream| create(&owner, &name(stream)).await)).await;
+        join_all((0..=997).map(async |stream| create(&owner, &name(stream)).await)).await;
         relay.call(name(0), Op::Inspect).await.unwrap();
         let flood =
             join_all((0..200 * seconds).map(|call| timed(call * 5, relay.streams(flooder), 2000)));
@@ -139,13 +138,13 @@ async fn flood_a_slow_owner(flooder: Requester, seconds: u64) -> Vec<Timed> {
 
 #[tokio::test(start_paused = true)]
 async fn an_owner_that_falls_behind_its_link_has_the_relay_hold_back_a_flood_that_waits() {
-    let flood = flood_a_slow_owner(Tenant::from_hash(1).into(), 6).await;
+    let flood = flood_a_slow_owner(Tenant::from_hash(1).into(), 6, false).await;
     assert!(flood.iter().all(|(outcome, _)| outcome.is_ok()));
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_owner_that_falls_behind_its_link_has_the_relay_refuse_a_flood_that_gives_up() {
-    let flood = flood_a_slow_owner(impatient(Tenant::from_hash(1)), 20).await;
+    let flood = flood_a_slow_owner(impatient(Tenant::from_hash(1)), 20, true).await;
     let slowest = flood.iter().map(|(_, time)| *time).max().unwrap();
     assert!(slowest < Duration::from_secs(2), "a call took {slowest:?}");
     let stored = flood.iter().filter(|(outcome, _)| outcome.is_ok()).count();
@@ -261,4 +260,30 @@ async fn accepted_of_a_burst(has_neighbour: bool) -> usize {
 async fn a_tenant_leaves_room_for_carry_only_while_another_writes_too() {
     assert_eq!(accepted_of_a_burst(false).await, 64);
     assert_eq!(accepted_of_a_burst(true).await, 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deferred_series_keeps_its_order_around_another_tenants_append() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 16 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    create(&node, &name(1)).await;
+    let outage = faults.hold("sql");
+    let filler = node.streams(impatient(Tenant::from_hash(1)));
+    while filler.call(name(1), append_of(50_000)).await.is_ok() {}
+    let refused = noisy(&node).call(name(0), append_of(3));
+    rig.host.sleep(Duration::from_millis(5)).await;
+    let (writes, series) = (faults.hold("put log/"), noisy(&node).series());
+    let first = series.call(name(0), append_of(1));
+    let other = quiet(&node).call(name(0), append_of(9));
+    let second = series.call(name(0), append_of(2));
+    drop(outage);
+    rig.host.sleep(Duration::from_millis(1000)).await;
+    drop(writes);
+    let (_, first, _, second) = futures::join!(refused, first, other, second);
+    let mut stored = read_all(&node, &name(0)).await.unwrap();
+    stored.retain(|record| record.len() < 3);
+    assert!(first.is_ok() && second.is_ok(), "{first:?} {second:?}");
+    assert_eq!(stored, ["x", "xx"]);
 }
