@@ -3,7 +3,7 @@
 The other checks were written with the server in view. `scripts/promise-check/run` was written from the
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl and its libnghttp2 for HTTP/2,
 OpenSSL for signatures, and the AWS CLI for the restore drill. It takes about seven minutes after the build, and exits with 1 if anything is
-broken. It has found 22 faults in the server or its documents: [Findings](#findings) says what became of each.
+broken. It has found 23 faults in the server or its documents: [Findings](#findings) says what became of each.
 **No run of all stages has held in every check since the 24th**, though none has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--drill` some drills, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
@@ -82,6 +82,8 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 35 | `31b4f10` shortly before it landed; a development build, as are all that follow | 14-51 | Finding 21, and four drills that expected prompt refusals. The other 158 checks hold. |
 | 36 | The same, or `bddea2d`; the new stages and drills, as they were written | 17-49 | Findings 18 to 22, and a control that gave up on a 429 after 4 s, which is finding 20 |
 | 37 | `bddea2d` | 26-75 | Findings 19 to 22, in five checks. The other 222 hold. The floods missed finding 18, so it gained a drill. |
+| 38 | `332e7cf` | 7-48 | Findings 18 to 22, in seven checks. The other 221 hold. |
+| 39 | `f275ca3` | 7-25 | Finding 18, in three checks, and finding 23. The other 224 hold. Finding 23's drill failed again by itself. |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -293,7 +295,12 @@ Runs 35 and 36 found five more. None lost a record.
 No check fails on this, since no time is promised under overload: in the floods a dead node's recovery took 22 and 25 s, and after
 several faults three quarters of the light tenant's appends got 503 for 35 s.
 
-All five are open, and their checks fail. `--drill 'a_burst|a_flood|slow_clients|still_opening|are_bounded'` shows them.
+Findings 19 to 21 were closed in the server, and 22 in the documents; their checks hold in run 39. **Finding 18 is open**: `--drill a_burst`.
+In run 39's floods it also got a node sealed as `Stalled` before any fault, and 7 clients with `Prefer: wait=2` waited over 2 s for their 429.
+That run found one more, which is **open** too: `--drill want_of`.
+
+23. **A client that gives up is not refused for want of processors.** Of 1,060 calls at once on one connection, with `Prefer: wait=9` or after
+    cancellations, none got 429, and the last waited 3 s, against the documents' half a second. The drill held up to run 38.
 
 ## Each promise
 
@@ -324,7 +331,7 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | A store that overwrites is refused | D: a proxy hides `If-None-Match` | Holds |
 | A log has lost a batch | D: lost, damaged or cut short; 500, `verify`, `resume`, and the reuse of numbers | Holds, 21 |
 | Changed bytes are never served | D: twelve harms to runs and stream objects; each stream is whole or a 500 names the object; so does `verify`; restoring it mends all | Holds, 310 |
-| Overload | D: 400 large appends at once; each is answered; none that gets 429 is stored; no seal | Finding 19 |
+| Overload | D: 400 large appends at once; each is answered; none that gets 429 is stored; no seal | Finding 19; now holds |
 | Deleted data leaves within `--reclaim-within` | D: random records are sought in the bucket after a delete, trim, expiry, retention or last fork, and a kill | Holds, 21 |
 | `freshet verify` | O, C: it passes after the faults | Holds |
 | The README's five minutes | D: with a `kill -9` under the tail | Holds, 13 |
@@ -387,7 +394,7 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | Quarantine | D: a proxy kills the node whenever it reads one log, or writes a run; at most 7 deaths, 500, `retry`, and every record | Holds |
 | An accepted loss | D: ten harms, half of them under a running node, with writers meanwhile. Each record is the one that had its number, none is missing without a 410, a tail skips none, and a kill changes nothing | Finding 10; now holds |
 | `--allow-hosts`, `loopback` origins, the sandbox, `Vary: Authorization`, a body that outlasts its token | D | Holds |
-| Connections have a share of `--memory` | D: as many at 256 MiB as the table of shares gives | Finding 22 |
+| Connections have a share of `--memory` | D: as many at 256 MiB as the table of shares gives | Finding 22; now holds |
 
 ### Promised since `4c988f6`
 
@@ -404,12 +411,12 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | Quarantined work is retried after 30 s | D: not within 20 s, and by 35 | Holds |
 | Moves do not renew a TTL's grace | W: most of the streams move three times after their readers have left | Holds |
 | A client that waits is not refused within 8 s; a refusal names its reason | Every cluster. D: 4 s of work at once over HTTP/2, on a shared core | Holds |
-| A client that gives up is refused at once | F: within 2 s, and half within 0.5 s. D: by `Prefer`, or by cancelling, which `Prefer: wait=30` rules out; never a connection's only request | Holds |
+| A client that gives up is refused at once | F: within 2 s, and half within 0.5 s. D: by `Prefer`, or by cancelling, which `Prefer: wait=30` rules out; never a connection's only request | Findings 18 and 23 |
 | Appends that are turned back are stored once and in order | F: P1, P2 and P5, and the order of producers and batches | Holds |
-| The heaviest tenant waits, and locks no other out | F: before any fault. D: one tenant and forty, with idle connections, tails, stalled uploads and untaken responses | F: finding 18, in one run of two. D holds. |
+| The heaviest tenant waits, and locks no other out | F: before any fault. D: one tenant and forty, with idle connections, tails, stalled uploads and untaken responses | F: finding 18, in three runs of four. D holds. |
 | A store that is short of bandwidth only slows appends | D: a second's worth at once, at 1 MB/s | Finding 18 |
-| What is idle is taken back | D: the same; stalled uploads get 429 | Finding 20 |
-| A tail ends with its token while it waits for the store | D | Finding 21 |
+| What is idle is taken back | D: the same; stalled uploads get 429 | Finding 20; now holds |
+| A tail ends with its token while it waits for the store | D | Finding 21; now holds |
 
 ### Not checked
 
