@@ -71,7 +71,7 @@ async fn a_killed_nodes_streams_come_back_after_a_failover_from_a_silent_primary
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn one_node_recovers_every_log_of_an_outage_within_its_memory() -> Result<()> {
-    const NODES: usize = 6;
+    const NODES: usize = 7;
     const MEMORY_BYTES: u64 = 256 << 20;
     let node_flags = vec![format!("--memory={MEMORY_BYTES}"), "--threads=2".to_owned()];
     let options = ClusterOptions { nodes: NODES, node_flags, ..ClusterOptions::default() };
