@@ -41,12 +41,6 @@ const QUANTUM: u32 = 1000;
 /// About how far back the rate of service is averaged.
 const AVERAGED_OVER: Duration = Duration::from_millis(500);
 
-/// The classes of a tenant's flows.
-const WAITING: u8 = 0;
-const IMPATIENT: u8 = 1;
-/// Batch calls, which are so long that the requests behind them would hardly move.
-const LONG_WORK: u8 = 2;
-
 pub struct Scheduler {
     shared: Arc<Shared>,
     /// For each flow, the places of the backlogged connections whose turn is next.
@@ -89,10 +83,12 @@ impl ServiceRate {
 
 /// Clients that give up have a flow of their own, or the backlog of those who wait would shut them out.
 fn requests_of(tenant: Tenant, patience: Patience) -> Flow {
-    match patience {
-        Patience::Waits => Flow { tenant, class: WAITING },
-        Patience::GivesUp => Flow { tenant, class: IMPATIENT },
-    }
+    Flow { tenant, class: 2 * patience as u8 }
+}
+
+/// So have batch calls, which are so long that the requests behind them would hardly move.
+fn long_work_of(tenant: Tenant, patience: Patience) -> Flow {
+    Flow { tenant, class: 2 * patience as u8 + 1 }
 }
 
 impl Scheduler {
@@ -114,12 +110,12 @@ impl Scheduler {
 
     /// How long a new request would wait for its turn.
     pub fn delay(&self, tenant: Tenant, patience: Patience) -> Duration {
-        let Shared { queue, service, .. } = &*self.shared;
-        if queue.available() > 0 {
-            return Duration::ZERO;
-        }
-        let backlog = queue.backlog(requests_of(tenant, patience));
-        service.lock().time_for(backlog)
+        self.shared.delay(requests_of(tenant, patience))
+    }
+
+    /// The same for new [long work](Self::schedule).
+    pub fn delay_of_long_work(&self, tenant: Tenant, patience: Patience) -> Duration {
+        self.shared.delay(long_work_of(tenant, patience))
     }
 
     /// For how long some work or other has been waiting for its turn.
@@ -158,8 +154,8 @@ impl Scheduler {
     }
 
     /// Takes one place in the queue for long work, which is done in parts so that other tasks can run.
-    pub fn schedule(&self, tenant: Tenant, total_cost: u32) -> Schedule<'_> {
-        let place = self.shared.queue.reserve(Flow { tenant, class: LONG_WORK }, total_cost.into());
+    pub fn schedule(&self, tenant: Tenant, patience: Patience, total_cost: u32) -> Schedule<'_> {
+        let place = self.shared.queue.reserve(long_work_of(tenant, patience), total_cost.into());
         Schedule { shared: &self.shared, place }
     }
 }
@@ -177,6 +173,14 @@ impl Schedule<'_> {
 }
 
 impl Shared {
+    fn delay(&self, flow: Flow) -> Duration {
+        if self.queue.available() > 0 {
+            return Duration::ZERO;
+        }
+        let backlog = self.queue.backlog(flow);
+        self.service.lock().time_for(backlog)
+    }
+
     async fn spend(&self, flow: Flow, cost: u32) {
         self.queue.acquire(flow, cost).await.spend();
         self.refill_if_low();

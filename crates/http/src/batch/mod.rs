@@ -94,7 +94,7 @@ impl Ask {
                     records::check_sizes(&item.op, node.config().max_record_bytes)
                 })?;
                 let _for_results = exchange.reserve_response(items.len() * RESULT_BYTES).await?;
-                let calls = submit(items, node, exchange).await;
+                let calls = submit(items, node, exchange).await?;
                 drop(memory);
                 let (outcomes, _for_records) = collect(calls, encoding, exchange).await;
                 freshet_metrics::count_batch(&outcomes);
@@ -132,11 +132,11 @@ async fn submit(
     items: Vec<Item>,
     node: &Node,
     exchange: &Exchange,
-) -> Vec<Submitted<impl Future<Output = Outcome> + use<>>> {
+) -> Result<Vec<Submitted<impl Future<Output = Outcome> + use<>>>, Refusal> {
     let cost_of = |items: &[Item]| -> u32 {
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
-    let mut schedule = exchange.schedule(cost_of(&items));
+    let mut schedule = exchange.schedule(cost_of(&items))?;
     let series = node.streams(exchange.requester()).series();
     let (mut calls, mut items) = (Vec::with_capacity(items.len()), items.into_iter());
     while items.len() > 0 {
@@ -147,7 +147,7 @@ async fn submit(
             _ => Submitted::Other(series.call(name, op)),
         }));
     }
-    calls
+    Ok(calls)
 }
 
 /// The calls' outcomes in order, and the memory for the records in them.

@@ -56,6 +56,9 @@ impl Reading {
         node: &Node,
         exchange: &Arc<Exchange>,
     ) -> Result<Reply, Problem> {
+        if self.query.from == Start::Oldest {
+            exchange.admit_replay()?;
+        }
         if self.query.live.is_some() {
             exchange.reserve_tails(1).await?;
         }

@@ -111,9 +111,16 @@ impl Exchange {
         self.admission().scheduler.take_turn(self.requester.tenant, self.requester.patience, cost)
     }
 
-    /// The same for work that is done in parts.
-    pub fn schedule(&self, total_cost: u32) -> Schedule<'_> {
-        self.admission().scheduler.schedule(self.requester.tenant, total_cost)
+    /// The same for work that is done in parts. It has a queue of its own, so it is admitted anew.
+    pub fn schedule(&self, total_cost: u32) -> Result<Schedule<'_>, Refusal> {
+        let (scheduler, Requester { tenant, patience, .. }) =
+            (&self.admission().scheduler, self.requester);
+        if !self.is_alone()
+            && scheduler.delay_of_long_work(tenant, patience) > patience.longest_wait()
+        {
+            return Err(Refusal::Overloaded(Shortage::Cpu));
+        }
+        Ok(scheduler.schedule(tenant, patience, total_cost))
     }
 
     /// Waits for memory, for as long as the client will.
@@ -187,6 +194,16 @@ impl Exchange {
     /// To be called when the response is complete, so that the client did not cancel it.
     pub(super) fn end_tails(&self) {
         self.memory.lock().tails = None;
+    }
+
+    /// Fails if a replay would keep a crowd of new connections waiting. They are accepted in turn, and
+    /// a replay that is never read holds its connection's memory until it counts as stalled.
+    pub fn admit_replay(&self) -> Result<(), Refusal> {
+        if !self.is_multiplexed() && self.line().has_crowd_behind() {
+            Err(NO_MEMORY)
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails if the tenant's clients have left too many responses unread to make one of this size.

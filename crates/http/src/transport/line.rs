@@ -24,6 +24,8 @@ const GROWN_BUFFERS_BYTES: usize = 96 << 10;
 const STREAM_SLOT_BYTES: usize = 1 << 10;
 /// Slots are paid for so many at a time, after the first so many.
 const SLOTS_AT_ONCE: usize = 16;
+/// For so long after a connection is accepted, the crowd that was behind it is taken to be still there.
+const CROWD_LASTS: Duration = Duration::from_secs(1);
 
 pub(super) struct Line {
     pub admission: Arc<Admission>,
@@ -61,6 +63,7 @@ struct State {
     /// When it was opened, or last had a request with a valid token.
     last_used: Instant,
     last_paused: Instant,
+    crowded_until: Instant,
     write_blocked_since: Option<Instant>,
 }
 
@@ -87,6 +90,7 @@ impl Line {
             unread_for: Duration::ZERO,
             last_used: admission.host.now(),
             last_paused: Instant::default(),
+            crowded_until: Instant::default(),
             write_blocked_since: None,
         };
         Some(Arc::new_cyclic(|this: &Weak<Self>| Self {
@@ -111,9 +115,19 @@ impl Line {
         self.state.lock().tenant
     }
 
-    /// Whether its tenant has no memory for another connection.
+    /// To be called if it has come through a standing queue of new connections.
+    pub fn note_crowd_behind(&self) {
+        self.state.lock().crowded_until = self.now() + CROWD_LASTS;
+    }
+
+    pub fn has_crowd_behind(&self) -> bool {
+        self.now() < self.state.lock().crowded_until
+    }
+
+    /// Whether other connections need its memory.
     pub fn is_in_the_way(&self) -> bool {
-        !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
+        self.has_crowd_behind()
+            || !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
     }
 
     /// Sets what the requests of the next read are told of their client.

@@ -21,6 +21,8 @@ use super::{Handler, connection};
 /// Longer than the node holds a request.
 const FINISH_WITHIN: Duration = Duration::from_secs(15);
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
+/// New connections are a crowd once they have waited so long for memory, with no end to their queue.
+const CROWD_AFTER: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// Serves until `closing` is cancelled and the requests in flight have been answered.
@@ -32,12 +34,15 @@ pub async fn serve(
     closing: CancellationToken,
 ) {
     let connections = TaskTracker::new();
-    let open = async |socket: TcpStream| {
+    let open = async |socket: TcpStream, is_in_crowd: bool| {
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
         let (hang_up, hung_up) = AbortHandle::new_pair();
         let (handler, tenant) = (handler.clone(), handler.wicket().first_tenant());
         let line = Line::open(admission.clone(), tenant, closing.child_token(), hang_up).await?;
+        if is_in_crowd {
+            line.note_crowd_behind();
+        }
         let serving = match &tls {
             Some(tls) => serve_encrypted(socket, tls.clone().into(), handler, line).boxed(),
             None => connection::serve(socket, handler, line).boxed(),
@@ -45,16 +50,29 @@ pub async fn serve(
         Some(connections.spawn(Abortable::new(serving, hung_up)))
     };
     // While there is no memory for one connection, the next ones wait in the kernel's backlog.
-    while let Some(socket) = closing.run_until_cancelled(accept(&listener, &admission)).await {
+    let mut backlog_waited = Duration::ZERO;
+    while !closing.is_cancelled() {
+        let socket = match accept_queued(&listener) {
+            Some(socket) => socket,
+            None => {
+                backlog_waited = Duration::ZERO;
+                let next = closing.run_until_cancelled(accept(&listener, &admission));
+                let Some(socket) = next.await else { break };
+                socket
+            }
+        };
+        let began = admission.host.now();
         tokio::select! {
             biased;
-            _ = open(socket) => {}
+            _ = open(socket, backlog_waited > CROWD_AFTER) => {}
             () = closing.cancelled() => {}
         }
+        backlog_waited += admission.host.now() - began;
+        tokio::task::consume_budget().await;
     }
     // Whoever is still in the backlog believes itself connected, and would be reset.
-    while let Some(Ok((socket, _))) = tokio::task::unconstrained(listener.accept()).now_or_never() {
-        open(socket).now_or_never();
+    while let Some(socket) = accept_queued(&listener) {
+        open(socket, false).now_or_never();
     }
     drop(listener);
     connections.close();
@@ -85,6 +103,10 @@ pub async fn serve_one(
     if let Some(line) = Line::open(admission, tenant, closing, hang_up).await {
         let _ = Abortable::new(connection::serve(socket, handler, line), hung_up).await;
     }
+}
+
+fn accept_queued(listener: &TcpListener) -> Option<TcpStream> {
+    Some(tokio::task::unconstrained(listener.accept()).now_or_never()?.ok()?.0)
 }
 
 async fn accept(listener: &TcpListener, admission: &Admission) -> TcpStream {
