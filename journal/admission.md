@@ -1,106 +1,103 @@
-# Admission: one bound on memory, and fairness between tenants
+# Admission: make clients wait
 
-Figures are single runs on a shared and busy machine, from builds without LTO, unless they say otherwise.
+Figures are from release builds without LTO, and are single runs unless they say otherwise. The scenarios at peak ran on machines of
+8 cores that did nothing else, with `--idle-streams-per-node 300000`. **Several targets are still missed: see the end.**
 
 ## The problem
 
-`--memory` was a set of bounds that came to more than the whole, and the answers to batches were in none.
-Each bound served whoever asked most, so one tenant could have another's requests refused. And a flood waited
-in its sockets, where the node could not see its age, its tenant, or that its client had gone.
+The [last design](refusing-early.md) refused early. But a refusal costs 0.4 of an append, so
+[refusals fed themselves](refusals-feed-themselves.md), and the protocol's own producers never retry one. With clients that
+wait for ever, one core kept 0.19 of its best goodput. Nothing that a pool had lent was ever taken back, so one token and four
+tails stopped every new connection.
 
 ## What was chosen
 
-Two types, in `crates/admission`, both keyed by tenant. Neither has a quota to set.
+- **A client that waits is read more slowly.** Its backlog stays in its socket, where it costs the node nothing.
+- **A client that gives up is refused at once.** It says so with `Prefer: wait`, or shows it by cancelling.
+- **A relay keeps the calls that an owner turns back,** and sends them a window at a time, as TCP would.
+- **A pool evicts** what its heaviest tenant has left idle.
 
-- **A memory pool** with the dynamic threshold of shared-buffer switches: a tenant may hold a multiple of what is free.
-- **A fair queue** (start-time fair queueing) for whatever can be waited for: processor time, listings, loads of
-  heads, and reads from the store. A waiter that is dropped leaves it.
+The scheduler and the pools are in `crates/admission`, and the simulation runs the same scheduler. The lobby, both tables of
+refused streams, the retry schedule and the simulation's own gate are gone. It is **not fewer lines,** as it was meant to be:
+`crates/admission/src` and `crates/http/src/transport` had 1,945 without their tests, and have about 2,950. Waiting needs
+eviction, and telling the kinds of client apart needs a count of HTTP/2 frames.
 
-The HTTP port forecasts a tenant's wait from its backlog and the measured rate of service, and refuses on the
-request's head. CoDel's own signal, the wait of the request at the front, comes too late for a burst that is allowed
-a whole second. Its rule for a standing queue, which cut it to 250 ms after 3 s, [was tried and removed](refusals-feed-themselves.md).
+## Where should the backlog wait?
 
-| Removed | Now |
+One core, h2load, and from few to very many requests in flight. The worst goodput over the best:
+
+| Design | Goodput |
 |---|---|
-| Seats, rows and tickets; `REFUSED_STREAM` | The pool for connections; 429 without a body |
-| Three budgets for bodies, and their exemption for small ones | Two pools, in which small bodies have a higher priority |
-| The turnstile, and the refusals of a swamped socket | The scheduler, on a fair queue |
-| `Budget`, `Room`, its reserve, and `Seniority` | Pools, in which a refused stream's priority rises |
-| The reading room's two queues, and the semaphore for listings | Fair queues |
-| A limit on each outbox, whose sum had none | One pool, with each link as a tenant |
+| Refusing early | 0.19 |
+| Read everything, queue it in the node, allow 2,048 streams on a connection | 0.17 |
+| A socket waits behind its tenant's queued requests | 0.72 |
+| The same, with 32,768 streams | 0.81 |
+| The same, with 4,096 streams, and the pools and the pacer (`31b4f10`) | 0.88 |
+| Backlogged connections take turns (kept) | 0.94 and 0.92; 0.71 while the machine was also compiling |
 
-`Turns` stays, since it admits nothing: it runs a connection's requests in one task. So does the relay's line of
-refused streams, which the simulation's starvation tests need, and the port has gained a table like it.
+We had expected the limit on streams to be what matters, since the first trial needed it. It does nothing alone. The waiting
+in the socket does the work. The three trials were a few lines each, and were not committed.
 
-**Links.** An owner does not queue or refuse what comes over its links, since those calls must keep their order
-across a replaced link. The relay refuses instead, when four pings are in flight behind its calls, and only tenants that
-hold at least half the average. A full log refuses the same tenants first.
+## Who is read next?
 
-## Memory
+With every socket waiting in one queue, each got 16 KiB for each round. A connection with a deep backlog then needed hundreds
+of rounds, and its streams starved while goodput looked fine. Now a backlogged connection is emptied in its turn, and only a few
+such connections are in the queue at once. `freshet-lab chaos bursts`, in the minute at twice the capacity:
 
-`cargo test -p freshet --test security memory:: -- --nocapture`, peak resident MiB:
+| | `stock`: longest unavailable | `impatient`: accepted over capacity |
+|---|---|---|
+| One queue; parsing a head costs 2 (`31b4f10`) | 42 s | 0.36 |
+| The same; a head costs 8 | | 0.61 |
+| Turns, for all backlogged connections at once (two versions) | 20 to 25 s | 0.38 |
+| Turns for a few at a time; impatient clients are refused after 1 s | 42 s | 0.67 |
+| The same; after 0.5 s, and asked back in 2 s | | 0.87 |
+| Longer turns, and `Retry-After` grows with the delay (kept; three runs) | 17.8, 20.1, 22.7 s | 0.50, 0.56, 0.66 |
 
-| | `--memory` | `5d8d5eb` | Now |
-|---|---|---|---|
-| 100 unread answers to batches | 160 | 259 | 64 |
-| Every pool of the port at once, while writing and compacting | 256 | 410 | 189 |
+## A crowd at the door
 
-That test has no peers, so no outbox and no recovery is in it. The shares for checkpoints and compaction follow from
-their limits and are not counted byte by byte, and each pool can be passed by one request.
+In `freshet-lab chaos overload`, 6,000 connections ask for a replay and never read it. Honest tails waited up to 6.4 s, in every
+run. The kernel's queue of new connections is first come, first served, and moved only as fast as the replays before it
+counted as stalled and were evicted.
 
-## Neighbours
-
-`freshet-lab chaos noisy-neighbour`. The old server ran at `--size small`, and the new one with
-`--idle-streams-per-node 100000`.
-
-| Flood | Others' requests that failed: `5d8d5eb` | Now | Their p99 over quiet, now |
-|---|---|---|---|
-| 24 unread reads | 24 | 0 | 1.03 |
-| 6 stalled uploads | 35 | 0 | 1.06 |
-| 128 listings | 381 | 0 | 1.10 |
-| 3 connections without a token | 450 | 0 | **1.31** |
-| Appends of 1 MiB | 70 | 0 | **1.97** |
-| A storm of creates | 0 | 0 | **4.95** |
-
-The last three miss the target of 1.25. They fill a node's one core, and the work that they cause later is scheduled
-by nobody's tenant: the shared log, checkpoints, and calls that arrive over links. That is our guess; it was not profiled.
-
-## Bursts
-
-`freshet-lab chaos bursts --nodes 1 --idle-streams-per-node 100000` **does not pass.** We had guessed that a refusal
-could be made a tenth of an append. It is about 0.4 of one, with a token over HTTP/2: in a profile, h2, hyper and the
-kernel had 46% of the time and the port's own code 9%. If a refusal costs `r` and all of `m` times the capacity is
-answered, `(1 - rm) / (1 - r)` is left for appends, which at twice the capacity is a third. So no design above h2 can
-both answer everybody promptly and keep 80%. The cost that the scheduler puts on parsing a head chooses between the two.
-
-| Twice the capacity for a minute | Accepted over capacity | p99 of the accepted, s | Neither accepted nor refused |
-|---|---|---|---|
-| `5d8d5eb`, on three nodes, with LTO | 0.70 | 2.97 | 55% |
-| A head costs 2, and an append 25 (kept) | 0.32 | 2.11 | 2% |
-| A head costs 5, and a refused connection rests 100 ms to gather more (`13e6af7`, removed in `d2e4f5f`) | 0.10 | 3.00 | 64% |
-| The same, and a head costs 16 | 0.39 | 2.95 | 61% |
-
-Reading less does not save the goodput. Requests then grow stale in their sockets, and the node does work whose
-clients have timed out. Neither of those two runs had recovered a minute after the burst, where the old server did in 7 s.
-
-**The kept variant has not been shown to recover either.** In its run the ordinary clients overloaded the node at first,
-were refused for 25 s, and were then calibrated down to 300 appends a second. A stream was unavailable for 18 s.
-The next thing to try is to serve the backlogged connections last in, first out, so that some stay fresh at full speed and
-the rest cost nothing. The other is to refuse below h2, on the frames.
-
-## What it costs
-
-`bench steady --nodes 1 --rate 12000 --tailers 6000 --streams 20000 --duration 10s -- --threads 2`, side by side, in
-CPU-seconds per million appends: 71.0, 66.8 and 71.4 at `c356f3c`, and 72.2, 68.9 and 73.7 with this and the other
-changes up to `3615508`.
+We first guessed that the replays were waiting for response memory, and refused them when that was short. It changed nothing:
+they had their responses, and were holding their connections' buffers. Now, once that queue has stood for half a second, a replay
+on a new connection gets 429 and is closed.
+The scenario then passed three runs of three: no stream was unavailable for over 1.2 s, and no tail waited over 0.6 s.
 
 ## What went wrong on the way
 
-- **The first test of unread batches passed on the old server.** Over HTTP/1.1 the kernel's buffers took the answers.
-  It now uses HTTP/2 with no window.
-- **Closing a connection that outgrew its memory closed honest ones,** since even refusals take a slot in h2's tables.
-  A tenant that is short of memory now has its sockets read 512 bytes at a time first.
-- **One listing shut out starving tails** in the simulation (seed 112), once the reserve was part of the same pool.
-  A listing now takes at most a seventh.
-- **A backlogged link looked dead.** Its packets grew with the backlog, and a peer acts only on whole ones, so it fell
-  silent, and calls were held for 7 s where they should have been refused. Packets are now cut at 32 KiB.
+- **A producer was told of a gap while its first sending still waited in the relay.** The simulation found it (seed 1196).
+- **Letting one tenant's change pass another's deferred one reordered a series.** A review found it, and it has a test.
+- **Eviction took the oldest holder first,** which is the gateway. It takes the stalled ones first, and then the newest.
+- **Closing a connection whose buffers could not grow cut off honest uploads,** 80 of 400, with no answer. It is now read in
+  small pieces.
+- **Batch calls got a queue of their own, and so were never refused,** even for a client that gives up. They are now admitted
+  again when their size is known.
+- **Waiting takes memory that refusing did not.** A node of 256 MiB peaked at 261, so the fixed part of `--memory` is now 128 MiB.
+  Its worst peak since is 247.
+
+## What still misses
+
+| `freshet-lab chaos` | Runs | Worst | Target |
+|---|---|---|---|
+| `bursts --clients stock`: accepted over capacity | 3 | 1.06 | at least 0.85 |
+| The same: longest unavailable | 3 | **22.7 s** | 10 s |
+| The same: requests refused | 3 | **861** | none |
+| `bursts --clients batching` | 1 | passes | |
+| `bursts --clients impatient`: accepted over capacity | 3 | **just under 0.50** | at least 0.5 |
+| `bursts`, the mix: stock requests refused | 3 | **5,014** | none |
+| The same: longest unavailable, of impatient clients | 3 | **66 s** | 10 s |
+| `failure-at-peak --variant third-lost` | 1 | 1.3 s | 4 s |
+| `failure-at-peak --variant busy` | 1 | **5.3 s** | 4 s |
+| `failure-at-peak --variant nearly-full` | 1 | **26 s** | 10 s |
+
+The impatient runs also offer only 2.0 to 2.6 times the capacity in the burst that should be 3. Two earlier runs of `busy` took
+10.2 and 10.4 s. With `impatient` clients alone, `nearly-full` was unavailable for 40 to 104 s in earlier versions, against 62 s
+when refusing early, and one of those runs sealed a healthy node.
+
+In the two reports that we read, no stock append was refused during a burst. The refusals are 503s, and in the mix they come
+while the lab reads everything back at the end, which also holds up appends for seconds. In one run of the mix that read-back did
+not finish in its 45 s. We have not found out why. Large answers that fill the links between nodes are the first thing to look at.
+
+A stock stream that is unavailable for 20 s is not refused. We believe that it waits in its client, behind the other streams of its
+connection: at twice the capacity for a minute, half a minute of work has to wait somewhere.

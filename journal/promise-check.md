@@ -297,7 +297,7 @@ several faults three quarters of the light tenant's appends got 503 for 35 s.
 
 Findings 19 to 21 were closed in the server, and 22 in the documents; their checks hold in run 39. **Finding 18 is open**: `--drill a_burst`.
 In run 39's floods it also got a node sealed as `Stalled` before any fault, and 7 clients with `Prefer: wait=2` waited over 2 s for their 429.
-That run found one more, which is **open** too: `--drill want_of`.
+That run found one more. Batch calls had got a queue of their own, which admission did not look at. It does now.
 
 23. **A client that gives up is not refused for want of processors.** Of 1,060 calls at once on one connection, with `Prefer: wait=9` or after
     cancellations, none got 429, and the last waited 3 s, against the documents' half a second. The drill held up to run 38.

@@ -1,6 +1,8 @@
 # Refusals feed themselves
 
-**This problem is open.** Near its capacity, a cluster can stay overloaded after the cause has gone.
+**Nodes now [make clients wait](admission.md), which ends this for clients that do wait.** For those that give up it is still open.
+
+Near its capacity, a cluster can stay overloaded after the cause has gone.
 No record was lost and no healthy node was sealed in any run below, but streams waited for minutes.
 
 ## The problem
