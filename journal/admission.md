@@ -63,6 +63,8 @@ We first guessed that the replays were waiting for response memory, and refused 
 they had their responses, and were holding their connections' buffers. Now, once that queue has stood for half a second, a replay
 on a new connection gets 429 and is closed.
 The scenario then passed three runs of three: no stream was unavailable for over 1.2 s, and no tail waited over 0.6 s.
+Only tenants with many connections are refused. The rule knows a replay by its starting at the oldest record, so a crowd that
+names offsets still holds the queue up.
 
 ## What went wrong on the way
 

@@ -197,9 +197,12 @@ impl Exchange {
     }
 
     /// Fails if a replay would keep a crowd of new connections waiting. They are accepted in turn, and
-    /// a replay that is never read holds its connection's memory until it counts as stalled.
+    /// a replay that is never read holds its connection's memory until it counts as stalled. A tenant
+    /// with few connections is spared.
     pub fn admit_replay(&self) -> Result<(), Refusal> {
-        if !self.is_multiplexed() && self.line().has_crowd_behind() {
+        let is_of_crowd =
+            || self.admission().connections.memory().is_heavy_user(self.requester.tenant);
+        if !self.is_multiplexed() && self.line().has_crowd_behind() && is_of_crowd() {
             Err(NO_MEMORY)
         } else {
             Ok(())
