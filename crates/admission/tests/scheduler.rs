@@ -64,11 +64,13 @@ fn start() -> (Arc<Admission>, AbortOnDropHandle<()>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_burst_of_a_seconds_work_is_queued_and_not_refused() {
-    let (node, _clock) = start();
-    let burst = offer(&node, (1, Waits), 50, 200).await;
-    assert_eq!(burst.refused, 0);
-    assert!(burst.waits.iter().any(|wait| *wait > Duration::from_millis(700)));
+async fn a_burst_is_queued_for_most_of_its_clients_patience() {
+    for (patience, rounds, wait_ms) in [(GivesUp, 100, 350), (Waits, 1600, 5600)] {
+        let (node, _clock) = start();
+        let burst = offer(&node, (1, patience), 50, rounds).await;
+        assert_eq!(burst.refused, 0);
+        assert!(burst.waits.iter().any(|wait| *wait > Duration::from_millis(wait_ms)));
+    }
 }
 
 #[tokio::test(start_paused = true)]

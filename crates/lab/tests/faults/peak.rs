@@ -6,7 +6,6 @@ use freshet_lab::chaos::{
 };
 use freshet_lab::load::Clients;
 
-/// For the scenarios that other kinds of client cannot be relied on to pass while nodes refuse early.
 fn impatient() -> PeakOptions {
     PeakOptions { clients: Clients::Impatient, ..PeakOptions::default() }
 }
@@ -46,6 +45,12 @@ fn short_store(variant: ShortStoreVariant) -> PeakScenario {
 #[tokio::test]
 async fn a_store_with_too_little_bandwidth_gets_nobody_sealed() {
     passes(short_store(ShortStoreVariant::TooNarrow)).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_when_every_client_times_out_and_retries() {
+    let variant = Some(ShortStoreVariant::TooNarrow);
+    passes(PeakScenario::ShortStore { variant, options: impatient() }).await;
 }
 
 #[tokio::test]

@@ -126,22 +126,24 @@ async fn an_http1_client_that_never_reads_loses_its_response() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_unread_http2_response_is_reset_for_the_next_even_if_its_client_stays_busy() {
-    let admission = scarce();
-    let (mut sender, began) = (connect_http2(&admission).await, Instant::now());
-    let unread = sender.send_request(request("GET", "/")).await.unwrap();
-    assert!(admission.responses.memory().used() > BUDGET_BYTES);
-    let mut busy = sender.clone();
-    tokio::spawn(async move {
-        while busy.send_request(request("POST", "/")).await.is_ok() {
-            sleep(Duration::from_millis(100)).await;
-        }
-    });
-    let next = sender.send_request(request("GET", "/")).await.unwrap();
-    assert!(began.elapsed() < Duration::from_secs(2));
-    assert_eq!(next.collect().await.unwrap().to_bytes().len(), 10 * BUDGET_BYTES);
-    assert!(unread.collect().await.is_err());
-    assert!(admission.responses.memory().used() == 0);
+async fn an_unread_http2_response_is_reset_for_the_next_and_its_connection_is_spared() {
+    for stays_busy in [false, true] {
+        let admission = scarce();
+        let (mut sender, began) = (connect_http2(&admission).await, Instant::now());
+        let unread = sender.send_request(request("GET", "/")).await.unwrap();
+        assert!(admission.responses.memory().used() > BUDGET_BYTES);
+        let mut busy = sender.clone();
+        tokio::spawn(async move {
+            while stays_busy && busy.send_request(request("POST", "/")).await.is_ok() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let next = sender.send_request(request("GET", "/")).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(2));
+        assert_eq!(next.collect().await.unwrap().to_bytes().len(), 10 * BUDGET_BYTES);
+        assert!(unread.collect().await.is_err());
+        assert!(admission.responses.memory().used() == 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]

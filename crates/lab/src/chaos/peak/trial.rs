@@ -152,7 +152,7 @@ impl Trial {
                 break;
             }
             let phase = self.record.phases.last_mut().expect("just begun");
-            (phase.name, phase.kind) = ("calibration".to_owned(), PhaseKind::Other);
+            (phase.name, phase.kind) = ("calibration".to_owned(), PhaseKind::TooQuiet);
             self.load.set_rate(self.load.rate() * rate_factor(cpu, least).min(LARGEST_RAISE));
         }
         self.note("appends_per_s", self.load.rate());

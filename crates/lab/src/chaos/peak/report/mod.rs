@@ -130,7 +130,9 @@ impl PeakReport {
     pub(super) fn new(record: Record, tally: Tally, seals: &[Seal]) -> Self {
         let phases = phase::measure(&record, &tally);
         let seal_lines = Vec::from_iter(seals.iter().map(|seal| SealLine::new(seal, &record)));
-        let from_quiet = phases.iter().skip_while(|phase| phase.kind != PhaseKind::Quiet);
+        let from_quiet = phases
+            .iter()
+            .skip_while(|phase| !matches!(phase.kind, PhaseKind::Quiet | PhaseKind::TooQuiet));
         let mut report = Self {
             scenario: record.scenario,
             records_read_back: tally.records_replayed,

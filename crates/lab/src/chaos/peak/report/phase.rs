@@ -16,6 +16,8 @@ const NORMAL_RATIO: f64 = 1.25;
 #[serde(rename_all = "snake_case")]
 pub enum PhaseKind {
     Quiet,
+    /// A quiet phase that was run again at a higher rate. Its streams must be available all the same.
+    TooQuiet,
     /// It begins when some trouble ends.
     Recovery,
     Other,
@@ -60,7 +62,7 @@ pub fn measure(record: &Record, tally: &Tally) -> Vec<PeakPhase> {
         let all = tally.during(seconds.clone());
         let timed = match kind {
             PhaseKind::Quiet | PhaseKind::Recovery => undisturbed(&seconds),
-            PhaseKind::Other => seconds.clone(),
+            PhaseKind::TooQuiet | PhaseKind::Other => seconds.clone(),
         };
         let latencies = tally.during(timed.clone());
         let is_recovery = kind == PhaseKind::Recovery;
