@@ -109,6 +109,38 @@ requests, and the lab's impatient ones cancel after 3 s. Until then they queue i
 all of that is accepted. When we made them send `Prefer: wait=3`, the p99 was 0.98 s.
 We first blamed appends that wait 2 s for a refused predecessor. Refusing those made the p99 no better (2.0 s against 1.3, one run each).
 
+## A burst on a quiet node
+
+`owner/carry_budget.rs`. At 1 MB/s, one burst of 1 MB beside 20 small appends a second was an outage (finding 18 of
+[the promise check](promise-check.md)). Every limit on carry counted batches or waited for lateness. So each small append's
+object took a copy of the burst until two PUTs were late, and each of those was sent again when it timed out.
+
+An object now carries, or rescues, only while the carried bytes in flight are under 256 KiB plus what landed in the last second.
+The last may overshoot, so a batch of any size gets one copy. Timeouts still repeat an object, but there are few to repeat.
+
+    scripts/promise-check/run --drill a_burst
+
+One node, a burst of one second's worth and 300 small appends, one run each of development builds:
+
+| The store, MB/s | Before: log PUTs, MB | Appends that failed, of 350 | Now: log PUTs, MB | Failed | Slowest |
+|---|---|---|---|---|---|
+| 1 | 33.6 | 289 | 2.1 | 0 | 2.1 s |
+| 2 | 108.4 | 289 | 4.1 | 0 | 2.2 s |
+| 4 | 10.1 | 0, the slowest in 2.9 s | 8.1 | 0 | 2.1 s |
+
+On the simulated clock, `a_burst_on_a_quiet_node` sent 30 to 34 MB in six runs. It now sends 2 to 4 MB, and the slowest append of
+200 runs took 3.1 s. One run of the promise check's floods held in full, with nobody sealed before the first fault.
+
+**The budget did not replace the stop at two late PUTs.** When a busy node's store narrows, what it has earned is stale. Without that stop,
+and with earnings that last only 250 or 150 ms, the p99 of the onset at 4 times the records' rate rose from 0.55 s to 0.8 or 0.7 s, and its
+refusals from about 10 to about 100 (medians of six runs).
+
+**The price** is that a large append on a quiet node gets one copy, where it got up to one for each object. On a store of 30 to 150 ms, with
+1 MB every 2 s beside 100 small appends a second, its p50 stayed at 85 ms, its p90 rose from 118 to 131 ms, and its p99 from 146 to 157 ms
+(two runs of 400). Beside 20 a second, or at 100 KB, those did not change, and nor did the p99 of a steady load (146 ms).
+
+`carry_shrinks_to_fit` fails now and then either way: in 6 runs of 850 without the budget, and in 3 with it.
+
 ## What it costs, and what is not known
 
 - The onset is not smooth. When the bandwidth falls at once to 4 times the records', p99 is about 1 s for some seconds and up to 800

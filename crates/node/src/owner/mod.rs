@@ -10,6 +10,7 @@ mod accept;
 mod adoption;
 mod anchors;
 mod arrivals;
+mod carry_budget;
 mod checkpoint;
 mod commit;
 mod compaction;

@@ -13,6 +13,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
 use super::Owner;
+use super::carry_budget::CarryBudget;
 use super::lag_limit::{LagLimit, TARGET_LAG, UPDATE_EVERY};
 use super::log::Batch;
 use crate::peer::wire::Update;
@@ -37,6 +38,7 @@ impl Owner {
         let mut writes = FuturesUnordered::new();
         let (mut next_cut, mut rescued) = (host.now(), host.now());
         let mut lag_limit = LagLimit::default();
+        let mut carry_budget = CarryBudget::default();
         loop {
             let (now, capacity) = (host.now(), self.base.bucket.log_capacity());
             let lag = pending.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
@@ -64,20 +66,23 @@ impl Owner {
                 if batch.is_empty() {
                     host.note(Event::BatchHedged);
                 }
+                let may_carry = carry_budget.has_room(now);
                 // A batch that is too large to be carried is sent again each time that its age doubles.
                 let is_overdue =
                     |cut: Instant| now - rescued.max(cut) >= hedge_after.max(rescued - cut);
-                let rescue = stranded || pending.front().is_some_and(|&(cut, _)| is_overdue(cut));
+                let rescue = stranded
+                    || may_carry && pending.front().is_some_and(|&(cut, _)| is_overdue(cut));
                 if rescue {
                     rescued = now;
                 }
                 // When carry has not helped, the store is slow for all, and more bytes would add to that.
                 let helps = lag < HEDGE_AFTER || !capacity.is_backed_up;
-                window.limit_carry(if helps { capacity.carried_batches } else { 0 });
+                window.limit_carry(if may_carry && helps { capacity.carried_batches } else { 0 });
                 let object = window.cut(encode_batch(&batch.entries), rescue);
                 if !window.has_room() {
                     host.note(Event::WindowFull);
                 }
+                carry_budget.note_sent(&object);
                 writes.push(self.write_object(object));
                 pending.push_back((now, batch));
                 self.log.waiting_since.lock().get_or_insert(now);
@@ -95,22 +100,25 @@ impl Owner {
             let timer = OptionFuture::from(wake.map(|wake| host.sleep(wake - now)));
             tokio::select! {
                 biased;
-                Some((landing, object)) = writes.next() => match landing {
-                    Some(Landing::Fenced) => return,
-                    Some(Landing::Spoiled) | None => {}
-                    Some(Landing::Landed) => {
-                        window.landed(&object);
-                        self.log.show(window.durable());
-                        while let Some((_, batch)) = pending.pop_front_if(|(_, b)| b.number < window.durable()) {
-                            lag_limit.note_durable(host.now(), batch.entry_bytes);
-                            if batch.number < object.slot {
-                                host.note(Event::BatchCarried);
+                Some((landing, object)) = writes.next() => {
+                    carry_budget.note_ended(host.now(), &object, landing);
+                    match landing {
+                        Some(Landing::Fenced) => return,
+                        Some(Landing::Spoiled) | None => {}
+                        Some(Landing::Landed) => {
+                            window.landed(&object);
+                            self.log.show(window.durable());
+                            while let Some((_, batch)) = pending.pop_front_if(|(_, b)| b.number < window.durable()) {
+                                lag_limit.note_durable(host.now(), batch.entry_bytes);
+                                if batch.number < object.slot {
+                                    host.note(Event::BatchCarried);
+                                }
+                                self.announce(batch);
                             }
-                            self.announce(batch);
+                            *self.log.waiting_since.lock() = pending.front().map(|(cut, _)| *cut);
                         }
-                        *self.log.waiting_since.lock() = pending.front().map(|(cut, _)| *cut);
                     }
-                },
+                }
                 Some(()) = timer => {}
                 () = self.log.begun.notified() => {}
             }

@@ -127,6 +127,32 @@ async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_burst_on_a_quiet_node_is_not_multiplied_until_it_jams_a_narrow_store() {
+    const BURST_BYTES: usize = 1_000_000;
+    let mut rig = Rig::new();
+    rig.config = Config::default();
+    let store = ShortStore::install(&mut rig);
+    let (nodes, host) = (rig.start(1).await, &rig.host);
+    create(&nodes[0], &name(0)).await;
+    store.limits.lock().bytes_per_s = Some(BURST_BYTES as f64);
+    let append = async |tick: u32, bytes: usize| {
+        host.sleep(Duration::from_millis(50) * tick).await;
+        let record = Vec::from_iter((0..bytes / 8).flat_map(|_| host.random().to_le_bytes()));
+        let op = Op::Append(Append { bodies: Bodies::one(&record).unwrap(), ..Append::default() });
+        let sent = host.now();
+        nodes[0].call(name(0), op).await.map(|_| host.now() - sent)
+    };
+    let trickle = (0..200).map(|tick| append(tick, 8));
+    let burst = (0..50).map(|_| append(60, BURST_BYTES / 50));
+    let answers = join_all(trickle.chain(burst)).await;
+
+    let log_bytes = store.traffic.lock().log_bytes;
+    assert!(log_bytes < BURST_BYTES * 6, "{log_bytes} bytes");
+    let slowest = answers.into_iter().map(Result::unwrap).max().unwrap();
+    assert!(slowest < Duration::from_secs(5), "{slowest:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_throttles_gets_little_more_than_it_allows() {
     let cluster = Cluster::start().await;
     let limits = Limits { log_puts_per_s: Some(50), ..Limits::default() };

@@ -29,6 +29,7 @@ pub struct Limits {
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
     pub log_puts: u32,
+    pub log_bytes: usize,
     transfers: u32,
     /// When the log's PUTs so far will have been paid for at their allowed rate.
     log_paid_at: Instant,
@@ -63,9 +64,10 @@ impl ShortStore {
         self.host.sleep(latency).await;
     }
 
-    fn admits_log_put(&self) -> bool {
+    fn admits_log_put(&self, bytes: usize) -> bool {
         let (now, mut traffic) = (self.host.now(), self.traffic.lock());
         traffic.log_puts += 1;
+        traffic.log_bytes += bytes;
         let Some(per_s) = self.limits.lock().log_puts_per_s else { return true };
         let has_room = traffic.log_paid_at <= now + Duration::from_millis(250);
         if has_room {
@@ -79,7 +81,7 @@ impl ShortStore {
 impl Store for ShortStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let bytes = body.iter().map(Bytes::len).sum();
-        let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put();
+        let is_admitted = !key.starts_with(keys::LOG) || self.admits_log_put(bytes);
         self.serve(bytes).await;
         match is_admitted {
             false => Err(StoreError::Throttled("slow down".to_owned())),

@@ -60,6 +60,15 @@ impl SlotObject {
         Self { slot, covers, body: std::iter::once(front.into()).chain(frames).collect() }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.body.iter().map(Bytes::len).sum()
+    }
+
+    /// The size of the earlier batches in it, which lie between the header and the slot's own.
+    pub fn carried_bytes(&self) -> usize {
+        self.body[1..self.covers.len()].iter().map(Bytes::len).sum()
+    }
+
     pub fn to_bytes(&self) -> Bytes {
         self.body.concat().into()
     }
