@@ -221,7 +221,10 @@ async fn open_far_too_many_tails(stream_window: u32) {
     let node = small_node().await;
     let (mut senders, mut tails, mut refused) = (Vec::new(), Vec::new(), 0);
     for _ in 0..4 {
-        senders.push(http2(&node, stream_window).await.ready().await.unwrap());
+        let mut sender = http2(&node, stream_window).await.ready().await.unwrap();
+        // One whose tails were all refused would be idle, and may be evicted after a second.
+        tails.push(sender.send_request(get(TAIL), true).unwrap().0.await.unwrap());
+        senders.push(sender);
     }
     for sender in senders.iter().cycle().take(100) {
         let ask = async |_| sender.clone().ready().await?.send_request(get(TAIL), true)?.0.await;
@@ -233,7 +236,11 @@ async fn open_far_too_many_tails(stream_window: u32) {
             }
         }
     }
-    assert!(refused > 0 && tails.len() > CONNECTIONS, "{refused} refused, {} open", tails.len());
+    assert!(
+        refused > 0 && tails.len() > CONNECTIONS + senders.len(),
+        "{refused} refused, {} open",
+        tails.len()
+    );
     println!("{} open", tails.len());
     drop((tails, senders));
     assert_unharmed(&node).await;
