@@ -80,6 +80,10 @@ names offsets still holds the queue up.
 
 ## What still misses
 
+The simulation's peak suite passes: `cargo run --profile sim -p freshet-sim -- --suite peak --seeds 1000`. So does `overload`.
+[80 nodes on separate machines](many-nodes-at-once.md#on-separate-machines-it-got-worse) miss by far, and
+[`noisy-neighbour`](noisy-neighbours.md) and [`short-store`](store-congestion.md) miss in part. The rest, at `f275ca3`:
+
 | `freshet-lab chaos` | Runs | Worst | Target |
 |---|---|---|---|
 | `bursts --clients stock`: accepted over capacity | 3 | 1.06 | at least 0.85 |

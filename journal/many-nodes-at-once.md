@@ -93,12 +93,42 @@ So the work is spread better, but **the restart was slower there.** In the slowe
 the first seal, and the rest was the clients' backlog. Why that took longer is not known. Nodes that share cores lose little by
 concentrated work, so only separate machines can show whether the rules pay.
 
+## On separate machines, it got worse
+
+80 nodes of 2 cores at `f275ca3`, without LTO, with 40 million streams. Ten generators shared this load:
+
+```sh
+freshet-lab bench steady --urls ... --rate 250000 --tailers 300000 --streams 2000000 --zipf 0.6 --sizes mixed --duration 380s
+```
+
+27 nodes were cut off for 20 s. Later all 80 lost power, and were started again. One run each:
+
+| | Target | Before, `impatient` | `--clients impatient` | `--clients mix` |
+|---|---|---|---|---|
+| The cut: longest unavailable | 10 s | 19.6 s | **31.9 s** | **31.1 s** |
+| Healthy nodes sealed when it healed | 0 | | **6** | **5** |
+| The restart: longest unavailable | 15 s | 53 s | **266 s**, until the load ended | **110 s** |
+| Healthy nodes sealed after it | 0 | 5 | **23** | **8** |
+| Records that stock producers dropped on a refusal | | | | 1.9 million |
+| Acknowledged records that were lost or wrong, of 96 million | 0 | 0 | 0 | 0 |
+
+The machines were 89 to 94% busy before any fault: the host withheld a fifth, the network's tunnel took a third, and the node
+0.6 of a core. The stand-in store's accept queue overflowed in the restarts. The old build did not run beside this one, so **we
+cannot tell how much is a regression.** The next run needs larger machines, and both builds.
+
+- **The heal seals healthy nodes as `Isolated`,** about a second after it, each by a different sealer. A node's count of its peers'
+  silence outlives its epoch (`peer/links.rs`). So we believe that the 27 rejoin with complaints that are 20 s old, until their probes
+  have reconnected, and that whoever gets the most of them is blamed. Pausing nodes, as `many-nodes` does, cannot show this, since
+  a paused node counts no silence.
+- **The failover itself was quick.** All 27 were sealed within 2.4 s and recovered within 5.1 s, and their shards were adopted
+  within 11 s. The 53 that were left had no processor time for the backlog.
+- **After the restart, adoptions starved.** No node had over 7 recoveries, but the median one took 13 and 23 s. Calls to the
+  database timed out while it was a third busy, and the seals that followed prolonged the outage.
+
 ## Open
 
-- **No false seal was reproduced,** even with the nodes starved. The guess is that the first nodes, with all of the clients
+- **No false seal was reproduced on one machine,** even with the nodes starved. The guess is that the first nodes, with all of the clients
   and shards, had no turn for 4 s or could not answer probes.
 - **Seed 4 of the mass suite fails** in the step that all plots end with. One node replaces all 30 and must read back 3,000
   cold streams within 10 s, and it now waits for the others for the first five. Three other seeds pass that step.
-- The peak suite fails 10 of 350 seeds, where it failed 8. Nine are long bursts, as before. In seed 65 the median is 63 ms
-  against 39 after a pause, while the store's traffic suggests that compactions fill the 5 s that are measured.
 - A node counts as behind by its threads, its log and its cold loads. Clients that queue in admission do not count yet.

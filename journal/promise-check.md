@@ -295,7 +295,7 @@ Runs 35 and 36 found five more. None lost a record.
 No check fails on this, since no time is promised under overload: in the floods a dead node's recovery took 22 and 25 s, and after
 several faults three quarters of the light tenant's appends got 503 for 35 s.
 
-Findings 19 to 21 were closed in the server, and 22 in the documents; their checks hold in run 39. **Finding 18 is open**: `--drill a_burst`.
+Findings 19 to 21 were closed in the server, and 22 in the documents; their checks hold in run 39. Finding 18 was closed later, by [a budget for carry](store-congestion.md).
 In run 39's floods it also got a node sealed as `Stalled` before any fault, and 7 clients with `Prefer: wait=2` waited over 2 s for their 429.
 That run found one more. Batch calls had got a queue of their own, which admission did not look at. It does now.
 
