@@ -33,13 +33,16 @@ struct Arguments {
     /// Also replay each seed twice in other processes, and fail if any of the three runs differs.
     #[arg(long, conflicts_with = "seed")]
     repeat: bool,
+    /// Print the digest of each seed's trace. A change that keeps them all has changed no behaviour.
+    #[arg(long, conflicts_with = "repeat")]
+    digests: bool,
     /// How many seeds run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, from, seed, suite, repeat, threads } = Arguments::parse();
+    let Arguments { seeds, from, seed, suite, repeat, digests, threads } = Arguments::parse();
     if seed.is_some() {
         let stamp: fn(&mut Writer) -> fmt::Result = |out| out.write_str(&freshet_sim::stamp());
         let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env());
@@ -48,7 +51,16 @@ fn main() -> ExitCode {
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (first, count) = (seed.unwrap_or(from), seeds.unwrap_or(1));
     let (mut total, mut failures) = (Tally::default(), 0);
-    let run = |seed| if repeat { replay::run_and_replay(suite, seed) } else { suite.run(seed) };
+    let run = |seed| {
+        if repeat {
+            return replay::run_and_replay(suite, seed);
+        }
+        let (verdict, digest) = suite.trace(seed);
+        if digests {
+            println!("digest of seed {seed}: {digest}");
+        }
+        verdict
+    };
     run_seeds(first..first + count, threads, run, |seed, verdict| {
         match verdict {
             Ok(tally) => total.add(&tally),
