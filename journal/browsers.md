@@ -4,7 +4,7 @@
 browser makes of it. In Chromium one tenant could read another's stream. It stored HTML, which ran on
 the API's origin, and that page fetched the victim's stream with `cache: "force-cache"`. `no-cache` does
 not stop that, so no token was needed. And without tokens, any site could list and delete the streams
-of a node on its visitor's machine. `browser/attacks.test.js` has each step.
+of a node on its visitor's machine. `testing/browser/attacks.test.js` has each step.
 
 | Hole | Chosen | Not chosen |
 |---|---|---|

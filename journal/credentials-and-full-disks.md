@@ -23,7 +23,7 @@ Deleting a stream takes a log object, a checkpoint and a compaction before it fr
 a join and a recovery. On a full disk neither could begin. Refusing appends early does not help when another
 program fills the disk. A ballast file alone must be as large as the largest compaction, on every laptop. So
 there are both: headroom that grows with the runs, and a small ballast. Each has a test on a 192 MiB tmpfs:
-`cargo test -p freshet --test serve disk::`.
+`cargo test -p freshet-e2e --test serve disk::`.
 
 The first version failed its test. All the data was in one shard, whose ordinary compaction needed more than the
 headroom, ran out of room half way, and kept what it had written. A compaction now starts only if its inputs

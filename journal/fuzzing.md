@@ -1,7 +1,7 @@
 # Fuzzing every decoder
 
 `scripts/fuzz [SECONDS [TARGET...]]` runs libFuzzer through cargo-fuzz. The targets' bodies are in
-`crates/fuzz`, so an ordinary test replays the kept corpus and each input that once found a bug.
+`testing/fuzz`, so an ordinary test replays the kept corpus and each input that once found a bug.
 
 ## The problem
 
@@ -35,7 +35,7 @@ line was not measured.
 ## What it found
 
 Each needs bytes that pass their checksum, so a bug in a writer or a hand in the database. None could be
-reached by a client. Each has its input in `crates/fuzz/findings`, which fails without the fix.
+reached by a client. Each has its input in `testing/fuzz/findings`, which fails without the fix.
 
 | Input | Effect | Now |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Problem.** A text or byte body was one record, and a record at most 1 MiB. The npm producer sends a
 batch once it has *passed* 1 MiB, so every full batch got 413. It reports that only to `onError`, and
-`flush()` resolves. `conformance/clients/burst.js` shows it with 30,000 lines.
+`flush()` resolves. `testing/conformance/clients/burst.js` shows it with 30,000 lines.
 
 | Option | For | Against |
 |---|---|---|

@@ -12,7 +12,7 @@ snapshot lost the next edit. The conformance suite does no such arithmetic, and 
 | `0000000000000042_0000000000000000`, with the second half ignored | 61 pass |
 
 One run each, with the tests' built-in server replaced by the URL of `freshet-lab up --nodes 3 --balancer`.
-`conformance/clients/yjs.js` keeps the case, and loses the edit with the first shape.
+`testing/conformance/clients/yjs.js` keeps the case, and loses the edit with the first shape.
 
 **Not tried.** An offset with no `_` would be left alone by this package. But the conformance suite
 sends `0000000000000000_0000000000000000` as the start of a stream, so that shape has to be read anyway.

@@ -1,6 +1,6 @@
 # Holding the server to its documents
 
-The other checks were written with the server in view. `scripts/promise-check/run` was written from the
+The other checks were written with the server in view. `scripts/promise-check` was written from the
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl and its libnghttp2 for HTTP/2,
 OpenSSL for signatures, and the AWS CLI for the restore drill. It takes about seven minutes after the build, and exits with 1 if anything is
 broken. It has found 23 faults in the server or its documents: [Findings](#findings) says what became of each.

@@ -40,7 +40,7 @@ hold at least half the average. A full log refuses the same tenants first.
 
 ## Memory
 
-`cargo test -p freshet --test security memory:: -- --nocapture`, peak resident MiB:
+`cargo test -p freshet-e2e --test security memory:: -- --nocapture`, peak resident MiB:
 
 | | `--memory` | `5d8d5eb` | Now |
 |---|---|---|---|

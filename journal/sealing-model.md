@@ -1,6 +1,6 @@
 # A model of sealing, trimming and collection
 
-`crates/model` checks every interleaving of a writer, two sealers and the collector: 4.0 million states
+`testing/model` checks every interleaving of a writer, two sealers and the collector: 4.0 million states
 for four batches in a window of two, and 1.1 million for three in a window of three. With the tests
 that each remove a safeguard and must find a counterexample, that takes 12 s on two cores.
 

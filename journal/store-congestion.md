@@ -118,7 +118,7 @@ object took a copy of the burst until two PUTs were late, and each of those was 
 An object now carries, or rescues, only while the carried bytes in flight are under 256 KiB plus what landed in the last second.
 The last may overshoot, so a batch of any size gets one copy. Timeouts still repeat an object, but there are few to repeat.
 
-    scripts/promise-check/run --drill a_burst
+    scripts/promise-check --drill a_burst
 
 One node, a burst of one second's worth and 300 small appends, one run each of development builds:
 

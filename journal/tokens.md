@@ -46,7 +46,7 @@ node with full caches and every seat taken can still go over it.
 
 **Records that were read, and that nobody took, were in no budget.** A stalled batch tail is not polled,
 so its 64 reads ended unseen, and a batch's reads lay behind any item that waited. Both are now charged
-when they end, and let go if there is no room. From `cargo test -p freshet --test security hoarders --
+when they end, and let go if there is no room. From `cargo test -p freshet-e2e --test security hoarders --
 --nocapture`, in a dev build:
 
 | Attack | Before | Now |
@@ -95,7 +95,7 @@ node's whole pool, and would shut every tenant out of it. So an event is encoded
 more than double it goes in base64. A token's expiry used to end any live response between frames. It now ends an SSE response
 only between chunks, so that no client is left with half an event and an orderly end.
 
-With `--memory 160MiB`, from `cargo test -p freshet --test security hoarders -- --nocapture`, peak resident MiB in single runs:
+With `--memory 160MiB`, from `cargo test -p freshet-e2e --test security hoarders -- --nocapture`, peak resident MiB in single runs:
 
 | That record of line breaks | Before | Now |
 |---|---|---|

@@ -1,0 +1,46 @@
+// examples/chat, used as its README says.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+
+import { answerTo } from "../../examples/chat/model.mjs";
+import { ROOT, openPage, photograph, program, start, until } from "./rig.js";
+
+test("an answer arrives whole through a reload and through the kill of its node", async (t) => {
+  const env = { ...process.env, PORT: 0 };
+  const server = start(t, "node", [`${ROOT}/examples/chat/server.mjs`, program("freshet")], { env });
+  const [url] = `${await once(server.stdout, "data")}`.match(/http\S+/);
+  const { page, assertNoMishaps } = await openPage(t, { viewport: { width: 820, height: 620 } });
+  const sources = new Set();
+  page.on("request", (it) => it.url().includes("live=sse") && sources.add(new URL(it.url()).port));
+
+  const question = "Is <b>this</b> safe?";
+  const whole = answerTo(question);
+  // Fails if the answer has been finished, since then nothing is left to resume.
+  const grownPast = (length) =>
+    until(async () => {
+      const text = await page.locator(".answer.unfinished").textContent();
+      assert.equal(text, whole.slice(0, text.length));
+      return text.length > length && text.length;
+    });
+  await page.goto(url);
+  await page.getByLabel("Question").fill(question);
+  await page.getByText("Send").click();
+
+  const beforeReload = await grownPast(60);
+  await page.reload();
+  const beforeKill = await grownPast(beforeReload + 60);
+
+  const owner = (await page.locator(".owner").textContent()).slice(0, "Node 1".length);
+  await page.getByText("Kill this chat's node").click();
+  await page.getByText(`${owner} · killed`).waitFor();
+  await page.locator(".owner").waitFor();
+  await grownPast(beforeKill + 200);
+  await photograph(page, "chat");
+
+  assert.equal(await page.locator(".answer:not(.unfinished)").textContent(), whole);
+  assert.equal(await page.locator(".question").textContent(), question);
+  assert.ok(sources.size > 1, "the page's own node was lost");
+  assertNoMishaps();
+});

@@ -1,0 +1,77 @@
+//! A lone node's data, moved and copied as its user would.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::expect::Expect;
+use crate::solo::Solo;
+use crate::stream::Version::Http1;
+
+fn shell(folder: &Path, line: &str) {
+    assert!(Command::new("sh").args(["-c", line]).current_dir(folder).status().unwrap().success());
+}
+
+fn flags(folder: &Path, sql: &str, store: &str) -> [String; 2] {
+    let folder = folder.display();
+    [format!("--sql=sqlite:{folder}/{sql}"), format!("--store={folder}/{store}")]
+}
+
+async fn start(flags: &[String]) -> Solo {
+    Solo::start_with(&Vec::from_iter(flags.iter().map(String::as_str))).await
+}
+
+/// What a command that must fail says.
+fn refusal(command: &str, flags: &[String]) -> String {
+    let output = Command::new(freshet_lab::cluster::programs::freshet().unwrap())
+        .arg(command)
+        .args(flags)
+        .output();
+    let output = output.unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// A folder whose `data/` has a stream with one record, and is in use by no node.
+async fn used_data() -> TempDir {
+    let folder = TempDir::new().unwrap();
+    let mut node = start(&flags(folder.path(), "data/meta.db", "data/bucket")).await;
+    node.stream("s", Http1).put("1").expect(201).await;
+    assert!(node.terminate().await.success());
+    folder
+}
+
+#[tokio::test]
+async fn a_data_directory_can_be_moved_or_copied_and_each_is_then_a_cluster_of_its_own() {
+    let folder = used_data().await;
+    let at = |sql, store| flags(folder.path(), sql, store);
+    shell(folder.path(), "cp -a data copied && mv data moved");
+    let mixed = refusal("verify", &at("moved/meta.db", "copied/bucket"));
+    assert!(mixed.contains("looks like a copy"), "{mixed}");
+
+    let (moved, copied) =
+        (at("moved/meta.db", "moved/bucket"), at("copied/meta.db", "copied/bucket"));
+    let (moved, copied) = tokio::join!(start(&moved), start(&copied));
+    copied.stream("s", Http1).post("2").expect(204).await;
+    assert_eq!(copied.stream("s", Http1).read("").await, json!([1, 2]));
+    assert_eq!(moved.stream("s", Http1).read("").await, json!([1]));
+}
+
+#[tokio::test]
+async fn a_bucket_at_a_new_address_takes_its_old_name_and_a_copy_takes_adopt_copy() {
+    let folder = used_data().await;
+    let at = |sql, store| flags(folder.path(), sql, store);
+    shell(folder.path(), "cp -a data drill && mv drill/bucket drill/b && mv data/bucket data/b");
+    let (original, drill) = (at("data/meta.db", "data/b"), at("drill/meta.db", "drill/b"));
+    assert!(refusal("verify", &original).contains("--store-name './bucket'"));
+    assert!(refusal("adopt-copy", &at("data/meta.db", "drill/b")).contains("is no copy"));
+    let mut adoption = Solo::spawn(&["adopt-copy", &drill[0], &drill[1]]);
+    assert!(adoption.exit().await.success());
+
+    let renamed = [&original[..], &["--store-name=./bucket".to_owned()]].concat();
+    for node in [start(&renamed).await, start(&drill).await] {
+        assert_eq!(node.stream("s", Http1).read("").await, json!([1]));
+    }
+}

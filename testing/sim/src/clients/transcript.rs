@@ -1,0 +1,221 @@
+//! Writes down what clients sent and got back, in the checker's terms.
+
+use std::time::Duration;
+
+use freshet_checker::{self as checker, Micros, Operation, Reply, Request, View};
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Answer, Chunk, Expiry, Info, Op, Outcome, Refusal, Retention, Start};
+use freshet_core::{Seq, StreamName, Timestamp};
+
+use super::records::{mark_of, marks_of};
+use super::timestamps::Timestamps;
+use crate::world::{Machine, executor};
+
+pub struct Transcript {
+    pub operations: Vec<Operation>,
+    /// The first refusal that blamed damage.
+    pub damage: Option<String>,
+    /// How far any node's time of day may be from the truth.
+    skew: Duration,
+    pub timestamps: Timestamps,
+}
+
+pub fn micros(time: Duration) -> Micros {
+    time.as_micros() as Micros
+}
+
+pub fn start_of(from: Start) -> Option<u64> {
+    match from {
+        Start::At(seq) => Some(seq.0),
+        Start::Oldest | Start::Last(_) | Start::Time(_) => None,
+    }
+}
+
+impl Transcript {
+    pub fn new(skew: Duration) -> Self {
+        Self { operations: Vec::new(), damage: None, skew, timestamps: Timestamps::default() }
+    }
+
+    /// Notes an operation whose outcome is not known yet, and returns its place.
+    pub fn note(&mut self, name: &StreamName, start: Duration, request: Request) -> usize {
+        let (stream, end) = (name.as_str().into(), micros(executor::now()));
+        let reply = Reply::Unknown;
+        self.operations.push(Operation { stream, start: micros(start), end, request, reply });
+        self.operations.len() - 1
+    }
+
+    /// Gives a noted operation its outcome, which has arrived just now.
+    pub fn settle(&mut self, place: usize, outcome: &Outcome) {
+        if let Ok(Answer::Found(info) | Answer::Read(Chunk { info, .. })) = outcome {
+            self.check_retention(&self.operations[place].stream, info);
+        }
+        let reply = self.reply(outcome);
+        let operation = &mut self.operations[place];
+        let is_about_a_source = matches!(operation.request, Request::Fork { .. })
+            && matches!(reply, Reply::NotFound | Reply::Gone | Reply::Conflict(_))
+            && *outcome != Err(Refusal::Exists);
+        let reply = if is_about_a_source { Reply::Rejected } else { reply };
+        (operation.end, operation.reply) = (micros(executor::now()), reply);
+        tracing::debug!(target: "client", "{operation:?}");
+    }
+
+    /// A history can count a record's age only from its sending. Its timestamp may be seconds later.
+    fn check_retention(&self, name: &str, info: &Info) {
+        let Some(young) = self.timestamps.trimmed_young(info, self.fastest_clock()) else { return };
+        let trim = Request::Trim { before: info.first.0 };
+        let is_asked = self.operations.iter().any(|op| op.request == trim && *op.stream == *name);
+        assert!(is_asked, "record {young} of {name} was trimmed too soon after its timestamp");
+    }
+
+    fn fastest_clock(&self) -> Timestamp {
+        Machine::ORIGIN + self.skew + executor::now()
+    }
+
+    /// Takes back the answers since `since` that wrote nothing to the log, and so rested on the
+    /// database's word that their node was still the owner. Records may then be of any age, but
+    /// must still be the right ones.
+    pub fn doubt_confirmations(&mut self, since: Duration) {
+        for operation in &mut self.operations {
+            let is_doubted = operation.end >= micros(since);
+            // A tail's deliveries are kept in order by their starts, so those all move together.
+            let is_tail = operation.is_tail();
+            operation.reply = match operation.reply {
+                Reply::Records { .. } if is_doubted || is_tail => {
+                    operation.start = 0;
+                    continue;
+                }
+                _ if !is_doubted => continue,
+                Reply::Found(_) | Reply::Appended { duplicate: true, .. } => Reply::Unknown,
+                Reply::NotFound | Reply::Gone | Reply::Conflict(_) | Reply::ProducerGap { .. } => {
+                    Reply::Rejected
+                }
+                _ => continue,
+            };
+        }
+    }
+
+    pub fn request(&self, op: &Op) -> Request {
+        match op {
+            Op::Create(create) => Request::Create {
+                marks: marks_of(&create.bodies),
+                closed: create.closed,
+                expiry: self.expiry(create.settings.expiry),
+                retention: self.retention(create.settings.retention),
+            },
+            Op::Append(append) => Request::Append(checker::Append {
+                marks: marks_of(&append.bodies),
+                stamp: append.stamp.as_ref().map(|stamp| checker::Stamp {
+                    producer: stamp.producer.as_str().parse().expect("producers have numbers"),
+                    epoch: stamp.epoch,
+                    counter: stamp.counter,
+                }),
+                close: append.close,
+                or_create: append.or_create.map(|expiry| self.expiry(expiry)),
+                retention: self.retention(append.retention),
+            }),
+            Op::Read(read) => Request::Read { from: start_of(read.from) },
+            Op::Inspect => Request::Inspect,
+            Op::Trim { before } => Request::Trim { before: before.0 },
+            Op::Delete => Request::Delete,
+        }
+    }
+
+    pub fn fork_request(&self, fork: &Fork) -> Request {
+        Request::Fork {
+            source: fork.source.as_str().into(),
+            point: fork.offset.map(|offset| offset.0),
+            marks: marks_of(&fork.bodies),
+            closed: fork.closed,
+            expiry: self.expiry(fork.expiry.expect("a history needs to know a fork's expiry")),
+            retention: self.retention(fork.retention),
+        }
+    }
+
+    /// Nodes tell the time in whole milliseconds.
+    fn clock_error(&self) -> Duration {
+        self.skew + Duration::from_millis(1)
+    }
+
+    fn retention(&self, retention: Option<Retention>) -> Option<checker::Retention> {
+        let kept = Duration::from_secs(retention?.as_secs());
+        Some(checker::Retention(micros(kept.saturating_sub(2 * self.clock_error()))))
+    }
+
+    fn expiry(&self, expiry: Expiry) -> checker::Expiry {
+        let error = self.clock_error();
+        match expiry {
+            Expiry::Never => checker::Expiry::Never,
+            Expiry::At(at) => {
+                checker::Expiry::At(micros(at.since(Machine::ORIGIN).saturating_sub(error)))
+            }
+            Expiry::Idle { seconds } => checker::Expiry::Idle(micros(
+                Duration::from_secs(seconds).saturating_sub(2 * error),
+            )),
+        }
+    }
+
+    fn reply(&mut self, outcome: &Outcome) -> Reply {
+        let nothing = View::default();
+        let tail = |next: &Seq| View { next: Some(next.0), ..nothing };
+        let closed = |next: &Seq| View { closed: Some(true), ..tail(next) };
+        match outcome {
+            Ok(Answer::Created(info)) => Reply::Created(view(info)),
+            Ok(Answer::Found(info)) => Reply::Found(view(info)),
+            Ok(Answer::Appended(ack)) => {
+                let open = View { closed: Some(false), ..nothing };
+                let view = ack.closed_at.as_ref().map_or(open, closed);
+                Reply::Appended {
+                    records: ack.records.as_ref().map(|records| records.start.0..records.end.0),
+                    duplicate: ack.duplicate,
+                    view: View { epoch: Some(ack.epoch.0), ..view },
+                }
+            }
+            Ok(Answer::Read(chunk)) => {
+                self.timestamps.check_spans(chunk, self.fastest_clock());
+                let marks = chunk.bodies().map(mark_of).collect();
+                Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
+            }
+            Ok(Answer::Deleted) => Reply::Deleted,
+            Ok(Answer::Word(word)) => panic!("a client was told {word:?}"),
+            Err(Refusal::Gone) => Reply::Gone,
+            Err(Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks) => {
+                Reply::Rejected
+            }
+            Err(Refusal::NotFound) => Reply::NotFound,
+            Err(Refusal::Closed { next }) => Reply::Conflict(closed(next)),
+            Err(Refusal::NotNext { next } | Refusal::BeyondTail { next }) => {
+                Reply::Conflict(tail(next))
+            }
+            Err(Refusal::Trimmed { first }) => {
+                Reply::Conflict(View { first: Some(first.0), ..nothing })
+            }
+            Err(
+                Refusal::Exists
+                | Refusal::WrongContentType { .. }
+                | Refusal::WriterSeqRegressed
+                | Refusal::StaleProducer { .. },
+            ) => Reply::Conflict(nothing),
+            &Err(Refusal::ProducerGap { expected, .. }) => Reply::ProducerGap { expected },
+            Err(Refusal::EpochStartsLate) => Reply::Rejected,
+            Err(Refusal::Overloaded(_) | Refusal::Unavailable | Refusal::StoreFull) => {
+                Reply::Unavailable
+            }
+            Err(Refusal::Damaged(what)) => {
+                self.damage.get_or_insert_with(|| what.clone());
+                Reply::Unavailable
+            }
+            Err(Refusal::Lost { .. }) => unreachable!("no simulated operator accepts a loss"),
+            Err(Refusal::Unknown) => Reply::Unknown,
+        }
+    }
+}
+
+fn view(info: &Info) -> View {
+    View {
+        id: Some(info.id.node.0 << 32 | info.id.serial),
+        first: Some(info.first.0),
+        next: Some(info.next.0),
+        closed: Some(info.closed),
+        epoch: Some(info.epoch.0),
+    }
+}

@@ -1,0 +1,116 @@
+//! What a cluster owes its clients once the faults allow it, beyond a clean history.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_checker::OUTAGE_LIMIT;
+use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
+use freshet_node::World;
+use futures::future::join_all;
+
+use crate::clients::{Stream, Workload};
+use crate::cluster::Cluster;
+use crate::world::executor::{Process, sleep, timeout};
+use crate::world::{Machine, dice};
+
+/// Within the promised time, every stream takes an append and answers a read, through nodes on any
+/// machine but `spared`.
+pub async fn service(workload: &Arc<Workload>, spared: Option<usize>) -> Result<(), String> {
+    for_each_stream(workload, move |workload, index| async move {
+        let stream = &workload.streams[index];
+        let append = || {
+            let (bodies, or_create) = (workload.clients.bodies(1), Some(stream.expiry()));
+            Op::Append(Append {
+                bodies,
+                or_create,
+                retention: stream.retention,
+                ..Append::default()
+            })
+        };
+        let append = insist(&workload, stream, spared, append);
+        let read = insist(&workload, stream, spared, || Op::read(Start::Last(1)));
+        let limit = Duration::from_micros(OUTAGE_LIMIT);
+        let served = timeout(limit, futures::future::join(append, read)).await;
+        served.map(drop).ok_or(format!("P4: {} was not served within {limit:?}", stream.name))
+    })
+    .await
+}
+
+/// Reads every record that is kept, so that the history holds the last word on each.
+pub async fn read_back(workload: &Arc<Workload>) -> Result<(), String> {
+    for_each_stream(workload, |workload, index| async move {
+        let (stream, mut from) = (&workload.streams[index], Start::Oldest);
+        loop {
+            let read = insist(&workload, stream, None, || Op::read(from));
+            match timeout(Duration::from_micros(OUTAGE_LIMIT), read).await {
+                Some(Ok(Answer::Read(chunk))) if !chunk.is_up_to_date() => {
+                    from = Start::At(chunk.end());
+                }
+                // A request from the storm may still land, and trim or replace the stream.
+                Some(Err(Refusal::Trimmed { .. } | Refusal::BeyondTail { .. })) => {
+                    from = Start::Oldest;
+                }
+                Some(_) => return Ok(()),
+                None => return Err(format!("{} could not be read back", stream.name)),
+            }
+        }
+    })
+    .await
+}
+
+/// Once every stream is deleted, no anchor that the faults have left behind keeps a name taken.
+pub async fn release(workload: &Arc<Workload>) -> Result<(), String> {
+    const LIMIT: Duration = Duration::from_secs(60);
+    for_each_stream(workload, |workload, index| async move {
+        let stream = &workload.streams[index];
+        let freed = async {
+            while insist(&workload, stream, None, || Op::Delete).await != Err(Refusal::NotFound) {
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        timeout(LIMIT, freed).await.ok_or(format!("{} outlasted its forks", stream.name))
+    })
+    .await
+}
+
+/// `freshet verify`, run beside the cluster, finds nothing wrong.
+pub async fn verification(cluster: &Cluster) -> Result<(), String> {
+    let machine = Machine::new("verify".into(), 0);
+    let World { host, store, database, .. } = cluster.world(cluster.spare_machine(), &machine);
+    match freshet_node::verify(host, store, database, &cluster.plan.config.bucket_name, |_| {})
+        .await
+    {
+        Ok(verification) if verification.clean => Ok(()),
+        Ok(verification) => Err(format!("verification found {:?}", verification.problems)),
+        Err(fatal) => Err(format!("verification stopped: {fatal}")),
+    }
+}
+
+async fn for_each_stream<F: Future<Output = Result<(), String>> + Send + 'static>(
+    workload: &Arc<Workload>,
+    demand: impl Fn(Arc<Workload>, usize) -> F,
+) -> Result<(), String> {
+    let demands = (0..workload.streams.len()).map(|index| demand(workload.clone(), index));
+    let results = join_all(demands.map(|demand| Process::WORLD.ask(demand))).await;
+    results.into_iter().try_for_each(|result| result.expect("the world outlives its tasks"))
+}
+
+/// Sends an op until it gets an answer that is about the stream.
+async fn insist(
+    workload: &Workload,
+    stream: &Stream,
+    spared: Option<usize>,
+    op: impl Fn() -> Op,
+) -> Outcome {
+    loop {
+        let mut servers = workload.cluster.servers();
+        servers.retain(|server| Some(server.machine) != spared);
+        if !servers.is_empty() {
+            match workload.clients.call(&dice::pick(&servers), &stream.name, op()).await {
+                Err(Refusal::Unknown | Refusal::Unavailable | Refusal::Overloaded(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
