@@ -8,13 +8,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshet_host::{Host, Lane, Task};
+use freshet_host::{Host, Task, ThreadPool};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::{Notify, oneshot};
 
 use crate::eviction::{Demand, Holder, evict_for};
-use crate::{MemoryPool, Permit, Priority, Tenant};
+use crate::{MemoryPermit, MemoryPool, Priority, Tenant};
 
 /// How often waiters are looked at. Freeing memory is on every request's path, so it wakes nobody.
 const GRANT_EVERY: Duration = Duration::from_millis(5);
@@ -54,7 +54,7 @@ struct Queue {
 
 struct Waiter {
     bytes: usize,
-    grant: oneshot::Sender<Permit>,
+    grant: oneshot::Sender<MemoryPermit>,
 }
 
 /// A holder's place among those that may be evicted, which it leaves by dropping this.
@@ -74,7 +74,7 @@ impl ClientPool {
             registrations: AtomicU64::new(0),
             ran_short: Notify::new(),
         });
-        Self { _server: host.spawn(Lane::Live, shared.clone().serve()), shared }
+        Self { _server: host.spawn(ThreadPool::Requests, shared.clone().serve()), shared }
     }
 
     pub fn memory(&self) -> &Arc<MemoryPool> {
@@ -86,7 +86,12 @@ impl ClientPool {
         self.memory().admits(tenant, priority) && !self.has_queue(tenant, priority)
     }
 
-    pub fn try_take(&self, tenant: Tenant, bytes: usize, priority: Priority) -> Option<Permit> {
+    pub fn try_take(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        priority: Priority,
+    ) -> Option<MemoryPermit> {
         if self.has_queue(tenant, priority) {
             return None;
         }
@@ -95,7 +100,12 @@ impl ClientPool {
 
     /// Waits for `bytes`. Fails if the wait would be over 10 s, or if the memory is
     /// [lasting](Priority::lasting) and none can be taken back, since then none is due to come free.
-    pub async fn take(&self, tenant: Tenant, bytes: usize, priority: Priority) -> Option<Permit> {
+    pub async fn take(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        priority: Priority,
+    ) -> Option<MemoryPermit> {
         if let Some(permit) = self.try_take(tenant, bytes, priority) {
             return Some(permit);
         }
@@ -108,7 +118,7 @@ impl ClientPool {
         tenant: Tenant,
         bytes: usize,
         priority: Priority,
-    ) -> Permit {
+    ) -> MemoryPermit {
         loop {
             if let Some(permit) = self.take(tenant, bytes, priority).await {
                 return permit;
@@ -118,7 +128,7 @@ impl ClientPool {
     }
 
     /// Counts memory that is in use already. If the pool is far overdrawn, holders are evicted.
-    pub fn charge(&self, tenant: Tenant, bytes: usize) -> Permit {
+    pub fn charge(&self, tenant: Tenant, bytes: usize) -> MemoryPermit {
         let permit = self.memory().charge(tenant, bytes);
         if self.shared.overdraft().is_some() {
             self.shared.ran_short.notify_one();
@@ -146,7 +156,7 @@ impl ClientPool {
         tenant: Tenant,
         bytes: usize,
         priority: Priority,
-    ) -> Option<oneshot::Receiver<Permit>> {
+    ) -> Option<oneshot::Receiver<MemoryPermit>> {
         let mut queues = self.shared.queues.lock();
         let queue = queues.entry((tenant, priority)).or_default();
         if queue.bytes > POOLFULS_QUEUED * self.memory().limit() {

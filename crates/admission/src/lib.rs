@@ -21,8 +21,8 @@ use freshet_host::Host;
 pub use client_pool::{ClientPool, Registration};
 pub use eviction::Holder;
 pub use patience::Patience;
-pub use pool::{MemoryPool, Permit, Priority};
-pub use queue::{FairQueue, Flow, Reservation, Turn};
+pub use pool::{MemoryPermit, MemoryPool, Priority};
+pub use queue::{FairPermit, FairQueue, Flow, QueuePlace};
 pub use scheduler::{Schedule, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
 

@@ -92,13 +92,13 @@ impl MemoryPool {
         tenant: Tenant,
         bytes: usize,
         priority: Priority,
-    ) -> Option<Permit> {
+    ) -> Option<MemoryPermit> {
         (self.shortfall(tenant, bytes, priority) == 0).then(|| self.charge(tenant, bytes))
     }
 
     /// Counts `bytes` that are in use already, or that were admitted in another form.
-    pub fn charge(self: &Arc<Self>, tenant: Tenant, bytes: usize) -> Permit {
-        let mut permit = Permit { pool: self.clone(), tenant, bytes: 0 };
+    pub fn charge(self: &Arc<Self>, tenant: Tenant, bytes: usize) -> MemoryPermit {
+        let mut permit = MemoryPermit { pool: self.clone(), tenant, bytes: 0 };
         permit.resize(bytes);
         permit
     }
@@ -106,13 +106,13 @@ impl MemoryPool {
 
 /// Bytes of a pool, which return to it when this is dropped.
 #[derive(Debug)]
-pub struct Permit {
+pub struct MemoryPermit {
     pool: Arc<MemoryPool>,
     tenant: Tenant,
     bytes: usize,
 }
 
-impl Permit {
+impl MemoryPermit {
     pub fn tenant(&self) -> Tenant {
         self.tenant
     }
@@ -142,7 +142,7 @@ impl Permit {
     }
 }
 
-impl Drop for Permit {
+impl Drop for MemoryPermit {
     fn drop(&mut self) {
         self.resize(0);
     }
@@ -154,7 +154,7 @@ mod tests {
 
     const NORMAL: Priority = Priority::fraction(3, 4);
 
-    fn fill(pool: &Arc<MemoryPool>, tenant: Tenant, priority: Priority) -> Vec<Permit> {
+    fn fill(pool: &Arc<MemoryPool>, tenant: Tenant, priority: Priority) -> Vec<MemoryPermit> {
         std::iter::from_fn(|| pool.try_take(tenant, 1, priority)).collect()
     }
 

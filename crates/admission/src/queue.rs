@@ -71,20 +71,20 @@ impl FairQueue {
     }
 
     /// Waits for `cost` permits, which return when the turn is dropped.
-    pub async fn acquire(&self, flow: Flow, cost: u32) -> Turn<'_> {
+    pub async fn acquire(&self, flow: Flow, cost: u32) -> FairPermit<'_> {
         if self.try_spend(cost) {
-            return Turn { queue: self, cost };
+            return FairPermit { queue: self, cost };
         }
         self.reserve(flow, cost.into()).acquire(cost).await
     }
 
     /// Takes a place in the queue for work of this total cost, which may then be done in parts.
-    pub fn reserve(&self, flow: Flow, cost: u64) -> Reservation<'_> {
+    pub fn reserve(&self, flow: Flow, cost: u64) -> QueuePlace<'_> {
         let State { clock, ends, .. } = &mut *self.state.lock();
         let end = ends.entry(flow).or_default();
         let start = (*end).max(*clock);
         *end = start + cost;
-        Reservation { queue: self, start }
+        QueuePlace { queue: self, start }
     }
 
     /// The cost of the work that the flow has queued.
@@ -129,14 +129,14 @@ impl FairQueue {
 }
 
 /// A flow's place in the queue.
-pub struct Reservation<'a> {
+pub struct QueuePlace<'a> {
     queue: &'a FairQueue,
     start: u64,
 }
 
-impl<'a> Reservation<'a> {
+impl<'a> QueuePlace<'a> {
     /// Waits for the permits for the next part of the work.
-    pub fn acquire(&mut self, cost: u32) -> impl Future<Output = Turn<'a>> + use<'a> {
+    pub fn acquire(&mut self, cost: u32) -> impl Future<Output = FairPermit<'a>> + use<'a> {
         let start = self.start;
         self.start += u64::from(cost);
         Waiting { queue: self.queue, start, cost, serial: None }
@@ -145,19 +145,19 @@ impl<'a> Reservation<'a> {
 
 /// Permits that are in use.
 #[must_use]
-pub struct Turn<'a> {
+pub struct FairPermit<'a> {
     queue: &'a FairQueue,
     cost: u32,
 }
 
-impl Turn<'_> {
+impl FairPermit<'_> {
     /// Keeps the permits from returning.
     pub fn spend(self) {
         std::mem::forget(self);
     }
 }
 
-impl Drop for Turn<'_> {
+impl Drop for FairPermit<'_> {
     fn drop(&mut self) {
         self.queue.release(self.cost);
     }
@@ -173,9 +173,9 @@ struct Waiting<'a> {
 }
 
 impl<'a> Future for Waiting<'a> {
-    type Output = Turn<'a>;
+    type Output = FairPermit<'a>;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Turn<'a>> {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<FairPermit<'a>> {
         let (queue, start, cost) = (self.queue, self.start, self.cost);
         let mut state = queue.state.lock();
         if let Some(serial) = self.serial {
@@ -190,7 +190,7 @@ impl<'a> Future for Waiting<'a> {
             return Poll::Pending;
         }
         self.serial = None;
-        Poll::Ready(Turn { queue, cost })
+        Poll::Ready(FairPermit { queue, cost })
     }
 }
 

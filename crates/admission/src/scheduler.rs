@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Host, Lane, Task, yield_now};
+use freshet_host::{Host, Task, ThreadPool, yield_now};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{FairQueue, Flow, Patience, Reservation, Tenant};
+use crate::{FairQueue, Flow, Patience, QueuePlace, Tenant};
 
 /// Estimates of processor time in microseconds. Only their proportions need be right.
 pub mod cost {
@@ -101,7 +101,7 @@ impl Scheduler {
         let (queue, running_low) = (FairQueue::new(round), Notify::new());
         let shared = Arc::new(Shared { queue, round, running_low, service });
         Self {
-            _pacer: host.spawn(Lane::Live, shared.clone().pace(host.clone())),
+            _pacer: host.spawn(ThreadPool::Requests, shared.clone().pace(host.clone())),
             shared,
             readers: Mutex::default(),
             threads,
@@ -162,7 +162,7 @@ impl Scheduler {
 
 pub struct Schedule<'a> {
     shared: &'a Shared,
-    place: Reservation<'a>,
+    place: QueuePlace<'a>,
 }
 
 impl Schedule<'_> {

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_admission::{Admission, ClientMemory, Holder, Permit, Priority, Registration, Tenant};
+use freshet_admission::{
+    Admission, ClientMemory, Holder, MemoryPermit, Priority, Registration, Tenant,
+};
 use freshet_host::{Host, Instant, RealMachine};
 use parking_lot::Mutex;
 
@@ -14,7 +16,7 @@ const TAIL: Priority = Priority::fraction(7, 8).lasting();
 const BODY: Priority = Priority::fraction(3, 4);
 
 struct Held {
-    memory: Mutex<Permit>,
+    memory: Mutex<MemoryPermit>,
     idle_since: Option<Instant>,
 }
 

@@ -40,7 +40,7 @@ mod stream;
 mod tail;
 
 pub use freshet_core::batch::{Invalid, Item};
-pub use freshet_core::listing::{Listed, Page};
+pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
     Ack, Answer, Append, Chunk, ContentType, Create, Expiry, Info, Op, ProducerId, Read, Refusal,
     Retention, Settings, Stamp, Start,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_core::StreamName;
-use freshet_core::listing::{Listed, MAX_LIMIT, Page};
+use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use http::Method;
@@ -18,7 +18,7 @@ impl Client {
         prefix: &str,
         after: Option<StreamName>,
         limit: usize,
-    ) -> Result<Page, Error> {
+    ) -> Result<ListPage, Error> {
         let after = after.as_ref().map_or("", StreamName::as_str);
         let [prefix, after] = [prefix, after].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
         let limit = limit.min(MAX_LIMIT);
@@ -38,11 +38,11 @@ impl Client {
     }
 
     /// Every stream whose name begins with `prefix`, in order, fetched a page at a time.
-    pub fn list_all(&self, prefix: &str) -> BoxStream<'static, Result<Listed, Error>> {
+    pub fn list_all(&self, prefix: &str) -> BoxStream<'static, Result<ListedStream, Error>> {
         let start = Some((self.clone(), prefix.to_owned(), None));
         let pages = stream::try_unfold(start, |place| async move {
             let Some((client, prefix, after)) = place else { return Ok::<_, Error>(None) };
-            let Page { streams, next_after } = client.list(&prefix, after, MAX_LIMIT).await?;
+            let ListPage { streams, next_after } = client.list(&prefix, after, MAX_LIMIT).await?;
             let rest = next_after.map(|after| (client, prefix, Some(after)));
             Ok(Some((stream::iter(streams).map(Ok), rest)))
         });

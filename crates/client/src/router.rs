@@ -156,14 +156,14 @@ async fn refresh(shared: Arc<Mutex<Arc<View>>>, direct: bool) -> Infallible {
 
 #[cfg(test)]
 mod tests {
-    use freshet_core::batch::Route;
+    use freshet_core::batch::ShardRoute;
 
     use super::*;
 
     #[test]
     fn a_request_goes_to_the_owner_unless_that_has_failed() {
         let nodes = Vec::from_iter(node("http://balancer".into(), &Config::default()));
-        let shards = vec![Route { start: 0, url: Some("http://owner:4437".into()) }];
+        let shards = vec![ShardRoute { start: 0, url: Some("http://owner:4437".into()) }];
         let given = View { given: 1, nodes, ..View::default() };
         let view = given.with(Routes { shards, ..Routes::default() });
         let [(_, balancer), (_, owner)] = &view.nodes[..] else { panic!("two nodes") };

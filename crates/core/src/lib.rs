@@ -13,7 +13,7 @@ pub mod stream;
 
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{
-    BatchNo, Generation, LogPosition, Moment, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId,
+    BatchNo, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId,
     Timestamp,
 };
 pub use portion::portion;

@@ -9,12 +9,12 @@ pub const MAX_LIMIT: usize = 1000;
 
 /// The names that begin with `prefix` and sort after `after`, as bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Names {
+pub struct NameRange {
     pub prefix: String,
     pub after: Option<StreamName>,
 }
 
-impl Names {
+impl NameRange {
     /// None of them sorts before this.
     pub fn start(&self) -> &str {
         self.after.as_ref().map_or("", StreamName::as_str).max(&self.prefix)
@@ -31,8 +31,8 @@ impl Names {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
-pub struct Listed {
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Listed"))]
+pub struct ListedStream {
     pub name: StreamName,
     #[serde(deserialize_with = "escaped")]
     pub content_type: ContentType,
@@ -48,7 +48,7 @@ fn escaped<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ContentType, D:
     ContentType::new(&String::deserialize(deserializer)?).map_err(de::Error::custom)
 }
 
-impl Listed {
+impl ListedStream {
     pub fn new(name: StreamName, Info { settings, first, next, closed, .. }: Info) -> Self {
         Self { name, content_type: settings.content_type, first, next, closed }
     }
@@ -56,14 +56,14 @@ impl Listed {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Listing"))]
-pub struct Page {
+pub struct ListPage {
     /// In the order of their names. There may be few, or none, and still more to come.
-    pub streams: Vec<Listed>,
+    pub streams: Vec<ListedStream>,
     /// The page is complete up to this name, which need not be a stream's. `None` at the end.
     pub next_after: Option<StreamName>,
 }
 
-impl Page {
+impl ListPage {
     /// Adds the page that other shards gave to the same question. The sum is complete only as far
     /// as both are.
     pub fn absorb(&mut self, other: Self, limit: usize) {

@@ -82,7 +82,7 @@ impl Add<Duration> for Timestamp {
 
 /// A point in a shard's history, told without a clock: just before this owner cut this batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Moment {
+pub struct LogicalTime {
     pub epoch: StreamEpoch,
     pub batch: BatchNo,
 }

@@ -8,7 +8,7 @@ use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use freshet_client::Bodies;
-use freshet_node::Config;
+use freshet_node::NodeConfig;
 use sysinfo::System;
 
 use crate::logging::LogFormat;
@@ -136,7 +136,7 @@ impl Serve {
     }
 
     /// `clients` and `peers` are the addresses that the listeners got.
-    pub fn config(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<Config> {
+    pub fn config(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<NodeConfig> {
         ensure!(
             self.advertise.is_some() || !peers.ip().is_unspecified(),
             "other nodes cannot dial {peers}; give --advertise HOST:PORT"
@@ -151,7 +151,7 @@ impl Serve {
             (None, _) => format!("{scheme}://{clients}"),
         };
         let memory_bytes = self.memory.map_or_else(|| memory_limit_bytes() / 2, |size| size.0);
-        Ok(Config {
+        Ok(NodeConfig {
             url,
             peer_address,
             weight: self.weight,
@@ -165,7 +165,7 @@ impl Serve {
             reclaim_within: self.reclaim_within,
             sweep_every: self.sweep_every,
             idle_after: self.idle_after,
-            ..Config::default()
+            ..NodeConfig::default()
         })
     }
 }
@@ -201,7 +201,7 @@ mod tests {
 
     use super::*;
 
-    fn config(line: &str) -> anyhow::Result<Config> {
+    fn config(line: &str) -> anyhow::Result<NodeConfig> {
         let flags = crate::Cli::try_parse_from(line.split(' '))?.serve;
         flags.config(flags.listen, flags.peer_listen)
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
-use freshet_host::{Host, Lane, Network, RealMachine};
+use freshet_host::{Host, Network, RealMachine, ThreadPool};
 use freshet_http::Admin;
-use freshet_node::{Config, Node, World};
+use freshet_node::{Environment, Node, NodeConfig};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -86,20 +86,20 @@ async fn join(
     locations: Locations,
     peers: Arc<dyn Network>,
     threads: usize,
-    config: Config,
+    config: NodeConfig,
 ) -> anyhow::Result<Node> {
     let host = Host::new(RealMachine::with_lanes(threads)?);
     // The store's connections belong to the lane on which it is opened.
     let sql = locations.sql.clone();
     let store = async move { store::open(&locations, Access::Node).await };
-    let (store, bucket_name) = host.spawn(Lane::Store, store).await?;
-    let world = World {
+    let (store, bucket_name) = host.spawn(ThreadPool::Store, store).await?;
+    let world = Environment {
         store,
         host,
         network: peers,
         database: freshet_meta::open(&sql).await.context("cannot use --sql")?,
     };
-    Ok(Node::start(world, Config { bucket_name, ..config }).await?)
+    Ok(Node::start(world, NodeConfig { bucket_name, ..config }).await?)
 }
 
 /// SIGTERM and SIGINT, caught from the moment this is made.

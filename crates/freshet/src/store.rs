@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use freshet_metrics::Metered;
-use freshet_storage::{Cloud, Directory, Store};
+use freshet_storage::{Directory, ObjectStoreBackend, Store};
 use object_store::aws::AmazonS3ConfigKey;
 
 use crate::flags::Locations;
@@ -44,7 +44,7 @@ async fn s3(path: &str) -> anyhow::Result<Named> {
         .iter()
         .find_map(|key| settings.get_config_value(key));
     let name = bucket_name::of_s3(path, endpoint.as_deref());
-    Ok((Arc::new(Metered(Cloud::s3(settings, path)?)), name))
+    Ok((Arc::new(Metered(ObjectStoreBackend::s3(settings, path)?)), name))
 }
 
 async fn directory(path: &str, sql: &str, access: Access) -> anyhow::Result<Named> {

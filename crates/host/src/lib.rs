@@ -33,24 +33,24 @@ pub trait Machine: Send + Sync + 'static {
     fn wall(&self) -> Timestamp;
     /// The wait begins with this call, not with the first poll.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
-    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
+    fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>);
     /// Unpredictable enough for secrets.
     fn random(&self) -> u64;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum ThreadPool {
     /// Has a thread to itself, so that a node that is merely busy is not taken for dead.
-    Vital,
+    Control,
     /// Requests to the store, with their TLS and checksums. It has threads of its own, so that a
     /// node that is short of CPU does not mistake its own queues for a congested store.
     Store,
     /// Shares threads with requests, so it must not compute for long.
-    Live,
+    Requests,
     /// Computes for long, and somebody waits for it: a checkpoint, a recovery.
-    Bulk,
+    Compute,
     /// Computes for long, and yields to everything else: a merge.
-    Spare,
+    Background,
 }
 
 /// A reading of a clock that never goes back: the time since some start.
@@ -120,21 +120,21 @@ impl Host {
 
     /// Runs `work` to its end, with nobody waiting for it.
     pub fn detach(&self, work: impl Future<Output = ()> + Send + 'static) {
-        self.detach_on(Lane::Live, work);
+        self.detach_on(ThreadPool::Requests, work);
     }
 
-    pub fn detach_on(&self, lane: Lane, work: impl Future<Output = ()> + Send + 'static) {
-        self.machine.spawn(lane, Box::pin(work));
+    pub fn detach_on(&self, pool: ThreadPool, work: impl Future<Output = ()> + Send + 'static) {
+        self.machine.spawn(pool, Box::pin(work));
     }
 
     /// Runs `work` until it ends or the task is dropped.
     pub fn spawn<T: Send + 'static>(
         &self,
-        lane: Lane,
+        pool: ThreadPool,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         let (task, runner) = Task::new(work);
-        self.machine.spawn(lane, runner);
+        self.machine.spawn(pool, runner);
         task
     }
 

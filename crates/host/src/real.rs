@@ -9,7 +9,7 @@ use freshet_core::Timestamp;
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Instant, Lane, Machine};
+use crate::{Instant, Machine, ThreadPool};
 
 thread_local! {
     static IS_VITAL: Cell<bool> = const { Cell::new(false) };
@@ -48,7 +48,7 @@ impl RealMachine {
 
     /// Runs the live lane on the current runtime, and each other lane on threads of its own.
     pub fn with_lanes(threads: usize) -> io::Result<Self> {
-        let (bulk, spare) = (lane("bulk", threads, 0)?, lane("spare", threads, 10)?);
+        let (bulk, spare) = (pool("bulk", threads, 0)?, pool("spare", threads, 10)?);
         let vital = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("vital")
@@ -81,7 +81,7 @@ fn for_ever(runtime: Runtime) -> Handle {
     Box::leak(Box::new(runtime)).handle().clone()
 }
 
-fn lane(name: &str, threads: usize, niceness: i32) -> io::Result<Handle> {
+fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
@@ -117,13 +117,13 @@ impl Machine for RealMachine {
         Box::pin(tokio::time::sleep(duration))
     }
 
-    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
-        match lane {
-            Lane::Vital => self.vital.spawn(task),
-            Lane::Store => self.store.spawn(task),
-            Lane::Live => self.live.spawn(task),
-            Lane::Bulk => self.bulk.spawn(task),
-            Lane::Spare => self.spare.spawn(task),
+    fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
+        match pool {
+            ThreadPool::Control => self.vital.spawn(task),
+            ThreadPool::Store => self.store.spawn(task),
+            ThreadPool::Requests => self.live.spawn(task),
+            ThreadPool::Compute => self.bulk.spawn(task),
+            ThreadPool::Background => self.spare.spawn(task),
         };
     }
 

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 use flate2::write::GzEncoder;
-use freshet_host::{Host, Lane};
+use freshet_host::{Host, ThreadPool};
 use http::HeaderMap;
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, VARY};
 use tokio::sync::Semaphore;
@@ -55,7 +55,7 @@ impl Coding {
             self.pack(&body)
         } else if let Ok(place) = PLACES.try_acquire() {
             let body = body.clone();
-            host.spawn(Lane::Bulk, async move { (self.pack(&body), place).0 }).await
+            host.spawn(ThreadPool::Compute, async move { (self.pack(&body), place).0 }).await
         } else {
             None
         };

@@ -31,7 +31,7 @@ impl Unavailable {
 pub type Answered<T> = Result<T, Unavailable>;
 
 /// Methods that take `seen` are given the last position that the caller has read. If the log ends
-/// before that, the database has lost history: they change nothing and say [`Written::Behind`].
+/// before that, the database has lost history: they change nothing and say [`WriteOutcome::Behind`].
 #[async_trait]
 pub trait Database: Send + Sync + 'static {
     /// The cluster's identity, if it has one. Writes nothing, not even the schema.
@@ -49,24 +49,29 @@ pub trait Database: Send + Sync + 'static {
 
     /// Keeps it and drops the commands, unless there is a later one, or the log had another
     /// fingerprint at that position.
-    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()>;
+    async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()>;
 
     /// Appends a command that needs no guard.
-    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written>;
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome>;
 
     /// Appends `command` and starts a node epoch, numbered by the command's position, with a first
     /// heartbeat and an empty report. If an epoch with this `nonce` exists, changes nothing and
     /// returns that epoch's position.
-    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written>;
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome>;
 
     /// Makes the change if the node's epoch is unsealed and has made exactly `commit.number - 1`
     /// commits. With `commit.number` already made, it is `Done` and changes nothing; with fewer,
     /// `Behind`; with more, `Refused`. Once sealed or finished it is always `Refused`, which
     /// does not say that an earlier attempt failed. Adding a key that exists replaces its table.
-    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written>;
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome>;
 
     /// Seals the epoch and appends `command`. `Refused` if it is sealed or finished already.
-    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written>;
+    async fn seal(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        command: Bytes,
+    ) -> Answered<WriteOutcome>;
 
     /// Adds `tables`, appends `command`, and forgets the epoch and its heartbeat. `Refused` unless
     /// the epoch is there and sealed, and `Behind` unless its row is still as given.
@@ -76,10 +81,10 @@ pub trait Database: Send + Sync + 'static {
         epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
-    ) -> Answered<Written>;
+    ) -> Answered<WriteOutcome>;
 
     /// Every unfinished epoch, and the tables that `wanted` selects.
-    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger>;
+    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot>;
 
     /// Does nothing for an epoch that is finished. It need not survive a crash of the database.
     async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
@@ -89,7 +94,7 @@ pub trait Database: Send + Sync + 'static {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Written {
+pub enum WriteOutcome {
     /// The change is durable. Its command, if it has one, is at or before this position.
     Done(LogPosition),
     Refused,
@@ -150,7 +155,7 @@ pub enum Wanted {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Ledger {
+pub struct MetadataSnapshot {
     pub incarnation: Incarnation,
     pub pairing: Pairing,
     pub end: LogPosition,
@@ -177,7 +182,7 @@ pub struct EpochRow {
 }
 
 #[derive(Clone, Debug)]
-pub struct Snapshot {
+pub struct MapSnapshot {
     pub at: LogPosition,
     /// A restored log may have got as far by other commands, and must not be given a map in which
     /// commits that it has lost took place.
@@ -198,15 +203,19 @@ pub struct Beat {
 
 impl Commit {
     /// The answer to give instead of making this commit, if its epoch's row is not ready for it.
-    pub(crate) fn preempted(&self, row: Option<&EpochRow>, end: LogPosition) -> Option<Written> {
+    pub(crate) fn preempted(
+        &self,
+        row: Option<&EpochRow>,
+        end: LogPosition,
+    ) -> Option<WriteOutcome> {
         match row {
             Some(row) if !row.sealed => match self.number.checked_sub(row.commits) {
-                None => Some(Written::Refused),
-                Some(0) => Some(Written::Done(end)),
+                None => Some(WriteOutcome::Refused),
+                Some(0) => Some(WriteOutcome::Done(end)),
                 Some(1) => None,
-                Some(_) => Some(Written::Behind),
+                Some(_) => Some(WriteOutcome::Behind),
             },
-            _ => Some(Written::Refused),
+            _ => Some(WriteOutcome::Refused),
         }
     }
 }
@@ -214,15 +223,15 @@ impl Commit {
 impl EpochRow {
     /// The answer to give instead of finishing this epoch, if its row is not as it was read. A sealed
     /// row never changes, unless it was restored and sealed again.
-    pub(crate) fn preempted(&self, row: Option<&Self>) -> Option<Written> {
+    pub(crate) fn preempted(&self, row: Option<&Self>) -> Option<WriteOutcome> {
         match row.filter(|row| row.sealed) {
-            Some(row) => (row != self).then_some(Written::Behind),
-            None => Some(Written::Refused),
+            Some(row) => (row != self).then_some(WriteOutcome::Behind),
+            None => Some(WriteOutcome::Refused),
         }
     }
 }
 
-impl Ledger {
+impl MetadataSnapshot {
     /// The generation of the database's latest claim on its bucket.
     pub fn generation(&self) -> Generation {
         self.pairing.claim.generation

@@ -10,8 +10,8 @@ mod sqlite;
 use std::sync::Arc;
 
 pub use database::*;
-pub use memory::{Backup, Memory};
-pub use pairing::{Claim, Incarnation, Pairing};
+pub use memory::{Backup, MemoryDatabase};
+pub use pairing::{BucketClaim, Incarnation, Pairing};
 pub use postgres::Postgres;
 pub use sqlite::Sqlite;
 

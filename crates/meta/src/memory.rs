@@ -13,12 +13,12 @@ use crate::database::*;
 use crate::{Incarnation, Pairing};
 
 /// Every call takes effect when it is first polled, and none fails.
-pub struct Memory {
+pub struct MemoryDatabase {
     clock: Box<dyn Fn() -> Duration + Send + Sync>,
     state: Mutex<State>,
 }
 
-/// All that a [`Memory`] held at one moment. The default is an empty database.
+/// All that a [`MemoryDatabase`] held at one moment. The default is an empty database.
 #[derive(Clone, Debug, Default)]
 pub struct Backup(State);
 
@@ -45,7 +45,7 @@ struct Epoch {
     report: Bytes,
 }
 
-impl Memory {
+impl MemoryDatabase {
     /// `clock` gives the time since any fixed moment. Heartbeats age by it.
     pub fn new(clock: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
         Self { clock: Box::new(clock), state: Mutex::default() }
@@ -60,15 +60,19 @@ impl Memory {
         *state = State { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
     }
 
-    /// Makes it another incarnation, as a restart does. Every new `Memory` is the same one, so two that
+    /// Makes it another incarnation, as a restart does. Every new `MemoryDatabase` is the same one, so two that
     /// may meet one bucket need this too.
     pub fn restart_as(&self, incarnation: Incarnation) {
         self.state.lock().incarnation = incarnation;
     }
 
-    fn write(&self, seen: LogPosition, change: impl FnOnce(&mut State) -> Written) -> Written {
+    fn write(
+        &self,
+        seen: LogPosition,
+        change: impl FnOnce(&mut State) -> WriteOutcome,
+    ) -> WriteOutcome {
         let mut state = self.state.lock();
-        if state.end() < seen { Written::Behind } else { change(&mut state) }
+        if state.end() < seen { WriteOutcome::Behind } else { change(&mut state) }
     }
 }
 
@@ -77,12 +81,12 @@ impl State {
         self.dropped + self.commands.len() as u64
     }
 
-    fn append(&mut self, command: Option<Bytes>) -> Written {
+    fn append(&mut self, command: Option<Bytes>) -> WriteOutcome {
         if let Some(command) = command {
             self.fingerprint = self.fingerprint.after(&command);
             self.commands.push_back((command, self.fingerprint));
         }
-        Written::Done(self.end())
+        WriteOutcome::Done(self.end())
     }
 
     fn add(&mut self, tables: &[TableRow]) {
@@ -100,7 +104,7 @@ impl State {
 }
 
 #[async_trait]
-impl Database for Memory {
+impl Database for MemoryDatabase {
     async fn identity(&self) -> Answered<Option<Bytes>> {
         Ok(self.state.lock().identity.clone())
     }
@@ -130,8 +134,8 @@ impl Database for Memory {
         Ok(CatchUp { end: state.end(), fingerprint, generation, snapshot, commands })
     }
 
-    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
-        let Snapshot { at, fingerprint, map, drop_through } = snapshot;
+    async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
+        let MapSnapshot { at, fingerprint, map, drop_through } = snapshot;
         let mut state = self.state.lock();
         let place = (at - state.dropped).checked_sub(1);
         let command = place.and_then(|n| state.commands.get(n as usize));
@@ -145,15 +149,15 @@ impl Database for Memory {
         Ok(())
     }
 
-    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         Ok(self.write(seen, |state| state.append(Some(command))))
     }
 
-    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
         let beat_at = (self.clock)();
         Ok(self.write(seen, |state| {
             if let Some(epoch) = state.epochs.values().find(|epoch| epoch.nonce == nonce) {
-                return Written::Done(LogPosition(epoch.row.node.0));
+                return WriteOutcome::Done(LogPosition(epoch.row.node.0));
             }
             let row = EpochRow { node: NodeEpoch(state.end().0 + 1), ..EpochRow::default() };
             state.epochs.insert(row.node, Epoch { row, nonce, beat_at, report: Bytes::new() });
@@ -161,7 +165,7 @@ impl Database for Memory {
         }))
     }
 
-    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
         let &Commit { node, number, trim, floor, .. } = commit;
         Ok(self.write(seen, |state| {
             if let Some(answer) = commit.preempted(state.row(node), state.end()) {
@@ -177,14 +181,19 @@ impl Database for Memory {
         }))
     }
 
-    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+    async fn seal(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        command: Bytes,
+    ) -> Answered<WriteOutcome> {
         Ok(self.write(seen, |state| match state.epochs.get_mut(&node) {
             Some(epoch) if !epoch.row.sealed => {
                 epoch.row.sealed = true;
                 epoch.row.seal_fingerprint = state.fingerprint.after(&command);
                 state.append(Some(command))
             }
-            _ => Written::Refused,
+            _ => WriteOutcome::Refused,
         }))
     }
 
@@ -194,7 +203,7 @@ impl Database for Memory {
         epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
-    ) -> Answered<Written> {
+    ) -> Answered<WriteOutcome> {
         Ok(self.write(seen, |state| {
             if let Some(answer) = epoch.preempted(state.row(epoch.node)) {
                 return answer;
@@ -205,7 +214,7 @@ impl Database for Memory {
         }))
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let state = self.state.lock();
         let only = |node: &NodeEpoch| state.row(*node).into_iter().copied().collect();
         let all = || state.epochs.values().map(|epoch| epoch.row).collect();
@@ -221,7 +230,7 @@ impl Database for Memory {
         };
         let State { incarnation, fingerprint, .. } = *state;
         let (pairing, end) = (state.pairing.clone(), state.end());
-        Ok(Ledger { incarnation, pairing, end, fingerprint, epochs, tables })
+        Ok(MetadataSnapshot { incarnation, pairing, end, fingerprint, epochs, tables })
     }
 
     async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {

@@ -13,14 +13,14 @@ pub struct Incarnation(pub u64);
 
 /// A grant of the bucket to one incarnation of the database.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct BucketClaim {
     pub generation: Generation,
     pub incarnation: Incarnation,
     /// Tells apart claims that are otherwise alike, but were made in different buckets.
     pub nonce: u64,
 }
 
-impl Versioned for Claim {
+impl Versioned for BucketClaim {
     const VERSION: u8 = 1;
 }
 
@@ -28,7 +28,7 @@ impl Versioned for Claim {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pairing {
     /// The database's latest claim on the bucket.
-    pub claim: Claim,
+    pub claim: BucketClaim,
     /// Where the bucket is. A copy of it has the same objects, and differs only in this.
     pub bucket_name: String,
     /// The key of the handshake between nodes, so whoever can read the database is a peer.

@@ -1,6 +1,6 @@
 //! What is read off the node at each scrape, and so costs nothing in between.
 
-use freshet_core::cluster::{ClusterMap, Tenure};
+use freshet_core::cluster::{ClusterMap, Ownership};
 use freshet_host::{Event, Host};
 use freshet_node::{Gauges, Node};
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry};
@@ -64,7 +64,7 @@ impl Page {
         for shard in map.shards() {
             match shard.tenure {
                 _ if map.stop(shard).is_some() => shards[2].1 += 1,
-                Tenure::Owned(node) if map.is_live(node) => shards[0].1 += 1,
+                Ownership::Owned(node) if map.is_live(node) => shards[0].1 += 1,
                 _ if map.outage(shard).is_some() => shards[3].1 += 1,
                 _ => shards[1].1 += 1,
             }

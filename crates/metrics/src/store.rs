@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_storage::{Listed, Put, Space, Store, StoreError, keys};
+use freshet_storage::{ListedObject, Put, Space, Store, StoreError, keys};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 use crate::{LATENCY_BUCKETS, SOUND};
@@ -28,7 +28,7 @@ impl<S: Store> Store for Metered<S> {
         found.inspect(|bytes| count_bytes("get", key, bytes.len()))
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         attempt("list", folder, self.0.list(folder, keys)).await
     }
 

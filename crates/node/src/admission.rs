@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_admission::{MemoryPool, Patience, Permit, Priority, Tenant};
+use freshet_admission::{MemoryPermit, MemoryPool, Patience, Priority, Tenant};
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ pub struct TrafficClass {
 }
 
 impl TrafficClass {
-    pub(crate) fn try_take(self, pool: &Arc<MemoryPool>, bytes: usize) -> Option<Permit> {
+    pub(crate) fn try_take(self, pool: &Arc<MemoryPool>, bytes: usize) -> Option<MemoryPermit> {
         let priority = match (bytes <= SMALL_BYTES, self.is_urgent) {
             (true, true) => Priority::fraction(7, 8),
             (true, false) => Priority::fraction(3, 4),

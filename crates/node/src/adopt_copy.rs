@@ -6,9 +6,9 @@ use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::Store;
 
-use crate::base::{Base, IfEmpty};
 use crate::claims::Claimant;
-use crate::{Config, Fatal};
+use crate::context::{IfEmpty, NodeContext};
+use crate::{Fatal, NodeConfig};
 
 /// Pairs the copied database with the bucket called `bucket_name`, under a new secret for peers.
 pub async fn adopt_copy(
@@ -17,14 +17,15 @@ pub async fn adopt_copy(
     database: Arc<dyn Database>,
     bucket_name: &str,
 ) -> Result<(), Fatal> {
-    let config = Config { bucket_name: bucket_name.to_owned(), ..Config::default() };
-    let base = Base::open(host, store, database, config, IfEmpty::Fail).await?;
-    base.run_unjoined(async {
-        base.claim_bucket(Claimant::AdoptCopy).await;
-        // The nodes in the copied map are the original's. Clients are sent to no sealed node.
-        for row in base.catalog.ledger(&Wanted::Epochs).await.epochs {
-            base.seal(row.node).await;
-        }
-    })
-    .await
+    let config = NodeConfig { bucket_name: bucket_name.to_owned(), ..NodeConfig::default() };
+    let context = NodeContext::open(host, store, database, config, IfEmpty::Fail).await?;
+    context
+        .run_unjoined(async {
+            context.claim_bucket(Claimant::AdoptCopy).await;
+            // The nodes in the copied map are the original's. Clients are sent to no sealed node.
+            for row in context.metadata.ledger(&Wanted::Epochs).await.epochs {
+                context.seal(row.node).await;
+            }
+        })
+        .await
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_core::BatchNo;
 use futures::future::join;
 
-use crate::base::Base;
+use crate::context::NodeContext;
 use crate::owner::Owner;
 
 /// Writes that take longer may have been retried through an outage, and a store that comes back
@@ -19,11 +19,11 @@ const CHECK_COVERS: Duration = Duration::from_millis(500);
 /// so this is how long they can be acknowledged from a bucket that was swapped under the node.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
-impl Base {
+impl NodeContext {
     /// Stops the node unless the store still leads to the cluster's bucket.
     pub async fn check_bucket(&self) {
         let claim = self.claims.pairing().claim;
-        self.brake.unless(self.check_claim_is_in_bucket(claim).await).await;
+        self.fatal.unless(self.check_claim_is_in_bucket(claim).await).await;
     }
 
     /// Runs requests whose outcome counts only if they reached the cluster's bucket, such as reads
@@ -43,10 +43,10 @@ impl Base {
 pub(crate) async fn keep_checking_bucket(owner: Arc<Owner>) {
     let mut checked = BatchNo(0);
     loop {
-        owner.base.host.sleep(CHECK_EVERY).await;
+        owner.context.host.sleep(CHECK_EVERY).await;
         if owner.durable() > checked {
             checked = owner.durable();
-            owner.base.check_bucket().await;
+            owner.context.check_bucket().await;
         }
     }
 }

@@ -17,14 +17,14 @@ use std::time::Duration;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{Generation, NodeEpoch};
 use freshet_host::Event;
-use freshet_meta::{Claim, Ledger, Pairing, Wanted};
+use freshet_meta::{BucketClaim, MetadataSnapshot, Pairing, Wanted};
 use freshet_storage::claim::{self, Last};
 use freshet_storage::keys;
 use futures::future::join;
 use parking_lot::Mutex;
 
-use crate::base::Base;
-use crate::brake::Mismatch;
+use crate::context::NodeContext;
+use crate::fatal::Mismatch;
 
 /// How many of the oldest nodes look for rival claims, and how often. They do so even when idle.
 const WATCHERS: usize = 3;
@@ -69,12 +69,12 @@ pub(crate) enum Claimant {
     AdoptCopy,
 }
 
-impl Base {
+impl NodeContext {
     /// Reads the ledger from a database that holds the bucket, and returns it with a map that has
     /// come as far. Stops the node if the database has lost anything.
-    pub async fn trusted_ledger(&self, wanted: &Wanted) -> (Ledger, Arc<ClusterMap>) {
+    pub async fn trusted_ledger(&self, wanted: &Wanted) -> (MetadataSnapshot, Arc<ClusterMap>) {
         loop {
-            let ledger = self.catalog.ledger(wanted).await;
+            let ledger = self.metadata.ledger(wanted).await;
             let map = self.map_of(&ledger).await;
             if ledger.has_claim() {
                 self.claims.learn(&ledger.pairing);
@@ -88,9 +88,9 @@ impl Base {
     /// marks and acting on them: if so, whoever claims the bucket next will see those marks. If not,
     /// the action must be decided anew from a fresh ledger.
     #[must_use]
-    pub async fn confirm_claim(&self, decided_on: &Ledger) -> bool {
+    pub async fn confirm_claim(&self, decided_on: &MetadataSnapshot) -> bool {
         let (is_last, now) =
-            join(self.defend_claim(decided_on.generation()), self.catalog.ledger(NO_ROWS)).await;
+            join(self.defend_claim(decided_on.generation()), self.metadata.ledger(NO_ROWS)).await;
         is_last && now.incarnation == decided_on.incarnation
     }
 
@@ -112,13 +112,13 @@ impl Base {
     /// Keeps this node's claim up to date, since peers compare theirs even while the database is down.
     /// A watcher also claims the bucket after a restart of the database, and outbids its copies.
     pub async fn watch_claims(&self, own_epoch: impl Fn() -> NodeEpoch) {
-        let mut generations = self.follower.generations();
+        let mut generations = self.map_watcher.generations();
         let is_watcher =
             |map: &ClusterMap| map.live().take(WATCHERS).any(|(node, _)| node == own_epoch());
         loop {
             self.host.timeout(WATCH_EVERY, generations.changed()).await;
             let latest = *generations.borrow_and_update();
-            if self.follower.peek(is_watcher) {
+            if self.map_watcher.peek(is_watcher) {
                 self.defend_claim(self.trusted_ledger(NO_ROWS).await.0.generation()).await;
             } else if latest > self.claims.pairing().claim.generation {
                 self.trusted_ledger(NO_ROWS).await;
@@ -131,13 +131,13 @@ impl Base {
     pub async fn claim_bucket(&self, claimant: Claimant) {
         let _claiming = self.claims.claiming.lock().await;
         loop {
-            let ledger = self.catalog.ledger(NO_ROWS).await;
+            let ledger = self.metadata.ledger(NO_ROWS).await;
             let (eligible, last) = join(
                 self.check_eligible(claimant, &ledger),
                 claim::last(&self.bucket, ledger.pairing.claim),
             )
             .await;
-            self.brake.unless(eligible).await;
+            self.fatal.unless(eligible).await;
             if ledger.has_claim() && last.generation == ledger.generation() {
                 return self.claims.learn(&ledger.pairing);
             }
@@ -153,7 +153,11 @@ impl Base {
     }
 
     /// Refuses what can be refused before anything is written.
-    async fn check_eligible(&self, claimant: Claimant, ledger: &Ledger) -> Result<(), Mismatch> {
+    async fn check_eligible(
+        &self,
+        claimant: Claimant,
+        ledger: &MetadataSnapshot,
+    ) -> Result<(), Mismatch> {
         let Pairing { claim, bucket_name, .. } = &ledger.pairing;
         match claimant {
             Claimant::Running => return self.check_claim_is_in_bucket(*claim).await,
@@ -179,7 +183,7 @@ impl Base {
     }
 
     /// Fails unless this is the bucket in which the claim was made, or a later copy of that.
-    pub async fn check_claim_is_in_bucket(&self, claim: Claim) -> Result<(), Mismatch> {
+    pub async fn check_claim_is_in_bucket(&self, claim: BucketClaim) -> Result<(), Mismatch> {
         let is_in_bucket = claim::is_in(&self.bucket, claim).await;
         is_in_bucket
             .then_some(())
@@ -188,36 +192,42 @@ impl Base {
 
     /// Makes the chain end in a claim for the ledger's incarnation, and returns that. Another node's
     /// will do, even if it died before it could record it. `None` means that a race was lost.
-    async fn bid(&self, ledger: &Ledger, last: Last) -> Option<Claim> {
+    async fn bid(&self, ledger: &MetadataSnapshot, last: Last) -> Option<BucketClaim> {
         let incarnation = ledger.incarnation;
-        let is_own = |claim: &Claim| claim.incarnation == incarnation;
+        let is_own = |claim: &BucketClaim| claim.incarnation == incarnation;
         if last.generation > ledger.generation() && last.claim.as_ref().is_some_and(is_own) {
             return last.claim;
         }
         // Asking again, after reading the chain, keeps a slow node from outbidding a later
         // incarnation of its own database.
-        if self.catalog.ledger(NO_ROWS).await.incarnation != incarnation {
+        if self.metadata.ledger(NO_ROWS).await.incarnation != incarnation {
             return None;
         }
-        let bid = Claim { generation: last.generation + 1, incarnation, nonce: self.host.random() };
+        let bid =
+            BucketClaim { generation: last.generation + 1, incarnation, nonce: self.host.random() };
         claim::create(&self.bucket, bid).await;
         claim::is_in(&self.bucket, bid).await.then_some(bid)
     }
 
     /// Stops the node if the nodes of another database outbid it.
-    async fn await_objections(&self, bid: Claim) {
+    async fn await_objections(&self, bid: BucketClaim) {
         tracing::info!("the database has restarted or is a copy; asking any running nodes first");
         self.host.sleep(TIME_TO_OBJECT).await;
         let winner = claim::last(&self.bucket, bid).await.claim.map(|claim| claim.incarnation);
-        let own = self.catalog.ledger(NO_ROWS).await.incarnation;
+        let own = self.metadata.ledger(NO_ROWS).await.incarnation;
         if own == bid.incarnation && winner != Some(own) {
-            self.brake.pull(Mismatch::BucketInUse).await
+            self.fatal.pull(Mismatch::BucketInUse).await
         }
     }
 
     /// Holds the database to the marks, and records the claim in it. Returns the new pairing, unless
     /// the database has changed since `ledger`.
-    async fn record(&self, claimant: Claimant, ledger: &Ledger, claim: Claim) -> Option<Pairing> {
+    async fn record(
+        &self,
+        claimant: Claimant,
+        ledger: &MetadataSnapshot,
+        claim: BucketClaim,
+    ) -> Option<Pairing> {
         self.check_all_marks().await;
         let pairing = if ledger.pairing.has_bucket() && claimant != Claimant::AdoptCopy {
             Pairing { claim, ..ledger.pairing.clone() }
@@ -225,8 +235,8 @@ impl Base {
             let peer_secret = std::array::from_fn(|_| self.host.random());
             Pairing { claim, bucket_name: self.config.bucket_name.clone(), peer_secret }
         };
-        self.catalog.pair(ledger.generation(), &pairing).await;
-        if self.catalog.ledger(NO_ROWS).await.pairing != pairing {
+        self.metadata.pair(ledger.generation(), &pairing).await;
+        if self.metadata.ledger(NO_ROWS).await.pairing != pairing {
             return None;
         }
         self.host.note(Event::BucketClaimed);

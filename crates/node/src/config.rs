@@ -7,7 +7,7 @@ use freshet_storage::merge::Tiers;
 use freshet_storage::run::Sizes;
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct NodeConfig {
     /// Where clients reach this node.
     pub url: String,
     /// Where its peers do.
@@ -52,7 +52,7 @@ pub struct Tuning {
     pub snapshot_every: u64,
 }
 
-impl Default for Config {
+impl Default for NodeConfig {
     fn default() -> Self {
         const HOUR: Duration = Duration::from_secs(3600);
         Self {
@@ -92,7 +92,7 @@ impl Default for Tuning {
     }
 }
 
-impl Config {
+impl NodeConfig {
     pub(crate) fn tiers(&self) -> Tiers {
         Tiers {
             fan_in: self.tuning.merge_fan_in,

@@ -1,16 +1,18 @@
 //! Naming heirs ahead of a handoff, so that they can get ready while it is under way.
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::{Command, Heir, Job, Plan, Survey, placement, suspicion};
+use freshet_core::cluster::{
+    Command, Heartbeats, Job, NewOwner, Plan, failure_detector, placement,
+};
 
-use crate::base::Base;
+use crate::context::NodeContext;
 
-impl Base {
+impl NodeContext {
     /// Who should get the shards of `node`. Heirs that have been named stay so while they are fit.
     /// In a mass failure there are no others, since the steward names them all.
-    pub fn heirs_of(&self, node: NodeEpoch, survey: &Survey) -> Vec<Heir> {
+    pub fn heirs_of(&self, node: NodeEpoch, survey: &Heartbeats) -> Vec<NewOwner> {
         let map = self.map();
-        let mut fit = suspicion::fit_nodes(&map, survey);
+        let mut fit = failure_detector::fit_nodes(&map, survey);
         fit.remove(&node);
         // The heirs of a deferred log must read it, which a node that hangs in its recovery cannot.
         if map.must_defer(node) {
@@ -26,9 +28,9 @@ impl Base {
     }
 
     /// Puts that choice into the map, as planned moves.
-    pub async fn name_heirs(&self, node: NodeEpoch, survey: &Survey) {
+    pub async fn name_heirs(&self, node: NodeEpoch, survey: &Heartbeats) {
         let map = self.map();
-        let order = |heir: Heir| {
+        let order = |heir: NewOwner| {
             let (shard, plan) = (map.shard_of(heir.shard), Some(Plan::Move(heir.node)));
             (shard.owner() == Some(node) && shard.plan != plan).then(|| shard.order(plan))
         };

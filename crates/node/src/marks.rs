@@ -8,43 +8,43 @@ use std::sync::Arc;
 
 use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Fingerprint};
-use freshet_meta::{Ledger, Wanted};
-use freshet_storage::mark::{Manifests, Mark};
+use freshet_meta::{MetadataSnapshot, Wanted};
+use freshet_storage::mark::{Manifests, ProgressMarker};
 use futures::future::join_all;
 
-use crate::base::Base;
-use crate::brake::{Fatal, Mismatch};
-use crate::follower::check_history;
+use crate::context::NodeContext;
+use crate::fatal::{Fatal, Mismatch};
+use crate::map_watcher::check_history;
 
-impl Base {
+impl NodeContext {
     /// The map, once it has come as far as the ledger. Stops the node if they are of different logs.
-    pub async fn map_of(&self, ledger: &Ledger) -> Arc<ClusterMap> {
-        let map = self.follower.reach(ledger.end).await;
-        self.brake.unless(check_history(&map, ledger.end, ledger.fingerprint)).await;
+    pub async fn map_of(&self, ledger: &MetadataSnapshot) -> Arc<ClusterMap> {
+        let map = self.map_watcher.reach(ledger.end).await;
+        self.fatal.unless(check_history(&map, ledger.end, ledger.fingerprint)).await;
         map
     }
 
     /// Stops the node unless the database passes `marks`, which were listed before `ledger` was read.
-    pub async fn check_marks(&self, marks: &[Mark], ledger: &Ledger) {
+    pub async fn check_marks(&self, marks: &[ProgressMarker], ledger: &MetadataSnapshot) {
         let map = self.map_of(ledger).await;
         match marks.iter().find(|mark| !mark.is_passed_by(ledger, &map)) {
-            Some(mark) if ledger.pairing.has_bucket() => self.brake.pull(Fatal::behind(mark)).await,
-            Some(_) => self.brake.pull(Mismatch::OtherCluster).await,
+            Some(mark) if ledger.pairing.has_bucket() => self.fatal.pull(Fatal::behind(mark)).await,
+            Some(_) => self.fatal.pull(Mismatch::OtherCluster).await,
             None => {}
         }
     }
 
     /// Lists the marks, and stops the node unless the database passes them.
     pub async fn check_all_marks(&self) {
-        let marks = Mark::list(&self.bucket).await;
-        self.check_marks(&marks, &self.catalog.ledger(&Wanted::Epochs).await).await;
+        let marks = ProgressMarker::list(&self.bucket).await;
+        self.check_marks(&marks, &self.metadata.ledger(&Wanted::Epochs).await).await;
     }
 
     /// Makes sure that the marks cover every commit in the ledger. To be done before deleting on
     /// the strength of another node's commit, which that node may not have marked yet.
-    pub async fn vouch(&self, marks: &[Mark], ledger: &Ledger) {
+    pub async fn vouch(&self, marks: &[ProgressMarker], ledger: &MetadataSnapshot) {
         let (generation, position) = (ledger.generation(), LogPosition(0));
-        let wanted = ledger.epochs.iter().map(|row| Mark {
+        let wanted = ledger.epochs.iter().map(|row| ProgressMarker {
             generation,
             node: row.node,
             commits: row.commits,
@@ -62,6 +62,6 @@ impl Base {
             let is_behind = ledger.epoch(mark.node).is_some_and(|row| mark.commits < row.commits);
             mark.position == position && (is_behind || mark.generation < generation)
         });
-        self.bucket.delete(&outdone.map(Mark::to_string).collect::<Vec<_>>()).await;
+        self.bucket.delete(&outdone.map(ProgressMarker::to_string).collect::<Vec<_>>()).await;
     }
 }

@@ -3,7 +3,7 @@
 use freshet_admission::ClientMemory;
 use freshet_storage::run::{CacheSizes, Sizes};
 
-use crate::Config;
+use crate::NodeConfig;
 
 /// What the process needs whatever its size: the program, its threads, the admin port,
 /// [`CLIENT_FLOOR_BYTES`] five times, and one largest request beyond each limit.
@@ -63,7 +63,7 @@ shares! {
 /// two large compactions and four small ones, that comes to about this many tables.
 const TABLES_IN_COMPACTION: usize = 10;
 
-impl Config {
+impl NodeConfig {
     /// Keeps the whole process within `process_bytes`.
     pub fn set_process_memory(&mut self, process_bytes: usize) {
         self.memory_bytes = process_bytes - FIXED_BYTES.min(process_bytes / 2);

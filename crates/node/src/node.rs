@@ -4,23 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::{Admission, Tenant, TenantKey};
-use freshet_core::cluster::{ClusterMap, Command, JobEvent, Survey, placement};
-use freshet_core::listing::Page;
+use freshet_core::cluster::{ClusterMap, Command, Heartbeats, JobEvent, placement};
+use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
-use freshet_host::{Backoff, Host, Lane, Task};
+use freshet_host::{Backoff, Host, Task, ThreadPool};
 use freshet_meta::Unavailable;
 use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
 
-use crate::base::{Base, IfEmpty, World, until};
-use crate::brake::Fatal;
 use crate::claims::Claimant;
-use crate::life::Life;
-use crate::relay::{Series, Tail};
-use crate::{Config, Requester, Streams};
+use crate::context::{Environment, IfEmpty, NodeContext, until};
+use crate::fatal::Fatal;
+use crate::relay::{OrderedCalls, Tail};
+use crate::supervisor::Supervisor;
+use crate::{NodeConfig, Requester, Streams};
 
 /// Shards that have not left by then are recovered, as if the node had died.
 const DRAIN_LIMIT: Duration = Duration::from_secs(20);
@@ -31,7 +31,7 @@ const DRAIN_SPREAD: Duration = Duration::from_secs(16);
 /// Cheap to clone. The node stops, as if it had crashed, when the last clone is dropped.
 #[derive(Clone)]
 pub struct Node {
-    life: Arc<Life>,
+    supervisor: Arc<Supervisor>,
     _running: Arc<Task<()>>,
 }
 
@@ -58,23 +58,28 @@ pub struct Gauges {
 
 impl Node {
     /// Waits for the database and the store, and returns once the node has joined.
-    pub async fn start(world: World, config: Config) -> Result<Self, Fatal> {
-        let World { host, network, store, database } = world;
-        let base = Base::open(host, store, database, config, IfEmpty::CreateCluster).await?;
-        base.run_unjoined(base.claim_bucket(Claimant::Starting)).await?;
-        let life = Life::new(base, network);
-        let running = life.base.host.spawn(Lane::Live, life.clone().run());
-        life.base.brake.guard(until(&life.state, |state| state.epoch.as_ref().map(drop))).await?;
-        Ok(Self { life, _running: Arc::new(running) })
+    pub async fn start(world: Environment, config: NodeConfig) -> Result<Self, Fatal> {
+        let Environment { host, network, store, database } = world;
+        let context =
+            NodeContext::open(host, store, database, config, IfEmpty::CreateCluster).await?;
+        context.run_unjoined(context.claim_bucket(Claimant::Starting)).await?;
+        let supervisor = Supervisor::new(context, network);
+        let running = supervisor.context.host.spawn(ThreadPool::Requests, supervisor.clone().run());
+        supervisor
+            .context
+            .fatal
+            .guard(until(&supervisor.state, |state| state.epoch.as_ref().map(drop)))
+            .await?;
+        Ok(Self { supervisor, _running: Arc::new(running) })
     }
 
     pub fn streams(&self, requester: impl Into<Requester>) -> Streams<'_> {
-        Streams { relay: &self.life.relay, requester: requester.into() }
+        Streams { relay: &self.supervisor.relay, requester: requester.into() }
     }
 
     /// What a request must wait for before it makes any call.
     pub fn admission(&self) -> &Arc<Admission> {
-        &self.life.base.admission
+        &self.supervisor.context.admission
     }
 
     /// [`Streams::call`] for the default tenant, as the next four are its other methods.
@@ -86,7 +91,7 @@ impl Node {
         self.streams(Tenant::DEFAULT).call(name, op)
     }
 
-    pub fn series(&self) -> Series {
+    pub fn series(&self) -> OrderedCalls {
         self.streams(Tenant::DEFAULT).series()
     }
 
@@ -103,84 +108,90 @@ impl Node {
         prefix: &str,
         after: Option<StreamName>,
         limit: usize,
-    ) -> Result<Page, Refusal> {
+    ) -> Result<ListPage, Refusal> {
         self.streams(Tenant::DEFAULT).list(prefix, after, limit).await
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.life.base.map()
+        self.supervisor.context.map()
     }
 
     /// Waits for a map that is newer than `position`.
     pub async fn map_after(&self, position: LogPosition) -> Arc<ClusterMap> {
-        self.life.base.follower.wait_for(|map| map.position > position).await
+        self.supervisor.context.map_watcher.wait_for(|map| map.position > position).await
     }
 
     /// Every node's heartbeat, as this node last read them.
-    pub fn survey(&self) -> Arc<Survey> {
-        self.life.state.borrow().epoch.as_ref().map(|(_, watch)| watch.survey()).unwrap_or_default()
+    pub fn survey(&self) -> Arc<Heartbeats> {
+        self.supervisor
+            .state
+            .borrow()
+            .epoch
+            .as_ref()
+            .map(|(_, watch)| watch.survey())
+            .unwrap_or_default()
     }
 
-    pub fn config(&self) -> &Config {
-        &self.life.base.config
+    pub fn config(&self) -> &NodeConfig {
+        &self.supervisor.context.config
     }
 
     pub fn seed(&self) -> HashSeed {
-        self.life.base.identity.seed
+        self.supervisor.context.identity.seed
     }
 
     /// The key that maps subjects to tenants. It is derived from the cluster's secret, because a
     /// tenant travels with its calls to their owners, and so all nodes must agree.
     pub fn tenant_key(&self) -> TenantKey {
-        let secret = self.life.base.claims.pairing().peer_secret.map(u64::to_be_bytes);
+        let secret = self.supervisor.context.claims.pairing().peer_secret.map(u64::to_be_bytes);
         let mac = Hmac::<Sha256>::new_from_slice(secret.as_flattened()).expect("any key will do");
         let derived = mac.chain_update(b"tenant key").finalize().into_bytes();
         TenantKey(*derived.first_chunk().expect("a digest has 32 bytes"))
     }
 
     pub fn host(&self) -> &Host {
-        &self.life.base.host
+        &self.supervisor.context.host
     }
 
     pub fn epoch(&self) -> Option<NodeEpoch> {
-        self.life.owner().map(|owner| owner.epoch)
+        self.supervisor.owner().map(|owner| owner.epoch)
     }
 
     /// Whether a load balancer should send requests here.
     pub fn is_ready(&self) -> bool {
-        let state = self.life.state.borrow();
+        let state = self.supervisor.state.borrow();
         state.epoch.as_ref().is_some_and(|(_, watch)| !watch.is_early())
             && !state.draining
-            && self.life.base.pulse.is_steady()
-            && !self.life.relay.cut_off.is_certain()
+            && self.supervisor.context.pause_detector.is_steady()
+            && !self.supervisor.relay.cut_off.is_certain()
     }
 
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does
     /// not affect readiness: appends go on without the database, and an outage affects every node.
     pub fn database_silence(&self) -> Duration {
-        let base = &self.life.base;
-        base.follower.silence().max(base.catalog.write_silence())
+        let context = &self.supervisor.context;
+        context.map_watcher.silence().max(context.metadata.write_silence())
     }
 
     /// Whether every node is well and no shard is waiting to be placed, moved or split.
     pub fn is_balanced(&self) -> bool {
-        let epoch = self.life.state.borrow().epoch.clone();
+        let epoch = self.supervisor.state.borrow().epoch.clone();
         epoch.is_some_and(|(_, watch)| watch.is_balanced())
     }
 
     pub fn gauges(&self) -> Gauges {
-        let Life { base, relay, .. } = &*self.life;
+        let Supervisor { context, relay, .. } = &*self.supervisor;
         let mut gauges = Gauges {
-            cached_bytes: base.archive.cached_bytes(),
-            waiting_bytes: base.admission.requests.memory().used(),
+            cached_bytes: context.run_reader.cached_bytes(),
+            waiting_bytes: context.admission.requests.memory().used(),
             readers: relay.readers(),
-            unchecked_limit_bytes: base.config.log_bytes(),
-            waiting_limit_bytes: base.admission.requests.memory().limit(),
-            store_silence_s: base.bucket.stalled().as_secs_f64(),
+            unchecked_limit_bytes: context.config.log_bytes(),
+            waiting_limit_bytes: context.admission.requests.memory().limit(),
+            store_silence_s: context.bucket.stalled().as_secs_f64(),
             database_silence_s: self.database_silence().as_secs_f64(),
             ..Gauges::default()
         };
-        if let Some(owner) = self.life.owner() {
+        if let Some(owner) = self.supervisor.owner() {
             (gauges.shards, gauges.runs) = owner.count_holdings();
             (gauges.warm_streams, gauges.head_bytes) = owner.count_streams();
             (gauges.merges_due, gauges.unchecked_bytes) =
@@ -194,7 +205,7 @@ impl Node {
     /// Appends an operator's command to the log: an order, a pin, a weight, a resumption, a retry or
     /// the acceptance of a loss.
     pub async fn propose(&self, command: Command) -> Result<(), Unavailable> {
-        let base = &self.life.base;
+        let context = &self.supervisor.context;
         let allowed = matches!(
             command,
             Command::Order(_)
@@ -205,46 +216,46 @@ impl Node {
                 | Command::Jobs(JobEvent::Retried, _)
         );
         assert!(allowed, "any other command needs a guard, or is the steward's");
-        let proposed = base.brake.guard(base.catalog.propose(&command)).await;
-        base.follower.hurry();
+        let proposed = context.fatal.guard(context.metadata.propose(&command)).await;
+        context.map_watcher.hurry();
         proposed.unwrap_or_else(|fatal| Err(Unavailable(fatal.to_string()))).map(drop)
     }
 
     /// Hands over every shard. The node goes on relaying.
     pub async fn drain(&self) {
-        let base = &self.life.base;
-        self.life.state.send_modify(|state| state.draining = true);
-        let Some(owner) = self.life.owner() else { return };
+        let context = &self.supervisor.context;
+        self.supervisor.state.send_modify(|state| state.draining = true);
+        let Some(owner) = self.supervisor.owner() else { return };
         let drained = async {
-            let (node, mut backoff) = (owner.epoch, Backoff::new(&base.host, "draining"));
+            let (node, mut backoff) = (owner.epoch, Backoff::new(&context.host, "draining"));
             let position = loop {
-                match base.catalog.propose(&Command::Reweigh { node, weight: 0 }).await {
+                match context.metadata.propose(&Command::Reweigh { node, weight: 0 }).await {
                     Ok(position) => break position,
                     Err(error) => backoff.wait(error).await,
                 }
             };
             let is_empty = |map: &ClusterMap| map.shards_of(node).next().is_none();
             if owner.loads().iter().any(|load| load.ops_per_s > 0)
-                && let Some(map) = base.follower.current().await
+                && let Some(map) = context.map_watcher.current().await
             {
                 let queue = DRAIN_SPREAD.mul_f64(placement::draining_ahead_of(&map, node));
-                base.host.timeout(queue, base.follower.wait_for(is_empty)).await;
+                context.host.timeout(queue, context.map_watcher.wait_for(is_empty)).await;
             }
             owner.drain();
-            base.follower.reach(position).await;
-            base.follower.wait_for(is_empty).await;
+            context.map_watcher.reach(position).await;
+            context.map_watcher.wait_for(is_empty).await;
         };
-        base.host.timeout(DRAIN_LIMIT, base.brake.guard(drained)).await;
+        context.host.timeout(DRAIN_LIMIT, context.fatal.guard(drained)).await;
     }
 
     /// Ends the node epoch, so that nobody has to find out that it is over, and stops the node.
     pub async fn leave(&self) {
-        self.life.leave.notify_one();
-        until(&self.life.state, |state| state.over.then_some(())).await;
+        self.supervisor.leave.notify_one();
+        until(&self.supervisor.state, |state| state.over.then_some(())).await;
     }
 
     /// Resolves if the node has had to stop.
     pub async fn stopped(&self) -> Fatal {
-        self.life.base.brake.pulled().await
+        self.supervisor.context.fatal.pulled().await
     }
 }

@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Gap, Job, JobEvent, RETRIES_BEFORE_QUARANTINE};
+use freshet_core::cluster::{
+    ClusterMap, Command, Job, JobEvent, RETRIES_BEFORE_QUARANTINE, WalGap,
+};
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Instant, Lane, Task};
+use freshet_host::{Backoff, Instant, Task, ThreadPool};
 use freshet_storage::keys;
 use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::base::Base;
+use crate::context::NodeContext;
 
 /// The waits before a job that has crashed nodes is retried. They are short, since deaths prove no guilt.
 const RETRY_AFTER: [Duration; RETRIES_BEFORE_QUARANTINE as usize] =
@@ -98,10 +100,10 @@ impl Attempt {
     }
 
     /// Reports that the log has a gap, and waits for a map that shows it.
-    pub async fn stop(mut self, base: &Base, job: Job, gap: Gap) {
+    pub async fn stop(mut self, context: &NodeContext, job: Job, gap: WalGap) {
         self.jobs.clear();
         let stopped = JobEvent::Stopped(self.node, gap);
-        base.follower.reach(propose(base, &Command::Jobs(stopped, vec![job])).await).await;
+        context.map_watcher.reach(propose(context, &Command::Jobs(stopped, vec![job])).await).await;
     }
 
     /// For jobs whose end the command log shows by itself.
@@ -128,23 +130,23 @@ impl Quarantine {
     /// The former cost one write to the database, and go ahead even if that fails. A suspect waits
     /// for its [`Isolation`], and until the map grants it the attempt. `None` means that it is
     /// suspended, or that another node has its last attempt.
-    pub async fn declare(&self, base: &Base, jobs: Vec<Job>) -> Option<Attempt> {
-        let suspect = jobs.iter().copied().find(|&job| base.map().is_suspect(job));
+    pub async fn declare(&self, context: &NodeContext, jobs: Vec<Job>) -> Option<Attempt> {
+        let suspect = jobs.iter().copied().find(|&job| context.map().is_suspect(job));
         let mut isolation = match suspect {
-            Some(job) if base.map().is_suspended(job) => return None,
+            Some(job) if context.map().is_suspended(job) => return None,
             Some(job) => {
-                let retries = base.map().retries(job);
+                let retries = context.map().retries(job);
                 Some(self.isolation.admit(job, retries).await)
             }
             None => None,
         };
         if suspect.is_some() {
-            self.reports.send(base).await;
+            self.reports.send(context).await;
         }
         let node = *self.epoch.lock();
         let begun = Command::Jobs(JobEvent::Begun(node), jobs.clone());
         let attempt = Attempt {
-            _deadline: self.watch_deadline(base, node, &jobs, &mut isolation),
+            _deadline: self.watch_deadline(context, node, &jobs, &mut isolation),
             _isolation: isolation,
             node,
             jobs,
@@ -152,11 +154,11 @@ impl Quarantine {
             reports: self.reports.clone(),
         };
         if let Some(job) = suspect {
-            let map = base.follower.reach(propose(base, &begun).await).await;
+            let map = context.map_watcher.reach(propose(context, &begun).await).await;
             return map.is_attempting(node, job).then_some(attempt);
         }
         if !attempt.jobs.is_empty() {
-            let _ = base.catalog.propose(&begun).await;
+            let _ = context.metadata.propose(&begun).await;
         }
         Some(attempt)
     }
@@ -165,20 +167,23 @@ impl Quarantine {
     /// The attempt goes on, since it may only be slow, or the store may be down for everybody.
     fn watch_deadline(
         &self,
-        base: &Base,
+        context: &NodeContext,
         node: NodeEpoch,
         jobs: &[Job],
         isolation: &mut Option<OwnedSemaphorePermit>,
     ) -> Option<Task<()>> {
         let own_objects = match *jobs.first()? {
             Job::Recovery(sealed) => Some(keys::log_prefix(sealed)),
-            Job::Adoption(shard) => {
-                base.map().shard_of(shard).deferred.as_ref().map(|log| keys::log_prefix(log.node))
-            }
+            Job::Adoption(shard) => context
+                .map()
+                .shard_of(shard)
+                .deferred
+                .as_ref()
+                .map(|log| keys::log_prefix(log.node)),
             // It may rightly take an hour, and no client waits for it.
             Job::Compaction { .. } => return None,
         };
-        let (bucket, reports) = (base.bucket.clone(), self.reports.clone());
+        let (bucket, reports) = (context.bucket.clone(), self.reports.clone());
         let (jobs, isolation) = (jobs.to_vec(), isolation.take());
         let watch = async move {
             let mut wait = ATTEMPT_DEADLINE;
@@ -194,48 +199,52 @@ impl Quarantine {
                 wait = wait.saturating_mul(2);
             }
         };
-        Some(base.host.spawn(Lane::Live, watch))
+        Some(context.host.spawn(ThreadPool::Requests, watch))
     }
 
     /// Declares the recovery of a sealed node, waiting for as long as that is suspended or left to
     /// another node. `None` means that it has been finished.
-    pub async fn declare_recovery(&self, base: &Base, sealed: NodeEpoch) -> Option<Attempt> {
+    pub async fn declare_recovery(
+        &self,
+        context: &NodeContext,
+        sealed: NodeEpoch,
+    ) -> Option<Attempt> {
         let job = Job::Recovery(sealed);
         // A process recovers its own epoch only once, and there is no risk without shards.
-        let is_own = sealed == *self.epoch.lock() && base.map().gap(job).is_none();
-        if is_own || base.map().shards_of(sealed).next().is_none() {
-            return self.declare(base, Vec::new()).await;
+        let is_own = sealed == *self.epoch.lock() && context.map().gap(job).is_none();
+        if is_own || context.map().shards_of(sealed).next().is_none() {
+            return self.declare(context, Vec::new()).await;
         }
-        while base.map().members.contains_key(&sealed) {
-            if base.map().allows_attempt(job)
-                && let Some(attempt) = self.declare(base, vec![job]).await
+        while context.map().members.contains_key(&sealed) {
+            if context.map().allows_attempt(job)
+                && let Some(attempt) = self.declare(context, vec![job]).await
             {
                 return Some(attempt);
             }
-            base.host.sleep(POLL_INTERVAL).await;
+            context.host.sleep(POLL_INTERVAL).await;
         }
         None
     }
 
     /// Sends reports and retries suspended jobs, for as long as the process lives.
-    pub async fn run(&self, base: &Base) {
+    pub async fn run(&self, context: &NodeContext) {
         let report = async {
             loop {
                 self.reports.added.notified().await;
-                self.reports.send(base).await;
+                self.reports.send(context).await;
             }
         };
-        join(report, self.retry_with_backoff(base)).await;
+        join(report, self.retry_with_backoff(context)).await;
     }
 
-    async fn retry_with_backoff(&self, base: &Base) {
+    async fn retry_with_backoff(&self, context: &NodeContext) {
         // By job and numbers of failures, so that a retry that has failed starts a new wait.
         let mut retry_at = BTreeMap::<_, Instant>::new();
         loop {
             let is_needed =
                 |map: &ClusterMap| !retry_at.is_empty() || map.suspended().next().is_some();
-            let map = base.follower.wait_for(is_needed).await;
-            let now = base.host.now();
+            let map = context.map_watcher.wait_for(is_needed).await;
+            let now = context.host.now();
             let failures = |job| (map.crashes(job), map.stops(job));
             retry_at.retain(|&(job, then), _| map.is_suspended(job) && failures(job) == then);
             for job in map.suspended() {
@@ -252,9 +261,9 @@ impl Quarantine {
             let due = retry_at.iter().filter(|&(_, &at)| at <= now).map(|(&(job, _), _)| job);
             let due = Vec::from_iter(due);
             if !due.is_empty() && map.steward() == Some(*self.epoch.lock()) {
-                base.enact(&Command::Jobs(JobEvent::Retried, due)).await;
+                context.enact(&Command::Jobs(JobEvent::Retried, due)).await;
             }
-            base.host.sleep(POLL_INTERVAL).await;
+            context.host.sleep(POLL_INTERVAL).await;
         }
     }
 }
@@ -265,11 +274,11 @@ impl Reports {
         self.added.notify_one();
     }
 
-    async fn send(&self, base: &Base) {
+    async fn send(&self, context: &NodeContext) {
         let _sending = self.sending.lock().await;
         // Each stays queued until it is in the log, since the caller may be cancelled.
         while let Some(report) = { self.queue.lock().first().cloned() } {
-            propose(base, &report).await;
+            propose(context, &report).await;
             self.queue.lock().remove(0);
         }
     }
@@ -288,10 +297,10 @@ fn retry_after(map: &ClusterMap, job: Job) -> Duration {
 }
 
 /// Appends a command that may be appended twice, however long that takes.
-async fn propose(base: &Base, command: &Command) -> LogPosition {
-    let mut backoff = Backoff::new(&base.host, "a call to the database");
+async fn propose(context: &NodeContext, command: &Command) -> LogPosition {
+    let mut backoff = Backoff::new(&context.host, "a call to the database");
     loop {
-        match base.catalog.propose(command).await {
+        match context.metadata.propose(command).await {
             Ok(position) => return position,
             Err(error) => backoff.wait(error).await,
         }

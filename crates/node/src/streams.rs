@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use freshet_core::StreamName;
-use freshet_core::listing::{Names, Page};
+use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 
 use crate::Requester;
-use crate::peer::wire::Errand;
-use crate::relay::{Relay, Series, Tail};
+use crate::peer::wire::CallKind;
+use crate::relay::{OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
 #[derive(Clone, Copy)]
@@ -26,12 +26,12 @@ impl Streams<'_> {
         name: StreamName,
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
-        self.relay.submit(self.requester, name, Errand::Do(op))
+        self.relay.submit(self.requester, name, CallKind::Do(op))
     }
 
     /// For calls that must keep their order, without each waiting for the last.
-    pub fn series(self) -> Series {
-        Series::new(self.relay.clone(), self.requester)
+    pub fn series(self) -> OrderedCalls {
+        OrderedCalls::new(self.relay.clone(), self.requester)
     }
 
     /// Creates `name` as a fork, and answers as a create does.
@@ -50,9 +50,9 @@ impl Streams<'_> {
         prefix: &str,
         after: Option<StreamName>,
         limit: usize,
-    ) -> Result<Page, Refusal> {
+    ) -> Result<ListPage, Refusal> {
         self.relay
-            .list(self.requester.tenant, Names { prefix: prefix.to_owned(), after }, limit)
+            .list(self.requester.tenant, NameRange { prefix: prefix.to_owned(), after }, limit)
             .await
     }
 }

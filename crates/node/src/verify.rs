@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use freshet_core::HashRange;
 use freshet_core::cluster::ClusterMap;
-use freshet_host::{Host, Lane};
-use freshet_meta::{Database, Ledger, Wanted};
+use freshet_host::{Host, ThreadPool};
+use freshet_meta::{Database, MetadataSnapshot, Wanted};
 use freshet_storage::collect::{Inventory, list_stream_objects};
 use freshet_storage::run::Manifest;
-use freshet_storage::verify::{self, Findings};
+use freshet_storage::verify::{self, ShardVerification};
 use freshet_storage::wal::audit;
 use freshet_storage::{ReadError, Store};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
-use crate::base::{Base, IfEmpty};
-use crate::{Config, Fatal};
+use crate::context::{IfEmpty, NodeContext};
+use crate::{Fatal, NodeConfig};
 
 const PARALLEL_SHARDS: usize = 8;
 
@@ -42,24 +42,25 @@ pub async fn verify(
     bucket_name: &str,
     progress: impl Fn(f64),
 ) -> Result<Verification, Fatal> {
-    let config = Config { bucket_name: bucket_name.to_owned(), ..Config::default() };
-    let base = Base::open(host, store, database, config, IfEmpty::Fail).await?;
-    base.check_pairing(&base.catalog.ledger(&Wanted::Epochs).await.pairing).await?;
-    base.run_unjoined(verify_all(&base, progress)).await
+    let config = NodeConfig { bucket_name: bucket_name.to_owned(), ..NodeConfig::default() };
+    let context = NodeContext::open(host, store, database, config, IfEmpty::Fail).await?;
+    context.check_pairing(&context.metadata.ledger(&Wanted::Epochs).await.pairing).await?;
+    context.run_unjoined(verify_all(&context, progress)).await
 }
 
-async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
+async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verification {
     let listings =
-        (Inventory::take(&base.bucket), list_stream_objects(&base.bucket, HashRange::ALL));
+        (Inventory::take(&context.bucket), list_stream_objects(&context.bucket, HashRange::ALL));
     let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
-    let (map, ledger) = snapshot(base).await;
-    base.check_marks(&inventory.marks, &ledger).await;
+    let (map, ledger) = snapshot(context).await;
+    context.check_marks(&inventory.marks, &ledger).await;
 
-    let mut findings = Findings::default();
-    let manifests = manifests(base, &map, &ledger, HashRange::ALL).await;
+    let mut findings = ShardVerification::default();
+    let manifests = manifests(context, &map, &ledger, HashRange::ALL).await;
     let checks = stream::iter(manifests).map(|manifest| {
         let share = manifest.range.share();
-        let check = base.host.spawn(Lane::Bulk, verify_shard(base.clone(), manifest));
+        let check =
+            context.host.spawn(ThreadPool::Compute, verify_shard(context.clone(), manifest));
         async move { (check.await, share) }
     });
     let mut checks = checks.buffer_unordered(PARALLEL_SHARDS);
@@ -73,7 +74,7 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
         }
     }
     for log in map.unaudited_logs() {
-        findings.problems.extend(audit(&base.bucket, log).await);
+        findings.problems.extend(audit(&context.bucket, log).await);
     }
 
     let stored_bytes =
@@ -81,7 +82,7 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
     let mut unreferenced = inventory.orphans(&ledger, &map).delete;
     let stream_objects = stream_objects.into_iter().map(|object| object.key);
     unreferenced.extend(stream_objects.filter(|key| !findings.stream_objects.contains(key)));
-    let Findings { streams, records, live_bytes, problems, .. } = findings;
+    let ShardVerification { streams, records, live_bytes, problems, .. } = findings;
     Verification {
         clean: problems.is_empty(),
         streams,
@@ -94,10 +95,10 @@ async fn verify_all(base: &Arc<Base>, progress: impl Fn(f64)) -> Verification {
 }
 
 /// The map and the ledger at one position.
-async fn snapshot(base: &Base) -> (Arc<ClusterMap>, Ledger) {
+async fn snapshot(context: &NodeContext) -> (Arc<ClusterMap>, MetadataSnapshot) {
     loop {
-        let ledger = base.catalog.ledger(&Wanted::Everything).await;
-        let map = base.map_of(&ledger).await;
+        let ledger = context.metadata.ledger(&Wanted::Everything).await;
+        let map = context.map_of(&ledger).await;
         if map.position == ledger.end {
             return (map, ledger);
         }
@@ -105,29 +106,30 @@ async fn snapshot(base: &Base) -> (Arc<ClusterMap>, Ledger) {
 }
 
 async fn manifests(
-    base: &Base,
+    context: &NodeContext,
     map: &ClusterMap,
-    ledger: &Ledger,
+    ledger: &MetadataSnapshot,
     within: HashRange,
 ) -> Vec<Manifest> {
     let shards = map.shards().iter().filter(|shard| within.contains(shard.id()));
     let manifests = shards.map(|shard| Manifest::from_rows(shard.range, &ledger.tables));
-    base.brake.unless(manifests.collect::<Result<_, _>>()).await
+    context.fatal.unless(manifests.collect::<Result<_, _>>()).await
 }
 
 /// Starts again whenever a merge takes an object away.
-async fn verify_shard(base: Arc<Base>, manifest: Manifest) -> Findings {
-    let (mut findings, mut unchecked) = (Findings::default(), vec![manifest]);
+async fn verify_shard(context: Arc<NodeContext>, manifest: Manifest) -> ShardVerification {
+    let (mut findings, mut unchecked) = (ShardVerification::default(), vec![manifest]);
     while let Some(manifest) = unchecked.pop() {
-        let error = match verify::shard(&base.archive, base.identity.seed, &manifest).await {
+        let error = match verify::shard(&context.run_reader, context.identity.seed, &manifest).await
+        {
             Ok(found) => {
                 findings.add(found);
                 continue;
             }
             Err(error) => error,
         };
-        let (map, ledger) = snapshot(&base).await;
-        let current = manifests(&base, &map, &ledger, manifest.range).await;
+        let (map, ledger) = snapshot(&context).await;
+        let current = manifests(&context, &map, &ledger, manifest.range).await;
         let merged = !current.iter().all(|now| now.runs.starts_with(&manifest.runs));
         match error {
             ReadError::Gone(_) if merged => unchecked.extend(current),

@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::cluster::Shard;
-use freshet_core::stream::{Entry, Head};
-use freshet_core::{BatchNo, HashSeed, Moment, NameHash, StreamName};
+use freshet_core::stream::{Entry, StreamHead};
+use freshet_core::{BatchNo, HashSeed, LogicalTime, NameHash, StreamName};
 
-use crate::run::{Piece, Sizes, StreamRef, Table, TableWriter, Written};
-use crate::{Bucket, Lease, Priority, keys};
+use crate::run::{Piece, Sizes, StreamRef, Table, TableWriter, WrittenTable};
+use crate::{ObjectIdLease, RetryingStore, StorePriority, keys};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the log has an entry for {0}, whose shard the database does not give to that node")]
@@ -31,10 +31,10 @@ impl Checkpoint<'_> {
     /// Sorts, compresses and uploads `batches`, which are in the order of the log.
     pub async fn write(
         &self,
-        bucket: &Bucket,
-        lease: &Lease,
+        bucket: &RetryingStore,
+        lease: &ObjectIdLease,
         batches: &[impl Borrow<Vec<Entry>>],
-    ) -> Result<Vec<Written>, ForeignEntry> {
+    ) -> Result<Vec<WrittenTable>, ForeignEntry> {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
         for entry in batches.iter().flat_map(Borrow::borrow) {
             let hash = self.seed.hash(&entry.name);
@@ -49,7 +49,7 @@ impl Checkpoint<'_> {
         for (shard, entries) in self.shards.iter().zip(by_shard).filter(|(_, e)| !e.is_empty()) {
             let obsoletes =
                 entries.iter().any(|(_, entry)| entry.change.obsoletes()).then_some(now);
-            let rank = Moment { epoch: shard.epoch, batch: self.end };
+            let rank = LogicalTime { epoch: shard.epoch, batch: self.end };
             let (bytes, table, index) = self.sort(entries).finish(shard.range, rank, now);
             tables.push((Table { offset: object.len() as u64, obsoletes, ..table }, index));
             object.extend(bytes);
@@ -59,9 +59,9 @@ impl Checkpoint<'_> {
         }
 
         let object = Bytes::from(object.into_boxed_slice());
-        let bucket = bucket.with_priority(Priority::Checkpoint);
+        let bucket = bucket.with_priority(StorePriority::Checkpoint);
         let id = bucket.upload(lease, keys::run_object, slice::from_ref(&object)).await;
-        let written = tables.into_iter().map(|(table, index)| Written {
+        let written = tables.into_iter().map(|(table, index)| WrittenTable {
             table: Table { object: id, in_checkpoint: true, ..table },
             index: Arc::new(index),
             object: object.clone(),
@@ -83,7 +83,7 @@ impl Checkpoint<'_> {
         let (mut writer, mut scratch) = (TableWriter::new(self.sizes), Vec::new());
         for entries in streams {
             let fresh_start = entries.iter().rposition(|(_, entry)| entry.change.is_fresh_start());
-            let (mut head, mut producers) = (Head::default(), Vec::new());
+            let (mut head, mut producers) = (StreamHead::default(), Vec::new());
             for (_, entry) in &entries[fresh_start.unwrap_or(0)..] {
                 head.apply(entry);
                 producers.extend(entry.change.producer_row());

@@ -6,38 +6,38 @@
 
 use freshet_core::Generation;
 use freshet_core::codec::Versioned;
-use freshet_meta::Claim;
+use freshet_meta::BucketClaim;
 
 use crate::bucket::READS_BEFORE_DAMAGE;
-use crate::{Bucket, Priority, Put, frame, keys};
+use crate::{Put, RetryingStore, StorePriority, frame, keys};
 
 /// The end of the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Last {
     pub generation: Generation,
     /// `None` if a torn upload has used up that generation.
-    pub claim: Option<Claim>,
+    pub claim: Option<BucketClaim>,
 }
 
 /// Adds the claim to the chain, unless its generation is taken. Only reading it back shows which.
-pub async fn create(bucket: &Bucket, claim: Claim) {
+pub async fn create(bucket: &RetryingStore, claim: BucketClaim) {
     let mut body = Vec::new();
     frame::write(&mut body, |payload| payload.extend(claim.to_bytes()));
     let key = keys::claim(claim.generation);
-    bucket.with_priority(Priority::Recovery).put(&key, &[body.into()], Put::IfAbsent).await;
+    bucket.with_priority(StorePriority::Recovery).put(&key, &[body.into()], Put::IfAbsent).await;
 }
 
-pub async fn is_in(bucket: &Bucket, claim: Claim) -> bool {
+pub async fn is_in(bucket: &RetryingStore, claim: BucketClaim) -> bool {
     read(bucket, claim.generation).await.is_some_and(|found| found.claim == Some(claim))
 }
 
 /// Whether the chain goes on beyond `generation`.
-pub async fn is_superseded(bucket: &Bucket, generation: Generation) -> bool {
+pub async fn is_superseded(bucket: &RetryingStore, generation: Generation) -> bool {
     read(bucket, generation + 1).await.is_some()
 }
 
 /// Follows the chain from `known` to its end.
-pub async fn last(bucket: &Bucket, known: Claim) -> Last {
+pub async fn last(bucket: &RetryingStore, known: BucketClaim) -> Last {
     let mut last = Last { generation: known.generation, claim: Some(known) };
     while let Some(next) = read(bucket, last.generation + 1).await {
         last = next;
@@ -45,12 +45,12 @@ pub async fn last(bucket: &Bucket, known: Claim) -> Last {
     last
 }
 
-async fn read(bucket: &Bucket, generation: Generation) -> Option<Last> {
+async fn read(bucket: &RetryingStore, generation: Generation) -> Option<Last> {
     // A failover waits for this, so it does not queue behind the log's reads and fences.
-    let (bucket, key) = (bucket.with_priority(Priority::Load), keys::claim(generation));
+    let (bucket, key) = (bucket.with_priority(StorePriority::Load), keys::claim(generation));
     for _ in 0..READS_BEFORE_DAMAGE {
         if let Some(payload) = frame::read(&bucket.get(&key, 0).await?) {
-            return Some(Last { generation, claim: Claim::from_bytes(&payload).ok() });
+            return Some(Last { generation, claim: BucketClaim::from_bytes(&payload).ok() });
         }
     }
     Some(Last { generation, claim: None })

@@ -17,17 +17,17 @@ use object_store::{
 };
 use tokio::runtime::Handle;
 
-use crate::{Listed, Put, Store, StoreError};
+use crate::{ListedObject, Put, Store, StoreError};
 
 const LONGEST_REQUEST: Duration = Duration::from_secs(600);
 
-pub struct Cloud {
+pub struct ObjectStoreBackend {
     objects: Arc<dyn ObjectStore>,
     /// Requests run here whoever makes them, since they share one pool of connections.
     runtime: Handle,
 }
 
-impl Cloud {
+impl ObjectStoreBackend {
     pub fn in_memory() -> Self {
         Self::new(InMemory::new())
     }
@@ -97,7 +97,7 @@ fn has_status(error: &(dyn Error + 'static), wanted: &[u16]) -> bool {
 }
 
 #[async_trait]
-impl Store for Cloud {
+impl Store for ObjectStoreBackend {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let (objects, path) = (self.objects.clone(), Path::from(key));
         let mode = if mode == Put::IfAbsent { PutMode::Create } else { PutMode::Overwrite };
@@ -125,11 +125,11 @@ impl Store for Cloud {
         self.run(get).await
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         let found = self.objects.list_with_offset(Some(&folder.into()), &keys.start.into());
         let end = keys.end.to_owned();
         let found = found
-            .map_ok(|object| Listed { key: object.location.into(), bytes: object.size })
+            .map_ok(|object| ListedObject { key: object.location.into(), bytes: object.size })
             .try_take_while(move |listed| future::ok(listed.key < end));
         let mut found: Vec<_> = self.run(found.try_collect()).await?;
         found.retain(|listed| keys.start < listed.key.as_str() && listed.key.as_str() < keys.end);

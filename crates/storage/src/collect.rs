@@ -9,19 +9,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch};
-use freshet_meta::Ledger;
+use freshet_meta::MetadataSnapshot;
 use futures::future::{join_all, join3};
 
-use crate::keys::{self, Log};
-use crate::mark::Mark;
-use crate::run::{Archive, Manifest, Scan};
-use crate::{Bucket, Listed, Priority, Put, ReadError};
+use crate::keys::{self, WalKeys};
+use crate::mark::ProgressMarker;
+use crate::run::{Manifest, RunReader, Scan};
+use crate::{ListedObject, Put, ReadError, RetryingStore, StorePriority};
 
 /// All that is in the bucket, but for stream objects.
 pub struct Inventory {
-    pub marks: Vec<Mark>,
-    slots: Vec<Listed>,
-    runs: Vec<Listed>,
+    pub marks: Vec<ProgressMarker>,
+    slots: Vec<ListedObject>,
+    runs: Vec<ListedObject>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -32,10 +32,10 @@ pub struct Orphans {
 }
 
 impl Inventory {
-    pub async fn take(bucket: &Bucket) -> Self {
-        let bucket = &bucket.with_priority(Priority::GarbageCollection);
+    pub async fn take(bucket: &RetryingStore) -> Self {
+        let bucket = &bucket.with_priority(StorePriority::GarbageCollection);
         let (slots, runs) = (bucket.list_all(keys::LOG), bucket.list_all(keys::RUNS));
-        let (marks, slots, runs) = join3(Mark::list(bucket), slots, runs).await;
+        let (marks, slots, runs) = join3(ProgressMarker::list(bucket), slots, runs).await;
         Self { marks, slots, runs }
     }
 
@@ -44,7 +44,7 @@ impl Inventory {
     }
 
     /// `ledger` has everything and was taken after the inventory, and `map` is no older than that.
-    pub fn orphans(&self, ledger: &Ledger, map: &ClusterMap) -> Orphans {
+    pub fn orphans(&self, ledger: &MetadataSnapshot, map: &ClusterMap) -> Orphans {
         let mut orphans = Orphans::default();
         self.judge_slots(ledger, map, &mut orphans);
 
@@ -57,24 +57,25 @@ impl Inventory {
             }
         }
 
-        let outdone =
-            |mark: &Mark| self.marks.iter().any(|other| other != mark && other.covers(mark));
+        let outdone = |mark: &ProgressMarker| {
+            self.marks.iter().any(|other| other != mark && other.covers(mark))
+        };
         let spent =
             self.marks.iter().filter(|mark| ledger.epoch(mark.node).is_none() || outdone(mark));
-        orphans.delete.extend(spent.map(Mark::to_string));
+        orphans.delete.extend(spent.map(ProgressMarker::to_string));
         orphans
     }
 
-    fn judge_slots(&self, ledger: &Ledger, map: &ClusterMap, orphans: &mut Orphans) {
-        let mut logs = BTreeMap::<Log, Vec<(BatchNo, &Listed)>>::new();
+    fn judge_slots(&self, ledger: &MetadataSnapshot, map: &ClusterMap, orphans: &mut Orphans) {
+        let mut logs = BTreeMap::<WalKeys, Vec<(BatchNo, &ListedObject)>>::new();
         for listed in &self.slots {
-            if let Some((log, slot)) = Log::parse_slot(&listed.key) {
+            if let Some((log, slot)) = WalKeys::parse_slot(&listed.key) {
                 logs.entry(log).or_default().push((slot, listed));
             }
         }
         let needed = map.kept_logs();
         for (log, slots) in logs.into_iter().filter(|(log, _)| !needed.contains(&log.node)) {
-            let key = |(_, listed): &(BatchNo, &Listed)| listed.key.clone();
+            let key = |(_, listed): &(BatchNo, &ListedObject)| listed.key.clone();
             if let Some(row) = ledger.epoch(log.node) {
                 orphans.delete.extend(slots.iter().filter(|(slot, _)| *slot < row.trim).map(key));
                 continue;
@@ -95,8 +96,8 @@ impl Orphans {
         self.delete.len() + self.empty.len()
     }
 
-    pub async fn clear(&self, bucket: &Bucket) {
-        let bucket = bucket.with_priority(Priority::GarbageCollection);
+    pub async fn clear(&self, bucket: &RetryingStore) {
+        let bucket = bucket.with_priority(StorePriority::GarbageCollection);
         bucket.delete(&self.delete).await;
         for keys in self.empty.chunks(64) {
             join_all(keys.iter().map(|key| bucket.put(key, &[], Put::Overwrite))).await;
@@ -105,10 +106,10 @@ impl Orphans {
 }
 
 /// The stream objects of the shard with this range.
-pub async fn list_stream_objects(bucket: &Bucket, range: HashRange) -> Vec<Listed> {
+pub async fn list_stream_objects(bucket: &RetryingStore, range: HashRange) -> Vec<ListedObject> {
     let start = format!("{}{}", keys::STREAMS, range.start);
     let end = format!("{}{}{}", keys::STREAMS, range.last, keys::END);
-    let bucket = bucket.with_priority(Priority::GarbageCollection);
+    let bucket = bucket.with_priority(StorePriority::GarbageCollection);
     bucket.list(keys::STREAMS, start.as_str()..end.as_str()).await
 }
 
@@ -117,10 +118,10 @@ pub async fn list_stream_objects(bucket: &Bucket, range: HashRange) -> Vec<Liste
 /// `owner` held the shard, with this manifest, at some moment after the listing; and `floor` was
 /// its floor before the listing. Whatever anybody else wrote, no commit of theirs can follow.
 pub async fn orphaned_stream_objects(
-    archive: &Archive,
+    run_reader: &RunReader,
     seed: HashSeed,
     manifest: &Manifest,
-    listed: Vec<Listed>,
+    listed: Vec<ListedObject>,
     (owner, floor): (NodeEpoch, u64),
 ) -> Result<Vec<String>, ReadError> {
     let settled = |key: &String| {
@@ -128,7 +129,7 @@ pub async fn orphaned_stream_objects(
     };
     let mut orphans: BTreeSet<_> = listed.into_iter().map(|o| o.key).filter(settled).collect();
     if !orphans.is_empty() {
-        let mut scan = Scan::open(archive, seed, manifest.range, &manifest.runs, false).await?;
+        let mut scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, false).await?;
         while let Some(stream) = scan.next().await? {
             for key in stream.object_keys().iter().chain(&stream.superseded) {
                 orphans.remove(key);

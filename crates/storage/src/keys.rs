@@ -29,12 +29,12 @@ pub(crate) const END: &str = "~";
 /// One node epoch's write-ahead log. The window is in its keys because the collector must know how
 /// many slots to keep long after the cluster map has forgotten the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Log {
+pub struct WalKeys {
     pub node: NodeEpoch,
     pub window: u16,
 }
 
-impl Log {
+impl WalKeys {
     pub fn folder(self) -> String {
         format!("{}{}/", log_prefix(self.node), self.window)
     }

@@ -12,13 +12,13 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Fingerprint};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NameHash, NodeEpoch};
-use freshet_meta::Ledger;
+use freshet_meta::MetadataSnapshot;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Priority, Put, keys};
+use crate::{Put, RetryingStore, StorePriority, keys};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
+pub struct ProgressMarker {
     /// Of the claim under which it was made.
     pub generation: Generation,
     pub node: NodeEpoch,
@@ -36,7 +36,7 @@ impl Versioned for Manifests {
     const VERSION: u8 = 1;
 }
 
-impl fmt::Display for Mark {
+impl fmt::Display for ProgressMarker {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { generation, node, commits, position, fingerprint } = *self;
         write!(f, "{}{:012}-{node}-{commits:012}", keys::MARKS, generation.0)?;
@@ -44,7 +44,7 @@ impl fmt::Display for Mark {
     }
 }
 
-impl Mark {
+impl ProgressMarker {
     pub fn parse(key: &str) -> Option<Self> {
         let mut parts = key.strip_prefix(keys::MARKS)?.split('-');
         let mut number = || parts.next()?.parse().ok();
@@ -55,20 +55,20 @@ impl Mark {
     }
 
     /// Take the listing before the ledger that it is checked against.
-    pub async fn list(bucket: &Bucket) -> Vec<Self> {
-        let listed = bucket.with_priority(Priority::Recovery).list_all(keys::MARKS).await;
+    pub async fn list(bucket: &RetryingStore) -> Vec<Self> {
+        let listed = bucket.with_priority(StorePriority::Recovery).list_all(keys::MARKS).await;
         listed.iter().filter_map(|mark| Self::parse(&mark.key)).collect()
     }
 
-    pub async fn save(&self, bucket: &Bucket, manifests: &Manifests) {
+    pub async fn save(&self, bucket: &RetryingStore, manifests: &Manifests) {
         bucket
-            .with_priority(Priority::Recovery)
+            .with_priority(StorePriority::Recovery)
             .put(&self.to_string(), &[manifests.to_bytes()], Put::Overwrite)
             .await;
     }
 
     /// Whether the store refuses to replace this mark, which has been saved, when asked not to.
-    pub async fn is_safe_from_overwriting(&self, bucket: &Bucket) -> bool {
+    pub async fn is_safe_from_overwriting(&self, bucket: &RetryingStore) -> bool {
         !bucket.put(&self.to_string(), &[Manifests::default().to_bytes()], Put::IfAbsent).await
     }
 
@@ -80,7 +80,7 @@ impl Mark {
     }
 
     /// Whether the database has lost none of what this mark records. `map` is as far on as `ledger`.
-    pub fn is_passed_by(&self, ledger: &Ledger, map: &ClusterMap) -> bool {
+    pub fn is_passed_by(&self, ledger: &MetadataSnapshot, map: &ClusterMap) -> bool {
         match self.generation.cmp(&ledger.generation()) {
             // The database passed this mark when it made its claim, or else nobody acted on it.
             Ordering::Less => true,

@@ -14,7 +14,7 @@ pub trait Store: Send + Sync + 'static {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError>;
 
     /// The objects in `folder` whose keys lie strictly between the ends of `keys`, in order.
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError>;
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError>;
 
     /// Keys that are absent are no error.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
@@ -40,7 +40,7 @@ pub enum Put {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Listed {
+pub struct ListedObject {
     pub key: String,
     pub bytes: u64,
 }

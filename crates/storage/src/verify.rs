@@ -7,13 +7,13 @@ use freshet_core::stream::Origin;
 use freshet_core::{HashSeed, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::run::{Archive, Manifest, Scan, Stream, decode_spans, load};
-use crate::{Bucket, ReadError};
+use crate::run::{Manifest, RunReader, Scan, Stream, decode_spans, load};
+use crate::{ReadError, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 32;
 
 #[derive(Debug, Default)]
-pub struct Findings {
+pub struct ShardVerification {
     pub streams: u64,
     pub records: u64,
     /// The bodies of the records that can be read, if only by forks, before compression.
@@ -23,7 +23,7 @@ pub struct Findings {
     pub stream_objects: BTreeSet<String>,
 }
 
-impl Findings {
+impl ShardVerification {
     pub fn add(&mut self, mut other: Self) {
         self.streams += other.streams;
         self.records += other.records;
@@ -35,26 +35,26 @@ impl Findings {
 
 /// Fails with [`ReadError::Gone`] if a merge gets in the way.
 pub async fn shard(
-    archive: &Archive,
+    run_reader: &RunReader,
     seed: HashSeed,
     manifest: &Manifest,
-) -> Result<Findings, ReadError> {
-    let scan = Scan::open(archive, seed, manifest.range, &manifest.runs, true).await?;
+) -> Result<ShardVerification, ReadError> {
+    let scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, true).await?;
     let streams = stream::try_unfold(scan, |mut scan| async move {
         Ok(scan.next().await?.map(|stream| (stream, scan)))
     });
-    let checks = streams.map_ok(|stream| check(archive.bucket(), stream));
+    let checks = streams.map_ok(|stream| check(run_reader.bucket(), stream));
     let mut checks = checks.try_buffer_unordered(PARALLEL_STREAMS).boxed();
-    let mut findings = Findings::default();
+    let mut findings = ShardVerification::default();
     while let Some(found) = checks.try_next().await? {
         findings.add(found);
     }
     Ok(findings)
 }
 
-async fn check(bucket: &Bucket, stream: Stream) -> Result<Findings, ReadError> {
+async fn check(bucket: &RetryingStore, stream: Stream) -> Result<ShardVerification, ReadError> {
     let stream_objects = stream.object_keys().into_iter().chain(stream.superseded).collect();
-    let mut findings = Findings { stream_objects, ..Findings::default() };
+    let mut findings = ShardVerification { stream_objects, ..ShardVerification::default() };
     let Stream { name, hash, head, sources, .. } = stream;
     match head.origin {
         Origin::Created { .. } => findings.streams = (!head.is_retired()).into(),

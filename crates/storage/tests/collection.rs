@@ -10,12 +10,12 @@ use freshet_core::{
     BatchNo, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, StreamName, Timestamp,
 };
 use freshet_host::{Host, RealMachine};
-use freshet_meta::{EpochRow, Ledger, TableKey, TableRow};
+use freshet_meta::{EpochRow, MetadataSnapshot, TableKey, TableRow};
 use freshet_storage::checkpoint::Checkpoint;
 use freshet_storage::collect::{self, Inventory, Orphans};
-use freshet_storage::keys::{self, Log};
-use freshet_storage::run::{Archive, CacheSizes, Manifest, Sizes};
-use freshet_storage::{Bucket, Cloud, Mint, Put, Store};
+use freshet_storage::keys::{self, WalKeys};
+use freshet_storage::run::{CacheSizes, Manifest, RunReader, Sizes};
+use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store};
 
 const NODE: NodeEpoch = NodeEpoch(7);
 const LIVE: EpochRow = EpochRow {
@@ -28,20 +28,24 @@ const LIVE: EpochRow = EpochRow {
 };
 const SEALED: EpochRow = EpochRow { sealed: true, ..LIVE };
 
-async fn bucket_with(keys: &[String]) -> Bucket {
-    let store = Arc::new(Cloud::in_memory());
+async fn bucket_with(keys: &[String]) -> RetryingStore {
+    let store = Arc::new(ObjectStoreBackend::in_memory());
     for key in keys {
         store.put(key, vec![Bytes::from("records")], Put::Overwrite).await.unwrap();
     }
-    Bucket::new(store, Host::new(RealMachine::on_current_runtime()))
+    RetryingStore::new(store, Host::new(RealMachine::on_current_runtime()))
 }
 
 /// With no `epoch`, the node is finished.
-async fn orphans(bucket: &Bucket, epoch: Option<EpochRow>, referred: &[ObjectId]) -> Orphans {
+async fn orphans(
+    bucket: &RetryingStore,
+    epoch: Option<EpochRow>,
+    referred: &[ObjectId],
+) -> Orphans {
     let row =
         |&object| TableRow { key: TableKey { shard: NameHash(0), object }, table: Bytes::new() };
     let (epochs, tables) = (Vec::from_iter(epoch), referred.iter().map(row).collect());
-    let ledger = Ledger { epochs, tables, ..Ledger::default() };
+    let ledger = MetadataSnapshot { epochs, tables, ..MetadataSnapshot::default() };
     Inventory::take(bucket).await.orphans(&ledger, &ClusterMap::default())
 }
 
@@ -50,7 +54,7 @@ fn objects() -> [ObjectId; 3] {
 }
 
 fn slots() -> Vec<String> {
-    (0..20).map(|slot| Log { node: NODE, window: 4 }.slot(BatchNo(slot))).collect()
+    (0..20).map(|slot| WalKeys { node: NODE, window: 4 }.slot(BatchNo(slot))).collect()
 }
 
 #[tokio::test]
@@ -68,10 +72,10 @@ async fn a_stream_object_stays_while_a_merge_of_its_owner_can_commit_it() {
     let listed = collect::list_stream_objects(&bucket, HashRange::ALL).await;
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];
     let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
-    let archive = Archive::new(bucket, sizes);
+    let run_reader = RunReader::new(bucket, sizes);
     let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
     let orphans =
-        collect::orphaned_stream_objects(&archive, HashSeed(0), &manifest, listed, (NODE, 2));
+        collect::orphaned_stream_objects(&run_reader, HashSeed(0), &manifest, listed, (NODE, 2));
     assert_eq!(orphans.await.unwrap(), keys[..2]);
 }
 
@@ -82,7 +86,10 @@ async fn the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished() {
     let batches = [vec![Entry { name, stream: StreamId::default(), change }]];
     let (seed, sizes, end) = (HashSeed(0), Sizes::default(), BatchNo(4));
     let checkpoint = Checkpoint { seed, sizes, shards: map.shards(), end };
-    checkpoint.write(&bucket, &Mint::on_behalf_of(NODE, 0).lease(), &batches).await.unwrap();
+    checkpoint
+        .write(&bucket, &ObjectIdAllocator::on_behalf_of(NODE, 0).lease(), &batches)
+        .await
+        .unwrap();
 
     assert_eq!(orphans(&bucket, Some(SEALED), &[]).await.count(), 0);
     assert_eq!(orphans(&bucket, None, &[]).await.count(), 1);

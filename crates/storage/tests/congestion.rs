@@ -6,20 +6,22 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_core::cluster::{Shard, Tenure};
+use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::checkpoint::Checkpoint;
-use freshet_storage::mark::Mark;
-use freshet_storage::merge::Merge;
-use freshet_storage::run::{Archive, CacheSizes, Run, Sizes};
-use freshet_storage::{Bucket, Cloud, Listed, Mint, Put, Store, StoreError};
+use freshet_storage::mark::ProgressMarker;
+use freshet_storage::merge::Compaction;
+use freshet_storage::run::{CacheSizes, Run, RunReader, Sizes};
+use freshet_storage::{
+    ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
+};
 use parking_lot::Mutex;
 
 /// Every request takes `latency`, and fails if it ends before `down_until`.
 struct Slow {
-    objects: Cloud,
+    objects: ObjectStoreBackend,
     host: Host,
     latency: Duration,
     down_until: Mutex<Instant>,
@@ -27,14 +29,15 @@ struct Slow {
 }
 
 impl Slow {
-    fn open(latency: Duration) -> (Arc<Self>, Bucket) {
+    fn open(latency: Duration) -> (Arc<Self>, RetryingStore) {
         let host = Host::new(RealMachine::on_current_runtime());
-        let (objects, (down_until, attempts)) = (Cloud::in_memory(), Default::default());
+        let (objects, (down_until, attempts)) =
+            (ObjectStoreBackend::in_memory(), Default::default());
         let store = Arc::new(Self { objects, host: host.clone(), latency, down_until, attempts });
-        (store.clone(), Bucket::new(store, host))
+        (store.clone(), RetryingStore::new(store, host))
     }
 
-    async fn serve(&self) -> Result<&Cloud, StoreError> {
+    async fn serve(&self) -> Result<&ObjectStoreBackend, StoreError> {
         *self.attempts.lock() += 1;
         self.host.sleep(self.latency).await;
         let is_up = self.host.now() >= *self.down_until.lock();
@@ -52,7 +55,7 @@ impl Store for Slow {
         self.serve().await?.get(key, range).await
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.serve().await?.list(folder, keys).await
     }
 
@@ -72,7 +75,7 @@ async fn a_slow_listing_takes_no_longer_than_the_store_does_and_is_no_sign_of_a_
         store.host.sleep(seconds(15)).await;
         bucket.stalled()
     };
-    let listing = store.host.timeout(seconds(31), Mark::list(&bucket));
+    let listing = store.host.timeout(seconds(31), ProgressMarker::list(&bucket));
     assert_eq!(futures::join!(listing, stalled_midway), (Some(Vec::new()), Duration::ZERO));
 }
 
@@ -97,19 +100,19 @@ async fn a_store_that_is_down_gets_few_attempts_and_is_used_again_at_once() {
 async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let (store, bucket) = Slow::open(Duration::from_millis(10));
     let (seed, sizes, range) = (HashSeed(1), Sizes::default(), HashRange::ALL);
-    let shards = &[Shard::new(range, StreamEpoch(1), Tenure::Free)];
+    let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
     let name = StreamName::new("s").unwrap();
     let change = Change::Trim { before: Default::default(), at: Default::default() };
     let batch = vec![Entry { name, stream: StreamId::default(), change }];
-    let lease = Mint::new(NodeEpoch(1)).lease();
+    let lease = ObjectIdAllocator::new(NodeEpoch(1)).lease();
     let checkpoint = Checkpoint { seed, sizes, shards, end: BatchNo(1) };
     let written = checkpoint.write(&bucket, &lease, &[batch]).await.unwrap();
 
     *store.down_until.lock() = store.host.now() + seconds(30);
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];
     let cache = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
-    let merge = Merge {
-        archive: Arc::new(Archive::new(bucket, cache)),
+    let merge = Compaction {
+        run_reader: Arc::new(RunReader::new(bucket, cache)),
         lease,
         seed,
         sizes,

@@ -7,19 +7,19 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::cluster::suspicion::STALL;
+use freshet_core::cluster::failure_detector::STALL;
 use freshet_core::{BatchNo, Generation, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
-use freshet_storage::keys::Log;
-use freshet_storage::mark::{Manifests, Mark};
+use freshet_storage::keys::WalKeys;
+use freshet_storage::mark::{Manifests, ProgressMarker};
 use freshet_storage::wal::{
-    Inquest, Landing, RecoveryBudget, SealedLog, Window, encode_batch, write_slot,
+    Landing, RecoveryBudget, SealedLog, WalRecovery, WalWindow, encode_batch, write_slot,
 };
-use freshet_storage::{Bucket, Cloud, Listed, Put, Store, StoreError};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError};
 use parking_lot::Mutex;
 
-const LOG: Log = Log { node: NodeEpoch(2), window: 4 };
-const MARK: Mark = Mark {
+const LOG: WalKeys = WalKeys { node: NodeEpoch(2), window: 4 };
+const MARK: ProgressMarker = ProgressMarker {
     generation: Generation(1),
     node: NodeEpoch(2),
     commits: 3,
@@ -30,7 +30,7 @@ const MARK: Mark = Mark {
 /// A store whose writes are first put to `quirk`, which may change or refuse them. It takes a request
 /// at each `pace`, and spends that time on it even if the caller has given up.
 struct Quirky<F> {
-    cloud: Cloud,
+    cloud: ObjectStoreBackend,
     host: Host,
     quirk: F,
     pace: Duration,
@@ -38,7 +38,7 @@ struct Quirky<F> {
 }
 
 impl<F> Quirky<F> {
-    async fn turn(&self) -> &Cloud {
+    async fn turn(&self) -> &ObjectStoreBackend {
         let served = {
             let mut last = self.busy_until.lock();
             *last = self.host.now().max(*last) + self.pace;
@@ -59,7 +59,7 @@ impl<F: Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static> Store for Qu
         self.turn().await.get(key, range).await
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.turn().await.list(folder, keys).await
     }
 
@@ -68,17 +68,21 @@ impl<F: Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static> Store for Qu
     }
 }
 
-fn bucket(quirk: impl Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static) -> Bucket {
-    let (cloud, host) = (Cloud::in_memory(), Host::new(RealMachine::on_current_runtime()));
+fn bucket(quirk: impl Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static) -> RetryingStore {
+    let (cloud, host) =
+        (ObjectStoreBackend::in_memory(), Host::new(RealMachine::on_current_runtime()));
     let (pace, busy_until) = (Duration::from_millis(2), Mutex::default());
-    Bucket::new(Arc::new(Quirky { cloud, host: host.clone(), quirk, pace, busy_until }), host)
+    RetryingStore::new(
+        Arc::new(Quirky { cloud, host: host.clone(), quirk, pace, busy_until }),
+        host,
+    )
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_mark_is_saved_although_its_first_write_meets_a_conflict() {
     let bucket = bucket_with_conflicts(1);
     MARK.save(&bucket, &Manifests::default()).await;
-    assert_eq!(Mark::list(&bucket).await, [MARK]);
+    assert_eq!(ProgressMarker::list(&bucket).await, [MARK]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -90,23 +94,23 @@ async fn a_store_that_ignores_conditions_is_found_out() {
 
 #[tokio::test]
 async fn an_object_that_has_lost_its_end_reads_short_and_not_as_an_outage() {
-    let store = Cloud::in_memory();
+    let store = ObjectStoreBackend::in_memory();
     store.put("runs/1.1", vec![Bytes::from("stump")], Put::Overwrite).await.unwrap();
     assert_eq!(store.get("runs/1.1", Some(3..9)).await, Ok(Bytes::from("mp")));
     assert_eq!(store.get("runs/1.1", Some(5..9)).await, Ok(Bytes::new()));
 }
 
 /// Fences a log that has no entries, and says where it ends.
-async fn seal(bucket: &Bucket) -> Result<BatchNo, String> {
+async fn seal(bucket: &RetryingStore) -> Result<BatchNo, String> {
     let (trim, reported, report_age) = Default::default();
     let sealed = SealedLog { log: LOG, trim, reported, report_age };
-    let mut inquest = Inquest::open(bucket, &RecoveryBudget::new(1 << 20), sealed).await;
-    assert_eq!(inquest.next_stretch(usize::MAX).await, Ok(None));
-    inquest.verdict().map_err(|gap| gap.reason)
+    let mut recovery = WalRecovery::open(bucket, &RecoveryBudget::new(1 << 20), sealed).await;
+    assert_eq!(recovery.next_range(usize::MAX).await, Ok(None));
+    recovery.verdict().map_err(|gap| gap.reason)
 }
 
 /// A bucket whose first writes are told "already exists", although nothing does.
-fn bucket_with_conflicts(count: usize) -> Bucket {
+fn bucket_with_conflicts(count: usize) -> RetryingStore {
     let conflicts = Mutex::new(vec![StoreError::Exists; count]);
     bucket(move |mode| conflicts.lock().pop().map_or(Ok(mode), Err))
 }
@@ -114,7 +118,7 @@ fn bucket_with_conflicts(count: usize) -> Bucket {
 #[tokio::test(start_paused = true)]
 async fn a_conflict_that_leaves_a_slot_free_is_no_landing() {
     let bucket = bucket_with_conflicts(1);
-    let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
+    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
     assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Landed);
     assert_eq!(seal(&bucket).await, Ok(BatchNo(1)));
 }
@@ -124,12 +128,12 @@ async fn a_conflict_that_leaves_a_slot_free_is_no_fence() {
     // Each fence is sent twice at once, and one that got through would hide a mistake in the other.
     let bucket = bucket_with_conflicts(2 * usize::from(LOG.window));
     seal(&bucket).await.unwrap();
-    let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
+    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
     assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Fenced);
 }
 
 /// A bucket that has been asked for far more than its store can do, for some seconds.
-async fn flooded_bucket() -> Bucket {
+async fn flooded_bucket() -> RetryingStore {
     let bucket = bucket(Ok);
     for _ in 0..3000 {
         let (host, bucket) = (bucket.host(), bucket.clone());
@@ -147,7 +151,7 @@ async fn flooded_bucket() -> Bucket {
 async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
     let bucket = flooded_bucket().await;
     let recovery = async {
-        Mark::list(&bucket).await;
+        ProgressMarker::list(&bucket).await;
         seal(&bucket).await.unwrap();
         MARK.save(&bucket, &Manifests::default()).await;
     };
@@ -157,17 +161,18 @@ async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
     let bucket = flooded_bucket().await;
-    let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
+    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
     let written = bucket.host().timeout(STALL, write_slot(&bucket, LOG, &object)).await;
     assert_eq!(written, Some(Landing::Landed));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_slot_that_holds_damaged_bytes_is_given_up() {
-    let (store, host) = (Cloud::in_memory(), Host::new(RealMachine::on_current_runtime()));
+    let (store, host) =
+        (ObjectStoreBackend::in_memory(), Host::new(RealMachine::on_current_runtime()));
     store.put(&LOG.slot(BatchNo(0)), vec![vec![7; 4096].into()], Put::Overwrite).await.unwrap();
-    let bucket = Bucket::new(Arc::new(store), host.clone());
-    let object = Window::new(LOG, 0).cut(encode_batch(&[]), false);
+    let bucket = RetryingStore::new(Arc::new(store), host.clone());
+    let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
     let written = host.timeout(Duration::from_secs(10), write_slot(&bucket, LOG, &object)).await;
     assert_eq!(written, Some(Landing::Spoiled));
 }

@@ -7,17 +7,20 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_admission::Tenant;
-use freshet_core::cluster::{Shard, Tenure};
-use freshet_core::stream::{Birth, Change, Entry, Settings, Write};
+use freshet_core::cluster::{Ownership, Shard};
+use freshet_core::stream::{Change, Creation, Entry, Settings, Write};
 use freshet_core::{
-    BatchNo, Bodies, HashRange, HashSeed, Moment, NodeEpoch, Seq, Span, StreamEpoch, StreamId,
+    BatchNo, Bodies, HashRange, HashSeed, LogicalTime, NodeEpoch, Seq, Span, StreamEpoch, StreamId,
     StreamName, Timestamp,
 };
 use freshet_host::{Host, RealMachine};
 use freshet_storage::checkpoint::Checkpoint;
-use freshet_storage::merge::Merge;
-use freshet_storage::run::{Archive, CacheSizes, Manifest, Run, Sizes, Table};
-use freshet_storage::{Bucket, Cloud, Listed, Mint, Put, Store, StoreError, verify};
+use freshet_storage::merge::Compaction;
+use freshet_storage::run::{CacheSizes, Manifest, Run, RunReader, Sizes, Table};
+use freshet_storage::{
+    ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
+    verify,
+};
 use futures::future::try_join_all;
 
 const SEED: HashSeed = HashSeed(1);
@@ -33,7 +36,7 @@ const SIZES: Sizes = Sizes {
 
 /// A store that knows how much of what it has answered is still in memory.
 struct Watched {
-    cloud: Cloud,
+    cloud: ObjectStoreBackend,
     held_bytes: Arc<AtomicUsize>,
     most_held_bytes: AtomicUsize,
     gets: AtomicUsize,
@@ -72,7 +75,7 @@ impl Store for Watched {
         Ok(Bytes::from_owner(Answer(bytes, self.held_bytes.clone())))
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.cloud.list(folder, keys).await
     }
 
@@ -89,7 +92,8 @@ fn name(stream: u64) -> StreamName {
 fn entry(stream: u64, record: u64) -> Entry {
     let noise = |at| SEED.hash(&name((stream * 2 + record) << 16 | at as u64)).0.to_le_bytes();
     let bodies = Bodies::one(&Vec::from_iter((0..RECORD_BYTES / 8).flat_map(noise))).unwrap();
-    let birth = Birth { settings: Settings::default(), cleared: Moment::default(), lineage: None };
+    let birth =
+        Creation { settings: Settings::default(), cleared: LogicalTime::default(), lineage: None };
     let write = Write {
         cohort: None,
         birth: (record == 0).then(|| birth.into()),
@@ -105,8 +109,8 @@ fn entry(stream: u64, record: u64) -> Entry {
 
 struct Fixture {
     store: Arc<Watched>,
-    archive: Arc<Archive>,
-    mint: Arc<Mint>,
+    run_reader: Arc<RunReader>,
+    object_ids: Arc<ObjectIdAllocator>,
     manifest: Manifest,
 }
 
@@ -114,31 +118,32 @@ impl Fixture {
     /// Two checkpoints of a hundred windows each, of which nothing is cached.
     async fn new() -> Self {
         let (cloud, (held_bytes, most_held_bytes, gets, garbles)) =
-            (Cloud::in_memory(), Default::default());
+            (ObjectStoreBackend::in_memory(), Default::default());
         let store = Arc::new(Watched { cloud, held_bytes, most_held_bytes, gets, garbles });
-        let bucket = Bucket::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
-        let (range, mint) = (HashRange::ALL, Mint::new(NodeEpoch(1)));
-        let shards = &[Shard::new(range, StreamEpoch(1), Tenure::Free)];
+        let bucket =
+            RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
+        let (range, object_ids) = (HashRange::ALL, ObjectIdAllocator::new(NodeEpoch(1)));
+        let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
         let mut runs = Vec::new();
         for record in 0..2 {
             let batch: Vec<_> = (0..STREAMS).map(|stream| entry(stream, record)).collect();
             let checkpoint = Checkpoint { seed: SEED, sizes: SIZES, shards, end: BatchNo(record) };
-            let written = checkpoint.write(&bucket, &mint.lease(), &[batch]).await.unwrap();
+            let written = checkpoint.write(&bucket, &object_ids.lease(), &[batch]).await.unwrap();
             runs.push(Run::new(written.into_iter().map(|written| written.table).collect()));
         }
         let [index_bytes, block_bytes, fresh_bytes, reading_bytes] = [64 << 20; 4];
         let window_bytes = WINDOW_BYTES;
         let sizes =
             CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
-        let archive = Arc::new(Archive::new(bucket, sizes));
-        Self { store, archive, mint, manifest: Manifest { range, runs } }
+        let run_reader = Arc::new(RunReader::new(bucket, sizes));
+        Self { store, run_reader, object_ids, manifest: Manifest { range, runs } }
     }
 
     async fn merge_all(&mut self) {
         let inputs = self.manifest.runs.clone();
-        let merge = Merge {
-            archive: self.archive.clone(),
-            lease: self.mint.lease(),
+        let merge = Compaction {
+            run_reader: self.run_reader.clone(),
+            lease: self.object_ids.lease(),
             seed: SEED,
             sizes: SIZES,
             stream_object_bytes: usize::MAX,
@@ -147,18 +152,18 @@ impl Fixture {
             from_oldest: true,
         };
         self.manifest = self.manifest.with(&inputs, Run::new(merge.run().await.unwrap().tables));
-        self.archive.forget(inputs.iter().flat_map(Run::tables), |_| false);
+        self.run_reader.forget(inputs.iter().flat_map(Run::tables), |_| false);
     }
 
     async fn assert_whole(&self) {
-        let found = verify::shard(&self.archive, SEED, &self.manifest).await.unwrap();
+        let found = verify::shard(&self.run_reader, SEED, &self.manifest).await.unwrap();
         assert_eq!((found.problems, found.records), (Vec::new(), 2 * STREAMS));
     }
 
     async fn load_heads(&self) {
         for name in (0..STREAMS).map(name) {
             let head = self
-                .archive
+                .run_reader
                 .head(Tenant::DEFAULT, &self.manifest, &name, SEED.hash(&name))
                 .await
                 .unwrap();
@@ -187,11 +192,11 @@ async fn a_block_that_arrives_damaged_in_its_window_is_read_again() {
 async fn nothing_stays_cached_of_a_table_that_is_forgotten() {
     let shard = Fixture::new().await;
     shard.load_heads().await;
-    let both = shard.archive.cached_bytes();
-    shard.archive.forget(shard.manifest.runs[0].tables(), |_| false);
-    assert!((both / 3..both * 2 / 3).contains(&shard.archive.cached_bytes()));
-    shard.archive.forget(shard.manifest.runs[1].tables(), |_| false);
-    assert_eq!(shard.archive.cached_bytes(), 0);
+    let both = shard.run_reader.cached_bytes();
+    shard.run_reader.forget(shard.manifest.runs[0].tables(), |_| false);
+    assert!((both / 3..both * 2 / 3).contains(&shard.run_reader.cached_bytes()));
+    shard.run_reader.forget(shard.manifest.runs[1].tables(), |_| false);
+    assert_eq!(shard.run_reader.cached_bytes(), 0);
 }
 
 #[tokio::test]
@@ -199,10 +204,10 @@ async fn of_records_that_are_merged_again_only_the_directory_stays_at_hand() {
     let mut shard = Fixture::new().await;
     shard.merge_all().await;
     let bytes: u64 = shard.manifest.tables().map(Table::bytes).sum();
-    assert!(shard.archive.cached_bytes() > bytes);
+    assert!(shard.run_reader.cached_bytes() > bytes);
 
     shard.merge_all().await;
-    assert!(shard.archive.cached_bytes() < bytes / 10);
+    assert!(shard.run_reader.cached_bytes() < bytes / 10);
     shard
         .store
         .delete(&Vec::from_iter(shard.manifest.tables().map(Table::object_key)))
@@ -216,9 +221,9 @@ async fn a_block_is_fetched_once_for_all_who_wait_even_if_the_cache_has_no_room_
     let shard = Fixture::new().await;
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1; 5];
     let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
-    let (archive, name) = (Archive::new(shard.archive.bucket().clone(), sizes), name(7));
-    let heads =
-        (0..100).map(|_| archive.head(Tenant::DEFAULT, &shard.manifest, &name, SEED.hash(&name)));
+    let (run_reader, name) = (RunReader::new(shard.run_reader.bucket().clone(), sizes), name(7));
+    let heads = (0..100)
+        .map(|_| run_reader.head(Tenant::DEFAULT, &shard.manifest, &name, SEED.hash(&name)));
     try_join_all(heads).await.unwrap();
     // An index and a directory block from each of the two runs.
     assert_eq!(shard.store.gets.load(Relaxed), 4);

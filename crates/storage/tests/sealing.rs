@@ -8,31 +8,32 @@ use bytes::Bytes;
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{BatchNo, NodeEpoch, StreamId, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
-use freshet_storage::keys::Log;
+use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::{
-    Inquest, Landing, RecoveryBudget, SealedLog, SlotObject, Window, encode_batch, read_finished,
-    write_slot,
+    Landing, RecoveryBudget, SealedLog, SlotObject, WalRecovery, WalWindow, encode_batch,
+    read_finished, write_slot,
 };
-use freshet_storage::{Bucket, Cloud, Put, Store, frame};
+use freshet_storage::{ObjectStoreBackend, Put, RetryingStore, Store, frame};
 
-const LOG: Log = Log { node: NodeEpoch(7), window: 4 };
+const LOG: WalKeys = WalKeys { node: NodeEpoch(7), window: 4 };
 /// That log, of a writer that never checkpointed and whose heartbeat says nothing.
 const SEALED: SealedLog =
     SealedLog { log: LOG, trim: BatchNo(0), reported: BatchNo(0), report_age: Duration::ZERO };
 const ROOMY: usize = 64 << 20;
 
 struct Writer {
-    store: Arc<Cloud>,
-    bucket: Bucket,
-    window: Window,
+    store: Arc<ObjectStoreBackend>,
+    bucket: RetryingStore,
+    window: WalWindow,
     cut: u64,
 }
 
 impl Writer {
     fn new(carry_bytes: usize) -> Self {
-        let store = Arc::new(Cloud::in_memory());
-        let bucket = Bucket::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
-        Self { store, bucket, window: Window::new(LOG, carry_bytes), cut: 0 }
+        let store = Arc::new(ObjectStoreBackend::in_memory());
+        let bucket =
+            RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
+        Self { store, bucket, window: WalWindow::new(LOG, carry_bytes), cut: 0 }
     }
 
     /// Each batch has one entry, whose time is the batch's number.
@@ -79,21 +80,21 @@ impl Writer {
 
     /// The batches that a sealer recovers, and whether it reports damage.
     async fn seal(&self, trim: u64) -> (Vec<u64>, bool) {
-        finish(self.inquest(ROOMY, SealedLog { trim: BatchNo(trim), ..SEALED }).await).await
+        finish(self.recovery(ROOMY, SealedLog { trim: BatchNo(trim), ..SEALED }).await).await
     }
 
-    async fn inquest(&self, budget_bytes: usize, sealed: SealedLog) -> Inquest {
-        Inquest::open(&self.bucket, &RecoveryBudget::new(budget_bytes), sealed).await
+    async fn recovery(&self, budget_bytes: usize, sealed: SealedLog) -> WalRecovery {
+        WalRecovery::open(&self.bucket, &RecoveryBudget::new(budget_bytes), sealed).await
     }
 }
 
-async fn finish(mut inquest: Inquest) -> (Vec<u64>, bool) {
+async fn finish(mut recovery: WalRecovery) -> (Vec<u64>, bool) {
     let mut numbers = Vec::new();
-    while let Some(stretch) = inquest.next_stretch(usize::MAX).await.unwrap() {
+    while let Some(stretch) = recovery.next_range(usize::MAX).await.unwrap() {
         numbers.extend(stretch.batches.iter().flatten().map(number));
         assert_eq!(numbers.last(), Some(&(stretch.end.0 - 1)));
     }
-    (numbers, inquest.verdict().is_err())
+    (numbers, recovery.verdict().is_err())
 }
 
 fn number(entry: &Entry) -> u64 {
@@ -139,10 +140,10 @@ async fn no_slot_that_a_sealed_writer_may_start_is_free() {
 #[tokio::test]
 async fn data_that_beats_a_fence_is_recovered_and_fenced_past() {
     let mut writer = Writer::new(1 << 20);
-    let mut inquest = writer.inquest(ROOMY, SEALED).await;
-    inquest.advance().await;
+    let mut recovery = writer.recovery(ROOMY, SEALED).await;
+    recovery.advance().await;
     writer.write_many(6).await;
-    assert_eq!(finish(inquest).await, ((0..6).collect(), false));
+    assert_eq!(finish(recovery).await, ((0..6).collect(), false));
     let late = writer.cut();
     assert_eq!(writer.write(&late).await, Landing::Fenced);
 }
@@ -157,7 +158,7 @@ async fn neither_the_heartbeats_age_nor_the_budget_changes_what_is_found() {
             writer.write_next().await;
         }
         let sealed = SealedLog { trim: BatchNo(2), reported: BatchNo(reported), ..SEALED };
-        let found = finish(writer.inquest(budget_bytes, sealed).await).await;
+        let found = finish(writer.recovery(budget_bytes, sealed).await).await;
         assert_eq!(found, ((2..700).collect(), false));
     }
 }
@@ -167,22 +168,22 @@ async fn batches_that_were_evicted_while_an_earlier_one_was_late_are_read_again(
     let mut writer = Writer::new(0);
     let late = writer.cut();
     writer.write_many(3).await;
-    let mut inquest = writer.inquest(0, SEALED).await;
+    let mut recovery = writer.recovery(0, SEALED).await;
     // The first reads, and then each of the three objects alone.
     for _ in 0..4 {
-        inquest.advance().await;
+        recovery.advance().await;
     }
     assert_eq!(writer.write(&late).await, Landing::Landed);
-    assert_eq!(finish(inquest).await, (vec![0, 1, 2, 3], false));
+    assert_eq!(finish(recovery).await, (vec![0, 1, 2, 3], false));
 }
 
 #[tokio::test]
 async fn a_batch_that_lands_after_its_slot_was_read_is_not_called_lost() {
     let mut writer = Writer::new(0);
-    let mut inquest = writer.inquest(ROOMY, SEALED).await;
-    inquest.advance().await;
+    let mut recovery = writer.recovery(ROOMY, SEALED).await;
+    recovery.advance().await;
     writer.write_many(40).await;
-    assert_eq!(finish(inquest).await, ((0..40).collect(), false));
+    assert_eq!(finish(recovery).await, ((0..40).collect(), false));
 }
 
 #[tokio::test]
@@ -190,8 +191,8 @@ async fn lost_objects_that_the_last_heartbeat_calls_durable_are_damage_though_no
     let mut writer = Writer::new(0);
     writer.write_many(3).await;
     writer.lose(1..3).await;
-    let inquest = writer.inquest(ROOMY, SealedLog { reported: BatchNo(2), ..SEALED }).await;
-    assert_eq!(finish(inquest).await, (vec![0], true));
+    let recovery = writer.recovery(ROOMY, SealedLog { reported: BatchNo(2), ..SEALED }).await;
+    assert_eq!(finish(recovery).await, (vec![0], true));
 }
 
 #[tokio::test(start_paused = true)]
@@ -201,8 +202,8 @@ async fn a_run_of_lost_objects_that_is_longer_than_the_window_is_damage() {
         let mut writer = Writer::new(0);
         writer.write_many(survivor + 1).await;
         writer.lose(1..survivor).await;
-        let inquest = writer.inquest(ROOMY, SealedLog { report_age, ..SEALED }).await;
-        assert_eq!(finish(inquest).await, (vec![0], true));
+        let recovery = writer.recovery(ROOMY, SealedLog { report_age, ..SEALED }).await;
+        assert_eq!(finish(recovery).await, (vec![0], true));
     }
 }
 
@@ -273,5 +274,5 @@ async fn a_log_of_another_release_is_not_taken_for_damage() {
         frame::write(bytes, |preamble| preamble.extend(b"FWL9 and so."));
     };
     writer.tamper(&object, newer).await;
-    assert!(writer.inquest(ROOMY, SEALED).await.next_stretch(usize::MAX).await.is_err());
+    assert!(writer.recovery(ROOMY, SEALED).await.next_range(usize::MAX).await.is_err());
 }

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use freshet_core::batch::Routes;
-use freshet_core::cluster::suspicion::{self, Observer};
-use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Report, Survey, Tenure, placement};
+use freshet_core::cluster::failure_detector::{self, Observer};
+use freshet_core::cluster::{
+    ClusterMap, Command, Heartbeat, Heartbeats, NodeReport, Ownership, placement,
+};
 use freshet_core::codec::Versioned;
 use freshet_core::{HashSeed, NameHash, NodeEpoch};
 use serde::{Deserialize, Serialize};
@@ -12,38 +14,41 @@ use serde::{Deserialize, Serialize};
 use crate::{assert_travels, sequence};
 
 #[derive(Serialize, Deserialize)]
-pub enum Step {
+pub enum ForkStep {
     Command(Command),
-    Beat(NodeEpoch, Duration, Report),
+    Beat(NodeEpoch, Duration, NodeReport),
     Snapshot(ClusterMap),
     /// Does what the steward would.
     Plan,
 }
 
 pub fn run(input: &[u8]) -> Option<()> {
-    let _ = (Command::from_bytes(input), Report::from_bytes(input), ClusterMap::from_bytes(input));
-    let (mut map, mut survey) = (ClusterMap::default(), Survey::new());
+    let _ =
+        (Command::from_bytes(input), NodeReport::from_bytes(input), ClusterMap::from_bytes(input));
+    let (mut map, mut survey) = (ClusterMap::default(), Heartbeats::new());
     for step in sequence(input) {
         match step {
-            Step::Command(command) => map.apply(command),
-            Step::Beat(node, age, report) => drop(survey.insert(node, Heartbeat { age, report })),
-            Step::Snapshot(snapshot) => map = snapshot,
-            Step::Plan => plan(&mut map, &survey),
+            ForkStep::Command(command) => map.apply(command),
+            ForkStep::Beat(node, age, report) => {
+                drop(survey.insert(node, Heartbeat { age, report }))
+            }
+            ForkStep::Snapshot(snapshot) => map = snapshot,
+            ForkStep::Plan => plan(&mut map, &survey),
         }
     }
     use_map(&map);
     map.shards().iter().find_map(|shard| shard.owner()).map(drop)
 }
 
-fn plan(map: &mut ClusterMap, survey: &Survey) {
+fn plan(map: &mut ClusterMap, survey: &Heartbeats) {
     let (node, long) = (map.steward().unwrap_or_default(), Duration::from_secs(60));
     let refused = [node + 1].into();
     let observer =
         Observer { node, in_contact: long, store_well: long, refused, ..Observer::default() };
-    suspicion::suspects(map, survey, &observer);
+    failure_detector::suspects(map, survey, &observer);
 
-    let fit = suspicion::fit_nodes(map, survey);
-    let free = map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
+    let fit = failure_detector::fit_nodes(map, survey);
+    let free = map.shards().iter().filter(|shard| shard.tenure == Ownership::Free);
     map.apply(Command::Assign(placement::heirs(map, survey, &fit, 1, free)));
     map.apply(Command::Order(placement::orders(map, survey, &fit)));
 }

@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use freshet_core::cluster::{Shard, Tenure};
+use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, HashRange, NodeEpoch, StreamEpoch, codec};
 use freshet_storage::checkpoint::Checkpoint;
 use freshet_storage::frame;
-use freshet_storage::keys::Log;
+use freshet_storage::keys::WalKeys;
 use freshet_storage::run::{Manifest, Run};
-use freshet_storage::wal::{Inquest, RecoveryBudget, SealedLog};
+use freshet_storage::wal::{RecoveryBudget, SealedLog, WalRecovery};
 use serde::{Deserialize, Serialize};
 
 use crate::shelf::{SEED, SIZES, Shelf, runtime};
 use crate::{encoded, sequence};
 
-const LOG: Log = Log { node: NodeEpoch(1), window: 3 };
+const LOG: WalKeys = WalKeys { node: NodeEpoch(1), window: 3 };
 
 #[derive(Serialize, Deserialize)]
 pub enum Object {
@@ -80,9 +80,10 @@ pub fn run(mut input: &[u8]) -> Option<()> {
 
         let (range, (batches, verdict)) = (HashRange::ALL, first?);
         let end = verdict.unwrap_or(trim);
-        let shards = &[Shard::new(range, StreamEpoch(1), Tenure::Free)];
+        let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
         let checkpoint = Checkpoint { seed: SEED, sizes: SIZES, shards, end };
-        let written = checkpoint.write(shelf.archive.bucket(), &shelf.mint.lease(), &batches).await;
+        let written =
+            checkpoint.write(shelf.run_reader.bucket(), &shelf.object_ids.lease(), &batches).await;
         let runs = vec![Run::new(vec![written.unwrap().pop()?.table])];
         let names: Vec<_> = batches.iter().flatten().map(|entry| entry.name.clone()).collect();
         shelf.use_runs(&Manifest { range, runs }, &names).await
@@ -95,10 +96,10 @@ async fn seal(shelf: &Shelf, trim: BatchNo) -> Option<(Vec<Vec<Entry>>, Result<B
     let sealed =
         SealedLog { log: LOG, trim, reported: trim, report_age: Duration::from_secs(3600) };
     let budget = RecoveryBudget::new(16 << 10);
-    let mut inquest = Inquest::open(shelf.archive.bucket(), &budget, sealed).await;
+    let mut recovery = WalRecovery::open(shelf.run_reader.bucket(), &budget, sealed).await;
     let mut batches = Vec::new();
-    while let Some(stretch) = inquest.next_stretch(usize::MAX).await.ok()? {
+    while let Some(stretch) = recovery.next_range(usize::MAX).await.ok()? {
         batches.extend(stretch.batches);
     }
-    Some((batches, inquest.verdict().map_err(|gap| gap.reason)))
+    Some((batches, recovery.verdict().map_err(|gap| gap.reason)))
 }

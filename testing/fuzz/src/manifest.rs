@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use freshet_core::codec::Versioned;
 use freshet_core::{HashRange, StreamName, Timestamp};
-use freshet_storage::keys::{self, Log};
-use freshet_storage::mark::{Manifests, Mark};
+use freshet_storage::keys::{self, WalKeys};
+use freshet_storage::mark::{Manifests, ProgressMarker};
 use freshet_storage::merge::{Due, Tiers};
 use freshet_storage::run::{Manifest, Table};
 
@@ -33,18 +33,18 @@ pub fn run(input: &[u8]) -> Option<()> {
         for table in manifest.tables() {
             shelf.put(&table.object_key(), input.to_vec()).await;
         }
-        shelf.archive.warm(&manifest).await;
+        shelf.run_reader.warm(&manifest).await;
         shelf.use_runs(&manifest, &[StreamName::new("m").ok()?]).await;
         Some(())
     })
 }
 
 fn parse_key(key: &str) {
-    if let Some(mark) = Mark::parse(key) {
-        assert_eq!(Mark::parse(&mark.to_string()), Some(mark));
+    if let Some(mark) = ProgressMarker::parse(key) {
+        assert_eq!(ProgressMarker::parse(&mark.to_string()), Some(mark));
     }
-    if let Some((log, slot)) = Log::parse_slot(key) {
-        assert_eq!(Log::parse_slot(&log.slot(slot)), Some((log, slot)));
+    if let Some((log, slot)) = WalKeys::parse_slot(key) {
+        assert_eq!(WalKeys::parse_slot(&log.slot(slot)), Some((log, slot)));
     }
     if let Some(object) = keys::parse_run_object(key).or(keys::parse_stream_object(key)) {
         assert_eq!(keys::parse_run_object(&keys::run_object(object)), Some(object));

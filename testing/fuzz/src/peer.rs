@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use freshet_meta::{Database, Pairing, Wanted};
-use freshet_node::wire::{Response, Update};
+use freshet_node::wire::{PeerResponse, Update};
 use freshet_storage::frame;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
@@ -37,21 +37,21 @@ fn find_answer(mut packets: Bytes) -> Option<()> {
     loop {
         let packet = frame::read(&packets)?;
         let mut responses = sequence(packet.strip_prefix(NO_SLICE)?);
-        if responses.any(|response| matches!(response, Response::Answer(..))) {
+        if responses.any(|response| matches!(response, PeerResponse::Answer(..))) {
             return Some(());
         }
         packets = packets.slice(frame::HEADER_BYTES + packet.len()..);
     }
 }
 
-fn use_response(response: Response) {
+fn use_response(response: PeerResponse) {
     assert_travels(&response);
     match response {
-        Response::Answer(_, outcome) => use_outcome(&outcome),
-        Response::Update(_, Update::Written { span, .. }) => {
+        PeerResponse::Answer(_, outcome) => use_outcome(&outcome),
+        PeerResponse::Update(_, Update::Written { span, .. }) => {
             drop(span.clone().starting_at(span.first + 1))
         }
-        Response::Map(map) => use_map(&map),
+        PeerResponse::Map(map) => use_map(&map),
         _ => {}
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::{HashSeed, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
-use freshet_storage::merge::Merge;
-use freshet_storage::run::{Archive, CacheSizes, Manifest, Replay, Run, Sizes};
-use freshet_storage::{Bucket, Cloud, Mint, Put, Store, verify};
+use freshet_storage::merge::Compaction;
+use freshet_storage::run::{CacheSizes, Manifest, RecordReader, Run, RunReader, Sizes};
+use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, verify};
 use tokio::runtime::{Builder, Runtime};
 
 pub const SEED: HashSeed = HashSeed(1);
@@ -25,20 +25,21 @@ pub fn runtime() -> Runtime {
 }
 
 pub struct Shelf {
-    store: Arc<Cloud>,
-    pub archive: Arc<Archive>,
-    pub mint: Arc<Mint>,
+    store: Arc<ObjectStoreBackend>,
+    pub run_reader: Arc<RunReader>,
+    pub object_ids: Arc<ObjectIdAllocator>,
 }
 
 impl Shelf {
     pub fn new() -> Self {
-        let store = Arc::new(Cloud::in_memory());
-        let bucket = Bucket::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
+        let store = Arc::new(ObjectStoreBackend::in_memory());
+        let bucket =
+            RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
         let [index_bytes, block_bytes, fresh_bytes, reading_bytes] = [1 << 20; 4];
         let sizes =
             CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes: 48 };
-        let mint = Mint::on_behalf_of(Default::default(), 0);
-        Self { store, archive: Arc::new(Archive::new(bucket, sizes)), mint }
+        let object_ids = ObjectIdAllocator::on_behalf_of(Default::default(), 0);
+        Self { store, run_reader: Arc::new(RunReader::new(bucket, sizes)), object_ids }
     }
 
     pub async fn put(&self, key: &str, object: impl Into<Bytes>) {
@@ -50,11 +51,11 @@ impl Shelf {
         for name in names {
             self.read(manifest, name).await;
         }
-        let before = verify::shard(&self.archive, SEED, manifest).await;
+        let before = verify::shard(&self.run_reader, SEED, manifest).await;
         manifest.runs.first()?;
-        let merge = Merge {
-            archive: self.archive.clone(),
-            lease: self.mint.lease(),
+        let merge = Compaction {
+            run_reader: self.run_reader.clone(),
+            lease: self.object_ids.lease(),
             seed: SEED,
             sizes: SIZES,
             stream_object_bytes: 24,
@@ -64,7 +65,7 @@ impl Shelf {
         };
         let merged = manifest.with(&manifest.runs, Run::new(merge.run().await.ok()?.tables));
         let before = before.ok().filter(|found| found.problems.is_empty())?;
-        let after = verify::shard(&self.archive, SEED, &merged).await.unwrap();
+        let after = verify::shard(&self.run_reader, SEED, &merged).await.unwrap();
         assert_eq!(after.problems, [""; 0]);
         assert_eq!((after.streams, after.live_bytes), (before.streams, before.live_bytes));
         Some(())
@@ -72,9 +73,9 @@ impl Shelf {
 
     async fn read(&self, manifest: &Manifest, name: &StreamName) -> Option<()> {
         let hash = SEED.hash(name);
-        let head = self.archive.head(Default::default(), manifest, name, hash).await.ok()?;
+        let head = self.run_reader.head(Default::default(), manifest, name, hash).await.ok()?;
         let (stream, records, since) = (head.id, head.first..head.next, Timestamp(0));
-        let replay = Replay {
+        let replay = RecordReader {
             tenant: Default::default(),
             manifest,
             name,
@@ -85,7 +86,7 @@ impl Shelf {
             bytes: 64,
         };
         let mut next = head.first;
-        for span in replay.read(&self.archive).await.ok()? {
+        for span in replay.read(&self.run_reader).await.ok()? {
             assert_eq!(span.first, next, "a read skips or repeats no record");
             next = span.end();
         }

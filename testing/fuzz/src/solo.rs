@@ -8,9 +8,9 @@ use async_trait::async_trait;
 use freshet_core::StreamName;
 use freshet_core::stream::{Op, Refusal};
 use freshet_host::{Connection, Host, Network, RealMachine};
-use freshet_meta::Memory;
-use freshet_node::{Config, Node, World};
-use freshet_storage::Cloud;
+use freshet_meta::MemoryDatabase;
+use freshet_node::{Environment, Node, NodeConfig};
+use freshet_storage::ObjectStoreBackend;
 use tokio::io::{AsyncWriteExt, DuplexStream, copy, duplex, split};
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, mpsc};
@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Solo {
     pub node: Node,
-    pub database: Arc<Memory>,
+    pub database: Arc<MemoryDatabase>,
     pub peers: mpsc::Sender<Connection>,
 }
 
@@ -45,10 +45,11 @@ impl Solo {
         let (host, (peers, incoming)) =
             (Host::new(RealMachine::on_current_runtime()), mpsc::channel(1));
         let clock = host.clone();
-        let database = Arc::new(Memory::new(move || clock.now().0));
-        let (network, store) = (Arc::new(Listener(incoming.into())), Arc::new(Cloud::in_memory()));
-        let world = World { host, network, store, database: database.clone() };
-        let node = Node::start(world, Config::default()).await.unwrap();
+        let database = Arc::new(MemoryDatabase::new(move || clock.now().0));
+        let (network, store) =
+            (Arc::new(Listener(incoming.into())), Arc::new(ObjectStoreBackend::in_memory()));
+        let world = Environment { host, network, store, database: database.clone() };
+        let node = Node::start(world, NodeConfig::default()).await.unwrap();
         let this = Self { node, database, peers };
         this.assert_serves().await;
         this

@@ -1,37 +1,39 @@
 //! Heads and entries folded together, and ops decided against whatever they add up to.
 
 use freshet_core::stream::fork::{self, decide_step};
-use freshet_core::stream::{Context, Decision, Entry, Head, Op, Usage, Use, age, decide, lapse};
-use freshet_core::{Moment, StreamName, Timestamp};
+use freshet_core::stream::{
+    Context, Decision, Entry, Op, StreamHead, StreamUsage, Use, age, decide, lapse,
+};
+use freshet_core::{LogicalTime, StreamName, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{assert_travels, sequence};
 
 #[derive(Serialize, Deserialize)]
-pub enum Step {
-    Op(Op, Timestamp, Option<Moment>),
+pub enum ForkStep {
+    Op(Op, Timestamp, Option<LogicalTime>),
     Entry(Entry),
-    Head(Head),
-    Fork(fork::Step),
+    Head(StreamHead),
+    Fork(fork::ForkStep),
 }
 
 pub fn run(input: &[u8]) -> Option<()> {
-    let (name, mut head) = (StreamName::new("s").ok()?, Head::default());
+    let (name, mut head) = (StreamName::new("s").ok()?, StreamHead::default());
     let mut logged = None;
     for step in sequence(input) {
         match step {
-            Step::Head(newer) => head.absorb(newer),
-            Step::Entry(entry) => head.apply(&entry),
-            Step::Fork(step) => {
+            ForkStep::Head(newer) => head.absorb(newer),
+            ForkStep::Entry(entry) => head.apply(&entry),
+            ForkStep::Fork(step) => {
                 let context = Context::default();
                 if let Decision::Log(stream, change, _) = decide_step(&head, step, &context) {
                     head.apply(&Entry { name: name.clone(), stream, change });
                 }
             }
-            Step::Op(op, now, first_sent) => {
+            ForkStep::Op(op, now, first_sent) => {
                 let context =
                     Context { now, first_sent, inline_producers: 1, ..Context::default() };
-                let usage = Usage { call: Use::Tail, ..Usage::default() };
+                let usage = StreamUsage { call: Use::Tail, ..StreamUsage::default() };
                 if let Some(change) = lapse(&head, usage, &context) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }

@@ -1,7 +1,7 @@
 //! Runs whose checksums all hold, around hostile rows, heads, extents and records.
 
-use freshet_core::stream::{Head, Tailed};
-use freshet_core::{BatchNo, HashRange, Moment, ObjectId, StreamName, Timestamp};
+use freshet_core::stream::{StreamHead, Tailed};
+use freshet_core::{BatchNo, HashRange, LogicalTime, ObjectId, StreamName, Timestamp};
 use freshet_storage::keys;
 use freshet_storage::run::{BlockRef, Extent, Manifest, Run, Table};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use crate::{encoded, sequence};
 pub struct Contents {
     pub record_blocks: Vec<Vec<u8>>,
     /// An extent whose block's offset is the number of a record block is pointed at that block.
-    pub rows: Vec<(StreamName, Head, Vec<Extent>)>,
+    pub rows: Vec<(StreamName, StreamHead, Vec<Extent>)>,
     /// More of the directory, as it is.
     pub raw_rows: Vec<u8>,
 }
@@ -61,14 +61,14 @@ impl Contents {
             offset: 0,
             directory: directory.offset,
             index: add_block(&index(names, directory), &mut bytes),
-            rank: Moment { batch: BatchNo(serial), ..Moment::default() },
+            rank: LogicalTime { batch: BatchNo(serial), ..LogicalTime::default() },
             first_name: "".into(),
             hashes: HashRange::ALL,
             written: Timestamp(0),
             in_checkpoint: false,
             obsoletes: None,
             expires: None,
-            forgotten: Moment::default(),
+            forgotten: LogicalTime::default(),
             tailed: Tailed::Until(Timestamp(serial)),
         };
         shelf.put(&table.object_key(), bytes).await;

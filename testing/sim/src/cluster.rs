@@ -7,15 +7,15 @@ use std::sync::Arc;
 use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::StreamName;
 use freshet_core::stream::{Op, Outcome, Refusal, Shortage};
-use freshet_host::{Event, Host, Lane};
-use freshet_meta::Memory;
-use freshet_node::{Config, Node, Requester, World};
+use freshet_host::{Event, Host, ThreadPool};
+use freshet_meta::MemoryDatabase;
+use freshet_node::{Environment, Node, NodeConfig, Requester};
 use parking_lot::Mutex;
 
 use crate::plan::{Plan, Plot};
 use crate::world::cpu::{self, Core};
 use crate::world::executor::{self, Process};
-use crate::world::{Audit, Bucket, Internet, Machine, Place, Sql, Weather, dice};
+use crate::world::{Audit, Internet, Machine, Place, RetryingStore, Sql, Weather, dice};
 
 pub struct Cluster {
     pub plan: Plan,
@@ -63,7 +63,7 @@ impl Server {
             cpu::charge(cpu::cost::REQUEST);
             node.streams(requester).call(name, op).await
         };
-        host.spawn(Lane::Live, handler).await
+        host.spawn(ThreadPool::Requests, handler).await
     }
 }
 
@@ -71,7 +71,7 @@ impl Cluster {
     pub fn new(plan: Plan) -> Arc<Self> {
         let weather = Arc::<Weather>::default();
         let internet = Internet::new(weather.clone(), plan.network_ms, plan.socket_bytes);
-        let audit = Audit::new(Memory::new(executor::now));
+        let audit = Audit::new(MemoryDatabase::new(executor::now));
         let cores =
             if matches!(plan.plot, Plot::Peak(_) | Plot::Mass(_)) { plan.machines } else { 0 };
         let cores = (0..cores).map(|_| Core::new()).collect();
@@ -114,12 +114,12 @@ impl Cluster {
         });
     }
 
-    pub fn config(&self, index: usize) -> Config {
+    pub fn config(&self, index: usize) -> NodeConfig {
         let peer_address = Internet::address(index);
-        Config { url: format!("http://{index}"), peer_address, ..self.plan.config(index) }
+        NodeConfig { url: format!("http://{index}"), peer_address, ..self.plan.config(index) }
     }
 
-    pub fn world(&self, index: usize, machine: &Machine) -> World {
+    pub fn world(&self, index: usize, machine: &Machine) -> Environment {
         self.world_with(index, machine, &self.audit, &self.audit)
     }
 
@@ -130,12 +130,17 @@ impl Cluster {
         machine: &Machine,
         sql: &Arc<Audit>,
         store: &Arc<Audit>,
-    ) -> World {
+    ) -> Environment {
         let (weather, place) = (&self.weather, Place::Machine(index));
-        World {
+        Environment {
             host: Host::new(machine.clone()),
             network: self.internet.attach(index, machine.process),
-            store: Arc::new(Bucket::new(store.clone(), weather.clone(), place, self.plan.store_ms)),
+            store: Arc::new(RetryingStore::new(
+                store.clone(),
+                weather.clone(),
+                place,
+                self.plan.store_ms,
+            )),
             database: Arc::new(Sql::new(sql.clone(), weather.clone(), place, self.plan.sql_ms)),
         }
     }

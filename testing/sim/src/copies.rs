@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::stream::Op;
-use freshet_meta::{Incarnation, Memory};
-use freshet_node::{Config, Fatal, Node, World, adopt_copy};
+use freshet_meta::{Incarnation, MemoryDatabase};
+use freshet_node::{Environment, Fatal, Node, NodeConfig, adopt_copy};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -31,7 +31,7 @@ fn copy_of_pair(cluster: &Cluster) -> Option<Arc<Audit>> {
 }
 
 fn copy_of(cluster: &Cluster) -> Arc<Audit> {
-    let copy = Audit::new(Memory::new(executor::now));
+    let copy = Audit::new(MemoryDatabase::new(executor::now));
     copy.memory.restore(cluster.audit.memory.backup());
     restart_database(&copy);
     *copy.objects.lock() = cluster.audit.objects.lock().clone();
@@ -42,8 +42,8 @@ fn copy_of(cluster: &Cluster) -> Arc<Audit> {
 /// A process that is none of the cluster's, and dies when this is dropped.
 struct Stranger {
     machine: Machine,
-    world: World,
-    config: Config,
+    world: Environment,
+    config: NodeConfig,
 }
 
 impl Stranger {
@@ -98,7 +98,7 @@ pub async fn drill(cluster: &Cluster, over: impl Future<Output = ()>) {
     drill.run(async move {
         if dice::percent(50) {
             config.bucket_name = COPY_NAME.to_owned();
-            let World { host, store, database, .. } = world.clone();
+            let Environment { host, store, database, .. } = world.clone();
             adopt_copy(host, store, database, COPY_NAME).await.expect("both are copies");
         }
         let node = Node::start(world, config).await.expect("the copies are of one moment");

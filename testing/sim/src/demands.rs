@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_checker::OUTAGE_LIMIT;
 use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
-use freshet_node::World;
+use freshet_node::Environment;
 use futures::future::join_all;
 
 use crate::clients::{Stream, Workload};
@@ -76,7 +76,8 @@ pub async fn release(workload: &Arc<Workload>) -> Result<(), String> {
 /// `freshet verify`, run beside the cluster, finds nothing wrong.
 pub async fn verification(cluster: &Cluster) -> Result<(), String> {
     let machine = Machine::new("verify".into(), 0);
-    let World { host, store, database, .. } = cluster.world(cluster.spare_machine(), &machine);
+    let Environment { host, store, database, .. } =
+        cluster.world(cluster.spare_machine(), &machine);
     match freshet_node::verify(host, store, database, &cluster.plan.config.bucket_name, |_| {})
         .await
     {

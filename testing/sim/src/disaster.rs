@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_meta::Backup;
-use freshet_storage::keys::{self, Log};
+use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::wal::Contents;
 
 use crate::cluster::Cluster;
@@ -39,8 +39,8 @@ pub fn damage(cluster: &Cluster) {
 
 /// Nothing can tell the loss of a log's newest objects from their never having landed.
 fn loss_shows(objects: &BTreeMap<String, Bytes>, key: &str) -> bool {
-    let Some((log, lost)) = Log::parse_slot(key) else { return true };
-    let slots = objects.range(key.to_owned()..).map(|(key, body)| (Log::parse_slot(key), body));
+    let Some((log, lost)) = WalKeys::parse_slot(key) else { return true };
+    let slots = objects.range(key.to_owned()..).map(|(key, body)| (WalKeys::parse_slot(key), body));
     slots.map_while(|(slot, body)| Some((slot.filter(|slot| slot.0 == log)?.1, body))).any(
         |(slot, body)| {
             matches!(Contents::parse(log.node, slot, body), Contents::Batches { durable, .. } if durable > lost)

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use freshet_node::{Config, Tuning};
+use freshet_node::{NodeConfig, Tuning};
 use freshet_storage::run::Sizes;
 
 use crate::peak::{MassFailure, Trouble};
@@ -43,7 +43,7 @@ pub struct Plan {
     pub storm: Duration,
     /// Those that run from the start.
     pub machines: usize,
-    pub config: Config,
+    pub config: NodeConfig,
 
     pub blows: Vec<Fault>,
     pub blow_every_ms: u64,
@@ -135,7 +135,7 @@ impl Plan {
         self.machines
     }
 
-    pub fn config(&self, machine: usize) -> Config {
+    pub fn config(&self, machine: usize) -> NodeConfig {
         let mut config = self.config.clone();
         if machine == self.joiner() {
             // The late joiner is a stranger: it may only relay, and its log has a window of its own.
@@ -166,9 +166,9 @@ fn mishaps() -> Mishaps {
     }
 }
 
-fn config() -> Config {
+fn config() -> NodeConfig {
     let bytes = |most| dice::scale(32..most) as usize;
-    Config {
+    NodeConfig {
         memory_bytes: dice::pick(&[256 << 10, 2 << 20, 64 << 20, 1 << 30]),
         log_puts_per_s: dice::pick(&[10, 50, 200]),
         checkpoint_every: dice::millis(100..5000),
@@ -193,6 +193,6 @@ fn config() -> Config {
             lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),
             snapshot_every: dice::scale(2..100),
         },
-        ..Config::default()
+        ..NodeConfig::default()
     }
 }

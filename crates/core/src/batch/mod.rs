@@ -11,7 +11,7 @@ use std::marker::PhantomData;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::check::{Invalid, MAX_NUMBER, MAX_WRITER_SEQ_BYTES, check, check_op, check_record};
-pub use self::routes::{Route, Routes};
+pub use self::routes::{Routes, ShardRoute};
 use crate::StreamName;
 use crate::codec::{self, DecodeError};
 use crate::stream::{Chunk, Op, Refusal, Start};

@@ -14,12 +14,12 @@ pub struct Routes {
     #[cfg_attr(feature = "schema", schemars(with = "String"))]
     pub seed: u64,
     /// In order. Each ends where the next starts.
-    pub shards: Vec<Route>,
+    pub shards: Vec<ShardRoute>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
-pub struct Route {
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(rename = "Route"))]
+pub struct ShardRoute {
     #[serde(with = "hex")]
     #[cfg_attr(feature = "schema", schemars(with = "String"))]
     pub start: u64,
@@ -31,7 +31,10 @@ impl Routes {
     pub fn new(map: &ClusterMap, seed: HashSeed) -> Self {
         let route = |shard: &Shard| {
             let owner = shard.owner().filter(|&node| map.is_live(node));
-            Route { start: shard.id().0, url: owner.map(|node| map.members[&node].url.clone()) }
+            ShardRoute {
+                start: shard.id().0,
+                url: owner.map(|node| map.members[&node].url.clone()),
+            }
         };
         let shards = map.shards().iter().map(route).collect();
         Self { position: map.position, seed: seed.0, shards }

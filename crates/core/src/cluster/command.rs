@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::log_damage::AuditedLog;
 use super::{
-    ClusterMap, Damage, DeferredLog, FinishedLog, Gap, Job, JobEvent, Member, Plan, Shard, Tenure,
+    ClusterMap, Damage, DeferredLog, FinishedLog, Job, JobEvent, Member, Ownership, Plan, Shard,
+    WalGap,
 };
 use crate::codec::Versioned;
 use crate::{BatchNo, NameHash, NodeEpoch, StreamEpoch};
@@ -32,23 +33,23 @@ pub enum Command {
     /// The sealed node's last checkpoint is committed, and its shards leave it.
     Finish {
         node: NodeEpoch,
-        heirs: Vec<Heir>,
-        verdict: Verdict,
+        heirs: Vec<NewOwner>,
+        verdict: RecoveryOutcome,
         /// Rival recoveries commit different checkpoints, so their logs must differ too.
         nonce: u64,
     },
     Release {
         node: NodeEpoch,
         shards: Vec<NameHash>,
-        heirs: Vec<Heir>,
+        heirs: Vec<NewOwner>,
     },
     Split {
         node: NodeEpoch,
         shards: Vec<NameHash>,
     },
     /// Gives away shards that are free.
-    Assign(Vec<Heir>),
-    Order(Vec<Order>),
+    Assign(Vec<NewOwner>),
+    Order(Vec<PlanChange>),
     /// An operator accepts the loss that stopped the shards of this node. Its log is read once more,
     /// and whatever has been restored up to the first gap is kept.
     Resume(NodeEpoch),
@@ -64,7 +65,7 @@ pub enum Command {
     Replayed {
         node: NodeEpoch,
         shard: NameHash,
-        gap: Option<Gap>,
+        gap: Option<WalGap>,
     },
     /// The owner's compaction has met this damage, or no longer meets any.
     ReportDamage {
@@ -86,7 +87,7 @@ impl Versioned for Command {
 
 /// What became of a sealed node's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum RecoveryOutcome {
     /// The node had no shards, so nobody looked.
     Unread,
     /// The batches before this one count, and no others ever will.
@@ -97,22 +98,22 @@ pub enum Verdict {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heir {
+pub struct NewOwner {
     pub shard: NameHash,
     pub node: NodeEpoch,
 }
 
 /// Sets or withdraws a shard's plan, if the shard is still as it was when the order was given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Order {
+pub struct PlanChange {
     pub range: crate::HashRange,
     pub epoch: StreamEpoch,
     pub plan: Option<Plan>,
 }
 
 impl Shard {
-    pub fn order(&self, plan: Option<Plan>) -> Order {
-        Order { range: self.range, epoch: self.epoch, plan }
+    pub fn order(&self, plan: Option<Plan>) -> PlanChange {
+        PlanChange { range: self.range, epoch: self.epoch, plan }
     }
 }
 
@@ -142,7 +143,7 @@ impl ClusterMap {
             Command::Release { node, shards, heirs } => {
                 for id in shards {
                     if let Some(at) = self.held_by(node, id) {
-                        (self.shards[at].tenure, self.shards[at].plan) = (Tenure::Free, None);
+                        (self.shards[at].tenure, self.shards[at].plan) = (Ownership::Free, None);
                         self.shards[at].inherited = false;
                     }
                 }
@@ -195,14 +196,14 @@ impl ClusterMap {
         (self.is_live(node) && shard.id() == id && shard.owner() == Some(node)).then_some(at)
     }
 
-    fn finish(&mut self, node: NodeEpoch, verdict: Verdict, heirs: &[Heir]) {
+    fn finish(&mut self, node: NodeEpoch, verdict: RecoveryOutcome, heirs: &[NewOwner]) {
         if self.is_live(node) {
             return;
         }
         let Some(member) = self.members.remove(&node) else { return };
-        if let Verdict::Ends(end) | Verdict::Deferred { end, .. } = verdict {
+        if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = verdict {
             let log = FinishedLog { node, window: member.window, end };
-            if matches!(verdict, Verdict::Ends(_)) {
+            if matches!(verdict, RecoveryOutcome::Ends(_)) {
                 self.finished.truncate(REMEMBERED_LOGS - 1);
                 self.finished.push_front(log);
             }
@@ -221,7 +222,7 @@ impl ClusterMap {
             let shard = &mut self.shards[at];
             (shard.tenure, shard.plan, shard.inherited) = (tenure, None, true);
             // A shard that still awaits an earlier log was never served, so is not in this one.
-            if let (&Verdict::Deferred { trim, end }, None) = (&verdict, &shard.deferred) {
+            if let (&RecoveryOutcome::Deferred { trim, end }, None) = (&verdict, &shard.deferred) {
                 let log =
                     DeferredLog { node, window: member.window, trim, end, epoch: shard.epoch };
                 shard.deferred = Some(log.into());
@@ -230,11 +231,11 @@ impl ClusterMap {
         self.assign(heirs);
     }
 
-    fn replayed(&mut self, node: NodeEpoch, id: NameHash, gap: Option<Gap>) {
+    fn replayed(&mut self, node: NodeEpoch, id: NameHash, gap: Option<WalGap>) {
         let Some(at) = self.held_by(node, id) else { return };
         let (shard, job) = (&mut self.shards[at], Job::Adoption(id));
         if let Some(gap) = gap {
-            (shard.tenure, shard.plan) = (Tenure::Suspended, None);
+            (shard.tenure, shard.plan) = (Ownership::Suspended, None);
             self.record(&JobEvent::Stopped(node, gap), &[job]);
         } else {
             shard.deferred = None;
@@ -242,12 +243,12 @@ impl ClusterMap {
         }
     }
 
-    fn assign(&mut self, heirs: &[Heir]) {
+    fn assign(&mut self, heirs: &[NewOwner]) {
         for heir in heirs {
             let (at, live) = (self.index_of(heir.shard), self.is_live(heir.node));
             let shard = &mut self.shards[at];
-            if live && shard.tenure == Tenure::Free {
-                (shard.tenure, shard.epoch) = (Tenure::Owned(heir.node), shard.epoch + 1);
+            if live && shard.tenure == Ownership::Free {
+                (shard.tenure, shard.epoch) = (Ownership::Owned(heir.node), shard.epoch + 1);
             }
         }
     }
@@ -268,7 +269,7 @@ impl ClusterMap {
         self.shards.splice(first..=last, split);
     }
 
-    fn order(&mut self, order: Order) {
+    fn order(&mut self, order: PlanChange) {
         let at = self.index_of(order.range.start);
         let shard = &self.shards[at];
         let current = shard.range == order.range && shard.epoch == order.epoch;

@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::placement::lot;
-use super::suspicion::beat_interval;
-use super::{ClusterMap, Job, Shard, Tenure};
+use super::failure_detector::beat_interval;
+use super::placement::rendezvous_score;
+use super::{ClusterMap, Job, Ownership, Shard};
 use crate::NodeEpoch;
 
 /// The part of a cluster that is expected to come back. Nodes have room for the loss of one zone
@@ -50,7 +50,7 @@ impl ClusterMap {
     }
 
     pub fn free_shards(&self) -> impl Iterator<Item = &Shard> + Clone {
-        self.shards().iter().filter(|shard| shard.tenure == Tenure::Free)
+        self.shards().iter().filter(|shard| shard.tenure == Ownership::Free)
     }
 
     /// Whether a sealed node waits for its recovery, or a shard for an owner.
@@ -91,7 +91,9 @@ impl ClusterMap {
         };
         let turns = unchanged.div_duration_f64(turn) as usize;
         let waiting = self.live().filter(|&(other, _)| !self.is_attempting(other, job));
-        let ahead = waiting.filter(|&(other, _)| lot(other, sealed.0) < lot(node, sealed.0));
+        let ahead = waiting.filter(|&(other, _)| {
+            rendezvous_score(other, sealed.0) < rendezvous_score(node, sealed.0)
+        });
         ahead.take(turns).count() < turns
     }
 }

@@ -1,6 +1,6 @@
 //! Write-ahead logs that have lost batches, and the shards that are stopped for it.
 //!
-//! A [job](Job) that finds a [`Gap`] commits nothing, so the log stays as it is. The job is suspended
+//! A [job](Job) that finds a [`WalGap`] commits nothing, so the log stays as it is. The job is suspended
 //! and retried like one that crashes nodes, until the log is whole again or an operator accepts the loss.
 //!
 //! A recovery can miss a long gap, since it does not wait for a slow listing. So a recovered log is
@@ -16,7 +16,7 @@ use crate::{BatchNo, HashRange, NodeEpoch};
 
 /// A part of a log that cannot be read, and may have been acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gap {
+pub struct WalGap {
     /// The first batch that cannot be read.
     pub from: BatchNo,
     /// The highest durable prefix that the writer has stated. Retries are held to it, in case the
@@ -36,7 +36,7 @@ pub(super) struct AuditedLog {
 
 /// Why a shard is stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stop<'a> {
+pub struct StopReason<'a> {
     /// The writer of the damaged log.
     pub node: NodeEpoch,
     pub reason: &'a str,
@@ -47,15 +47,15 @@ pub struct Stop<'a> {
 
 impl ClusterMap {
     /// The damaged log that stops the shard, if any.
-    pub fn stop(&self, shard: &Shard) -> Option<Stop<'_>> {
+    pub fn stop(&self, shard: &Shard) -> Option<StopReason<'_>> {
         let gap = |job, node| {
-            Some(Stop { node, reason: &self.unaccepted_gap(job)?.reason, is_retried: true })
+            Some(StopReason { node, reason: &self.unaccepted_gap(job)?.reason, is_retried: true })
         };
         let failed_audit = || {
             let mut audits = self.failed_audits.iter();
             let (&node, (_, reason)) = audits
                 .find(|(_, (log, _))| log.ranges.iter().any(|range| range.contains(shard.id())))?;
-            Some(Stop { node, reason, is_retried: false })
+            Some(StopReason { node, reason, is_retried: false })
         };
         (shard.owner().and_then(|owner| gap(Job::Recovery(owner), owner)))
             .or_else(|| gap(Job::Adoption(shard.id()), shard.deferred.as_ref()?.node))

@@ -74,7 +74,7 @@ pub struct FinishedLog {
 pub struct Shard {
     pub range: HashRange,
     pub epoch: StreamEpoch,
-    pub tenure: Tenure,
+    pub tenure: Ownership,
     /// What the owner has been asked to do with it.
     pub plan: Option<Plan>,
     /// Where an operator wants it, whatever the load. Always a live node that has weight.
@@ -97,7 +97,7 @@ pub enum Damage {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Tenure {
+pub enum Ownership {
     Free,
     Owned(NodeEpoch),
     /// Its adoption has failed, so it is given to no node until that is retried.
@@ -111,7 +111,7 @@ pub enum Plan {
 }
 
 impl Shard {
-    pub fn new(range: HashRange, epoch: StreamEpoch, tenure: Tenure) -> Self {
+    pub fn new(range: HashRange, epoch: StreamEpoch, tenure: Ownership) -> Self {
         Self {
             range,
             epoch,
@@ -130,8 +130,8 @@ impl Shard {
 
     pub fn owner(&self) -> Option<NodeEpoch> {
         match self.tenure {
-            Tenure::Owned(node) => Some(node),
-            Tenure::Free | Tenure::Suspended => None,
+            Ownership::Owned(node) => Some(node),
+            Ownership::Free | Ownership::Suspended => None,
         }
     }
 
@@ -158,7 +158,7 @@ impl Default for ClusterMap {
         let ranges = (0..FIRST_SPLITS).fold(vec![HashRange::ALL], |ranges, _| {
             ranges.into_iter().filter_map(HashRange::halves).flatten().collect()
         });
-        let free = |range| Shard::new(range, StreamEpoch(0), Tenure::Free);
+        let free = |range| Shard::new(range, StreamEpoch(0), Ownership::Free);
         let shards = ranges.into_iter().map(free).collect();
         Self {
             position: LogPosition(0),

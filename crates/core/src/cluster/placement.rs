@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::scales::{Pan, Scales};
-use super::{ClusterMap, Heir, Order, Plan, Shard, Survey};
+use super::load_model::{LoadModel, NodeLoad};
+use super::{ClusterMap, Heartbeats, NewOwner, Plan, PlanChange, Shard};
 use crate::NodeEpoch;
 
 /// A shard is split when it is more than this part of a node's fair load: 9 to 18 to a node.
@@ -24,7 +24,7 @@ const MOVING_PART: u64 = 24;
 const LEAST_MOVING_OPS_PER_S: u64 = 100;
 
 /// Puts the nodes in an order that all agree on, and that is different for each occasion.
-pub fn lot(node: NodeEpoch, occasion: u64) -> u64 {
+pub fn rendezvous_score(node: NodeEpoch, occasion: u64) -> u64 {
     xxh3_64_with_seed(&node.0.to_le_bytes(), occasion)
 }
 
@@ -35,35 +35,35 @@ pub fn lot(node: NodeEpoch, occasion: u64) -> u64 {
 /// to its share among that many, and the lightest shards are left over.
 pub fn heirs<'a>(
     map: &ClusterMap,
-    survey: &Survey,
+    survey: &Heartbeats,
     fit: &BTreeSet<NodeEpoch>,
     expected: usize,
     shards: impl IntoIterator<Item = &'a Shard>,
-) -> Vec<Heir> {
-    let mut scales = Scales::new(map, survey, fit);
+) -> Vec<NewOwner> {
+    let mut load_model = LoadModel::new(map, survey, fit);
     let mut shards: Vec<_> = shards.into_iter().collect();
-    shards.sort_by_cached_key(|shard| -scales.load_of(shard));
+    shards.sort_by_cached_key(|shard| -load_model.load_of(shard));
     // When many nodes go at once, their heirs are chosen at once, from one map. If every choice
     // were among all nodes, the lightest few would get everything.
     let occasion = shards.first().map_or(0, |shard| shard.id().0);
-    scales.shortlist(CANDIDATES.max(2 * shards.len()), occasion);
-    let full = scales.level_among(expected);
+    load_model.shortlist(CANDIDATES.max(2 * shards.len()), occasion);
+    let full = load_model.level_among(expected);
     let heir = |shard: &Shard| {
         let node = match shard.plan {
-            Some(Plan::Move(to)) if scales.nodes.contains_key(&to) => to,
-            _ if scales.lightest(0).is_some_and(|(_, level)| level >= full) => return None,
-            _ => scales.place(shard)?,
+            Some(Plan::Move(to)) if load_model.nodes.contains_key(&to) => to,
+            _ if load_model.lightest(0).is_some_and(|(_, level)| level >= full) => return None,
+            _ => load_model.place(shard)?,
         };
-        Some(Heir { shard: shard.id(), node })
+        Some(NewOwner { shard: shard.id(), node })
     };
     shards.into_iter().filter_map(heir).collect()
 }
 
 /// The next step: the moves that operators ask for, or else the splits that are due, or else the
 /// moves that bring balance.
-pub fn orders(map: &ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> Vec<Order> {
-    let mut scales = Scales::new(map, survey, fit);
-    if scales.nodes.is_empty() {
+pub fn orders(map: &ClusterMap, survey: &Heartbeats, fit: &BTreeSet<NodeEpoch>) -> Vec<PlanChange> {
+    let mut load_model = LoadModel::new(map, survey, fit);
+    if load_model.nodes.is_empty() {
         return Vec::new();
     }
     let hopeless =
@@ -85,7 +85,7 @@ pub fn orders(map: &ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> V
         orders.extend(asked);
         return orders;
     }
-    let splits = splits(&scales, idle.values().flatten().copied());
+    let splits = splits(&load_model, idle.values().flatten().copied());
     let splitting = |shard: &Shard| {
         shard.plan == Some(Plan::Split) && shard.owner().is_some_and(|owner| fit.contains(&owner))
     };
@@ -95,15 +95,20 @@ pub fn orders(map: &ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> V
     }
     for shard in idle.iter().filter(|(node, _)| map.members[node].weight == 0).flat_map(|(_, s)| s)
     {
-        orders.extend(scales.place(shard).map(|to| shard.order(Some(Plan::Move(to)))));
+        orders.extend(load_model.place(shard).map(|to| shard.order(Some(Plan::Move(to)))));
     }
-    orders.extend(moves(&mut scales, idle));
+    orders.extend(moves(&mut load_model, idle));
     orders
 }
 
 /// Whether an order is only for balance, and would add to the work of a node that is behind. A move
 /// costs both of its nodes a checkpoint or cold loads, and a backlog makes every shard look hot.
-pub fn can_wait(map: &ClusterMap, survey: &Survey, order: &Order, is_failing_over: bool) -> bool {
+pub fn can_wait(
+    map: &ClusterMap,
+    survey: &Heartbeats,
+    order: &PlanChange,
+    is_failing_over: bool,
+) -> bool {
     let shard = map.shard_of(order.range.start);
     let (Some(plan), Some(owner)) = (order.plan, shard.owner()) else { return false };
     let is_behind = |node| survey.get(&node).is_some_and(|heartbeat| heartbeat.report.behind);
@@ -114,7 +119,7 @@ pub fn can_wait(map: &ClusterMap, survey: &Survey, order: &Order, is_failing_ove
 
 /// Leaves out the moves that must wait their turn, so that a node that joins takes its load gradually.
 /// Shards without traffic move at once, and so does one shard when no other is moving.
-pub fn pace(map: &ClusterMap, survey: &Survey, orders: &mut Vec<Order>) {
+pub fn pace(map: &ClusterMap, survey: &Heartbeats, orders: &mut Vec<PlanChange>) {
     let loads = survey.values().flat_map(|heartbeat| &heartbeat.report.loads);
     let loads: BTreeMap<_, _> = loads.map(|load| (load.shard, u64::from(load.ops_per_s))).collect();
     let traffic = |shard, plan| match plan {
@@ -144,48 +149,52 @@ pub fn draining_ahead_of(map: &ClusterMap, node: NodeEpoch) -> f64 {
     leaving.map(|shard| shard.range.share()).sum()
 }
 
-fn splits<'a>(scales: &Scales, shards: impl Iterator<Item = &'a Shard>) -> Vec<Order> {
-    let fair = scales.total() / scales.nodes.len() as f64;
+fn splits<'a>(load_model: &LoadModel, shards: impl Iterator<Item = &'a Shard>) -> Vec<PlanChange> {
+    let fair = load_model.total() / load_model.nodes.len() as f64;
     let due = |shard: &&Shard| {
-        let hot = scales.load_of(shard) as f64 > fair * LARGEST_SHARD;
-        let divisible = scales.width_of(shard) > NARROWEST_SHARD;
+        let hot = load_model.load_of(shard) as f64 > fair * LARGEST_SHARD;
+        let divisible = load_model.width_of(shard) > NARROWEST_SHARD;
         // A lone node gains nothing from setting a hot stream apart.
-        hot && divisible && scales.nodes.len() > 1
-            || scales.reported(shard).run_bytes > LARGEST_RUN_BYTES
+        hot && divisible && load_model.nodes.len() > 1
+            || load_model.reported(shard).run_bytes > LARGEST_RUN_BYTES
     };
     shards.filter(due).map(|shard| shard.order(Some(Plan::Split))).collect()
 }
 
-fn moves(scales: &mut Scales, mut idle: BTreeMap<NodeEpoch, Vec<&Shard>>) -> Vec<Order> {
+fn moves(
+    load_model: &mut LoadModel,
+    mut idle: BTreeMap<NodeEpoch, Vec<&Shard>>,
+) -> Vec<PlanChange> {
     // A failing node's shards are left out, or its failure would make all the others look idle.
-    let placed = scales.nodes.values().map(|pan| pan.load).sum::<i64>() as f64;
-    let fair = placed / scales.nodes.values().map(|pan| f64::from(pan.weight)).sum::<f64>();
-    let uneven = |pan: &Pan| (pan.level() / fair - 1.0).abs() > TOLERANCE;
+    let placed = load_model.nodes.values().map(|node_load| node_load.load).sum::<i64>() as f64;
+    let fair = placed
+        / load_model.nodes.values().map(|node_load| f64::from(node_load.weight)).sum::<f64>();
+    let uneven = |node_load: &NodeLoad| (node_load.level() / fair - 1.0).abs() > TOLERANCE;
     let mut orders = Vec::new();
-    if !scales.nodes.values().any(uneven) {
+    if !load_model.nodes.values().any(uneven) {
         return orders;
     }
-    idle.retain(|node, _| scales.nodes.contains_key(node));
+    idle.retain(|node, _| load_model.nodes.contains_key(node));
     for shards in idle.values_mut() {
         shards.retain(|shard| shard.pin.is_none());
-        shards.sort_by_cached_key(|shard| scales.load_of(shard));
+        shards.sort_by_cached_key(|shard| load_model.load_of(shard));
     }
     // Levels are never negative, so their bits sort as they do.
-    let queued = |scales: &Scales, node| (scales.nodes[&node].level().to_bits(), node);
-    let mut heaviest: BinaryHeap<_> = idle.keys().map(|&node| queued(scales, node)).collect();
+    let queued = |load_model: &LoadModel, node| (load_model.nodes[&node].level().to_bits(), node);
+    let mut heaviest: BinaryHeap<_> = idle.keys().map(|&node| queued(load_model, node)).collect();
     while let Some((_, from)) = heaviest.pop() {
         // Only a move that leaves its target clearly below where its source was is worth making,
         // so a shard that is hot enough to sink any node stays, and its neighbours leave.
-        let ceiling = scales.nodes[&from].level() - fair * TOLERANCE / 10.0;
+        let ceiling = load_model.nodes[&from].level() - fair * TOLERANCE / 10.0;
         let fits = |shard: &&Shard| {
-            scales.lightest(scales.load_of(shard)).is_some_and(|(_, level)| level < ceiling)
+            load_model.lightest(load_model.load_of(shard)).is_some_and(|(_, level)| level < ceiling)
         };
         let shards = idle.entry(from).or_default();
         let Some(largest) = shards.partition_point(fits).checked_sub(1) else { continue };
         let shard = shards.remove(largest);
-        orders.extend(scales.place(shard).map(|to| shard.order(Some(Plan::Move(to)))));
-        scales.add(from, -scales.load_of(shard));
-        heaviest.push(queued(scales, from));
+        orders.extend(load_model.place(shard).map(|to| shard.order(Some(Plan::Move(to)))));
+        load_model.add(from, -load_model.load_of(shard));
+        heaviest.push(queued(load_model, from));
     }
     orders
 }

@@ -16,8 +16,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, Gap, Shard, Tenure};
-use crate::{BatchNo, Moment, NameHash, NodeEpoch, StreamEpoch};
+use super::{ClusterMap, Ownership, Shard, WalGap};
+use crate::{BatchNo, LogicalTime, NameHash, NodeEpoch, StreamEpoch};
 
 /// After this many crashes a log is only fenced, and each shard's new owner replays its own part.
 const CRASHES_BEFORE_DEFERRAL: usize = 2;
@@ -31,7 +31,7 @@ pub enum Job {
     /// Of this shard, with the replay of its part of a deferred log.
     Adoption(NameHash),
     /// Of this shard's runs, beginning with the run of this rank.
-    Compaction { shard: NameHash, from: Moment },
+    Compaction { shard: NameHash, from: LogicalTime },
 }
 
 /// What a node or an operator says of some jobs.
@@ -44,7 +44,7 @@ pub enum JobEvent {
     /// This node has given up without crashing. It may say so after it has been sealed.
     Abandoned(NodeEpoch),
     /// This node has given up at a gap in the log.
-    Stopped(NodeEpoch, Gap),
+    Stopped(NodeEpoch, WalGap),
     /// They ran to their end, so their failures are forgotten.
     Completed,
     /// Those that are suspended get one more attempt.
@@ -61,7 +61,7 @@ pub(super) struct Attempts {
     /// How often the budget has been raised.
     retries: u32,
     /// What the latest attempt that was stopped has found.
-    gap: Option<Gap>,
+    gap: Option<WalGap>,
     /// How many attempts have been stopped.
     stops: u32,
     /// Whether an attempt has been stopped since the last retry.
@@ -71,7 +71,7 @@ pub(super) struct Attempts {
 }
 
 impl Attempts {
-    fn is_accepted(&self, gap: &Gap) -> bool {
+    fn is_accepted(&self, gap: &WalGap) -> bool {
         self.accepted_end.is_some_and(|end| end <= gap.from)
     }
 }
@@ -157,12 +157,12 @@ impl ClusterMap {
     }
 
     /// The gap that the job has found in its log.
-    pub fn gap(&self, job: Job) -> Option<&Gap> {
+    pub fn gap(&self, job: Job) -> Option<&WalGap> {
         self.attempts.get(&job)?.gap.as_ref()
     }
 
     /// The same, unless an operator has accepted it.
-    pub fn unaccepted_gap(&self, job: Job) -> Option<&Gap> {
+    pub fn unaccepted_gap(&self, job: Job) -> Option<&WalGap> {
         self.gap(job).filter(|gap| !self.attempts[&job].is_accepted(gap))
     }
 
@@ -202,9 +202,9 @@ impl ClusterMap {
             return Some(stop.reason.to_owned());
         }
         let job = match &shard.tenure {
-            Tenure::Suspended => Job::Adoption(shard.id()),
-            Tenure::Owned(node) => Job::Recovery(*node),
-            Tenure::Free => return None,
+            Ownership::Suspended => Job::Adoption(shard.id()),
+            Ownership::Owned(node) => Job::Recovery(*node),
+            Ownership::Free => return None,
         };
         self.is_quarantined(job).then(|| self.explain_quarantine(job))
     }
@@ -253,7 +253,7 @@ impl ClusterMap {
             }
             if let Job::Adoption(shard) = job {
                 let at = self.index_of(shard);
-                if self.shards[at].tenure == Tenure::Suspended {
+                if self.shards[at].tenure == Ownership::Suspended {
                     self.shards[at].tenure = self.vacancy(self.shards[at].id());
                 }
             }
@@ -261,8 +261,8 @@ impl ClusterMap {
     }
 
     /// The tenure of a shard that has no owner.
-    pub(super) fn vacancy(&self, shard: NameHash) -> Tenure {
-        if self.is_suspended(Job::Adoption(shard)) { Tenure::Suspended } else { Tenure::Free }
+    pub(super) fn vacancy(&self, shard: NameHash) -> Ownership {
+        if self.is_suspended(Job::Adoption(shard)) { Ownership::Suspended } else { Ownership::Free }
     }
 
     fn attempts_at(&mut self, job: Job) -> &mut Attempts {
@@ -296,7 +296,7 @@ impl ClusterMap {
         }
     }
 
-    fn stop_at_gap(&mut self, node: NodeEpoch, job: Job, gap: &Gap) {
+    fn stop_at_gap(&mut self, node: NodeEpoch, job: Job, gap: &WalGap) {
         if let Job::Recovery(sealed) = job {
             // A recovery that was overtaken may have taken the log's collection for damage.
             if !self.is_unfinished(sealed) {
@@ -310,7 +310,7 @@ impl ClusterMap {
         if !attempts.is_accepted(gap) {
             let stated_before = attempts.gap.as_ref().map(|earlier| earlier.stated_end);
             let stated_end = gap.stated_end.max(stated_before.unwrap_or_default());
-            attempts.gap = Some(Gap { stated_end, ..gap.clone() });
+            attempts.gap = Some(WalGap { stated_end, ..gap.clone() });
             attempts.stops = attempts.stops.saturating_add(1);
             attempts.is_stopped = true;
         }

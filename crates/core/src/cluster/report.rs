@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::suspicion::{LOG_STUCK, STALL};
+use super::failure_detector::{LOG_STUCK, STALL};
 use crate::codec::Versioned;
 use crate::{BatchNo, NameHash, NodeEpoch};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
+pub struct NodeReport {
     /// The node has tried its neighbours, so `unreachable` means something.
     pub settled: bool,
     /// Peers that have not answered for a while.
@@ -32,14 +32,14 @@ pub struct Report {
     pub failing: Vec<FailingRequest>,
 }
 
-impl Report {
+impl NodeReport {
     /// Whether the node is on its way to being suspected for its trouble with the store.
     pub fn may_be_stalled(&self) -> bool {
         self.stalled > STALL / 3 || self.log_lag > LOG_STUCK - STALL * 2
     }
 }
 
-impl Versioned for Report {
+impl Versioned for NodeReport {
     const VERSION: u8 = 5;
 }
 
@@ -65,8 +65,8 @@ pub struct FailingRequest {
 pub struct Heartbeat {
     /// By the database's clock.
     pub age: Duration,
-    pub report: Report,
+    pub report: NodeReport,
 }
 
 /// Every node's latest heartbeat.
-pub type Survey = BTreeMap<NodeEpoch, Heartbeat>;
+pub type Heartbeats = BTreeMap<NodeEpoch, Heartbeat>;

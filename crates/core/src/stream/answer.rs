@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::fork::{Fork, Word};
+use super::fork::{Fork, ForkReply};
 use super::{ContentType, Settings};
 use crate::{Seq, Span, StreamEpoch, StreamId};
 
@@ -20,11 +20,11 @@ pub enum Answer {
     Read(Chunk),
     Deleted,
     /// From one node to another.
-    Word(Box<Word>),
+    Word(Box<ForkReply>),
 }
 
-impl From<Word> for Answer {
-    fn from(word: Word) -> Self {
+impl From<ForkReply> for Answer {
+    fn from(word: ForkReply) -> Self {
         Self::Word(Box::new(word))
     }
 }

@@ -6,9 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{Anchor, Lineage};
-use super::{Producer, ProducerId, Retention, Settings, Stamp, Tailed};
-use crate::{Moment, Seq, Span, StreamId, StreamName, Timestamp};
+use super::fork::{ForkRef, Lineage};
+use super::{ProducerId, ProducerState, Retention, Settings, Stamp, Tailed};
+use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -31,18 +31,18 @@ pub enum Change {
     },
     /// `cleared` is the first moment after this deletion.
     Delete {
-        cleared: Moment,
+        cleared: LogicalTime,
         at: Timestamp,
     },
     /// The deletion of a stream that has anchors. The real one follows when the last of them goes.
     Retire {
-        cleared: Moment,
+        cleared: LogicalTime,
     },
-    Anchor {
+    AddRef {
         fork: StreamId,
-        anchor: Box<Anchor>,
+        fork_ref: Box<ForkRef>,
     },
-    Unanchor {
+    DropRef {
         fork: StreamId,
     },
     /// Readers began to tail a stream with a TTL, or the last of them left. It is also a touch.
@@ -55,7 +55,7 @@ pub enum Change {
 /// Any of a creation, some records and a closing, which take effect together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
-    pub birth: Option<Box<Birth>>,
+    pub birth: Option<Box<Creation>>,
     pub span: Span,
     pub stamp: Option<Stamp>,
     /// The stamp's producer has a row of its own, and is not inline in the head.
@@ -69,10 +69,10 @@ pub struct Write {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Birth {
+pub struct Creation {
     pub settings: Settings,
     /// Every earlier stream of this name was deleted before this moment.
-    pub cleared: Moment,
+    pub cleared: LogicalTime,
     pub lineage: Option<Lineage>,
 }
 
@@ -94,10 +94,10 @@ impl Change {
     }
 
     /// The producer whose row this change updates, with the state to add to that row.
-    pub fn producer_row(&self) -> Option<(&ProducerId, Producer)> {
+    pub fn producer_row(&self) -> Option<(&ProducerId, ProducerState)> {
         match self {
             Self::Write(Write { stamp: Some(stamp), overflow: true, span, .. }) => {
-                Some((&stamp.producer, Producer::after(stamp, span)))
+                Some((&stamp.producer, ProducerState::after(stamp, span)))
             }
             _ => None,
         }
@@ -107,7 +107,7 @@ impl Change {
     pub fn obsoletes(&self) -> bool {
         !matches!(
             self,
-            Self::Write(_) | Self::Touch { .. } | Self::Tailed { .. } | Self::Anchor { .. }
+            Self::Write(_) | Self::Touch { .. } | Self::Tailed { .. } | Self::AddRef { .. }
         )
     }
 
@@ -124,7 +124,7 @@ impl Entry {
         let Change::Write(write) = &self.change else { return fixed };
         let producer = write.stamp.as_ref().map_or(0, |stamp| stamp.producer.as_str().len());
         // The owner keeps the producer's row in memory for as long as the entry.
-        let row = if write.overflow { 2 * size_of::<(ProducerId, Producer)>() } else { 0 };
+        let row = if write.overflow { 2 * size_of::<(ProducerId, ProducerState)>() } else { 0 };
         let writer_seq = write.writer_seq.as_ref().map_or(0, Bytes::len);
         fixed + producer + row + writer_seq + self.change.records().map_or(0, Span::bytes)
     }

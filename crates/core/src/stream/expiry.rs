@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::rules::deletion;
-use super::{Change, Context, Expiry, Head};
+use super::{Change, Context, Expiry, StreamHead};
 use crate::Timestamp;
 
 /// The least time without readers before their departure is logged. It spans the gap between two
@@ -18,7 +18,7 @@ const MIN_LINGER: Duration = Duration::from_secs(1);
 
 /// What the owner knows of a stream's use, beyond its log.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
+pub struct StreamUsage {
     pub call: Use,
     pub tailed: Tailed,
 }
@@ -50,7 +50,7 @@ pub enum Tailed {
 /// The expiry or the sign of use that is due, to be logged before any op is decided.
 ///
 /// Expiry is a deletion like any other, so no clock can bring back a stream that was seen gone.
-pub fn lapse(head: &Head, usage: Usage, context: &Context) -> Option<Change> {
+pub fn lapse(head: &StreamHead, usage: StreamUsage, context: &Context) -> Option<Change> {
     let now = context.now;
     let is_overdue = head.deadline()? <= now;
     let Some(ttl) = head.ttl() else { return is_overdue.then(|| deletion(head, context)) };
@@ -100,7 +100,7 @@ impl Ttl {
     }
 }
 
-impl Head {
+impl StreamHead {
     /// The stream's TTL, if it has one that use can extend. Nothing extends a TTL of zero.
     pub fn ttl(&self) -> Option<Ttl> {
         match self.settings()?.expiry {

@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{Anchor, Kin};
+use super::fork::{ForkLinks, ForkRef};
 use super::producer::Standing;
 use super::{
-    Change, Cohorts, Entry, Info, Producer, ProducerId, Producers, Settings, Stamp, Tailed,
+    Change, Cohorts, Entry, Info, ProducerId, ProducerState, Producers, Settings, Stamp, Tailed,
 };
-use crate::{Moment, Seq, StreamEpoch, StreamId, Timestamp};
+use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
 
 /// What a stretch of a name's entries adds up to.
 ///
@@ -16,7 +16,7 @@ use crate::{Moment, Seq, StreamEpoch, StreamId, Timestamp};
 /// exists. The heads of consecutive stretches [`absorb`](Self::absorb) each other, and the sum of
 /// all of them is the stream's state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
+pub struct StreamHead {
     pub id: StreamId,
     pub origin: Origin,
     /// The first record that has not been trimmed away.
@@ -31,7 +31,7 @@ pub struct Head {
     /// The stream has further producers, each in a row of its own.
     pub overflowed: bool,
     pub cohorts: Cohorts,
-    pub kin: Option<Box<Kin>>,
+    pub fork_links: Option<Box<ForkLinks>>,
     /// What the stretch's last [`Change::Tailed`] said, if it has one.
     pub tailed: Tailed,
 }
@@ -44,15 +44,15 @@ pub enum Origin {
     Earlier,
     Created {
         settings: Settings,
-        cleared: Moment,
+        cleared: LogicalTime,
     },
     /// A tombstone.
     Deleted {
-        cleared: Moment,
+        cleared: LogicalTime,
     },
 }
 
-impl Head {
+impl StreamHead {
     pub fn apply(&mut self, entry: &Entry) {
         if entry.change.is_fresh_start() {
             *self = Self::default();
@@ -64,8 +64,8 @@ impl Head {
                     let (settings, cleared) = (birth.settings.clone(), birth.cleared);
                     self.origin = Origin::Created { settings, cleared };
                     if let Some(lineage) = &birth.lineage {
-                        self.first = lineage.anchor.records.start;
-                        self.kin.get_or_insert_default().lineage = Some(lineage.clone());
+                        self.first = lineage.fork_ref.records.start;
+                        self.fork_links.get_or_insert_default().lineage = Some(lineage.clone());
                     }
                 }
                 self.next = write.span.end();
@@ -75,7 +75,8 @@ impl Head {
                 }
                 self.overflowed |= write.overflow;
                 if let Some(stamp) = write.stamp.as_ref().filter(|_| !write.overflow) {
-                    self.producers.update(&stamp.producer, Producer::after(stamp, &write.span));
+                    self.producers
+                        .update(&stamp.producer, ProducerState::after(stamp, &write.span));
                 }
                 if let Some(retention) = write.cohort {
                     self.cohorts.open(write.span.first, write.span.timestamp, retention);
@@ -99,13 +100,16 @@ impl Head {
             }
             // None of these is a use of the stream.
             &Change::Retire { cleared } => {
-                return self.kin.get_or_insert_default().retired = Some(cleared);
+                return self.fork_links.get_or_insert_default().retired = Some(cleared);
             }
-            Change::Anchor { fork, anchor } => {
-                return self.kin.get_or_insert_default().add_anchor(*fork, Anchor::clone(anchor));
+            Change::AddRef { fork, fork_ref } => {
+                return self
+                    .fork_links
+                    .get_or_insert_default()
+                    .add_fork_ref(*fork, ForkRef::clone(fork_ref));
             }
-            Change::Unanchor { fork } => {
-                return self.kin.get_or_insert_default().drop_anchor(*fork);
+            Change::DropRef { fork } => {
+                return self.fork_links.get_or_insert_default().drop_fork_ref(*fork);
             }
         };
         self.touched = self.touched.max(at);
@@ -130,8 +134,8 @@ impl Head {
         self.overflowed |= newer.overflowed;
         self.cohorts.absorb(newer.cohorts);
         self.cohorts.trim(self.first);
-        if let Some(kin) = newer.kin {
-            self.kin.get_or_insert_default().absorb(*kin);
+        if let Some(fork_links) = newer.fork_links {
+            self.fork_links.get_or_insert_default().absorb(*fork_links);
         }
     }
 
@@ -172,7 +176,7 @@ impl Head {
     }
 
     /// A moment that follows every deletion of this name, if the head knows of one.
-    pub fn cleared(&self) -> Option<Moment> {
+    pub fn cleared(&self) -> Option<LogicalTime> {
         match self.origin {
             Origin::Created { cleared, .. } | Origin::Deleted { cleared } => Some(cleared),
             Origin::Earlier => None,
@@ -196,8 +200,9 @@ impl Head {
 
     /// Whether an append with this stamp has overtaken its predecessor. `row` is the producer's
     /// own, if it has one.
-    pub fn awaits_predecessor_of(&self, stamp: &Stamp, row: Option<&Producer>) -> bool {
+    pub fn awaits_predecessor_of(&self, stamp: &Stamp, row: Option<&ProducerState>) -> bool {
         let standing = Standing::of(stamp, self.producers.get(&stamp.producer).or(row));
-        !self.closed && matches!(standing, Standing::Early { .. } | Standing::EarlyInNewEpoch)
+        !self.closed
+            && matches!(standing, Standing::OutOfOrder { .. } | Standing::OutOfOrderInNewEpoch)
     }
 }

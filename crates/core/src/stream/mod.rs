@@ -1,6 +1,6 @@
 //! One stream: what may be asked of it, the rules that decide, and the state that results.
 //!
-//! An [`Op`] meets the stream's [`Head`] in [`decide`]. If it changes anything, the result is an
+//! An [`Op`] meets the stream's [`StreamHead`] in [`decide`]. If it changes anything, the result is an
 //! [`Entry`] for the write-ahead log. Heads are nothing but sums of entries.
 
 mod answer;
@@ -15,11 +15,11 @@ mod rules;
 mod settings;
 
 pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal, Shortage};
-pub use entry::{Birth, Change, Entry, Write};
-pub use expiry::{Tailed, Ttl, Usage, Use, lapse};
-pub use head::{Head, Origin};
+pub use entry::{Change, Creation, Entry, Write};
+pub use expiry::{StreamUsage, Tailed, Ttl, Use, lapse};
+pub use head::{Origin, StreamHead};
 pub use op::{Append, Create, Op, Read, Start};
-pub use producer::{BadProducerId, Producer, ProducerId, Producers, Stamp};
+pub use producer::{BadProducerId, ProducerId, ProducerState, Producers, Stamp};
 pub use retention::{BadRetention, Cohorts, Retention};
 pub use rules::{Context, Decision, age, decide};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};

@@ -48,14 +48,14 @@ pub struct Stamp {
 pub(super) enum Standing {
     Next,
     Duplicate { records: Option<Range<Seq>>, highest: u64 },
-    Early { expected: u64 },
-    EarlyInNewEpoch,
+    OutOfOrder { expected: u64 },
+    OutOfOrderInNewEpoch,
     Stale { epoch: u64 },
 }
 
 impl Standing {
     /// `known` is the state of the stamp's producer, unless it has never written to the stream.
-    pub(super) fn of(stamp: &Stamp, known: Option<&Producer>) -> Self {
+    pub(super) fn of(stamp: &Stamp, known: Option<&ProducerState>) -> Self {
         match known {
             Some(known) if stamp.epoch < known.epoch => Self::Stale { epoch: known.epoch },
             Some(known) if stamp.epoch == known.epoch => {
@@ -65,12 +65,12 @@ impl Standing {
                         highest: known.counter,
                     },
                     Some(1) => Self::Next,
-                    Some(_) => Self::Early { expected: known.counter + 1 },
+                    Some(_) => Self::OutOfOrder { expected: known.counter + 1 },
                 }
             }
             _ if stamp.counter == 0 => Self::Next,
-            Some(_) => Self::EarlyInNewEpoch,
-            None => Self::Early { expected: 0 },
+            Some(_) => Self::OutOfOrderInNewEpoch,
+            None => Self::OutOfOrder { expected: 0 },
         }
     }
 }
@@ -92,14 +92,14 @@ impl Streak {
 /// One producer's state in one stream, as a stretch of the log leaves it. Like heads, the states of
 /// consecutive stretches [`absorb`](Self::absorb) each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Producer {
+pub struct ProducerState {
     epoch: u64,
     counter: u64,
     /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak.
     latest: SmallVec<[Streak; 1]>,
 }
 
-impl Producer {
+impl ProducerState {
     /// The state that a single append leaves.
     pub(super) fn after(stamp: &Stamp, span: &Span) -> Self {
         let records = (span.end() - span.first) as u32;
@@ -157,8 +157,8 @@ impl Producer {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producers {
     /// Most streams only ever have one, and a tree's first node is ten times its size.
-    first: Option<(ProducerId, Producer)>,
-    others: BTreeMap<ProducerId, Producer>,
+    first: Option<(ProducerId, ProducerState)>,
+    others: BTreeMap<ProducerId, ProducerState>,
 }
 
 impl Producers {
@@ -166,7 +166,7 @@ impl Producers {
         usize::from(self.first.is_some()) + self.others.len()
     }
 
-    pub fn get(&self, id: &ProducerId) -> Option<&Producer> {
+    pub fn get(&self, id: &ProducerId) -> Option<&ProducerState> {
         match &self.first {
             Some((first, producer)) if first == id => Some(producer),
             _ => self.others.get(id),
@@ -179,7 +179,7 @@ impl Producers {
         }
     }
 
-    pub(super) fn update(&mut self, id: &ProducerId, newer: Producer) {
+    pub(super) fn update(&mut self, id: &ProducerId, newer: ProducerState) {
         match &mut self.first {
             None => self.first = Some((id.clone(), newer)),
             Some((first, known)) if first == id => known.absorb(newer),

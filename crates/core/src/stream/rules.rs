@@ -5,29 +5,29 @@
 
 use super::producer::Standing;
 use super::{
-    Ack, Answer, Append, Birth, Change, Create, Head, Info, Op, Outcome, Producer, Read, Refusal,
-    Settings, Write,
+    Ack, Answer, Append, Change, Create, Creation, Info, Op, Outcome, ProducerState, Read, Refusal,
+    Settings, StreamHead, Write,
 };
-use crate::{Moment, Seq, Span, StreamId, Timestamp};
+use crate::{LogicalTime, Seq, Span, StreamId, Timestamp};
 
 /// What the rules need to know of the world.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Context<'a> {
     pub now: Timestamp,
     /// The first moment after any change that is decided now.
-    pub after: Moment,
+    pub after: LogicalTime,
     /// Every deletion that the shard has forgotten came before this moment.
-    pub forgotten: Moment,
+    pub forgotten: LogicalTime,
     /// The call's ID, and so that of any stream that it creates. It is the same when the op is sent
     /// again, which is how a create knows its own work.
     pub call: StreamId,
     /// For a change that is sent again: a moment no later than its first sending.
-    pub first_sent: Option<Moment>,
+    pub first_sent: Option<LogicalTime>,
     /// The most producers that a head takes inline. Owners need not agree on it.
     pub inline_producers: usize,
     /// The row of the append's producer, if it has one. The caller must have looked for it wherever
-    /// [`Head::may_have_row_for`] says so.
-    pub producer_row: Option<&'a Producer>,
+    /// [`StreamHead::may_have_row_for`] says so.
+    pub producer_row: Option<&'a ProducerState>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -39,18 +39,18 @@ pub enum Decision {
     /// Answer with records.
     Read(Read, Info),
     /// The append has overtaken its predecessor. If that does not turn up, refuse it so.
-    Early(Append, Refusal),
+    OutOfOrder(Append, Refusal),
 }
 
 /// The trim that the stream's retention calls for, to be logged after [`lapse`](super::lapse).
 ///
 /// It is no use of the stream, so it takes the time of the entry before it.
-pub fn age(head: &Head, now: Timestamp) -> Option<Change> {
+pub fn age(head: &StreamHead, now: Timestamp) -> Option<Change> {
     let before = || head.cohorts.kept_at(now).unwrap_or(head.next);
     (head.trim_due()? <= now).then(|| Change::Trim { before: before(), at: head.touched })
 }
 
-pub fn decide(head: &Head, op: Op, context: &Context) -> Decision {
+pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
     if op.is_change() && may_have_ended_since(head, context) {
         return refuse(Refusal::Unknown);
     }
@@ -81,13 +81,13 @@ pub fn decide(head: &Head, op: Op, context: &Context) -> Decision {
     }
 }
 
-pub(super) fn deletion(head: &Head, context: &Context) -> Change {
+pub(super) fn deletion(head: &StreamHead, context: &Context) -> Change {
     let (cleared, at) = (context.after, context.now);
     if head.is_anchored() { Change::Retire { cleared } } else { Change::Delete { cleared, at } }
 }
 
 /// Whether a change's first sending may have gone to a stream that has since been deleted.
-pub(super) fn may_have_ended_since(head: &Head, context: &Context) -> bool {
+pub(super) fn may_have_ended_since(head: &StreamHead, context: &Context) -> bool {
     context.first_sent.is_some_and(|sent| sent < head.retired().unwrap_or(cleared(head, context)))
 }
 
@@ -95,16 +95,16 @@ pub(super) fn refuse(refusal: Refusal) -> Decision {
     Decision::Answer(Err(refusal))
 }
 
-pub(super) fn cleared(head: &Head, context: &Context) -> Moment {
+pub(super) fn cleared(head: &StreamHead, context: &Context) -> LogicalTime {
     head.cleared().unwrap_or(context.forgotten)
 }
 
-fn create(head: &Head, create: Create, context: &Context) -> Decision {
+fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let Create { settings, bodies, closed } = create;
     let span = Span { first: Seq(0), timestamp: context.now, bodies };
     let cohort = settings.retention;
     let birth =
-        Birth { settings: settings.clone(), cleared: cleared(head, context), lineage: None };
+        Creation { settings: settings.clone(), cleared: cleared(head, context), lineage: None };
     let (id, epoch) = (context.call, context.after.epoch);
     let info = Info { id, settings, first: Seq(0), next: span.end(), closed, epoch };
     let birth = Some(Box::new(birth));
@@ -112,20 +112,20 @@ fn create(head: &Head, create: Create, context: &Context) -> Decision {
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 
-fn create_by_append(head: &Head, append: Append, context: &Context) -> Decision {
+fn create_by_append(head: &StreamHead, append: Append, context: &Context) -> Decision {
     let Some(expiry) = append.or_create else { return refuse(Refusal::NotFound) };
     let (content_type, retention) = (append.content_type.clone(), append.retention);
     let settings = Settings { content_type, expiry, retention };
-    let newborn = Head { id: context.call, ..Head::default() };
+    let newborn = StreamHead { id: context.call, ..StreamHead::default() };
     let mut decision = self::append(&newborn, &settings, append, context);
     if let Decision::Log(_, Change::Write(write), _) = &mut decision {
         write.birth =
-            Some(Box::new(Birth { settings, cleared: cleared(head, context), lineage: None }));
+            Some(Box::new(Creation { settings, cleared: cleared(head, context), lineage: None }));
     }
     decision
 }
 
-fn append(head: &Head, settings: &Settings, append: Append, context: &Context) -> Decision {
+fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Context) -> Decision {
     let (next, epoch) = (head.next, context.after.epoch);
     let duplicate = |records, highest_counter| {
         let closed_at = head.closed.then_some(next);
@@ -147,12 +147,12 @@ fn append(head: &Head, settings: &Settings, append: Append, context: &Context) -
         _ if !append.bodies.is_empty() && append.content_type != settings.content_type => {
             return refuse(Refusal::WrongContentType { expected: settings.content_type.clone() });
         }
-        Some(Standing::Early { expected }) => {
+        Some(Standing::OutOfOrder { expected }) => {
             let received = received.unwrap_or_default();
-            return Decision::Early(append, Refusal::ProducerGap { expected, received });
+            return Decision::OutOfOrder(append, Refusal::ProducerGap { expected, received });
         }
-        Some(Standing::EarlyInNewEpoch) => {
-            return Decision::Early(append, Refusal::EpochStartsLate);
+        Some(Standing::OutOfOrderInNewEpoch) => {
+            return Decision::OutOfOrder(append, Refusal::EpochStartsLate);
         }
         Some(Standing::Next) | None => {}
     }

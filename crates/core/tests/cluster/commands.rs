@@ -1,7 +1,7 @@
 //! What stays true of the map whatever lands in the log, however stale.
 
 use freshet_core::cluster::{
-    ClusterMap, Command, Heir, Job, JobEvent, Plan, Shard, Tenure, Verdict,
+    ClusterMap, Command, Job, JobEvent, NewOwner, Ownership, Plan, RecoveryOutcome, Shard,
 };
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
@@ -20,12 +20,12 @@ fn command(map: &ClusterMap, (kind, [shard, node, heir]): Dice) -> Command {
     let anyone = *node.get(&nodes);
     let node = shard.owner().filter(|_| node.index(4) > 0).unwrap_or(anyone);
     let shards = vec![shard.id()];
-    let heirs = vec![Heir { shard: shard.id(), node: heir }];
+    let heirs = vec![NewOwner { shard: shard.id(), node: heir }];
     match kind {
         0 | 1 => Command::Join(member(1)),
         2 => Command::Reweigh { node, weight: 2 },
         3 => Command::Seal(anyone),
-        4 => Command::Finish { node, heirs, verdict: Verdict::Ends(BatchNo(7)), nonce: 0 },
+        4 => Command::Finish { node, heirs, verdict: RecoveryOutcome::Ends(BatchNo(7)), nonce: 0 },
         5 => Command::Jobs(JobEvent::Stopped(heir, gap(3)), vec![Job::Recovery(node)]),
         6 => Command::Release { node, shards, heirs },
         7 => Command::Split { node, shards },
@@ -68,11 +68,11 @@ fn assert_lawful(before: &ClusterMap, command: &Command, was: &Shard, is: &Shard
     assert_eq!(is.epoch, was.epoch + u64::from(is.owner().is_some()));
     assert!(is.owner().is_none_or(|heir| before.is_live(heir)));
     match (&was.tenure, command) {
-        (Tenure::Free, _) => {}
-        (Tenure::Owned(owner), Command::Release { node, shards, .. }) => {
+        (Ownership::Free, _) => {}
+        (Ownership::Owned(owner), Command::Release { node, shards, .. }) => {
             assert!(owner == node && before.is_live(*node) && shards.contains(&was.id()));
         }
-        (Tenure::Owned(owner), Command::Finish { node, .. }) => {
+        (Ownership::Owned(owner), Command::Finish { node, .. }) => {
             assert!(owner == node && before.members[node].sealed);
         }
         _ => panic!("{command:?} took {was:?}"),
@@ -110,7 +110,7 @@ fn an_order_for_a_shard_that_has_since_moved_or_split_is_ignored() {
     let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
     let map = Fleet::of([1, 1]).map;
     let shard = map.shards_of(node).next().unwrap();
-    let (shards, heirs) = (vec![shard.id()], vec![Heir { shard: shard.id(), node: heir }]);
+    let (shards, heirs) = (vec![shard.id()], vec![NewOwner { shard: shard.id(), node: heir }]);
     let split = Command::Split { node, shards: shards.clone() };
     for overtaking in [split, Command::Release { node, shards, heirs }] {
         let mut map = map.clone();
@@ -124,7 +124,8 @@ fn an_order_for_a_shard_that_has_since_moved_or_split_is_ignored() {
 fn damaged_shards_go_to_nobody_and_an_operator_accepts_only_the_loss_that_was_reported() {
     let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
     let (mut map, job) = (Fleet::of([1, 1]).map, Job::Recovery(node));
-    let heirs: Vec<_> = map.shards_of(node).map(|s| Heir { shard: s.id(), node: heir }).collect();
+    let heirs: Vec<_> =
+        map.shards_of(node).map(|s| NewOwner { shard: s.id(), node: heir }).collect();
     let stopped = |from| Command::Jobs(JobEvent::Stopped(heir, gap(from)), vec![job]);
     map.apply(Command::Seal(node));
     map.apply(stopped(5));
@@ -144,9 +145,14 @@ fn a_failed_audit_stops_the_shards_of_its_log_however_they_have_split() {
     let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
     let mut map = Fleet::of([1, 1]).map;
     let shards = Vec::from_iter(map.shards_of(node).map(Shard::id));
-    let heirs = shards.iter().map(|&shard| Heir { shard, node: heir }).collect();
+    let heirs = shards.iter().map(|&shard| NewOwner { shard, node: heir }).collect();
     map.apply(Command::Seal(node));
-    map.apply(Command::Finish { node, heirs, verdict: Verdict::Ends(BatchNo(7)), nonce: 0 });
+    map.apply(Command::Finish {
+        node,
+        heirs,
+        verdict: RecoveryOutcome::Ends(BatchNo(7)),
+        nonce: 0,
+    });
     assert_eq!(map.kept_logs(), [node].into());
 
     map.apply(Command::Split { node: heir, shards: shards.clone() });

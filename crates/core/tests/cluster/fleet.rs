@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_core::cluster::failure_detector::fit_nodes;
 use freshet_core::cluster::placement::{heirs, orders};
-use freshet_core::cluster::suspicion::fit_nodes;
 use freshet_core::cluster::*;
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
 
@@ -36,10 +36,11 @@ impl Fleet {
         weights.into_iter().for_each(|weight| self.map.apply(Command::Join(member(weight))));
     }
 
-    pub fn survey(&self) -> Survey {
-        let report = Report { settled: true, ..Report::default() };
+    pub fn survey(&self) -> Heartbeats {
+        let report = NodeReport { settled: true, ..NodeReport::default() };
         let well = Heartbeat { report, ..Heartbeat::default() };
-        let mut survey: Survey = self.map.live().map(|(node, _)| (node, well.clone())).collect();
+        let mut survey: Heartbeats =
+            self.map.live().map(|(node, _)| (node, well.clone())).collect();
         for shard in self.map.shards() {
             let hot = self.hot.iter().filter(|(hash, _)| shard.range.contains(*hash));
             let even = (self.even_ops_per_s * shard.range.share()) as u32;
@@ -59,7 +60,7 @@ impl Fleet {
         fit_nodes(&self.map, &self.survey())
     }
 
-    pub fn orders(&self) -> Vec<Order> {
+    pub fn orders(&self) -> Vec<PlanChange> {
         orders(&self.map, &self.survey(), &self.fit())
     }
 
@@ -69,8 +70,8 @@ impl Fleet {
     }
 
     /// The same, but stops before the first round of orders that `is_last` picks.
-    pub fn settle_until(&mut self, is_last: impl Fn(&[Order]) -> bool) -> f64 {
-        let free = self.map.shards().iter().filter(|shard| shard.tenure == Tenure::Free);
+    pub fn settle_until(&mut self, is_last: impl Fn(&[PlanChange]) -> bool) -> f64 {
+        let free = self.map.shards().iter().filter(|shard| shard.tenure == Ownership::Free);
         self.map.apply(Command::Assign(heirs(&self.map, &self.survey(), &self.fit(), 1, free)));
         let mut moved = 0.0;
         for _ in 0..ROUNDS {
@@ -93,7 +94,7 @@ impl Fleet {
                 Plan::Split => Command::Split { node, shards },
                 Plan::Move(to) => {
                     moved += shard.range.share();
-                    let heirs = vec![Heir { shard: shard.id(), node: to }];
+                    let heirs = vec![NewOwner { shard: shard.id(), node: to }];
                     Command::Release { node, shards, heirs }
                 }
             });
@@ -118,6 +119,6 @@ impl Fleet {
     }
 }
 
-pub fn gap(from: u64) -> Gap {
-    Gap { from: BatchNo(from), stated_end: BatchNo(9), reason: "lost".into() }
+pub fn gap(from: u64) -> WalGap {
+    WalGap { from: BatchNo(from), stated_end: BatchNo(9), reason: "lost".into() }
 }

@@ -3,7 +3,7 @@
 use std::iter::repeat_n;
 
 use freshet_core::cluster::placement::{heirs, orders, pace};
-use freshet_core::cluster::{Command, Heir, Order, Plan, Verdict};
+use freshet_core::cluster::{Command, NewOwner, Plan, PlanChange, RecoveryOutcome};
 use freshet_core::{NameHash, NodeEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -144,7 +144,12 @@ fn the_shards_of_dead_nodes_are_spread_so_that_none_need_move_again() {
     dead.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
     for node in dead {
         let heirs = heirs(&fleet.map, &fleet.survey(), &fleet.fit(), 1, fleet.map.shards_of(node));
-        fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread, nonce: 0 });
+        fleet.map.apply(Command::Finish {
+            node,
+            heirs,
+            verdict: RecoveryOutcome::Unread,
+            nonce: 0,
+        });
     }
     fleet.assert_balanced();
     assert_eq!(fleet.orders(), []);
@@ -171,7 +176,7 @@ proptest! {
 fn a_failure_moves_no_shard_between_the_nodes_that_are_well() {
     let mut fleet = Fleet::of([1; 4]);
     let shard = fleet.map.shards_of(NodeEpoch(2)).next().unwrap().id();
-    let heirs = vec![Heir { shard, node: NodeEpoch(3) }];
+    let heirs = vec![NewOwner { shard, node: NodeEpoch(3) }];
     fleet.map.apply(Command::Release { node: NodeEpoch(2), shards: vec![shard], heirs });
     assert_eq!(fleet.orders(), []);
     fleet.map.apply(Command::Seal(NodeEpoch(1)));
@@ -205,7 +210,12 @@ fn heirs_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
     let (map, survey, fit) = (fleet.map.clone(), fleet.survey(), fleet.fit());
     for node in lost {
         let heirs = heirs(&map, &survey, &fit, 1, map.shards_of(node));
-        fleet.map.apply(Command::Finish { node, heirs, verdict: Verdict::Unread, nonce: 0 });
+        fleet.map.apply(Command::Finish {
+            node,
+            heirs,
+            verdict: RecoveryOutcome::Unread,
+            nonce: 0,
+        });
     }
     assert!(fleet.map.shards().iter().all(|shard| shard.owner().is_some()));
     let heaviest = fleet.levels().into_values().fold(0.0, f64::max);
@@ -218,7 +228,7 @@ fn a_node_that_joins_a_busy_cluster_takes_its_load_a_little_at_a_time() {
     fleet.join([1; 8]);
     fleet.settle();
     fleet.join([1; 2]);
-    let is_move = |order: &Order| matches!(order.plan, Some(Plan::Move(_)));
+    let is_move = |order: &PlanChange| matches!(order.plan, Some(Plan::Move(_)));
     fleet.settle_until(|orders| orders.iter().any(is_move));
     let paced = |fleet: &Fleet| {
         let mut orders = fleet.orders();
@@ -228,7 +238,7 @@ fn a_node_that_joins_a_busy_cluster_takes_its_load_a_little_at_a_time() {
     assert_eq!(paced(&fleet), fleet.orders(), "idle shards need not wait");
 
     fleet.even_ops_per_s = 100_000.0;
-    let share = |orders: &[Order]| {
+    let share = |orders: &[PlanChange]| {
         orders.iter().filter(|it| is_move(it)).map(|it| it.range.share()).sum::<f64>()
     };
     let first = paced(&fleet);

@@ -1,6 +1,8 @@
 //! Which deaths count against a job, and which do not.
 
-use freshet_core::cluster::{ClusterMap, Command, Heir, Job, JobEvent, Tenure, Verdict};
+use freshet_core::cluster::{
+    ClusterMap, Command, Job, JobEvent, NewOwner, Ownership, RecoveryOutcome,
+};
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
 
 use crate::fleet::{gap, member};
@@ -16,7 +18,7 @@ fn join(map: &mut ClusterMap) -> NodeEpoch {
 /// A new node is given the shard and begins to adopt it, says `last_words`, and is sealed.
 fn adopt_and_die(map: &mut ClusterMap, last_words: Option<JobEvent>) -> NodeEpoch {
     let node = join(map);
-    map.apply(Command::Assign(vec![Heir { shard: SHARD, node }]));
+    map.apply(Command::Assign(vec![NewOwner { shard: SHARD, node }]));
     for event in [JobEvent::Begun(node)].into_iter().chain(last_words) {
         map.apply(Command::Jobs(event, vec![ADOPTION]));
     }
@@ -24,7 +26,7 @@ fn adopt_and_die(map: &mut ClusterMap, last_words: Option<JobEvent>) -> NodeEpoc
     map.apply(Command::Finish {
         node,
         heirs: vec![],
-        verdict: Verdict::Ends(BatchNo(0)),
+        verdict: RecoveryOutcome::Ends(BatchNo(0)),
         nonce: 0,
     });
     node
@@ -35,7 +37,7 @@ fn a_job_that_completes_between_deaths_is_never_quarantined() {
     let mut map = ClusterMap::default();
     for last_words in [None, None, Some(JobEvent::Completed)].into_iter().cycle().take(15) {
         adopt_and_die(&mut map, last_words);
-        assert_eq!(map.shard_of(SHARD).tenure, Tenure::Free);
+        assert_eq!(map.shard_of(SHARD).tenure, Ownership::Free);
     }
 }
 
@@ -43,9 +45,9 @@ fn a_job_that_completes_between_deaths_is_never_quarantined() {
 fn a_node_that_was_sealed_alive_takes_its_crash_back() {
     let mut map = ClusterMap::default();
     let [paused, ..] = [(); 3].map(|()| adopt_and_die(&mut map, None));
-    assert_eq!(map.shard_of(SHARD).tenure, Tenure::Suspended);
+    assert_eq!(map.shard_of(SHARD).tenure, Ownership::Suspended);
     map.apply(Command::Jobs(JobEvent::Abandoned(paused), vec![ADOPTION]));
-    assert_eq!(map.shard_of(SHARD).tenure, Tenure::Free);
+    assert_eq!(map.shard_of(SHARD).tenure, Ownership::Free);
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! Checkpoints and merges cut a log anywhere and join it in any grouping. The head must not care.
 
-use freshet_core::stream::{Append, Change, Expiry, Head, Op, Retention, Start};
+use freshet_core::stream::{Append, Change, Expiry, Op, Retention, Start, StreamHead};
 use freshet_core::{Seq, Timestamp, codec};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use serde::Serialize;
 
-use crate::forks::{anchor, unanchor};
+use crate::forks::{fork_ref, unanchor};
 use crate::owner::{INLINE_PRODUCERS, Owner, Rows, create, records, stamped};
 
 const IDLE: Expiry = Expiry::Idle { seconds: 16 };
@@ -23,8 +23,8 @@ enum Deed {
         producer: usize,
     },
     Ask(Op),
-    Anchor(u64),
-    Unanchor(u64),
+    AddRef(u64),
+    DropRef(u64),
     /// The clock may also go back.
     Wait {
         ms: i64,
@@ -41,8 +41,8 @@ fn deed() -> impl Strategy<Value = Deed> {
         3 => (0u64..60).prop_map(|before| Deed::Ask(Op::Trim { before: Seq(before) })),
         3 => Just(Deed::Ask(Op::read(Start::Oldest))),
         1 => Just(Deed::Ask(Op::Append(Append { close: true, ..records(0) }))),
-        2 => (0u64..3).prop_map(Deed::Anchor),
-        4 => (0u64..3).prop_map(Deed::Unanchor),
+        2 => (0u64..3).prop_map(Deed::AddRef),
+        4 => (0u64..3).prop_map(Deed::DropRef),
         1 => Just(Deed::Ask(Op::Delete)),
         1 => Just(Deed::Ask(create(IDLE))),
         4 => (-10_000i64..20_000).prop_map(|ms| Deed::Wait { ms }),
@@ -65,8 +65,8 @@ fn history(deeds: Vec<Deed>) -> Owner {
             }
             Deed::Restart { producer } => producers[producer] = (producers[producer].0 + 1, 0),
             Deed::Ask(op) => drop(owner.ask(op)),
-            Deed::Anchor(fork) => drop(owner.take(anchor(owner.head.id, fork))),
-            Deed::Unanchor(fork) => drop(owner.take(unanchor(fork))),
+            Deed::AddRef(fork) => drop(owner.take(fork_ref(owner.head.id, fork))),
+            Deed::DropRef(fork) => drop(owner.take(unanchor(fork))),
             Deed::Wait { ms } => owner.now_ms = owner.now_ms.saturating_add_signed(ms),
         }
     }
@@ -80,9 +80,9 @@ fn encoded(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// As a run stores it, with its anchors in pages if it has more than one.
-fn stored_and_loaded(head: &Head) -> Head {
-    let load = |head: &Head| codec::decode::<Head>(&encoded(head)).unwrap();
-    let (bare, pages) = head.page_anchors(1).unwrap_or((head.clone(), Vec::new()));
+fn stored_and_loaded(head: &StreamHead) -> StreamHead {
+    let load = |head: &StreamHead| codec::decode::<StreamHead>(&encoded(head)).unwrap();
+    let (bare, pages) = head.page_fork_refs(1).unwrap_or((head.clone(), Vec::new()));
     let mut loaded = load(&bare);
     pages.iter().for_each(|page| loaded.absorb(load(page)));
     loaded
@@ -101,7 +101,7 @@ proptest! {
         let mut stretches = Vec::new();
         for (at, entry) in log.iter().enumerate() {
             if at == 0 || cuts.contains(&at) {
-                stretches.push((Head::default(), Rows::default()));
+                stretches.push((StreamHead::default(), Rows::default()));
             }
             let (head, rows) = stretches.last_mut().unwrap();
             head.apply(entry);
@@ -122,7 +122,7 @@ proptest! {
         start in any::<Index>(),
     ) {
         let log = history(deeds).log;
-        let mut head = Head::default();
+        let mut head = StreamHead::default();
         for entry in &log[start.index(log.len())..] {
             head.apply(entry);
             prop_assert!(head.producers.count() <= INLINE_PRODUCERS);
@@ -149,9 +149,9 @@ proptest! {
 
 #[test]
 fn anchors_that_come_and_go_within_a_stretch_leave_nothing_in_its_head() {
-    let forks = |count| (0..count).flat_map(|fork| [Deed::Anchor(fork), Deed::Unanchor(fork)]);
+    let forks = |count| (0..count).flat_map(|fork| [Deed::AddRef(fork), Deed::DropRef(fork)]);
     let stretch_after_creation = |count| {
-        let mut head = Head::default();
+        let mut head = StreamHead::default();
         history(forks(count).collect()).log[1..].iter().for_each(|entry| head.apply(entry));
         head
     };

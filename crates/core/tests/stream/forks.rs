@@ -1,14 +1,14 @@
 //! An anchor is dropped only when its fork cannot exist, whatever arrives late.
 
-use freshet_core::stream::fork::{Anchor, Fork, Lineage, Step, Word};
+use freshet_core::stream::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal};
-use freshet_core::{Moment, NodeEpoch, Seq, StreamId, StreamName, Timestamp};
+use freshet_core::{LogicalTime, NodeEpoch, Seq, StreamId, StreamName, Timestamp};
 
 use crate::owner::{Owner, create, records};
 
 const ID: StreamId = StreamId { node: NodeEpoch(9), serial: 9 };
 
-fn word(owner: &mut Owner, step: Step) -> Word {
+fn word(owner: &mut Owner, step: ForkStep) -> ForkReply {
     match owner.take(step) {
         Ok(Answer::Word(word)) => *word,
         other => panic!("{other:?}"),
@@ -16,30 +16,32 @@ fn word(owner: &mut Owner, step: Step) -> Word {
 }
 
 /// The birth that follows a probe of the name as it is now, and the question that may overtake it.
-fn probe(owner: &mut Owner) -> (Step, Step) {
-    let Word::Vacant(since) = word(owner, Step::Probe) else { panic!("the name is taken") };
+fn probe(owner: &mut Owner) -> (ForkStep, ForkStep) {
+    let ForkReply::Vacant(since) = word(owner, ForkStep::Probe) else {
+        panic!("the name is taken")
+    };
     let name = StreamName::new("s").unwrap();
-    let anchor = Anchor { fork: name.clone(), records: Seq(1)..Seq(4), since };
+    let fork_ref = ForkRef { fork: name.clone(), records: Seq(1)..Seq(4), since };
     let (stream, offset) = (StreamId::default(), Seq(4));
-    let lineage = Lineage { source: name, stream, anchor, depth: 1, offset, sub_offset: 0 };
-    let birth = Step::Bear { id: ID, lineage, create: Create::default(), at: Timestamp(0) };
-    (birth, Step::Settle { id: ID, since })
+    let lineage = Lineage { source: name, stream, fork_ref, depth: 1, offset, sub_offset: 0 };
+    let birth = ForkStep::Create { id: ID, lineage, create: Create::default(), at: Timestamp(0) };
+    (birth, ForkStep::Settle { id: ID, since })
 }
 
-pub fn anchor(source: StreamId, serial: u64) -> Step {
+pub fn fork_ref(source: StreamId, serial: u64) -> ForkStep {
     let (id, fork) = (StreamId { serial, ..ID }, StreamName::new("f").unwrap());
-    Step::Anchor { source, id, fork, since: Moment::default(), point: None }
+    ForkStep::AddRef { source, id, fork, since: LogicalTime::default(), point: None }
 }
 
-pub fn unanchor(serial: u64) -> Step {
-    Step::Unanchor { id: StreamId { serial, ..ID } }
+pub fn unanchor(serial: u64) -> ForkStep {
+    ForkStep::DropRef { id: StreamId { serial, ..ID } }
 }
 
 #[test]
 fn a_fork_that_was_barred_is_never_born() {
     let mut owner = Owner::default();
     let (birth, settle) = probe(&mut owner);
-    assert_eq!(word(&mut owner, settle), Word::Barred);
+    assert_eq!(word(&mut owner, settle), ForkReply::Barred);
     assert_eq!(owner.take(birth.clone()), Err(Refusal::Unavailable));
 
     // Not even once a merge has dropped the tombstone.
@@ -54,7 +56,7 @@ fn a_fork_that_another_stream_has_barred_is_not_born_after_that_one() {
     let mut owner = Owner::default();
     let (birth, settle) = probe(&mut owner);
     owner.ask(create(Expiry::Never)).unwrap();
-    assert_eq!(word(&mut owner, settle), Word::Barred);
+    assert_eq!(word(&mut owner, settle), ForkReply::Barred);
     assert_eq!(owner.take(birth.clone()), Err(Refusal::Exists));
     owner.ask(Op::Delete).unwrap();
     assert_eq!(owner.take(birth), Err(Refusal::Unavailable));
@@ -65,11 +67,11 @@ fn a_fork_is_alive_until_it_and_its_own_forks_are_deleted() {
     let mut owner = Owner::default();
     let (birth, settle) = probe(&mut owner);
     owner.take(birth.clone()).unwrap();
-    owner.take(anchor(ID, 0)).unwrap();
+    owner.take(fork_ref(ID, 0)).unwrap();
     owner.ask(Op::Delete).unwrap();
-    assert_eq!(word(&mut owner, settle.clone()), Word::Alive);
+    assert_eq!(word(&mut owner, settle.clone()), ForkReply::Alive);
     owner.take(unanchor(0)).unwrap();
-    assert_eq!(word(&mut owner, settle), Word::Barred);
+    assert_eq!(word(&mut owner, settle), ForkReply::Barred);
     assert_eq!(owner.take(birth), Err(Refusal::Unavailable));
 }
 
@@ -77,10 +79,10 @@ fn a_fork_is_alive_until_it_and_its_own_forks_are_deleted() {
 fn a_source_that_expires_keeps_its_name_until_its_last_anchor_goes() {
     let mut owner = Owner::with_stream(Expiry::At(Timestamp(10)));
     let source = owner.head.id;
-    (0..2).for_each(|serial| drop(owner.take(anchor(source, serial))));
+    (0..2).for_each(|serial| drop(owner.take(fork_ref(source, serial))));
     owner.now_ms = 10;
     assert_eq!(owner.ask(Op::Inspect), Err(Refusal::Gone));
-    assert_eq!(owner.take(anchor(source, 2)), Err(Refusal::Gone));
+    assert_eq!(owner.take(fork_ref(source, 2)), Err(Refusal::Gone));
     owner.take(unanchor(0)).unwrap();
     assert_eq!(owner.ask(create(Expiry::Never)), Err(Refusal::Gone));
     owner.take(unanchor(1)).unwrap();
@@ -91,7 +93,7 @@ fn a_source_that_expires_keeps_its_name_until_its_last_anchor_goes() {
 fn a_trim_spares_the_anchored_records_and_no_others() {
     let mut owner = Owner::with_stream(Expiry::Never);
     owner.append(records(2)).unwrap();
-    owner.take(anchor(owner.head.id, 0)).unwrap();
+    owner.take(fork_ref(owner.head.id, 0)).unwrap();
     owner.append(records(3)).unwrap();
     owner.ask(Op::Trim { before: Seq(4) }).unwrap();
     let kept = Vec::from_iter(owner.head.kept().within(&(Seq(0)..Seq(5))));
@@ -102,9 +104,9 @@ fn a_trim_spares_the_anchored_records_and_no_others() {
 fn a_source_takes_only_so_many_anchors_at_a_time() {
     let mut owner = Owner::with_stream(Expiry::Never);
     let (source, most) = (owner.head.id, Fork::MAX_PER_SOURCE as u64);
-    (0..most).for_each(|serial| drop(owner.take(anchor(source, serial)).unwrap()));
-    assert_eq!(owner.take(anchor(source, most)), Err(Refusal::TooManyForks));
-    owner.take(anchor(source, 0)).expect("one that is sent again is no new one");
+    (0..most).for_each(|serial| drop(owner.take(fork_ref(source, serial)).unwrap()));
+    assert_eq!(owner.take(fork_ref(source, most)), Err(Refusal::TooManyForks));
+    owner.take(fork_ref(source, 0)).expect("one that is sent again is no new one");
     owner.take(unanchor(0)).unwrap();
-    owner.take(anchor(source, most)).unwrap();
+    owner.take(fork_ref(source, most)).unwrap();
 }

@@ -1,7 +1,7 @@
 //! How a stream begins, shrinks and ends, and what a change that is sent again may do.
 
 use freshet_core::stream::{
-    Answer, Append, Create, Expiry, Head, Op, Read, Refusal, Start, Tailed,
+    Answer, Append, Create, Expiry, Op, Read, Refusal, Start, StreamHead, Tailed,
 };
 use freshet_core::{Seq, Timestamp};
 use proptest::collection::vec;
@@ -128,7 +128,7 @@ fn a_change_sent_again_never_reaches_a_later_stream_even_if_the_tombstone_is_gon
         let sent = Some(owner.moment());
         owner.ask(Op::Delete).unwrap();
         if forgets {
-            (owner.head, owner.forgotten) = (Head::default(), owner.moment());
+            (owner.head, owner.forgotten) = (StreamHead::default(), owner.moment());
         }
         if recreates {
             owner.ask(create(Expiry::Never)).unwrap();

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use freshet_core::stream::fork::{Step, decide_step};
+use freshet_core::stream::fork::{ForkStep, decide_step};
 use freshet_core::stream::*;
-use freshet_core::{BatchNo, Bodies, Moment, NodeEpoch, StreamId, StreamName, Timestamp};
+use freshet_core::{BatchNo, Bodies, LogicalTime, NodeEpoch, StreamId, StreamName, Timestamp};
 
 /// So few that of the three producers in most tests, some overflow.
 pub const INLINE_PRODUCERS: usize = 1;
 
 /// The producers that have rows of their own.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub struct Rows(BTreeMap<ProducerId, Producer>);
+pub struct Rows(BTreeMap<ProducerId, ProducerState>);
 
 impl Rows {
     pub fn apply(&mut self, entry: &Entry) {
@@ -31,12 +31,12 @@ impl Rows {
 
 #[derive(Default)]
 pub struct Owner {
-    pub head: Head,
+    pub head: StreamHead,
     pub rows: Rows,
     pub log: Vec<Entry>,
     pub now_ms: u64,
     pub tailed: Tailed,
-    pub forgotten: Moment,
+    pub forgotten: LogicalTime,
 }
 
 impl Owner {
@@ -47,17 +47,17 @@ impl Owner {
     }
 
     /// Each entry is a batch of its own.
-    pub fn moment(&self) -> Moment {
-        Moment { batch: BatchNo(self.log.len() as u64), ..Moment::default() }
+    pub fn moment(&self) -> LogicalTime {
+        LogicalTime { batch: BatchNo(self.log.len() as u64), ..LogicalTime::default() }
     }
 
     pub fn ask(&mut self, op: Op) -> Outcome {
         self.resend(op, None)
     }
 
-    pub fn resend(&mut self, op: Op, first_sent: Option<Moment>) -> Outcome {
+    pub fn resend(&mut self, op: Op, first_sent: Option<LogicalTime>) -> Outcome {
         let call = if matches!(op, Op::Read(_)) { Use::Once } else { Use::None };
-        let usage = Usage { call, tailed: self.tailed };
+        let usage = StreamUsage { call, tailed: self.tailed };
         if let Some(change) = lapse(&self.head, usage, &self.context(None)) {
             self.log(self.head.id, change);
         }
@@ -71,7 +71,7 @@ impl Owner {
         self.carry_out(decision)
     }
 
-    pub fn take(&mut self, step: Step) -> Outcome {
+    pub fn take(&mut self, step: ForkStep) -> Outcome {
         self.carry_out(decide_step(&self.head, step, &self.context(None)))
     }
 
@@ -83,7 +83,7 @@ impl Owner {
             }
             Decision::Answer(outcome) => outcome,
             Decision::Read(_, info) => Ok(Answer::Found(info)),
-            Decision::Early(_, refusal) => Err(refusal),
+            Decision::OutOfOrder(_, refusal) => Err(refusal),
         }
     }
 
@@ -99,11 +99,11 @@ impl Owner {
         self.ask(Op::Inspect).is_ok()
     }
 
-    fn context(&self, first_sent: Option<Moment>) -> Context<'static> {
+    fn context(&self, first_sent: Option<LogicalTime>) -> Context<'static> {
         let moment = self.moment();
         Context {
             now: Timestamp(self.now_ms),
-            after: Moment { batch: moment.batch + 1, ..moment },
+            after: LogicalTime { batch: moment.batch + 1, ..moment },
             forgotten: self.forgotten,
             call: StreamId { node: NodeEpoch(1), serial: moment.batch.0 },
             first_sent,

@@ -1,7 +1,7 @@
 //! `freshet ls`: the streams whose names have some beginning.
 
 use clap::Args;
-use freshet_client::{Listed, StreamName};
+use freshet_client::{ListedStream, StreamName};
 use serde_json::json;
 
 use super::connection::Connection;
@@ -37,7 +37,7 @@ pub async fn list(flags: List) -> anyhow::Result<()> {
         let page = page.map_err(Failure::from)?;
         found_any |= !page.streams.is_empty();
         wanted = wanted.saturating_sub(page.streams.len());
-        for Listed { name, content_type, first, next, closed } in page.streams {
+        for ListedStream { name, content_type, first, next, closed } in page.streams {
             let (records, state) = (next - first, if closed { "closed" } else { "open" });
             let text = match flags.long {
                 true => format!("{records:>10}  {state:6}  {:24}  {name}", content_type.as_str()),

@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use freshet_host::{Network, Tcp};
 use freshet_http::{Gate, Hosts, Origins, Port};
-use freshet_node::Config;
+use freshet_node::NodeConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpListener;
 
@@ -105,7 +105,7 @@ pub struct Locks<'a> {
 }
 
 impl Locks<'_> {
-    pub fn port(&self, side: Side, listener: TcpListener, config: &Config) -> Port {
+    pub fn port(&self, side: Side, listener: TcpListener, config: &NodeConfig) -> Port {
         let tls = self.certificate(side).map(|it| it.settings(&["h2", "http/1.1"]));
         // Without tokens, these two are all that keeps a web page out of its visitor's node.
         let (origins, hosts) = match self.gate {

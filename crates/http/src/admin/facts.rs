@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
 use freshet_core::StreamName;
-use freshet_core::cluster::{ClusterMap, Damage, Plan, Shard, Stop};
+use freshet_core::cluster::{ClusterMap, Damage, Plan, Shard, StopReason};
 use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
@@ -77,7 +77,7 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
         "pin": shard.pin,
         "moving": matches!(shard.plan, Some(Plan::Move(_))),
     });
-    if let Some(Stop { node, reason, is_retried }) = map.stop(shard) {
+    if let Some(StopReason { node, reason, is_retried }) = map.stop(shard) {
         described["stopped"] =
             json!({ "node_epoch": node, "reason": reason, "retried": is_retried });
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_core::batch::Follow;
 use freshet_core::stream::{Chunk, Refusal};
-use freshet_host::Lane;
+use freshet_host::ThreadPool;
 use freshet_node::{Node, Tail};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -59,7 +59,7 @@ impl Follower {
         {
             return (self, Ok(chunk));
         }
-        let reading = self.party.node.host().clone().spawn(Lane::Live, self.read());
+        let reading = self.party.node.host().clone().spawn(ThreadPool::Requests, self.read());
         reading.await
     }
 

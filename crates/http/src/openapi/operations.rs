@@ -1,7 +1,7 @@
 //! What each route takes and answers. Lists of names are words of the vocabulary.
 
 use freshet_core::batch::Routes;
-use freshet_core::listing::Page;
+use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
 
 use super::Schemas;
@@ -107,7 +107,7 @@ fn delete() -> Operation {
 fn list(schemas: &mut Schemas) -> Operation {
     Operation::new("list", "List streams by prefix", &["prefix after limit Accept-Encoding"])
         .answers(200, "A page. Only a null `next_after` is the end.", &[])
-        .with(json!({json::MEDIA_TYPE: schemas.response::<Page>()}))
+        .with(json!({json::MEDIA_TYPE: schemas.response::<ListPage>()}))
 }
 
 fn batch(schemas: &mut Schemas) -> Operation {

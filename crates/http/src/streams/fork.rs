@@ -52,7 +52,7 @@ pub async fn create(
         let content_type = match fork.content_type.take() {
             Some(content_type) => content_type,
             None => match inspect_kin(&name, &fork.source, streams).await {
-                Ok(Answer::Found(kin)) => kin.settings.content_type,
+                Ok(Answer::Found(fork_links)) => fork_links.settings.content_type,
                 Ok(_) => return Err(mismatch()),
                 Err(refusal) => return Ok(Err(refusal)),
             },

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_admission::{Admission, ClientPool, Patience, Permit, Priority, Schedule, Tenant};
+use freshet_admission::{
+    Admission, ClientPool, MemoryPermit, Patience, Priority, Schedule, Tenant,
+};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_node::Requester;
 use futures::future::AbortHandle;
@@ -39,12 +41,12 @@ pub struct Exchange {
 #[derive(Default)]
 struct Memory {
     /// The request's own, except while it counts as an upload, a tail or a response.
-    request: Option<Permit>,
-    tails: Option<(Arc<Holding>, Permit)>,
+    request: Option<MemoryPermit>,
+    tails: Option<(Arc<Holding>, MemoryPermit)>,
     /// The size of a response that found no room.
     wanted_bytes: Option<usize>,
     /// The room that was then waited for.
-    room: Option<Permit>,
+    room: Option<MemoryPermit>,
 }
 
 impl Exchange {
@@ -129,7 +131,7 @@ impl Exchange {
         pool: &ClientPool,
         bytes: usize,
         priority: Priority,
-    ) -> impl Future<Output = Result<Permit, Refusal>> {
+    ) -> impl Future<Output = Result<MemoryPermit, Refusal>> {
         self.take_within(self.requester.patience.longest_wait(), pool, bytes, priority)
     }
 
@@ -139,7 +141,7 @@ impl Exchange {
         pool: &ClientPool,
         bytes: usize,
         priority: Priority,
-    ) -> Result<Permit, Refusal> {
+    ) -> Result<MemoryPermit, Refusal> {
         let tenant = self.requester.tenant;
         if let Some(permit) = pool.try_take(tenant, bytes, priority) {
             return Ok(permit);
@@ -151,7 +153,7 @@ impl Exchange {
     }
 
     /// Lets `pool` take `memory` back by ending this request.
-    fn hold(&self, pool: &ClientPool, memory: Permit) -> Arc<Holding> {
+    fn hold(&self, pool: &ClientPool, memory: MemoryPermit) -> Arc<Holding> {
         Holding::new(pool, memory, self.open.line.clone(), self.reset.clone())
     }
 
@@ -241,7 +243,7 @@ impl Exchange {
     }
 
     /// Waits for the memory for a response that cannot be refused once its work has begun.
-    pub async fn reserve_response(&self, bytes: usize) -> Result<Permit, Refusal> {
+    pub async fn reserve_response(&self, bytes: usize) -> Result<MemoryPermit, Refusal> {
         self.take(&self.admission().responses, bytes, priority::of_body(bytes)).await
     }
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshet_admission::{ClientPool, Holder, Permit, Registration, Tenant};
+use freshet_admission::{ClientPool, Holder, MemoryPermit, Registration, Tenant};
 use freshet_host::Instant;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ const HANG_UP_AFTER: Duration = Duration::from_millis(250);
 
 /// The memory of a tail, an upload or a piece of a response.
 pub struct Holding {
-    memory: Permit,
+    memory: MemoryPermit,
     line: Arc<Line>,
     /// Ends the request, and spares its connection. Over HTTP/1.1 only an upload has such a way.
     abort: Option<AbortHandle>,
@@ -36,7 +36,7 @@ impl Holding {
     /// `memory` must be from `pool`.
     pub(super) fn new(
         pool: &ClientPool,
-        memory: Permit,
+        memory: MemoryPermit,
         line: Arc<Line>,
         abort: Option<AbortHandle>,
     ) -> Arc<Self> {

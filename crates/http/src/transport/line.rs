@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshet_admission::{Admission, Holder, Patience, Permit, Registration, Tenant};
+use freshet_admission::{Admission, Holder, MemoryPermit, Patience, Registration, Tenant};
 use freshet_host::Instant;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
@@ -49,7 +49,7 @@ pub(super) struct Line {
 struct State {
     /// Charged to the tenant of its tokens. A gateway's, which brings those of several tenants, is
     /// charged to the default tenant, so that it is not evicted for what one of them does.
-    memory: Permit,
+    memory: MemoryPermit,
     is_silent: bool,
     has_grown_buffers: bool,
     paid_slots: usize,

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_admission::{Permit, cost};
+use freshet_admission::{MemoryPermit, cost};
 use freshet_core::stream::Refusal;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
@@ -45,7 +45,7 @@ pub struct Upload {
 pub struct Received {
     pub bytes: Bytes,
     /// None for a small one, which its exchange has paid for.
-    pub memory: Option<Permit>,
+    pub memory: Option<MemoryPermit>,
 }
 
 impl Deref for Received {

@@ -55,11 +55,13 @@ impl Postgres {
         })
     }
 
-    async fn guarded(&self, function: &str, arguments: &[&dyn Literal]) -> Answered<Written> {
+    async fn guarded(&self, function: &str, arguments: &[&dyn Literal]) -> Answered<WriteOutcome> {
         Ok(match self.durable.write(&call(function, arguments)).await?.as_str() {
-            "refused" => Written::Refused,
-            "behind" => Written::Behind,
-            position => Written::Done(LogPosition(position.parse().map_err(Unavailable::because)?)),
+            "refused" => WriteOutcome::Refused,
+            "behind" => WriteOutcome::Behind,
+            position => {
+                WriteOutcome::Done(LogPosition(position.parse().map_err(Unavailable::because)?))
+            }
         })
     }
 }
@@ -118,28 +120,33 @@ impl Database for Postgres {
         })
     }
 
-    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
-        let Snapshot { at, fingerprint, map, drop_through } = snapshot;
+    async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
+        let MapSnapshot { at, fingerprint, map, drop_through } = snapshot;
         let sql = call("save_snapshot", &[&at, &fingerprint, &map, &drop_through.min(at)]);
         self.bulk.write(&sql).await.map(drop)
     }
 
-    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.guarded("propose", &[&seen, &command]).await
     }
 
-    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
         self.guarded("join", &[&seen, &nonce.cast_signed(), &command]).await
     }
 
-    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
         let Commit { node, number, trim, floor, remove, add, command } = commit;
         let (number, trim, floor) = (count(*number), trim.0.cast_signed(), floor.cast_signed());
         let (remove, add) = (remove.as_slice(), add.as_slice());
         self.guarded("commit", &[&seen, node, &number, &trim, &floor, &remove, &add, command]).await
     }
 
-    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+    async fn seal(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        command: Bytes,
+    ) -> Answered<WriteOutcome> {
         self.guarded("seal", &[&seen, &node, &command]).await
     }
 
@@ -149,12 +156,12 @@ impl Database for Postgres {
         epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
-    ) -> Answered<Written> {
+    ) -> Answered<WriteOutcome> {
         let (node, seal, commits) = (epoch.node, epoch.seal_fingerprint, count(epoch.commits));
         self.guarded("finish", &[&seen, &node, &seal, &commits, &tables, &command]).await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let (node, shards, objects) = match wanted {
             Wanted::Shards(node, shards) => (Some(count(node.0)), &shards[..], &[][..]),
             Wanted::Objects(node, objects) => (Some(count(node.0)), &[][..], &objects[..]),
@@ -173,7 +180,7 @@ impl Database for Postgres {
             (&serials as _, Type::INT8_ARRAY),
         ];
 
-        let mut ledger = Ledger::default();
+        let mut ledger = MetadataSnapshot::default();
         for row in &self.bulk.read(sql, &arguments).await? {
             match (get(row, 0)?, &get::<Vec<i64>>(row, 1)?[..]) {
                 ("end", &[end, fingerprint, incarnation]) => {

@@ -45,10 +45,10 @@ impl Sqlite {
     async fn guarded(
         &self,
         seen: LogPosition,
-        work: impl FnOnce(&Connection) -> rusqlite::Result<Written> + Send + 'static,
-    ) -> Answered<Written> {
+        work: impl FnOnce(&Connection) -> rusqlite::Result<WriteOutcome> + Send + 'static,
+    ) -> Answered<WriteOutcome> {
         let work =
-            move |sql: &_| if log_end(sql)? < seen { Ok(Written::Behind) } else { work(sql) };
+            move |sql: &_| if log_end(sql)? < seen { Ok(WriteOutcome::Behind) } else { work(sql) };
         self.writer.run(Access::Durable, work).await
     }
 }
@@ -98,8 +98,8 @@ impl Database for Sqlite {
         self.urgent.run(Access::Read, work).await
     }
 
-    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
-        let Snapshot { at, fingerprint, map, drop_through } = snapshot;
+    async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
+        let MapSnapshot { at, fingerprint, map, drop_through } = snapshot;
         let through = count(drop_through.min(at).0);
         let work = move |sql: &_| {
             let keep = "update snapshot set at = ?1, map = ?2 where at <= ?1 and exists \
@@ -113,26 +113,26 @@ impl Database for Sqlite {
         self.writer.run(Access::Durable, work).await
     }
 
-    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
-        self.guarded(seen, move |sql| append(sql, &command).map(Written::Done)).await
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
+        self.guarded(seen, move |sql| append(sql, &command).map(WriteOutcome::Done)).await
     }
 
-    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
         let nonce = nonce.cast_signed();
         let work = move |sql: &_| {
             let query = "select node from epochs where nonce = ?";
             if let Some(node) = select(sql, query, [nonce], position)?.pop() {
-                return Ok(Written::Done(node));
+                return Ok(WriteOutcome::Done(node));
             }
             let node = append(sql, &command)?;
             let start = "insert into epochs (node, nonce, beat_at_us) values (?, ?, ?)";
             change(sql, start, [count(node.0), nonce, now_us()])?;
-            Ok(Written::Done(node))
+            Ok(WriteOutcome::Done(node))
         };
         self.guarded(seen, work).await
     }
 
-    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
         let commit = commit.clone();
         let work = move |sql: &_| {
             let Commit { node, number, trim, floor, .. } = commit;
@@ -147,19 +147,24 @@ impl Database for Sqlite {
                 change(sql, remove, key.to_columns())?;
             }
             add_tables(sql, &commit.add)?;
-            commit.command.map_or(Ok(end), |command| append(sql, &command)).map(Written::Done)
+            commit.command.map_or(Ok(end), |command| append(sql, &command)).map(WriteOutcome::Done)
         };
         self.guarded(seen, work).await
     }
 
-    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+    async fn seal(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        command: Bytes,
+    ) -> Answered<WriteOutcome> {
         let work = move |sql: &_| {
             let seal = "update epochs set sealed = true, seal_fingerprint = ? \
                         where node = ? and not sealed";
             if !change(sql, seal, (fingerprint(sql)?.after(&command).0, count(node.0)))? {
-                return Ok(Written::Refused);
+                return Ok(WriteOutcome::Refused);
             }
-            append(sql, &command).map(Written::Done)
+            append(sql, &command).map(WriteOutcome::Done)
         };
         self.guarded(seen, work).await
     }
@@ -170,7 +175,7 @@ impl Database for Sqlite {
         epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
-    ) -> Answered<Written> {
+    ) -> Answered<WriteOutcome> {
         let tables = tables.to_vec();
         let work = move |sql: &_| {
             if let Some(answer) = epoch.preempted(epochs(sql, Some(epoch.node))?.first()) {
@@ -178,12 +183,12 @@ impl Database for Sqlite {
             }
             change(sql, "delete from epochs where node = ?", [count(epoch.node.0)])?;
             add_tables(sql, &tables)?;
-            append(sql, &command).map(Written::Done)
+            append(sql, &command).map(WriteOutcome::Done)
         };
         self.guarded(seen, work).await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let (wanted, file_id) = (wanted.clone(), self.file_id);
         let work = move |sql: &Connection| {
             let (mut only, mut found) = (None, Vec::new());
@@ -207,8 +212,14 @@ impl Database for Sqlite {
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
             let (incarnation, epochs) = (incarnation(sql, file_id)?, epochs(sql, only)?);
             let pairing = sql.query_one("select body from pairing", [], |row| row.get(0))?;
-            let ledger =
-                |pairing| Ledger { incarnation, pairing, end, fingerprint, epochs, tables: found };
+            let ledger = |pairing| MetadataSnapshot {
+                incarnation,
+                pairing,
+                end,
+                fingerprint,
+                epochs,
+                tables: found,
+            };
             Ok(Pairing::from_column(pairing).map(ledger))
         };
         self.bulk.run(Access::Read, work).await?

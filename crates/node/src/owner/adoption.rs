@@ -8,20 +8,20 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, Job, Plan, Shard};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
-use freshet_meta::{Ledger, Wanted};
+use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::run::Manifest;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use super::Owner;
-use super::holdings::{Holding, Holdings};
+use super::holdings::{OwnedShard, OwnedShards};
 use super::presence::RECONNECT_GRACE;
 
 impl Owner {
     /// Fills the caches for the shards that are planned to come here, and then says so.
     pub(super) async fn expect_shards(self: Arc<Self>) {
-        let (mut maps, mut expected) = (self.base.follower.maps(), Vec::new());
+        let (mut maps, mut expected) = (self.context.map_watcher.maps(), Vec::new());
         loop {
             let map = maps.borrow_and_update().clone();
             let planned = map.shards().iter().filter(|s| s.plan == Some(Plan::Move(self.epoch)));
@@ -33,16 +33,17 @@ impl Owner {
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
             let news: Vec<_> = expected.iter().filter(|s| !known.contains(s)).cloned().collect();
             if !news.is_empty() {
-                let (archive, (manifests, _)) = (&self.base.archive, self.manifests(&news).await);
+                let (run_reader, (manifests, _)) =
+                    (&self.context.run_reader, self.manifests(&news).await);
                 let filters = self.warm(&manifests);
                 // A survey reads every node's report, which idle shards are not worth.
-                if manifests.iter().any(|it| it.is_active(self.base.host.wall()))
-                    && let Ok(survey) = self.base.catalog.survey().await
+                if manifests.iter().any(|it| it.is_active(self.context.host.wall()))
+                    && let Ok(survey) = self.context.metadata.survey().await
                 {
                     self.arrivals.note_loads(&news, &survey);
                 }
                 filters.await;
-                join_all(manifests.iter().map(|it| archive.prefetch_directories(it))).await;
+                join_all(manifests.iter().map(|it| run_reader.prefetch_directories(it))).await;
             }
             self.arrivals.set_ready(&expected);
             maps.changed().await;
@@ -50,7 +51,7 @@ impl Owner {
     }
 
     pub(super) async fn adopt_shards(self: Arc<Self>) {
-        let (mut maps, mut changes) = (self.base.follower.maps(), self.holdings.subscribe());
+        let (mut maps, mut changes) = (self.context.map_watcher.maps(), self.holdings.subscribe());
         let (mut adoptions, mut begun) = (FuturesUnordered::new(), BTreeSet::new());
         loop {
             // In this order: a released shard leaves the holdings only after the map shows it gone.
@@ -81,7 +82,7 @@ impl Owner {
     async fn adopt(self: &Arc<Self>, shards: Vec<Shard>, given_by: Arc<ClusterMap>) -> Vec<Shard> {
         let inherited = shards.iter().filter(|shard| shard.inherited);
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
-        let declared = self.base.quarantine.declare(&self.base, jobs);
+        let declared = self.context.quarantine.declare(&self.context, jobs);
         let (Some(attempt), (mut manifests, mut ledger)) =
             join(declared, self.manifests(&shards)).await
         else {
@@ -102,7 +103,7 @@ impl Owner {
         // Readers are not to be shown a head, from a cached row, that the salvage is bound to lose.
         for (shard, manifest) in shards.iter().zip(&manifests) {
             if shard.loss_accepted_in().is_some() {
-                self.base.archive.forget(manifest.tables(), |_| false);
+                self.context.run_reader.forget(manifest.tables(), |_| false);
             }
         }
         // If the database forgot this handoff, the last owner's heirs would never see what is
@@ -111,22 +112,22 @@ impl Owner {
         self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
         let mark = async {
             self.save_mark(&ledger).await;
-            self.base.confirm_claim(&ledger).await
+            self.context.confirm_claim(&ledger).await
         };
         let (is_confirmed, ()) = join(mark, filters).await;
 
         // That vouches for the map as it is now, which may have leapt so far ahead that nothing
         // shows whether it is of the same log.
-        let then = self.base.map().fingerprint_at(given_by.position);
+        let then = self.context.map().fingerprint_at(given_by.position);
         let is_sound = is_confirmed && then == Some(given_by.fingerprint());
         self.change_holdings(|holdings| {
             holdings.arriving.retain(|arriving| shards.iter().all(|s| s.range != arriving.range));
             if is_sound {
                 for (shard, manifest) in shards.iter().zip(manifests) {
-                    self.base.host.note(Event::ShardAdopted);
-                    let (host, mut manifest) = (&self.base.host, Arc::unwrap_or_clone(manifest));
+                    self.context.host.note(Event::ShardAdopted);
+                    let (host, mut manifest) = (&self.context.host, Arc::unwrap_or_clone(manifest));
                     let had_readers = manifest.await_readers(host.wall() + RECONNECT_GRACE);
-                    let mut holding = Holding::new(manifest, shard.epoch, host);
+                    let mut holding = OwnedShard::new(manifest, shard.epoch, host);
                     holding.uncommitted_grace = had_readers.then(|| host.now());
                     holding.read_only = shard.loss_accepted_in().is_some();
                     if let Some(ops_per_s) = self.arrivals.take_load(shard.id()) {
@@ -134,7 +135,7 @@ impl Owner {
                     }
                     holdings.shards.push(holding);
                 }
-                holdings.shards.sort_by_key(Holding::id);
+                holdings.shards.sort_by_key(OwnedShard::id);
             }
         });
         attempt.complete();
@@ -145,34 +146,34 @@ impl Owner {
     }
 
     /// The manifests of these shards, and the ledger that they were read from.
-    async fn manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, Ledger) {
+    async fn manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, MetadataSnapshot) {
         let ids = shards.iter().map(Shard::id).collect();
         let ledger = self.own_ledger(Wanted::Shards(self.epoch, ids)).await;
         let manifest =
             |shard: &Shard| Manifest::from_rows(shard.range, &ledger.tables).map(Arc::new);
         let manifests = shards.iter().map(manifest).collect::<Result<_, _>>();
-        (self.base.brake.unless(manifests).await, ledger)
+        (self.context.fatal.unless(manifests).await, ledger)
     }
 
     /// The loads begin with this call, not with the first poll.
     fn warm(&self, manifests: &[Arc<Manifest>]) -> impl Future<Output = ()> + use<> {
-        join_all(manifests.iter().map(|manifest| self.base.archive.warm(manifest))).map(drop)
+        join_all(manifests.iter().map(|manifest| self.context.run_reader.warm(manifest))).map(drop)
     }
 
     /// Fetches the head that a parked call will need, if its shard is being adopted.
     pub(super) fn fetch_ahead(
         &self,
         tenant: Tenant,
-        holdings: &Holdings,
+        holdings: &OwnedShards,
         name: &StreamName,
         hash: NameHash,
     ) {
         if let Some(manifest) = holdings.arriving.iter().find(|m| m.range.contains(hash)) {
-            let (archive, manifest, name) =
-                (self.base.archive.clone(), manifest.clone(), name.clone());
-            self.base
-                .host
-                .detach(async move { archive.prefetch_head(tenant, &manifest, &name, hash).await });
+            let (run_reader, manifest, name) =
+                (self.context.run_reader.clone(), manifest.clone(), name.clone());
+            self.context.host.detach(async move {
+                run_reader.prefetch_head(tenant, &manifest, &name, hash).await
+            });
         }
     }
 }

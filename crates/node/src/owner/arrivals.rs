@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freshet_core::NameHash;
-use freshet_core::cluster::{Shard, Survey};
+use freshet_core::cluster::{Heartbeats, Shard};
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl Arrivals {
         *self.ready.lock() = shards.iter().map(Shard::id).collect();
     }
 
-    pub(super) fn note_loads(&self, shards: &[Shard], survey: &Survey) {
+    pub(super) fn note_loads(&self, shards: &[Shard], survey: &Heartbeats) {
         let load_of = |shard: &Shard| {
             let loads = &survey.get(&shard.owner()?)?.report.loads;
             loads.iter().find(|it| it.shard == shard.id()).map(|it| (it.shard, it.ops_per_s))

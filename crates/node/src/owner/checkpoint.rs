@@ -21,11 +21,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Owner {
     pub(super) async fn keep_checkpoints(self: Arc<Self>) {
-        let (host, config) = (&self.base.host, &self.base.config);
+        let (host, config) = (&self.context.host, &self.context.config);
         // Each interval is drawn afresh, so that nodes which start together drift apart.
         let draw = || config.checkpoint_every * 3 / 4 + host.part_of(config.checkpoint_every / 2);
         let mut interval = draw();
-        let (mut maps, mut departures) = (self.base.follower.maps(), Departures::default());
+        let (mut maps, mut departures) = (self.context.map_watcher.maps(), Departures::default());
         loop {
             self.commit_graces(&[]).await;
             self.split_as_planned().await;
@@ -35,7 +35,7 @@ impl Owner {
                     || bytes >= config.tuning.checkpoint_bytes.min(config.log_bytes() / 4)
             };
             if self.log.backlog().is_some_and(is_due) {
-                self.checkpoint(self.next_stretch(), None).await;
+                self.checkpoint(self.next_range(), None).await;
                 interval = draw();
             } else {
                 host.timeout(LOOK_EVERY, maps.changed()).await;
@@ -44,16 +44,16 @@ impl Owner {
     }
 
     /// After an outage of the database, the backlog is worked off in parts.
-    fn next_stretch(&self) -> Stretch {
-        self.log.take_stretch(self.base.config.largest_checkpoint_bytes())
+    fn next_range(&self) -> Stretch {
+        self.log.take_stretch(self.context.config.largest_checkpoint_bytes())
     }
 
     /// Returns the stretch that reaches `end`, having committed any that come before it.
     pub(super) async fn work_up_to(self: &Arc<Self>, end: BatchNo) -> Stretch {
-        let mut stretch = self.next_stretch();
+        let mut stretch = self.next_range();
         while stretch.end < end {
             self.checkpoint(stretch, None).await;
-            stretch = self.next_stretch();
+            stretch = self.next_range();
         }
         stretch
     }
@@ -64,14 +64,14 @@ impl Owner {
         mut stretch: Stretch,
         command: Option<Command>,
     ) -> LogPosition {
-        let base = &self.base;
+        let context = &self.context;
         let shards: Vec<_> =
             self.holdings().shards.iter().map(|h| h.as_shard(self.epoch)).collect();
-        let (seed, sizes, end) = (base.identity.seed, base.config.sizes(), stretch.end);
-        let lease = self.mint.lease();
+        let (seed, sizes, end) = (context.identity.seed, context.config.sizes(), stretch.end);
+        let lease = self.object_ids.lease();
         let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
-        let written = checkpoint.write(&base.bucket, &lease, &stretch.batches);
-        let written = base.in_own_bucket(written).await;
+        let written = checkpoint.write(&context.bucket, &lease, &stretch.batches);
+        let written = context.in_own_bucket(written).await;
         let written = written.expect("a shard is released only with all of its entries");
 
         let mut turn = self.take_turn().await;
@@ -84,11 +84,11 @@ impl Owner {
         }
         let command = command.as_ref().map(Command::to_bytes);
         let position = turn.commit(Commit { add, command, ..Commit::default() }).await;
-        written.iter().for_each(|written| base.archive.admit(written));
+        written.iter().for_each(|written| context.run_reader.admit(written));
         self.change_holdings(|holdings| {
             holdings.checkpointed = end;
             holdings.checkpoint_lag =
-                stretch.since.map(|at| base.host.now() - at).unwrap_or_default();
+                stretch.since.map(|at| context.host.now() - at).unwrap_or_default();
             for table in written.into_iter().map(|written| written.table) {
                 let manifest = &mut holdings.get_mut(table.hashes.start).manifest;
                 *manifest = Arc::new(manifest.with(&[], Run::new(vec![table])));
@@ -96,7 +96,7 @@ impl Owner {
         });
         drop(turn);
 
-        base.host.note(Event::Checkpointed);
+        context.host.note(Event::Checkpointed);
         let slots = (trimmed.start.0..trimmed.end.0).map(|slot| self.log_id().slot(BatchNo(slot)));
         self.litter.add_keys(slots);
         self.forget_records(&mut stretch.keys, end);
@@ -105,11 +105,11 @@ impl Owner {
     }
 
     fn forget_records(&self, keys: &mut [StreamKey], end: BatchNo) {
-        let cached_producers = self.base.config.tuning.cached_producers;
+        let cached_producers = self.context.config.tuning.cached_producers;
         keys.sort_unstable();
         for key in keys.chunk_by(StreamKey::eq).map(|alike| alike[0]) {
             let evicted = self.streams.lock(key.hash).forget_before(key, end, cached_producers);
-            evicted.into_iter().for_each(|_| self.base.host.note(Event::ProducersEvicted));
+            evicted.into_iter().for_each(|_| self.context.host.note(Event::ProducersEvicted));
         }
     }
 }

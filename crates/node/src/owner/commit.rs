@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use super::Owner;
 
 #[derive(Default)]
-pub(super) struct Books {
+pub(super) struct CommitState {
     trim: Mutex<BatchNo>,
     commits: AtomicU64,
 }
@@ -24,11 +24,11 @@ pub(super) struct Turn<'a> {
 
 impl Owner {
     pub(super) async fn take_turn(&self) -> Turn<'_> {
-        Turn { owner: self, trim: self.books.trim.lock().await }
+        Turn { owner: self, trim: self.commit_state.trim.lock().await }
     }
 
     pub(super) fn commits(&self) -> u64 {
-        self.books.commits.load(Relaxed)
+        self.commit_state.commits.load(Relaxed)
     }
 }
 
@@ -36,12 +36,12 @@ impl Turn<'_> {
     /// Commits the tables and the command of `change`, with the trim point as it now is.
     pub async fn commit(&mut self, change: Commit) -> LogPosition {
         let Self { owner, trim } = self;
-        let (node, number, floor) = (owner.epoch, owner.commits() + 1, owner.mint.floor());
+        let (node, number, floor) = (owner.epoch, owner.commits() + 1, owner.object_ids.floor());
         let commit = Commit { node, number, trim: **trim, floor, ..change };
-        let Some(position) = owner.base.catalog.commit(&commit).await else {
+        let Some(position) = owner.context.metadata.commit(&commit).await else {
             return owner.end().await;
         };
-        owner.books.commits.store(number, Relaxed);
+        owner.commit_state.commits.store(number, Relaxed);
         position
     }
 }

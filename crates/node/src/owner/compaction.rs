@@ -8,23 +8,23 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::cluster::{Command, Job};
 use freshet_core::codec::Versioned;
-use freshet_core::stream::fork::Review;
-use freshet_core::{Moment, StreamName};
-use freshet_host::{Event, Lane};
+use freshet_core::stream::fork::ForkRefCheck;
+use freshet_core::{LogicalTime, StreamName};
+use freshet_host::{Event, ThreadPool};
 use freshet_meta::Commit;
 use freshet_storage::ReadError;
-use freshet_storage::merge::{Merge, Merged};
+use freshet_storage::merge::{Compaction, CompactionOutput};
 use freshet_storage::run::{Run, Table};
 
 use super::Owner;
 use super::damage::Strategy;
-use super::holdings::Holding;
+use super::holdings::OwnedShard;
 use crate::admission::BACKGROUND;
 use crate::quarantine::Attempt;
 
-pub(super) struct Compaction {
+pub(super) struct CompactionJob {
     pub owner: Arc<Owner>,
-    pub holding: Holding,
+    pub holding: OwnedShard,
     pub runs: Range<usize>,
     pub strategy: Strategy,
 }
@@ -35,7 +35,7 @@ pub(super) enum Outcome {
     /// It has shown that no damage is in the way of the shard's compaction any more.
     Sound,
     /// With the rank of the newest run that it could not read, if any.
-    Damaged { through: Option<Moment> },
+    Damaged { through: Option<LogicalTime> },
 }
 
 /// How the inputs of one merge are read.
@@ -46,7 +46,7 @@ enum Mode {
     Salvage,
 }
 
-impl Compaction {
+impl CompactionJob {
     pub async fn run(self) -> Outcome {
         let Some(attempt) = self.declare().await else {
             // The map shows why, so the next round of planning will not come here again.
@@ -57,7 +57,7 @@ impl Compaction {
             Ok(damage) => (damage, None),
             // The shard takes no changes until its salvage ends, so one that fails is given up.
             Err(error) if self.strategy == Strategy::Salvage && self.is_held() => {
-                self.owner.base.enact(&Command::Salvaged(self.holding.id())).await;
+                self.owner.context.enact(&Command::Salvaged(self.holding.id())).await;
                 (Some(error), Some(self.inputs()[self.runs.len() - 1].rank()))
             }
             Err(error) if !self.is_damage(&error) => return Outcome::Done,
@@ -82,7 +82,7 @@ impl Compaction {
             Strategy::Salvage => format!("its salvage has failed: {error}"),
             _ => error.to_string(),
         });
-        self.owner.base.enact(&Command::ReportDamage { node, shard, damage }).await;
+        self.owner.context.enact(&Command::ReportDamage { node, shard, damage }).await;
         outcome
     }
 
@@ -102,19 +102,20 @@ impl Compaction {
     /// Declaring every compaction would flood the command log. One that has crashed a node is due
     /// again at the shard's next owner, so it is enough to declare those of inherited runs.
     async fn declare(&self) -> Option<Attempt> {
-        let (base, from) = (&self.owner.base, self.inputs()[0].rank());
-        let (map, shard) = (base.map(), self.holding.id());
+        let (context, from) = (&self.owner.context, self.inputs()[0].rank());
+        let (map, shard) = (context.map(), self.holding.id());
         let job = Job::Compaction { shard, from };
         let is_inherited = map.shard_of(shard).inherited && from.epoch < self.holding.epoch;
         let is_risky = is_inherited || map.crashes(job) > 0;
-        base.quarantine.declare(base, Vec::from_iter(is_risky.then_some(job))).await
+        context.quarantine.declare(context, Vec::from_iter(is_risky.then_some(job))).await
     }
 
     /// Merges each stretch of sound inputs by itself. Returns the rank of the newest damaged one.
-    async fn work_around(&self) -> Result<Option<Moment>, ReadError> {
-        let (host, merge) = (&self.owner.base.host, self.plan(self.runs.clone()));
-        let damaged =
-            host.spawn(Lane::Spare, async move { merge.find_damaged_inputs().await }).await?;
+    async fn work_around(&self) -> Result<Option<LogicalTime>, ReadError> {
+        let (host, merge) = (&self.owner.context.host, self.plan(self.runs.clone()));
+        let damaged = host
+            .spawn(ThreadPool::Background, async move { merge.find_damaged_inputs().await })
+            .await?;
         let runs = &self.holding.manifest.runs;
         let sound = self.runs.clone().filter(|&at| !damaged.contains(&runs[at].rank()));
         let sound = Vec::from_iter(sound);
@@ -128,14 +129,14 @@ impl Compaction {
         Ok(damaged.last().copied())
     }
 
-    fn plan(&self, runs: Range<usize>) -> Merge {
-        let base = &self.owner.base;
-        Merge {
-            archive: base.archive.clone(),
-            lease: self.owner.mint.lease(),
-            seed: base.identity.seed,
-            sizes: base.config.sizes(),
-            stream_object_bytes: base.config.stream_object_bytes,
+    fn plan(&self, runs: Range<usize>) -> Compaction {
+        let context = &self.owner.context;
+        Compaction {
+            run_reader: context.run_reader.clone(),
+            lease: self.owner.object_ids.lease(),
+            seed: context.identity.seed,
+            sizes: context.config.sizes(),
+            stream_object_bytes: context.config.stream_object_bytes,
             range: self.holding.range(),
             from_oldest: runs.start == 0,
             inputs: self.holding.manifest.runs[runs].to_vec(),
@@ -144,15 +145,15 @@ impl Compaction {
 
     /// Returns the damage of a stream object that the merge has left as it is, if any.
     async fn merge(&self, runs: Range<usize>, mode: Mode) -> Result<Option<ReadError>, ReadError> {
-        let (owner, base, shard) = (&self.owner, &self.owner.base, self.holding.id());
+        let (owner, context, shard) = (&self.owner, &self.owner.context, self.holding.id());
         let merge = self.plan(runs);
         let (lease, inputs) = (merge.lease.clone(), merge.inputs.clone());
         let command = matches!(mode, Mode::Salvage).then_some(Command::Salvaged(shard));
         if command.is_some() {
             // In a wrong bucket, everything would seem lost.
-            base.check_bucket().await;
+            context.check_bucket().await;
         }
-        let merged = base.host.spawn(Lane::Spare, async move {
+        let merged = context.host.spawn(ThreadPool::Background, async move {
             match mode {
                 Mode::Plain => merge.run().await,
                 Mode::BesideDamage(newer) => merge.run_beside_damage(&newer).await,
@@ -161,23 +162,24 @@ impl Compaction {
                 }
             }
         });
-        let Merged { tables, created, retired, expired, reviews, damage } = merged.await?;
+        let CompactionOutput { tables, created, retired, expired, ref_checks, damage } =
+            merged.await?;
         let output = Run::new(tables);
         if let Some(held) = owner.holdings().still(&self.holding) {
             let manifest = held.manifest.with(&inputs, output.clone());
-            held.recent_reads.warm(&base.archive, &manifest).await;
+            held.recent_reads.warm(&context.run_reader, &manifest).await;
         }
-        base.check_bucket().await;
+        context.check_bucket().await;
         if !self.commit(&inputs, output, command).await {
-            base.host.note(Event::MergeAbandoned);
+            context.host.note(Event::MergeAbandoned);
             owner.litter.add_keys(created);
             return Err(ReadError::Unavailable("the shard has split or moved".to_owned()));
         }
-        base.host.note(Event::Merged);
+        context.host.note(Event::Merged);
         owner.litter.add_keys(retired);
         drop(lease);
         self.expire_all(expired).await;
-        self.review_all(reviews).await;
+        self.review_all(ref_checks).await;
         Ok(damage)
     }
 
@@ -185,7 +187,7 @@ impl Compaction {
         let Self { owner, holding, .. } = self;
         let mut turn = owner.take_turn().await;
         if owner.holdings().still(holding).is_none() {
-            owner.base.archive.forget(output.tables(), |_| false);
+            owner.context.run_reader.forget(output.tables(), |_| false);
             return false;
         }
         let (shard, old) = (holding.id(), inputs.iter().flat_map(Run::tables));
@@ -205,24 +207,24 @@ impl Compaction {
         let is_in_use = |object| in_use.contains(&object);
         // The other half of a split shard may still need a table.
         let is_dead = |table: &&Table| table.hashes == holding.range() || !is_in_use(table.object);
-        owner.base.archive.forget(old.clone().filter(is_dead), is_in_use);
+        owner.context.run_reader.forget(old.clone().filter(is_dead), is_in_use);
         owner.litter.add_run_objects(old.map(|table| table.object).filter(|&it| !is_in_use(it)));
         true
     }
 
-    async fn review_all(&self, reviews: Vec<Review>) {
-        let base = &self.owner.base;
-        for review in reviews {
-            while !base.reviews.is_mostly_free() {
-                base.host.sleep(Duration::from_millis(20)).await;
+    async fn review_all(&self, ref_checks: Vec<ForkRefCheck>) {
+        let context = &self.owner.context;
+        for ref_check in ref_checks {
+            while !context.ref_checks.is_mostly_free() {
+                context.host.sleep(Duration::from_millis(20)).await;
             }
-            base.reviews.ask(review);
+            context.ref_checks.ask(ref_check);
         }
     }
 
     /// Each name is loaded to be judged, so this leaves most of the room for that to clients.
     async fn expire_all(&self, names: Vec<StreamName>) {
-        let (owner, host) = (&self.owner, &self.owner.base.host);
+        let (owner, host) = (&self.owner, &self.owner.context.host);
         for names in names.chunks(256) {
             while !owner.waiting.admits(Tenant::DEFAULT, BACKGROUND) {
                 host.sleep(Duration::from_millis(20)).await;

@@ -10,18 +10,18 @@ use freshet_host::Event;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
-use super::{Owner, Reply};
+use super::{Owner, Responder};
 use crate::peer::Caller;
-use crate::peer::wire::Response;
+use crate::peer::wire::PeerResponse;
 
 #[derive(Default)]
 pub(super) struct Unconfirmed {
-    answers: Mutex<Vec<(Reply, Outcome)>>,
+    answers: Mutex<Vec<(Responder, Outcome)>>,
     added: Notify,
 }
 
 impl Unconfirmed {
-    pub fn push(&self, reply: Reply, outcome: Outcome) {
+    pub fn push(&self, reply: Responder, outcome: Outcome) {
         let mut answers = self.answers.lock();
         answers.push((reply, outcome));
         if answers.len() == 1 {
@@ -35,10 +35,10 @@ impl Owner {
     pub(super) async fn confirmed(&self) -> Result<(), Refusal> {
         let (sender, mut sent) = mpsc::unbounded_channel();
         let (caller, (ticket, class)) = (Caller::Local(sender), Default::default());
-        let reply = Reply { caller, ticket, class, is_tail: false, share: None };
+        let reply = Responder { caller, ticket, class, is_tail: false, share: None };
         self.unconfirmed.push(reply, Err(Refusal::NotFound));
         match sent.recv().await {
-            Some(Response::Answer(_, Err(Refusal::NotFound))) => Ok(()),
+            Some(PeerResponse::Answer(_, Err(Refusal::NotFound))) => Ok(()),
             _ => Err(Refusal::Unavailable),
         }
     }
@@ -47,14 +47,14 @@ impl Owner {
         loop {
             self.unconfirmed.added.notified().await;
             let answers = std::mem::take(&mut *self.unconfirmed.answers.lock());
-            match self.base.follower.current().await {
+            match self.context.map_watcher.current().await {
                 Some(map) if map.is_live(self.epoch) => {
                     answers.into_iter().for_each(|(reply, outcome)| reply.send(outcome));
                 }
                 Some(_) => return,
                 // No heir starts before the log is fenced, and after that no new batch gets through.
                 None => {
-                    self.base.host.note(Event::ConfirmedByBatch);
+                    self.context.host.note(Event::ConfirmedByBatch);
                     let mut batch = self.log.open();
                     answers
                         .into_iter()

@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_core::cluster::{Command, Shard};
-use freshet_core::{Moment, NameHash, StreamEpoch};
+use freshet_core::{LogicalTime, NameHash, StreamEpoch};
 use freshet_host::Instant;
 use freshet_storage::ReadError;
 
 use super::Owner;
-use super::holdings::Holding;
+use super::holdings::OwnedShard;
 
 const FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
 /// Each further wait is this many times the last, since a retry rewrites the whole shard.
@@ -30,7 +30,7 @@ pub(super) struct Barriers {
 
 struct Barrier {
     /// The rank of the newest damaged run, if a compaction has found one.
-    through: Option<Moment>,
+    through: Option<LogicalTime>,
     wait: Duration,
     retry_at: Instant,
 }
@@ -39,7 +39,7 @@ struct Barrier {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Strategy {
     /// By size tiers, leaving out the runs up to this rank.
-    Tiered { after: Option<Moment> },
+    Tiered { after: Option<LogicalTime> },
     /// All of its runs at once, to see whether the damage is still in the way.
     Retry,
     /// All of its runs at once, giving up what cannot be read.
@@ -50,7 +50,7 @@ pub(super) enum Strategy {
 ///
 /// A salvage has a read-only epoch of its own. The handoff before it puts every change into its
 /// inputs, and the one after it drops every head that was loaded from those.
-pub(super) fn needs_new_epoch(shard: &Shard, holding: &Holding) -> bool {
+pub(super) fn needs_new_epoch(shard: &Shard, holding: &OwnedShard) -> bool {
     match shard.loss_accepted_in() {
         Some(then) => then == holding.epoch,
         None => holding.read_only,
@@ -73,7 +73,12 @@ impl Barriers {
     }
 
     /// Notes that a compaction has met damage, the newest of it in the run of rank `through`.
-    pub fn raise(&mut self, shard: (NameHash, StreamEpoch), through: Option<Moment>, now: Instant) {
+    pub fn raise(
+        &mut self,
+        shard: (NameHash, StreamEpoch),
+        through: Option<LogicalTime>,
+        now: Instant,
+    ) {
         let first = Barrier { through, wait: FIRST_RETRY_AFTER / RETRY_BACKOFF, retry_at: now };
         let barrier = self.shards.entry(shard).or_insert(first);
         barrier.through = barrier.through.max(through);
@@ -98,21 +103,21 @@ impl Barriers {
 
 impl Owner {
     /// Has the damage that a read has met shown in the map. The next retry confirms or clears that.
-    pub(super) fn report_failed_read(&self, holding: &Holding, error: &ReadError) {
+    pub(super) fn report_failed_read(&self, holding: &OwnedShard, error: &ReadError) {
         if holding.read_only || self.holdings().still(holding).is_none() {
             return;
         }
-        let (node, shard, now) = (self.epoch, holding.id(), self.base.host.now());
-        let is_reported = self.base.follower.peek(|map| map.shard_of(shard).damage.is_some());
+        let (node, shard, now) = (self.epoch, holding.id(), self.context.host.now());
+        let is_reported = self.context.map_watcher.peek(|map| map.shard_of(shard).damage.is_some());
         let (mut barriers, tenure) = (self.barriers.lock(), (shard, holding.epoch));
         if is_reported || barriers.shards.contains_key(&tenure) {
             return barriers.note_failed_read(tenure, now);
         }
         barriers.raise(tenure, None, now);
         tracing::error!(%error, %shard, "a read has met damage; see `freshet cluster status`");
-        let (base, damage) = (self.base.clone(), Some(error.to_string()));
-        self.base.host.detach(async move {
-            base.enact(&Command::ReportDamage { node, shard, damage }).await;
+        let (context, damage) = (self.context.clone(), Some(error.to_string()));
+        self.context.host.detach(async move {
+            context.enact(&Command::ReportDamage { node, shard, damage }).await;
         });
     }
 }

@@ -8,23 +8,24 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Command, DeferredLog, Job, Shard};
 use freshet_core::codec::Versioned;
-use freshet_host::Lane;
+use freshet_host::ThreadPool;
 use freshet_meta::Commit;
-use freshet_storage::keys::Log;
+use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::SealedLog;
 
 use super::Owner;
-use crate::watch::{Replay, Scope};
+use crate::watch::{Scope, WalReplay};
 
 impl Owner {
     /// Commits the shard's entries to its runs. Returns `false` if the log has turned out to have a
     /// gap, in which case the shard is stopped and no longer this owner's.
     pub(super) async fn replay_deferred(&self, shard: &Shard, log: &DeferredLog) -> bool {
-        let (base, map, job) = (self.base.clone(), self.base.map(), Job::Adoption(shard.id()));
-        let held = self.mint.lease();
-        let replay = Replay {
+        let (context, map, job) =
+            (self.context.clone(), self.context.map(), Job::Adoption(shard.id()));
+        let held = self.object_ids.lease();
+        let replay = WalReplay {
             sealed: SealedLog {
-                log: Log { node: log.node, window: log.window },
+                log: WalKeys { node: log.node, window: log.window },
                 trim: log.trim,
                 reported: log.end,
                 // The end is known, so no listing need be waited for.
@@ -35,8 +36,8 @@ impl Owner {
             had_gap: map.unaccepted_gap(job).is_some(),
         };
         let scope = Scope::Only(Shard { epoch: log.epoch, ..shard.clone() });
-        let replay = async move { replay.checkpoint(&base, scope).await };
-        let (add, gap) = match self.base.host.spawn(Lane::Bulk, replay).await {
+        let replay = async move { replay.checkpoint(&context, scope).await };
+        let (add, gap) = match self.context.host.spawn(ThreadPool::Compute, replay).await {
             Ok((tables, _)) => (tables, None),
             Err(gap) => {
                 tracing::error!(node = %log.node, damage = gap.reason, "stopped a sealed node's shards");
@@ -47,7 +48,7 @@ impl Owner {
         let command = Command::Replayed { node: self.epoch, shard: shard.id(), gap };
         let commit = Commit { add, command: Some(command.to_bytes()), ..Commit::default() };
         let position = self.take_turn().await.commit(commit).await;
-        self.base.follower.reach(position).await;
+        self.context.map_watcher.reach(position).await;
         is_whole
     }
 }

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use freshet_core::cluster::{Heir, ShardLoad};
+use freshet_core::cluster::{NewOwner, ShardLoad};
 use freshet_host::Instant;
 
-use crate::base::Base;
+use crate::context::NodeContext;
 
 /// A new owner that takes longer to get ready gets its shards all the same.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -18,14 +18,20 @@ pub(super) struct Departures {
 
 impl Departures {
     /// Whether the shards should now be released to these `heirs`, which is done for all at once.
-    pub async fn may_leave(&mut self, base: &Base, heirs: &[Heir], loads: &[ShardLoad]) -> bool {
-        let has_traffic =
-            |heir: &&Heir| loads.iter().any(|load| load.shard == heir.shard && load.ops_per_s > 0);
+    pub async fn may_leave(
+        &mut self,
+        context: &NodeContext,
+        heirs: &[NewOwner],
+        loads: &[ShardLoad],
+    ) -> bool {
+        let has_traffic = |heir: &&NewOwner| {
+            loads.iter().any(|load| load.shard == heir.shard && load.ops_per_s > 0)
+        };
         let busy = Vec::from_iter(heirs.iter().filter(has_traffic));
-        let since = *self.waiting_since.get_or_insert(base.host.now());
+        let since = *self.waiting_since.get_or_insert(context.host.now());
         let may_leave = busy.is_empty()
-            || base.host.now() - since >= LONGEST_WAIT
-            || base.catalog.survey().await.is_ok_and(|survey| {
+            || context.host.now() - since >= LONGEST_WAIT
+            || context.metadata.survey().await.is_ok_and(|survey| {
                 busy.iter().all(|heir| {
                     survey
                         .get(&heir.node)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_core::stream::{Head, Stamp};
+use freshet_core::stream::{Stamp, StreamHead};
 use freshet_core::{StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use super::accept::Job;
 use super::producers::ProducerCache;
 use super::streams::Stream;
-use super::{Owner, Reply};
+use super::{Owner, Responder};
 use crate::admission::SPECULATIVE;
 
 /// Long enough for a predecessor that was refused to be sent again, a second later.
@@ -43,7 +43,7 @@ pub(super) struct Deadlines {
     added: Notify,
 }
 
-fn existing(head: &Head) -> Option<StreamId> {
+fn existing(head: &StreamHead) -> Option<StreamId> {
     head.settings().map(|_| head.id)
 }
 
@@ -60,7 +60,7 @@ impl EarlyAppends {
     ///
     /// A producer whose row has been evicted counts as unknown, so its appends go on waiting. That is
     /// right, since the append that ends their wait brings the row back.
-    pub fn take_ready(&mut self, head: &Head, rows: Option<&ProducerCache>) -> Option<Job> {
+    pub fn take_ready(&mut self, head: &StreamHead, rows: Option<&ProducerCache>) -> Option<Job> {
         let waits = |stamp: &Stamp| {
             head.awaits_predecessor_of(stamp, rows.and_then(|rows| rows.get(&stamp.producer)))
         };
@@ -87,7 +87,7 @@ impl Owner {
     pub(super) fn make_room_to_wait(
         &self,
         stream: &Stream,
-        reply: &mut Reply,
+        reply: &mut Responder,
         bytes: usize,
     ) -> bool {
         reply.share = None;
@@ -96,17 +96,17 @@ impl Owner {
     }
 
     pub(super) fn set_aside(&self, stream: &mut Stream, stamp: Stamp, job: Job) {
-        self.base.host.note(Event::AppendWaited);
+        self.context.host.note(Event::AppendWaited);
         let place = (stamp, self.early.count.fetch_add(1, Relaxed));
         let early = EarlyAppend { job, stream: existing(&stream.head) };
         stream.early.0.insert(place.clone(), Box::new(early));
-        let deadline = self.base.host.now() + PATIENCE;
+        let deadline = self.context.host.now() + PATIENCE;
         self.early.due.lock().push_back((deadline, stream.name.clone(), place));
         self.early.added.notify_one();
     }
 
     pub(super) async fn refuse_early_appends(self: Arc<Self>) {
-        let host = &self.base.host;
+        let host = &self.context.host;
         loop {
             let next = self.early.due.lock().pop_front();
             let Some((deadline, name, place)) = next else {
@@ -116,9 +116,9 @@ impl Owner {
             if deadline > host.now() {
                 host.sleep(deadline - host.now()).await;
             }
-            let hash = self.base.hash(&name);
+            let hash = self.context.hash(&name);
             let stripe = &mut *self.streams.lock(hash);
-            let key = self.base.hasher.key(&name, hash);
+            let key = self.context.hasher.key(&name, hash);
             if let Some(job) = stripe.find(&name, key).and_then(|stream| stream.early.take(&place))
             {
                 self.take_up(stripe, Job { patient: false, ..job });

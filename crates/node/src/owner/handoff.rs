@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_core::NameHash;
-use freshet_core::cluster::{Command, Heir, Plan, Shard};
+use freshet_core::cluster::{Command, NewOwner, Plan, Shard};
 use freshet_core::codec::Versioned;
 use freshet_host::Event;
 use freshet_meta::Commit;
@@ -14,13 +14,13 @@ use super::Owner;
 use super::accept::Job;
 use super::damage::needs_new_epoch;
 use super::departures::Departures;
-use super::holdings::Holding;
+use super::holdings::OwnedShard;
 use crate::peer::wire::Update;
 
 impl Owner {
     /// The shards that are held as the map has them.
     fn held_shards(&self) -> Vec<Shard> {
-        let (holdings, map) = (self.holdings(), self.base.map());
+        let (holdings, map) = (self.holdings(), self.context.map());
         let shards = holdings.shards.iter().map(|holding| (holding, map.shard_of(holding.id())));
         shards
             .filter(|(holding, shard)| holding.epoch == shard.epoch)
@@ -50,15 +50,15 @@ impl Owner {
         self.change_holdings(|holdings| {
             let mut highs = Vec::new();
             for halves in halves {
-                self.base.host.note(Event::ShardSplit);
+                self.context.host.note(Event::ShardSplit);
                 let parent = holdings.get_mut(halves[0].start);
-                let half = |range| Holding {
+                let half = |range| OwnedShard {
                     read_only: parent.read_only,
                     uncommitted_grace: parent.uncommitted_grace,
-                    ..Holding::new(
+                    ..OwnedShard::new(
                         Manifest { range, runs: parent.manifest.runs.clone() },
                         parent.epoch,
-                        &self.base.host,
+                        &self.context.host,
                     )
                 };
                 let [low, high] = halves.map(half);
@@ -66,10 +66,10 @@ impl Owner {
                 highs.push(high);
             }
             holdings.shards.extend(highs);
-            holdings.shards.sort_by_key(Holding::id);
+            holdings.shards.sort_by_key(OwnedShard::id);
         });
         drop(turn);
-        self.base.follower.reach(position).await;
+        self.context.map_watcher.reach(position).await;
     }
 
     /// From now on, every shard that is here or arrives is released.
@@ -81,19 +81,19 @@ impl Owner {
         let (held, holdings) = (self.held_shards(), self.holdings());
         let is_draining = self.draining.load(Relaxed) && !held.is_empty();
         let mut heirs = Vec::from_iter(held.iter().filter_map(|shard| match shard.plan {
-            Some(Plan::Move(node)) => Some(Heir { shard: shard.id(), node }),
+            Some(Plan::Move(node)) => Some(NewOwner { shard: shard.id(), node }),
             _ if holdings.find(shard.id()).is_some_and(|it| needs_new_epoch(shard, it)) => {
-                Some(Heir { shard: shard.id(), node: self.epoch })
+                Some(NewOwner { shard: shard.id(), node: self.epoch })
             }
             _ => None,
         }));
         if is_draining {
-            let Ok(survey) = self.base.catalog.survey().await else { return };
-            self.base.name_heirs(self.epoch, &survey).await;
-            heirs = self.base.heirs_of(self.epoch, &survey);
+            let Ok(survey) = self.context.metadata.survey().await else { return };
+            self.context.name_heirs(self.epoch, &survey).await;
+            heirs = self.context.heirs_of(self.epoch, &survey);
             heirs.retain(|heir| held.iter().any(|shard| shard.id() == heir.shard));
         }
-        if !departures.may_leave(&self.base, &heirs, &self.loads()).await {
+        if !departures.may_leave(&self.context, &heirs, &self.loads()).await {
             return;
         }
         if is_draining {
@@ -104,11 +104,11 @@ impl Owner {
     }
 
     /// A release is a checkpoint that reaches past the shards' last entries.
-    async fn release(self: &Arc<Self>, shards: Vec<NameHash>, heirs: Vec<Heir>) {
+    async fn release(self: &Arc<Self>, shards: Vec<NameHash>, heirs: Vec<NewOwner>) {
         self.commit_graces(&shards).await;
         // The less is left for the last checkpoint, the shorter the shards are closed. More comes in
         // while a backlog is worked off, so that goes on for as long as it halves what is left.
-        let mut worth_it = self.base.config.tuning.checkpoint_bytes / 32..usize::MAX;
+        let mut worth_it = self.context.config.tuning.checkpoint_bytes / 32..usize::MAX;
         while let Some((_, bytes)) = self.log.backlog().filter(|(_, it)| worth_it.contains(it)) {
             self.checkpoint(self.work_up_to(self.log.shelved()).await, None).await;
             worth_it.end = bytes / 2;
@@ -124,15 +124,15 @@ impl Owner {
         self.litter.share_all(u64::MAX);
         let command = Command::Release { node: self.epoch, shards: shards.clone(), heirs };
         let position = self.checkpoint(stretch, Some(command)).await;
-        self.litter.share_all(self.mint.ceiling());
-        self.base.follower.hurry();
+        self.litter.share_all(self.object_ids.ceiling());
+        self.context.map_watcher.hurry();
         self.turn_out_streams();
-        self.base.follower.reach(position).await;
+        self.context.map_watcher.reach(position).await;
 
         self.change_holdings(|holdings| {
             for gone in holdings.shards.extract_if(.., |holding| !holding.open) {
-                self.base.host.note(Event::ShardReleased);
-                self.base.archive.forget(gone.manifest.tables(), |_| true);
+                self.context.host.note(Event::ShardReleased);
+                self.context.run_reader.forget(gone.manifest.tables(), |_| true);
             }
         });
         tracing::info!(shards = shards.len(), "released shards");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_core::cluster::{Shard, ShardLoad, Tenure};
+use freshet_core::cluster::{Ownership, Shard, ShardLoad};
 use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
 use freshet_host::{Host, Instant};
 use freshet_storage::run::Manifest;
@@ -13,16 +13,16 @@ use parking_lot::Mutex;
 
 use super::Owner;
 use super::warming::RecentReads;
-use crate::peer::wire::Errand;
+use crate::peer::wire::CallKind;
 
 /// A shard's load is first reported after this long, and is then an average over about that long.
 const FIRST_REPORT: Duration = Duration::from_millis(500);
 const AVERAGE_OVER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Default)]
-pub(super) struct Holdings {
+pub(super) struct OwnedShards {
     /// In order.
-    pub shards: Vec<Holding>,
+    pub shards: Vec<OwnedShard>,
     /// Of shards that are being adopted. Nothing may be decided by them yet.
     pub arriving: Vec<Arc<Manifest>>,
     /// The manifests hold every batch before this one.
@@ -32,7 +32,7 @@ pub(super) struct Holdings {
 }
 
 #[derive(Clone)]
-pub(super) struct Holding {
+pub(super) struct OwnedShard {
     pub manifest: Arc<Manifest>,
     pub epoch: StreamEpoch,
     /// It takes calls. Once it has stopped, the only way on is to release it.
@@ -50,7 +50,7 @@ pub(super) struct Holding {
     pub recent_reads: Arc<RecentReads>,
 }
 
-impl Holding {
+impl OwnedShard {
     pub fn new(manifest: Manifest, epoch: StreamEpoch, host: &Host) -> Self {
         let now = host.now();
         let average = Mutex::new(Average {
@@ -73,8 +73,8 @@ impl Holding {
         }
     }
 
-    pub fn takes(&self, errand: &Errand) -> bool {
-        self.open && !(self.read_only && errand.is_change())
+    pub fn takes(&self, kind: &CallKind) -> bool {
+        self.open && !(self.read_only && kind.is_change())
     }
 
     pub fn range(&self) -> HashRange {
@@ -86,27 +86,27 @@ impl Holding {
     }
 
     pub fn as_shard(&self, owner: NodeEpoch) -> Shard {
-        Shard::new(self.range(), self.epoch, Tenure::Owned(owner))
+        Shard::new(self.range(), self.epoch, Ownership::Owned(owner))
     }
 }
 
-impl Holdings {
+impl OwnedShards {
     fn index_of(&self, hash: NameHash) -> Option<usize> {
         let at = self.shards.partition_point(|holding| holding.range().last < hash);
         self.shards.get(at)?.range().contains(hash).then_some(at)
     }
 
-    pub fn find(&self, hash: NameHash) -> Option<&Holding> {
+    pub fn find(&self, hash: NameHash) -> Option<&OwnedShard> {
         Some(&self.shards[self.index_of(hash)?])
     }
 
-    pub fn get_mut(&mut self, hash: NameHash) -> &mut Holding {
+    pub fn get_mut(&mut self, hash: NameHash) -> &mut OwnedShard {
         let at = self.index_of(hash).expect("only the checkpoint loop takes shards away");
         &mut self.shards[at]
     }
 
     /// The holding, if it is open and has neither split nor been away since `earlier`.
-    pub fn still(&self, earlier: &Holding) -> Option<&Holding> {
+    pub fn still(&self, earlier: &OwnedShard) -> Option<&OwnedShard> {
         self.find(earlier.id())
             .filter(|now| now.open && now.range() == earlier.range() && now.epoch == earlier.epoch)
     }
@@ -150,12 +150,12 @@ impl Meter {
 }
 
 impl Owner {
-    pub(super) fn holdings(&self) -> Arc<Holdings> {
+    pub(super) fn holdings(&self) -> Arc<OwnedShards> {
         self.holdings.borrow().clone()
     }
 
     /// When this returns, no call is being decided under the holdings as they were.
-    pub(super) fn change_holdings(self: &Arc<Self>, change: impl FnOnce(&mut Holdings)) {
+    pub(super) fn change_holdings(self: &Arc<Self>, change: impl FnOnce(&mut OwnedShards)) {
         self.holdings.send_modify(|holdings| {
             change(Arc::make_mut(holdings));
             for mut stripe in self.streams.each() {
@@ -168,8 +168,8 @@ impl Owner {
     }
 
     pub fn loads(&self) -> Vec<ShardLoad> {
-        let now = self.base.host.now();
-        let load = |holding: &Holding| {
+        let now = self.context.host.now();
+        let load = |holding: &OwnedShard| {
             let ops_per_s = holding.meter.ops_per_s(now)?;
             Some(ShardLoad { shard: holding.id(), ops_per_s, run_bytes: holding.manifest.bytes() })
         };

@@ -4,18 +4,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::listing::{Listed, MAX_LIMIT, Page};
+use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NameHash};
-use freshet_host::Lane;
-use freshet_storage::run::{Census, Count};
+use freshet_host::ThreadPool;
+use freshet_storage::run::{Count, ListScan};
 use futures::future::try_join_all;
 
 use super::Owner;
-use super::holdings::{Holding, Holdings};
+use super::holdings::{OwnedShard, OwnedShards};
 use crate::admission::NORMAL;
 use crate::peer::Caller;
-use crate::peer::wire::{Findings, Inquiry, Response};
+use crate::peer::wire::{ListRequest, ListResponse, PeerResponse};
 
 /// So few that listings leave the store and the processors to the streams.
 pub(super) const PARALLEL_LISTINGS: u32 = 2;
@@ -26,26 +26,26 @@ const LIMIT: Duration = Duration::from_secs(10);
 const SPARE_STREAMS: usize = 16;
 
 impl Owner {
-    pub fn list(self: &Arc<Self>, inquiry: Inquiry, caller: &Caller) {
+    pub fn list(self: &Arc<Self>, inquiry: ListRequest, caller: &Caller) {
         let (this, caller, serial) = (self.clone(), caller.clone(), inquiry.serial);
         // On a very small node, one listing must not take the whole pool.
-        let bytes = Inquiry::BYTES.min(self.waiting.limit() / 7);
+        let bytes = ListRequest::BYTES.min(self.waiting.limit() / 7);
         let Some(share) = self.waiting.try_take(inquiry.tenant, bytes, NORMAL) else {
             return caller
-                .send(Response::Findings(serial, Err(Refusal::Overloaded(Shortage::Memory))));
+                .send(PeerResponse::List(serial, Err(Refusal::Overloaded(Shortage::Memory))));
         };
-        self.base.host.detach(async move {
-            let host = &this.base.host;
+        self.context.host.detach(async move {
+            let host = &this.context.host;
             let found = async {
-                let found = host.spawn(Lane::Bulk, this.clone().find(inquiry)).await;
+                let found = host.spawn(ThreadPool::Compute, this.clone().find(inquiry)).await;
                 this.confirmed().await.and(found)
             };
             let found = host.timeout(LIMIT, found).await.unwrap_or(Err(Refusal::Unavailable));
-            caller.send_bulky(Response::Findings(serial, found), Some(share));
+            caller.send_bulky(PeerResponse::List(serial, found), Some(share));
         });
     }
 
-    async fn find(self: Arc<Self>, inquiry: Inquiry) -> Result<Findings, Refusal> {
+    async fn find(self: Arc<Self>, inquiry: ListRequest) -> Result<ListResponse, Refusal> {
         let _turn = self.listings.acquire(inquiry.tenant.into(), 1).await;
         let (names, limit) = (&inquiry.names, inquiry.limit.clamp(1, MAX_LIMIT));
         // In this order, the two overlap: a batch leaves the log only after it has joined the runs.
@@ -60,27 +60,27 @@ impl Owner {
         let unchecked = batches.iter().filter(|(number, _)| *number >= holdings.checkpointed);
         let entries = unchecked.flat_map(|(_, entries)| entries.iter());
         let entries = entries
-            .filter(|it| names.contains(it.name.as_str()) && is_asked(self.base.hash(&it.name)));
-        let logged = Census::of_entries(entries, names, limit, share);
+            .filter(|it| names.contains(it.name.as_str()) && is_asked(self.context.hash(&it.name)));
+        let logged = ListScan::of_entries(entries, names, limit, share);
         drop(batches);
 
-        let mut census = Census::default();
+        let mut list_scan = ListScan::default();
         for parts in parts.chunks(PARALLEL_SHARDS) {
             let counts = parts.iter().map(|&(hashes, holding)| {
-                let seed = self.base.identity.seed;
+                let seed = self.context.identity.seed;
                 self.count(Count { tenant: inquiry.tenant, seed, hashes, names, limit }, holding)
             });
-            try_join_all(counts).await?.into_iter().for_each(|shard| census.absorb(shard));
+            try_join_all(counts).await?.into_iter().for_each(|shard| list_scan.absorb(shard));
         }
-        census.absorb(logged);
+        list_scan.absorb(logged);
         let most = (2.0 * limit as f64 * share) as usize + SPARE_STREAMS;
-        Ok(self.findings(census, most.min(limit)))
+        Ok(self.findings(list_scan, most.min(limit)))
     }
 
     /// If the runs are merely out of date, the relay asks again.
-    async fn count(&self, count: Count<'_>, holding: &Holding) -> Result<Census, Refusal> {
-        match count.take(&self.base.archive, &holding.manifest).await {
-            Ok(census) => Ok(census),
+    async fn count(&self, count: Count<'_>, holding: &OwnedShard) -> Result<ListScan, Refusal> {
+        match count.take(&self.context.run_reader, &holding.manifest).await {
+            Ok(list_scan) => Ok(list_scan),
             Err(error) => {
                 let refusal = self.diagnose(holding, count.hashes.start, error).await;
                 Err(refusal.unwrap_or(Refusal::Unavailable))
@@ -88,26 +88,26 @@ impl Owner {
         }
     }
 
-    fn findings(&self, Census { heads, through }: Census, limit: usize) -> Findings {
-        let (now, mut lapsed, mut streams) = (self.base.host.wall(), Vec::new(), Vec::new());
+    fn findings(&self, ListScan { heads, through }: ListScan, limit: usize) -> ListResponse {
+        let (now, mut lapsed, mut streams) = (self.context.host.wall(), Vec::new(), Vec::new());
         for (name, head) in heads {
             let Some(info) = head.info(Default::default()) else { continue };
             if streams.len() < limit && head.lapses().is_some_and(|deadline| deadline <= now) {
                 lapsed.push(name.clone());
             }
-            streams.push(Listed::new(name, info));
+            streams.push(ListedStream::new(name, info));
         }
-        let mut page = Page::default();
-        page.absorb(Page { streams, next_after: through }, limit);
-        Findings { page, lapsed }
+        let mut page = ListPage::default();
+        page.absorb(ListPage { streams, next_after: through }, limit);
+        ListResponse { page, lapsed }
     }
 }
 
 /// The ranges, cut where their shards have split, if they are in order and all are served here.
 fn parts<'a>(
-    holdings: &'a Holdings,
+    holdings: &'a OwnedShards,
     ranges: &[HashRange],
-) -> Option<Vec<(HashRange, &'a Holding)>> {
+) -> Option<Vec<(HashRange, &'a OwnedShard)>> {
     if !ranges.is_sorted_by(|a, b| a.start <= a.last && a.last < b.start) {
         return None;
     }

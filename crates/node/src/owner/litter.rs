@@ -6,16 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::ObjectId;
 use freshet_host::Event;
-use freshet_meta::{Ledger, Wanted};
+use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::collect::{list_stream_objects, orphaned_stream_objects};
 use freshet_storage::keys;
-use freshet_storage::mark::Mark;
+use freshet_storage::mark::ProgressMarker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Owner;
-use super::holdings::Holding;
-use crate::watch::Calendar;
+use super::holdings::OwnedShard;
+use crate::watch::SweepSchedule;
 
 #[derive(Default)]
 pub(super) struct Litter {
@@ -54,26 +54,26 @@ impl Owner {
     pub(super) async fn keep_tidy(self: Arc<Self>) {
         loop {
             self.litter.added.notified().await;
-            let paced = self.base.host.sleep(self.base.config.checkpoint_every);
+            let paced = self.context.host.sleep(self.context.config.checkpoint_every);
             self.tidy().await;
             paced.await;
         }
     }
 
     async fn tidy(&self) {
-        let base = &self.base;
+        let context = &self.context;
         let Pile { mut keys, objects } = std::mem::take(&mut *self.litter.pile.lock());
         if keys.is_empty() && objects.is_empty() {
             return;
         }
         let unreferenced = loop {
             let (unreferenced, ledger) = self.mark_unreferenced(objects.clone()).await;
-            if base.confirm_claim(&ledger).await {
+            if context.confirm_claim(&ledger).await {
                 break unreferenced;
             }
         };
         keys.extend(unreferenced.into_iter().map(keys::run_object));
-        base.bucket.delete(&keys).await;
+        context.bucket.delete(&keys).await;
     }
 
     /// Finds those of `objects` that no shard refers to, and saves the marks that deleting them needs.
@@ -81,8 +81,8 @@ impl Owner {
     async fn mark_unreferenced(
         &self,
         mut objects: BTreeSet<ObjectId>,
-    ) -> (BTreeSet<ObjectId>, Ledger) {
-        let base = &self.base;
+    ) -> (BTreeSet<ObjectId>, MetadataSnapshot) {
+        let context = &self.context;
         let ledger =
             self.own_ledger(Wanted::Objects(self.epoch, objects.iter().copied().collect())).await;
         for row in &ledger.tables {
@@ -90,19 +90,19 @@ impl Owner {
         }
         let shared_below = self.litter.shared_below.load(Relaxed);
         if objects.iter().any(|object| object.node != self.epoch || object.serial < shared_below) {
-            let marks = Mark::list(&base.bucket).await;
-            let (epochs, _) = base.trusted_ledger(&Wanted::Epochs).await;
-            base.check_marks(&marks, &epochs).await;
-            base.vouch(&marks, &epochs).await;
+            let marks = ProgressMarker::list(&context.bucket).await;
+            let (epochs, _) = context.trusted_ledger(&Wanted::Epochs).await;
+            context.check_marks(&marks, &epochs).await;
+            context.vouch(&marks, &epochs).await;
         }
-        base.in_own_bucket(self.save_mark(&ledger)).await;
+        context.in_own_bucket(self.save_mark(&ledger)).await;
         (objects, ledger)
     }
 
     pub(super) async fn sweep_stream_objects(self: Arc<Self>) {
-        let mut calendar = Calendar::new(&self.base);
+        let mut schedule = SweepSchedule::new(&self.context);
         loop {
-            let passed = calendar.tick().await;
+            let passed = schedule.tick().await;
             for holding in
                 self.holdings().shards.iter().filter(|holding| passed.includes(holding.id()))
             {
@@ -111,9 +111,9 @@ impl Owner {
         }
     }
 
-    async fn sweep(&self, holding: &Holding) {
-        let (base, floor) = (&self.base, self.mint.floor());
-        let listed = list_stream_objects(&base.bucket, holding.range()).await;
+    async fn sweep(&self, holding: &OwnedShard) {
+        let (context, floor) = (&self.context, self.object_ids.floor());
+        let listed = list_stream_objects(&context.bucket, holding.range()).await;
         if listed.is_empty() {
             return;
         }
@@ -121,12 +121,18 @@ impl Owner {
         let Some(manifest) = self.holdings().still(holding).map(|now| now.manifest.clone()) else {
             return;
         };
-        let seed = base.identity.seed;
-        match orphaned_stream_objects(&base.archive, seed, &manifest, listed, (self.epoch, floor))
-            .await
+        let seed = context.identity.seed;
+        match orphaned_stream_objects(
+            &context.run_reader,
+            seed,
+            &manifest,
+            listed,
+            (self.epoch, floor),
+        )
+        .await
         {
             Ok(orphans) => {
-                orphans.iter().for_each(|_| base.host.note(Event::OrphanCollected));
+                orphans.iter().for_each(|_| context.host.note(Event::OrphanCollected));
                 self.litter.add_keys(orphans);
             }
             Err(error) => tracing::debug!(%error, "a sweep is left for next time"),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Head, Producer, ProducerId, Refusal};
+use freshet_core::stream::{ProducerId, ProducerState, Refusal, StreamHead};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_storage::ReadError;
@@ -15,7 +15,7 @@ use futures::future::join_all;
 
 use super::Owner;
 use super::accept::Job;
-use super::holdings::Holding;
+use super::holdings::OwnedShard;
 use super::producers::ProducerCache;
 use super::streams::{Resident, Stream};
 
@@ -25,11 +25,11 @@ const CALLS_PER_ROUND: usize = 128;
 
 /// What a stream's calls have been waiting for.
 enum Loaded {
-    Head(Box<Head>),
+    Head(Box<StreamHead>),
     /// The head cannot be read.
     Failed(Refusal),
     Producers {
-        rows: BTreeMap<ProducerId, Option<Producer>>,
+        rows: BTreeMap<ProducerId, Option<ProducerState>>,
         failed: BTreeMap<ProducerId, Refusal>,
     },
 }
@@ -38,18 +38,18 @@ impl Owner {
     pub(super) async fn load(
         self: Arc<Self>,
         tenant: Tenant,
-        mut holding: Holding,
+        mut holding: OwnedShard,
         name: StreamName,
         hash: NameHash,
     ) {
-        self.base.host.note(Event::StreamLoaded);
+        self.context.host.note(Event::StreamLoaded);
         self.loads_under_way.fetch_add(1, Relaxed);
         loop {
-            let loaded = match self.base.archive.head(tenant, &holding.manifest, &name, hash).await
-            {
-                Ok(head) => Some(Loaded::Head(Box::new(head))),
-                Err(error) => self.diagnose(&holding, hash, error).await.map(Loaded::Failed),
-            };
+            let loaded =
+                match self.context.run_reader.head(tenant, &holding.manifest, &name, hash).await {
+                    Ok(head) => Some(Loaded::Head(Box::new(head))),
+                    Err(error) => self.diagnose(&holding, hash, error).await.map(Loaded::Failed),
+                };
             if let Some(loaded) = loaded {
                 self.wake(&holding, &name, hash, loaded);
                 break;
@@ -67,7 +67,7 @@ impl Owner {
     /// way.
     pub(super) fn load_producers(
         self: &Arc<Self>,
-        holding: &Holding,
+        holding: &OwnedShard,
         stream: &Stream,
         hash: NameHash,
     ) {
@@ -77,16 +77,17 @@ impl Owner {
         let wanted = BTreeSet::from_iter(wanted.filter(|it| stream.lacks_producer(it)).cloned());
         let (this, holding) = (self.clone(), holding.clone());
         let (name, id) = (stream.name.clone(), stream.head.id);
-        self.base.host.detach(async move {
-            let (archive, stream) = (&this.base.archive, StreamRef { name: &name, hash, id });
+        self.context.host.detach(async move {
+            let (run_reader, stream) =
+                (&this.context.run_reader, StreamRef { name: &name, hash, id });
             let results =
-                wanted.iter().map(|it| archive.producer(tenant, &holding.manifest, stream, it));
+                wanted.iter().map(|it| run_reader.producer(tenant, &holding.manifest, stream, it));
             let results = join_all(results).await;
             let (mut rows, mut failed) = (BTreeMap::new(), BTreeMap::new());
             for (producer, result) in wanted.into_iter().zip(results) {
                 match result {
                     Ok(row) => {
-                        row.iter().for_each(|_| this.base.host.note(Event::ProducerLoaded));
+                        row.iter().for_each(|_| this.context.host.note(Event::ProducerLoaded));
                         rows.insert(producer, row);
                     }
                     // If the runs were merely out of date, the next round asks again.
@@ -104,24 +105,24 @@ impl Owner {
     /// of date. The answer still needs confirming: a sealed owner's runs vanish too.
     pub(super) async fn diagnose(
         &self,
-        holding: &Holding,
+        holding: &OwnedShard,
         hash: NameHash,
         error: ReadError,
     ) -> Option<Refusal> {
         let is_current = || {
-            let same = |now: &Holding| now.open && Arc::ptr_eq(&now.manifest, &holding.manifest);
+            let same = |now: &OwnedShard| now.open && Arc::ptr_eq(&now.manifest, &holding.manifest);
             self.holdings().find(hash).is_some_and(same)
         };
         if matches!(error, ReadError::Gone(_)) && is_current() {
             // A sweeper may have acted on a commit of which this owner has yet to hear.
             drop(self.take_turn().await);
-            self.base.check_not_deposed().await;
+            self.context.check_not_deposed().await;
         }
         match error {
             ReadError::Unavailable(_) => Some(Refusal::Unavailable),
             ReadError::Lost(lost) => Some(Refusal::Lost { first: lost.start, next: lost.end }),
             ReadError::Gone(_) if !is_current() => {
-                self.base.host.note(Event::ReadReloaded);
+                self.context.host.note(Event::ReadReloaded);
                 None
             }
             ReadError::Gone(_) | ReadError::Damaged(_) | ReadError::Unreadable(_) => {
@@ -133,7 +134,7 @@ impl Owner {
 
     fn wake(
         self: &Arc<Self>,
-        loaded_from: &Holding,
+        loaded_from: &OwnedShard,
         name: &StreamName,
         hash: NameHash,
         loaded: Loaded,
@@ -145,7 +146,7 @@ impl Owner {
         else {
             return;
         };
-        let key = self.base.hasher.key(name, hash);
+        let key = self.context.hasher.key(name, hash);
         let is_named = |resident: &Resident| resident.key == key && resident.stream.name == *name;
         let Ok(mut entry) = stripe.table.find_entry(key.table_hash, is_named) else {
             unreachable!("a stream that is loading leaves only with its shard");
@@ -166,7 +167,7 @@ impl Owner {
                 if !rows.is_empty() {
                     stream
                         .producers
-                        .get_or_insert_with(|| ProducerCache::new(self.base.hasher))
+                        .get_or_insert_with(|| ProducerCache::new(self.context.hasher))
                         .set_fetched(rows);
                 }
             }

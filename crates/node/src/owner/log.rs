@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use freshet_admission::{MemoryPool, Permit, Tenant};
+use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
 use freshet_core::BatchNo;
 use freshet_core::stream::{Entry, Outcome};
 use freshet_host::{Instant, watch};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::Reply;
-use crate::base::until;
+use super::Responder;
+use crate::context::until;
 use crate::table_hash::StreamKey;
 
 /// The open batch grows only while the window is full, and this is where that ends.
@@ -61,14 +61,14 @@ pub(super) struct Batch {
     /// Each tenant's part of the entries.
     charges: BTreeMap<Tenant, Charge>,
     /// To be sent once the batch is durable.
-    pub answers: Vec<(Reply, Outcome)>,
+    pub answers: Vec<(Responder, Outcome)>,
 }
 
 struct Charge {
     /// Held until the entries are in a checkpoint.
-    usage: Permit,
+    usage: MemoryPermit,
     /// Held until they are durable.
-    cost: Permit,
+    cost: MemoryPermit,
 }
 
 impl Batch {
@@ -91,7 +91,7 @@ struct Durable {
     entries: Arc<Vec<Entry>>,
     keys: Vec<StreamKey>,
     bytes: usize,
-    usage: Vec<Permit>,
+    usage: Vec<MemoryPermit>,
 }
 
 /// Durable batches on their way into a checkpoint.
@@ -103,7 +103,7 @@ pub(super) struct Stretch {
     /// Since when its oldest batch has been waiting.
     pub since: Option<Instant>,
     bytes: usize,
-    usage: Vec<Permit>,
+    usage: Vec<MemoryPermit>,
 }
 
 pub(super) struct OpenBatch<'a> {
@@ -117,7 +117,7 @@ impl OpenBatch<'_> {
     }
 
     pub fn is_oversized(&self) -> bool {
-        let answer_bytes = self.batch.answers.len() * size_of::<(Reply, Outcome)>();
+        let answer_bytes = self.batch.answers.len() * size_of::<(Responder, Outcome)>();
         self.batch.entry_bytes + answer_bytes > LARGEST_BATCH_BYTES
     }
 
@@ -175,7 +175,7 @@ impl OpenBatch<'_> {
         self.batch.keys.push(key);
     }
 
-    pub fn hold(&mut self, reply: Reply, outcome: Outcome) {
+    pub fn hold(&mut self, reply: Responder, outcome: Outcome) {
         self.begin();
         self.batch.answers.push((reply, outcome));
     }

@@ -1,26 +1,31 @@
 //! This node epoch's mark in the bucket, and its own check that the database has lost nothing.
 
 use freshet_core::codec::Versioned;
-use freshet_meta::{Ledger, Wanted};
-use freshet_storage::mark::{Manifests, Mark};
+use freshet_meta::{MetadataSnapshot, Wanted};
+use freshet_storage::mark::{Manifests, ProgressMarker};
 use parking_lot::Mutex;
 
 use super::Owner;
-use crate::brake::Fatal;
+use crate::fatal::Fatal;
 
 #[derive(Default)]
 pub(super) struct Marks {
-    latest: Mutex<Option<Mark>>,
+    latest: Mutex<Option<ProgressMarker>>,
 }
 
 impl Owner {
     /// Saves how far this node has seen the database get, and then drops its older mark. The mark
     /// is made under the claim of `decided_on`, the ledger on which the node means to act.
-    pub async fn save_mark(&self, decided_on: &Ledger) -> Mark {
-        let (generation, map) = (decided_on.generation(), self.base.map());
+    pub async fn save_mark(&self, decided_on: &MetadataSnapshot) -> ProgressMarker {
+        let (generation, map) = (decided_on.generation(), self.context.map());
         let (position, fingerprint) = (map.position, map.fingerprint());
-        let mark =
-            Mark { generation, node: self.epoch, commits: self.commits(), position, fingerprint };
+        let mark = ProgressMarker {
+            generation,
+            node: self.epoch,
+            commits: self.commits(),
+            position,
+            fingerprint,
+        };
         if *self.marks.latest.lock() == Some(mark) {
             return mark;
         }
@@ -29,7 +34,7 @@ impl Owner {
             .shards
             .iter()
             .flat_map(|h| h.manifest.tables().map(|t| (h.id(), t.to_bytes())));
-        mark.save(&self.base.bucket, &Manifests(tables.collect())).await;
+        mark.save(&self.context.bucket, &Manifests(tables.collect())).await;
 
         let mut latest = self.marks.latest.lock();
         let outdone = match *latest {
@@ -38,19 +43,19 @@ impl Owner {
             _ => latest.replace(mark).filter(|other| mark.covers(other)),
         };
         if let Some(outdone) = outdone {
-            let bucket = self.base.bucket.clone();
-            self.base.host.detach(async move { bucket.delete(&[outdone.to_string()]).await });
+            let bucket = self.context.bucket.clone();
+            self.context.host.detach(async move { bucket.delete(&[outdone.to_string()]).await });
         }
         mark
     }
 
     /// A trusted ledger in which this epoch is live and has all its commits.
-    pub async fn own_ledger(&self, wanted: Wanted) -> Ledger {
+    pub async fn own_ledger(&self, wanted: Wanted) -> MetadataSnapshot {
         let commits = self.commits();
-        let ledger = self.base.trusted_ledger(&wanted).await.0;
+        let ledger = self.context.trusted_ledger(&wanted).await.0;
         match ledger.epoch(self.epoch) {
             Some(row) if row.commits < commits => {
-                self.base.brake.pull(Fatal::behind("it has lost commits of this node")).await
+                self.context.fatal.pull(Fatal::behind("it has lost commits of this node")).await
             }
             Some(row) if !row.sealed => ledger,
             _ => self.end().await,

@@ -6,16 +6,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_core::cluster::{Command, Job};
-use freshet_core::{BatchNo, HashRange, Moment};
+use freshet_core::{BatchNo, HashRange, LogicalTime};
 use freshet_storage::merge::{Due, Tiers};
 use freshet_storage::run::{Run, Table};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use super::Owner;
-use super::compaction::{Compaction, Outcome};
+use super::compaction::{CompactionJob, Outcome};
 use super::damage::Strategy;
-use super::holdings::Holding;
+use super::holdings::OwnedShard;
 use super::stagger::Stagger;
 
 /// How soon deleted records are dropped while the store is too full to take appends.
@@ -28,7 +28,7 @@ const PARALLEL_LARGE_MERGES: usize = 2;
 #[derive(Clone, Copy, PartialEq)]
 struct Claim {
     range: HashRange,
-    through: Moment,
+    through: LogicalTime,
     large: bool,
 }
 
@@ -44,7 +44,7 @@ impl Claim {
 
 impl Owner {
     pub(super) async fn keep_merging(self: Arc<Self>) {
-        let host = &self.base.host;
+        let host = &self.context.host;
         let mut changes = self.holdings.subscribe();
         let mut running = FuturesUnordered::new();
         let mut claims = Vec::<Claim>::new();
@@ -62,7 +62,7 @@ impl Owner {
             self.merges_due.store(due.len() + claims.len(), Relaxed);
 
             stagger.retain(|shard| holdings.find(shard).is_some());
-            let spread = holdings.checkpoint_lag.max(self.base.config.checkpoint_every);
+            let spread = holdings.checkpoint_lag.max(self.context.config.checkpoint_every);
             let mut pause = (self.tiers().reclaim_within / 24).min(Duration::from_secs(10));
             due.retain(|(holding, _)| {
                 let wait = stagger.start_of(holding.id(), spread, host) - host.now();
@@ -82,7 +82,8 @@ impl Owner {
                 if let Some((claim, runs, strategy)) = chosen {
                     claims.push(claim);
                     let (owner, tenure) = (self.clone(), (holding.id(), holding.epoch));
-                    let compaction = Compaction { owner, holding: holding.clone(), runs, strategy };
+                    let compaction =
+                        CompactionJob { owner, holding: holding.clone(), runs, strategy };
                     running.push(async move { (claim, tenure, compaction.run().await) });
                 }
             }
@@ -106,23 +107,23 @@ impl Owner {
     }
 
     fn tiers(&self) -> Tiers {
-        let mut tiers = self.base.config.tiers();
-        if self.base.bucket.space().is_low {
+        let mut tiers = self.context.config.tiers();
+        if self.context.bucket.space().is_low {
             tiers.reclaim_within = tiers.reclaim_within.min(RECLAIM_WHEN_FULL);
         }
         tiers
     }
 
     /// The compactions that are due in a shard, of which the first that there is room for should start.
-    fn choices(&self, holding: &Holding, claims: &[Claim]) -> Vec<(Due, Strategy)> {
-        let (base, manifest, map) = (&self.base, &holding.manifest, self.base.map());
+    fn choices(&self, holding: &OwnedShard, claims: &[Claim]) -> Vec<(Due, Strategy)> {
+        let (context, manifest, map) = (&self.context, &holding.manifest, self.context.map());
         // Whatever has crashed nodes was written before this owner's time.
-        let tenure = Moment { epoch: holding.epoch, batch: BatchNo(0) };
+        let tenure = LogicalTime { epoch: holding.epoch, batch: BatchNo(0) };
         let suspended = map.has_suspended_compaction(holding.id()).then_some(tenure);
         let claimed = claims.iter().filter(|claim| claim.range == holding.range());
         let busy = claimed.map(|claim| claim.through).chain(suspended).max();
         let shard = map.shard_of(holding.id());
-        let strategy = self.barriers.lock().strategy(shard, holding.epoch, base.host.now());
+        let strategy = self.barriers.lock().strategy(shard, holding.epoch, context.host.now());
         let after = match strategy {
             Strategy::Tiered { after } => after.max(busy),
             whole if busy.is_none() && !manifest.runs.is_empty() => {
@@ -132,32 +133,34 @@ impl Owner {
             _ => busy,
         };
         let first_idle = manifest.runs.partition_point(|run| Some(run.rank()) <= after);
-        let mut due = self.tiers().due(manifest, first_idle, base.host.wall());
-        due.retain(|due| due.fits_in(manifest, base.bucket.space().free_bytes));
+        let mut due = self.tiers().due(manifest, first_idle, context.host.wall());
+        due.retain(|due| due.fits_in(manifest, context.bucket.space().free_bytes));
         due.into_iter().map(|due| (due, Strategy::Tiered { after })).collect()
     }
 
     /// Ends the salvages that no compaction will carry out, so that their shards take changes again.
     /// Such a shard has no runs, or its compaction is quarantined.
-    fn end_futile_salvages(&self, holdings: &[Holding]) {
-        let map = self.base.map();
+    fn end_futile_salvages(&self, holdings: &[OwnedShard]) {
+        let map = self.context.map();
         let is_quarantined = |id| {
             map.quarantined().any(|job| matches!(job, Job::Compaction { shard, .. } if shard == id))
         };
-        let is_futile = |it: &&Holding| it.manifest.runs.is_empty() || is_quarantined(it.id());
-        for shard in holdings.iter().filter(is_futile).map(Holding::id) {
+        let is_futile = |it: &&OwnedShard| it.manifest.runs.is_empty() || is_quarantined(it.id());
+        for shard in holdings.iter().filter(is_futile).map(OwnedShard::id) {
             if map.shard_of(shard).loss_accepted_in().is_some() {
-                let base = self.base.clone();
-                self.base.host.detach(async move { base.enact(&Command::Salvaged(shard)).await });
+                let context = self.context.clone();
+                self.context
+                    .host
+                    .detach(async move { context.enact(&Command::Salvaged(shard)).await });
             }
         }
     }
 
-    fn claim(&self, holding: &Holding, runs: Range<usize>) -> Claim {
+    fn claim(&self, holding: &OwnedShard, runs: Range<usize>) -> Claim {
         let inputs = &holding.manifest.runs[runs];
         let merged = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
         let bytes: u64 = merged.map(Table::bytes).sum();
-        let large = bytes > self.base.config.sizes().object_bytes as u64 / 8;
+        let large = bytes > self.context.config.sizes().object_bytes as u64 / 8;
         Claim { range: holding.range(), through: inputs[inputs.len() - 1].rank(), large }
     }
 }

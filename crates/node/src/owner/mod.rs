@@ -8,7 +8,6 @@
 
 mod accept;
 mod adoption;
-mod anchors;
 mod arrivals;
 mod carry_budget;
 mod checkpoint;
@@ -20,6 +19,7 @@ mod deferred;
 mod departures;
 mod early;
 mod eviction;
+mod fork_refs;
 mod handoff;
 mod holdings;
 mod lag_limit;
@@ -41,23 +41,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_admission::{FairQueue, MemoryPool, Permit};
+use freshet_admission::{FairQueue, MemoryPermit, MemoryPool};
 use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_core::{BatchNo, NodeEpoch};
-use freshet_host::{Lane, watch};
-use freshet_storage::Mint;
-use freshet_storage::keys::Log;
+use freshet_host::{ThreadPool, watch};
+use freshet_storage::ObjectIdAllocator;
+use freshet_storage::keys::WalKeys;
 use futures::FutureExt;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::holdings::Holdings;
+use self::holdings::OwnedShards;
 use crate::admission::TrafficClass;
-use crate::base::Base;
 use crate::bucket_check::keep_checking_bucket;
+use crate::context::NodeContext;
 use crate::peer::Caller;
-use crate::peer::wire::{Response, Ticket};
+use crate::peer::wire::{CallKey, PeerResponse};
 use crate::stripes::Stripes;
 
 /// A node is behind if a batch has waited for this long, or requests have queued for this long on end.
@@ -67,7 +67,7 @@ const BEHIND_LOADS: usize = 256;
 
 /// Locks are taken in this order: the books, the holdings, a stripe of streams, the open batch.
 pub(crate) struct Owner {
-    pub base: Arc<Base>,
+    pub context: Arc<NodeContext>,
     pub epoch: NodeEpoch,
     streams: Stripes<streams::Stripe>,
     /// For calls that wait for their shard, their stream, their predecessor or the store.
@@ -78,9 +78,9 @@ pub(crate) struct Owner {
     presence_timers: presence::PresenceTimers,
     log: log::WriteAhead,
     unconfirmed: confirm::Unconfirmed,
-    holdings: watch::Sender<Arc<Holdings>>,
-    books: commit::Books,
-    mint: Arc<Mint>,
+    holdings: watch::Sender<Arc<OwnedShards>>,
+    commit_state: commit::CommitState,
+    object_ids: Arc<ObjectIdAllocator>,
     marks: marks::Marks,
     litter: litter::Litter,
     listings: FairQueue,
@@ -95,26 +95,27 @@ pub(crate) struct Owner {
 }
 
 /// Where a call's answer goes.
-struct Reply {
+struct Responder {
     caller: Caller,
-    ticket: Ticket,
+    ticket: CallKey,
     class: TrafficClass,
     /// A tail's records go ahead of other reads', in chunks that suit the link.
     is_tail: bool,
     /// Taken when the call has to wait, or its answer is large.
-    share: Option<Permit>,
+    share: Option<MemoryPermit>,
 }
 
-impl Reply {
+impl Responder {
     fn send(self, outcome: Outcome) {
         let is_bulky = matches!(&outcome, Ok(Answer::Read(chunk)) if !chunk.spans.is_empty());
-        let is_heavy_user = |share: &Permit| share.pool().is_heavy_user(share.tenant());
+        let is_heavy_user = |share: &MemoryPermit| share.pool().is_heavy_user(share.tenant());
         if is_bulky && self.caller.is_congested() && self.share.as_ref().is_none_or(is_heavy_user) {
-            return self
-                .caller
-                .send(Response::Answer(self.ticket, Err(Refusal::Overloaded(Shortage::Memory))));
+            return self.caller.send(PeerResponse::Answer(
+                self.ticket,
+                Err(Refusal::Overloaded(Shortage::Memory)),
+            ));
         }
-        let answer = Response::Answer(self.ticket, outcome);
+        let answer = PeerResponse::Answer(self.ticket, outcome);
         if is_bulky && !self.is_tail {
             self.caller.send_bulky(answer, self.share)
         } else {
@@ -123,39 +124,39 @@ impl Reply {
     }
 
     fn send_elsewhere(self) {
-        self.caller.send(Response::Elsewhere(self.ticket));
+        self.caller.send(PeerResponse::NotOwner(self.ticket));
     }
 }
 
 impl Owner {
-    pub fn new(base: Arc<Base>, epoch: NodeEpoch) -> Arc<Self> {
+    pub fn new(context: Arc<NodeContext>, epoch: NodeEpoch) -> Arc<Self> {
         Arc::new(Self {
             epoch,
             streams: Stripes::default(),
-            waiting: MemoryPool::new(base.config.waiting_bytes()),
-            outboxes: MemoryPool::new(base.config.outbox_bytes()),
+            waiting: MemoryPool::new(context.config.waiting_bytes()),
+            outboxes: MemoryPool::new(context.config.outbox_bytes()),
             early: early::Deadlines::default(),
             presence_timers: presence::PresenceTimers::default(),
-            log: log::WriteAhead::new(base.config.log_bytes()),
+            log: log::WriteAhead::new(context.config.log_bytes()),
             unconfirmed: confirm::Unconfirmed::default(),
             holdings: watch::Sender::default(),
-            books: commit::Books::default(),
-            mint: Mint::new(epoch),
+            commit_state: commit::CommitState::default(),
+            object_ids: ObjectIdAllocator::new(epoch),
             marks: marks::Marks::default(),
             litter: litter::Litter::default(),
             listings: FairQueue::new(list::PARALLEL_LISTINGS),
             loads_under_way: AtomicUsize::new(0),
             arrivals: arrivals::Arrivals::default(),
-            barriers: damage::Barriers::new(base.config.reclaim_within).into(),
+            barriers: damage::Barriers::new(context.config.reclaim_within).into(),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),
-            base,
+            context,
         })
     }
 
-    fn log_id(&self) -> Log {
-        Log { node: self.epoch, window: self.base.config.tuning.window }
+    fn log_id(&self) -> WalKeys {
+        WalKeys { node: self.epoch, window: self.context.config.tuning.window }
     }
 
     pub fn durable(&self) -> BatchNo {
@@ -169,30 +170,30 @@ impl Owner {
     /// Whether work is queueing for the node's threads, its log, or its loads of cold streams.
     pub fn is_behind(&self) -> bool {
         let loads = self.loads_under_way.load(Relaxed);
-        let lag = self.stalled().max(self.base.admission.scheduler.saturated_for());
-        self.base.pulse.is_busy() || lag > BEHIND_LAG || loads > BEHIND_LOADS
+        let lag = self.stalled().max(self.context.admission.scheduler.saturated_for());
+        self.context.pause_detector.is_busy() || lag > BEHIND_LAG || loads > BEHIND_LOADS
     }
 
     /// Returns when the epoch is over: it has been sealed, or can write no more.
     pub async fn run(self: &Arc<Self>) {
-        let host = &self.base.host;
+        let host = &self.context.host;
         let tasks = [
-            host.spawn(Lane::Live, self.clone().write_log()),
-            host.spawn(Lane::Live, self.clone().confirm_ownership()),
-            host.spawn(Lane::Live, self.clone().refuse_early_appends()),
-            host.spawn(Lane::Live, self.clone().expect_shards()),
-            host.spawn(Lane::Live, self.clone().adopt_shards()),
-            host.spawn(Lane::Live, keep_checking_bucket(self.clone())),
-            host.spawn(Lane::Bulk, self.clone().keep_checkpoints()),
-            host.spawn(Lane::Bulk, self.clone().evict_streams()),
-            host.spawn(Lane::Bulk, presence::PresenceTimers::run(self.clone())),
-            host.spawn(Lane::Live, self.clone().keep_merging()),
-            host.spawn(Lane::Live, self.clone().keep_tidy()),
-            host.spawn(Lane::Spare, self.clone().sweep_stream_objects()),
+            host.spawn(ThreadPool::Requests, self.clone().write_log()),
+            host.spawn(ThreadPool::Requests, self.clone().confirm_ownership()),
+            host.spawn(ThreadPool::Requests, self.clone().refuse_early_appends()),
+            host.spawn(ThreadPool::Requests, self.clone().expect_shards()),
+            host.spawn(ThreadPool::Requests, self.clone().adopt_shards()),
+            host.spawn(ThreadPool::Requests, keep_checking_bucket(self.clone())),
+            host.spawn(ThreadPool::Compute, self.clone().keep_checkpoints()),
+            host.spawn(ThreadPool::Compute, self.clone().evict_streams()),
+            host.spawn(ThreadPool::Compute, presence::PresenceTimers::run(self.clone())),
+            host.spawn(ThreadPool::Requests, self.clone().keep_merging()),
+            host.spawn(ThreadPool::Requests, self.clone().keep_tidy()),
+            host.spawn(ThreadPool::Background, self.clone().sweep_stream_objects()),
         ];
         tokio::select! {
             biased;
-            _ = self.base.follower.wait_for(|map| !map.is_live(self.epoch)) => {}
+            _ = self.context.map_watcher.wait_for(|map| !map.is_live(self.epoch)) => {}
             () = self.ended.notified() => {}
             () = select_all(tasks).map(drop) => {}
         }

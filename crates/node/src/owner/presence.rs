@@ -11,17 +11,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::stream::{Change, Op, Tailed, Usage, Use};
+use freshet_core::stream::{Change, Op, StreamUsage, Tailed, Use};
 use freshet_core::{NameHash, StreamName, Timestamp};
 use freshet_host::{Host, Instant};
 use freshet_meta::Commit;
 use parking_lot::Mutex;
 
 use super::Owner;
-use super::holdings::Holding;
+use super::holdings::OwnedShard;
 use super::streams::Stream;
 use crate::peer::Caller;
-use crate::peer::wire::Errand;
+use crate::peer::wire::CallKind;
 
 /// How long readers count as present after a handoff or a broken link has cut them off from the
 /// owner. It is the longest that a handoff is promised to take.
@@ -40,17 +40,17 @@ pub(super) struct Presence {
 }
 
 /// How the stream is being used, given that `errand` has just come for it.
-pub(super) fn usage(stream: &mut Stream, errand: &Errand, now: Timestamp) -> Usage {
-    let call = match errand {
+pub(super) fn usage(stream: &mut Stream, kind: &CallKind, now: Timestamp) -> StreamUsage {
+    let call = match kind {
         // This reader has been connected to its relay all along, however long it was cut off.
-        Errand::Follow(read) if read.stream == Some(stream.head.id) => {
-            return Usage { call: Use::Tail, tailed: Tailed::Now };
+        CallKind::Follow(read) if read.stream == Some(stream.head.id) => {
+            return StreamUsage { call: Use::Tail, tailed: Tailed::Now };
         }
-        Errand::Follow(_) => Use::Tail,
-        Errand::Do(Op::Inspect) | Errand::Fork(_) | Errand::Unfollow => Use::None,
-        Errand::Do(_) => Use::Once,
+        CallKind::Follow(_) => Use::Tail,
+        CallKind::Do(Op::Inspect) | CallKind::Fork(_) | CallKind::Unfollow => Use::None,
+        CallKind::Do(_) => Use::Once,
     };
-    Usage { call, tailed: stream.tailed(now) }
+    StreamUsage { call, tailed: stream.tailed(now) }
 }
 
 impl Stream {
@@ -63,7 +63,7 @@ impl Stream {
     fn tailed(&mut self, now: Timestamp) -> Tailed {
         if self.followers.iter().any(Caller::is_gone) {
             self.count_as_tailed_until(now + RECONNECT_GRACE);
-            self.followers.retain(|follower| !follower.is_gone());
+            self.followers.retain(|map_watcher| !map_watcher.is_gone());
         }
         match &self.presence {
             _ if !self.followers.is_empty() => Tailed::Now,
@@ -99,7 +99,7 @@ impl PresenceTimers {
 
     /// Runs for as long as the owner does.
     pub async fn run(owner: Arc<Owner>) {
-        let (host, timers) = (&owner.base.host, &owner.presence_timers);
+        let (host, timers) = (&owner.context.host, &owner.presence_timers);
         loop {
             host.sleep(TICK).await;
             while let Some((due, name)) = timers.pop_due(host.now()) {
@@ -116,10 +116,10 @@ impl PresenceTimers {
 
     /// Sets the stream's next timer. If it has no readers, the rules get a chance to log that.
     fn check(&self, owner: &Arc<Owner>, due: Instant, name: StreamName) -> Option<()> {
-        let (host, hash) = (&owner.base.host, owner.base.hash(&name));
+        let (host, hash) = (&owner.context.host, owner.context.hash(&name));
         let mut stripe = owner.streams.lock(hash);
         let epoch = stripe.holdings.find(hash)?.epoch;
-        let stream = stripe.find(&name, owner.base.hasher.key(&name, hash))?;
+        let stream = stripe.find(&name, owner.context.hasher.key(&name, hash))?;
         let ttl = stream.head.ttl().filter(|_| stream.head.is_tailed());
         // A deletion ends the tracking without a word to the timers.
         stream.presence.take_if(|_| ttl.is_none());
@@ -136,12 +136,12 @@ impl PresenceTimers {
 impl Owner {
     /// Commits the graces that have begun here: those that are due, and those of `leaving` shards.
     pub(super) async fn commit_graces(self: &Arc<Self>, leaving: &[NameHash]) {
-        let now = self.base.host.now();
-        let is_due = |holding: &&Holding| {
+        let now = self.context.host.now();
+        let is_due = |holding: &&OwnedShard| {
             let is_leaving = leaving.contains(&holding.id());
             holding.uncommitted_grace.is_some_and(|at| is_leaving || now - at >= COMMIT_GRACE_AFTER)
         };
-        let due = Vec::from_iter(self.holdings().shards.iter().filter(is_due).map(Holding::id));
+        let due = Vec::from_iter(self.holdings().shards.iter().filter(is_due).map(OwnedShard::id));
         if due.is_empty() {
             return;
         }
@@ -167,10 +167,10 @@ impl Owner {
         let names = Vec::from_iter(tracked.iter().map(|(_, name)| name.clone()));
         drop(tracked);
         for name in names {
-            let (hash, now) = (self.base.hash(&name), self.base.host.wall());
+            let (hash, now) = (self.context.hash(&name), self.context.host.wall());
             let mut stripe = self.streams.lock(hash);
             if stripe.holdings.find(hash).is_some_and(|holding| !holding.open)
-                && let Some(stream) = stripe.find(&name, self.base.hasher.key(&name, hash))
+                && let Some(stream) = stripe.find(&name, self.context.hasher.key(&name, hash))
                 && stream.head.ttl().is_some()
                 && stream.head.is_tailed()
                 && let tailed @ Tailed::Until(left) = stream.tailed(now)

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use freshet_core::BatchNo;
-use freshet_core::stream::{Producer, ProducerId};
+use freshet_core::stream::{ProducerId, ProducerState};
 use hashbrown::HashTable;
 
 use crate::table_hash::TableHasher;
@@ -23,7 +23,7 @@ pub(super) struct ProducerCache {
     old: Generation,
     /// What was read from the runs for the calls that are being decided. `None` is a producer that
     /// has no row.
-    fetched: BTreeMap<ProducerId, Option<Producer>>,
+    fetched: BTreeMap<ProducerId, Option<ProducerState>>,
     /// The number of rows that the last eviction let stay for good.
     retained: usize,
 }
@@ -31,13 +31,13 @@ pub(super) struct ProducerCache {
 #[derive(Default)]
 pub(super) struct Generation {
     /// Each with the hash of its ID, so that growing the table reads no ID.
-    rows: HashTable<(u64, ProducerId, Producer)>,
+    rows: HashTable<(u64, ProducerId, ProducerState)>,
     /// The batch after that of the last change to any of them.
     changed: BatchNo,
 }
 
 impl Generation {
-    fn get(&self, hash: u64, id: &ProducerId) -> Option<&Producer> {
+    fn get(&self, hash: u64, id: &ProducerId) -> Option<&ProducerState> {
         self.rows.find(hash, |(_, own, _)| own == id).map(|(.., row)| row)
     }
 }
@@ -48,7 +48,7 @@ impl ProducerCache {
         Box::new(Self { hasher, young, old, fetched, retained })
     }
 
-    pub fn get(&self, id: &ProducerId) -> Option<&Producer> {
+    pub fn get(&self, id: &ProducerId) -> Option<&ProducerState> {
         let hash = self.hasher.hash(id.as_str());
         let written = self.young.get(hash, id).or_else(|| self.old.get(hash, id));
         written.or_else(|| self.fetched.get(id)?.as_ref())
@@ -60,7 +60,7 @@ impl ProducerCache {
     }
 
     /// Adds an append in `batch` to its producer's row, which must be here if it exists.
-    pub fn update(&mut self, id: &ProducerId, newer: Producer, batch: BatchNo) {
+    pub fn update(&mut self, id: &ProducerId, newer: ProducerState, batch: BatchNo) {
         self.young.changed = batch + 1;
         let hash = self.hasher.hash(id.as_str());
         if let Some((.., row)) = self.young.rows.find_mut(hash, |(_, own, _)| own == id) {
@@ -76,7 +76,7 @@ impl ProducerCache {
         self.young.rows.insert_unique(hash, (hash, id.clone(), row), |(hash, ..)| *hash);
     }
 
-    pub fn set_fetched(&mut self, fetched: BTreeMap<ProducerId, Option<Producer>>) {
+    pub fn set_fetched(&mut self, fetched: BTreeMap<ProducerId, Option<ProducerState>>) {
         self.fetched = fetched;
     }
 

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::fork::{Loan, Word};
+use freshet_core::stream::fork::{ForkReply, SourceRange};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal, Shortage, Start};
 use freshet_core::{Seq, Span, Timestamp, portion};
-use freshet_storage::run::Replay;
+use freshet_storage::run::RecordReader;
 
 use super::accept::Job;
-use super::holdings::Holding;
+use super::holdings::OwnedShard;
 use super::streams::Stream;
-use super::{Owner, Reply};
-use crate::peer::wire::{Call, Errand};
+use super::{Owner, Responder};
+use crate::peer::wire::{Call, CallKind};
 
 /// A read that begins in the runs takes no more than this from memory, in case it gets that far.
 const TOP_UP_BYTES: usize = 256 << 10;
@@ -30,7 +30,7 @@ impl Owner {
         (unsettled, shown)
     }
 
-    pub(super) fn inspect(&self, stream: &Stream, mut info: Info, reply: Reply) {
+    pub(super) fn inspect(&self, stream: &Stream, mut info: Info, reply: Responder) {
         let (unsettled, _) = self.hide_undurable(stream, &mut info);
         self.answer_read(unsettled, reply, Ok(Answer::Found(info)));
     }
@@ -38,12 +38,12 @@ impl Owner {
     /// `again` is what to take up anew if the runs change under the read.
     pub(super) fn read(
         self: &Arc<Self>,
-        holding: &Holding,
+        holding: &OwnedShard,
         stream: &Stream,
         start: Start,
         mut info: Info,
-        again: Errand,
-        reply: Reply,
+        again: CallKind,
+        reply: Responder,
     ) {
         let (unsettled, pending) = self.hide_undurable(stream, &mut info);
 
@@ -53,8 +53,8 @@ impl Owner {
         };
         if let Some(lineage) = stream.head.lineage().filter(|_| from < stream.head.fork_point()) {
             let records = from..stream.head.fork_point().min(info.next);
-            let loan = Loan { stream: lineage.stream, records, since };
-            let word = Word::Inherited { info, source: lineage.source.clone(), loan };
+            let source_range = SourceRange { stream: lineage.stream, records, since };
+            let word = ForkReply::Inherited { info, source: lineage.source.clone(), source_range };
             return self.answer_read(unsettled, reply, Ok(word.into()));
         }
         let in_memory =
@@ -64,7 +64,7 @@ impl Owner {
         let in_runs = from < in_memory && skipped == 0;
         let link_bytes =
             if reply.is_tail { reply.caller.turn_bytes() } else { reply.caller.read_bytes() };
-        let limit = self.base.config.chunk_bytes().min(link_bytes);
+        let limit = self.context.config.chunk_bytes().min(link_bytes);
         let recent = stream.recent.range(skipped.min(pending)..pending).map(|(_, span)| span);
         let bytes = if in_runs { limit.min(TOP_UP_BYTES) } else { limit };
         let recent = portion(recent, bytes, |span| span.bytes());
@@ -76,9 +76,9 @@ impl Owner {
         let call = Call::internal(stream.name.clone(), holding.epoch, again);
         let Some(job) = self.let_wait(Job { call, reply, patient: false }) else { return };
         let (this, holding) = (self.clone(), holding.clone());
-        self.base.host.detach(async move {
+        self.context.host.detach(async move {
             let (manifest, name, hash) = (&holding.manifest, &job.call.name, job.reply.ticket.hash);
-            let replay = Replay {
+            let replay = RecordReader {
                 tenant: job.reply.class.tenant,
                 manifest,
                 name,
@@ -88,8 +88,8 @@ impl Owner {
                 since,
                 bytes: limit,
             };
-            holding.recent_reads.note(&replay, this.base.host.now());
-            match replay.read(&this.base.archive).await {
+            holding.recent_reads.note(&replay, this.context.host.now());
+            match replay.read(&this.context.run_reader).await {
                 Ok(mut spans) => {
                     if spans.last().is_none_or(|last| last.end() == in_memory) {
                         spans.extend(recent);
@@ -104,7 +104,7 @@ impl Owner {
         });
     }
 
-    fn answer_with(&self, unsettled: bool, mut reply: Reply, info: Info, spans: Vec<Span>) {
+    fn answer_with(&self, unsettled: bool, mut reply: Responder, info: Info, spans: Vec<Span>) {
         if !spans.is_empty() {
             // Its own share goes first, or a budget full of reads would refuse each one when done.
             reply.share = None;
@@ -118,7 +118,7 @@ impl Owner {
         self.answer_read(unsettled, reply, Ok(Answer::Read(Chunk { info, start, spans })));
     }
 
-    fn answer_read(&self, unsettled: bool, reply: Reply, outcome: Outcome) {
+    fn answer_read(&self, unsettled: bool, reply: Responder, outcome: Outcome) {
         if unsettled {
             self.answer_after(&mut self.log.open(), reply, outcome);
         } else {

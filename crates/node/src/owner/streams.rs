@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Change, Entry, Head, Op, Producer, ProducerId};
+use freshet_core::stream::{Change, Entry, Op, ProducerId, ProducerState, StreamHead};
 use freshet_core::{BatchNo, Span, StreamName};
 use freshet_host::{Event, Instant};
 use hashbrown::HashTable;
@@ -15,11 +15,11 @@ use super::Owner;
 use super::accept::Job;
 use super::early::EarlyAppends;
 use super::eviction::Cutoffs;
-use super::holdings::Holdings;
+use super::holdings::OwnedShards;
 use super::presence::Presence;
 use super::producers::{Generation, ProducerCache};
 use crate::peer::Caller;
-use crate::peer::wire::{Errand, Response, Update};
+use crate::peer::wire::{CallKind, PeerResponse, Update};
 use crate::stripes::Stripes;
 use crate::table_hash::{StreamKey, TableHasher};
 
@@ -28,7 +28,7 @@ const EVICT_EVERY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Stripe {
     /// A copy, so that one lock covers both a stream and the right to serve it.
-    pub holdings: Arc<Holdings>,
+    pub holdings: Arc<OwnedShards>,
     /// Calls for shards that are on their way here.
     pub parked: Vec<Job>,
     pub table: HashTable<Resident>,
@@ -48,7 +48,7 @@ pub(super) struct Stream {
     pub name: StreamName,
     pub key: StreamKey,
     /// Includes changes that are not durable yet.
-    pub head: Head,
+    pub head: StreamHead,
     /// The records that no checkpoint holds, and the batch that each is in.
     pub recent: VecDeque<(BatchNo, Span)>,
     /// The batch after that of the last entry.
@@ -88,19 +88,19 @@ impl Stream {
     /// Roughly its memory, but for the records, which the log counts.
     pub fn bytes(&self) -> usize {
         let fixed = size_of::<Self>() + 2 * size_of::<Resident>() + 64;
-        let kin = self.head.kin.as_ref().map_or(0, |kin| kin.bytes());
+        let fork_links = self.head.fork_links.as_ref().map_or(0, |fork_links| fork_links.bytes());
         let cohorts =
             512 * usize::from(self.head.settings().is_some_and(|it| it.retention.is_some()));
         fixed
             + cohorts
-            + kin
+            + fork_links
             + self.name.as_str().len()
             + 160 * self.head.producers.count().saturating_sub(1)
             + self.producers.as_ref().map_or(0, |cache| cache.bytes())
     }
 
     /// The producer's row, if it has one and that is in memory.
-    pub fn producer_row(&self, id: &ProducerId) -> Option<&Producer> {
+    pub fn producer_row(&self, id: &ProducerId) -> Option<&ProducerState> {
         self.producers.as_ref()?.get(id)
     }
 
@@ -110,8 +110,8 @@ impl Stream {
     }
 
     /// Whether the errand is a read that can be decided now, and cannot lead to an entry in the log.
-    pub fn answers_without_logging(&self, errand: &Errand) -> bool {
-        matches!(errand, Errand::Follow(_) | Errand::Do(Op::Read(_) | Op::Inspect))
+    pub fn answers_without_logging(&self, kind: &CallKind) -> bool {
+        matches!(kind, CallKind::Follow(_) | CallKind::Do(Op::Read(_) | Op::Inspect))
             && self.loading.is_none()
             && self.early.is_empty()
             && self.head.lapses().is_none()
@@ -149,13 +149,13 @@ impl Stream {
     }
 
     pub fn tell_followers(&self, update: &Update) {
-        for follower in &self.followers {
-            follower.send(Response::Update(self.name.clone(), update.clone()));
+        for map_watcher in &self.followers {
+            map_watcher.send(PeerResponse::Update(self.name.clone(), update.clone()));
         }
     }
 
     fn is_followed(&mut self) -> bool {
-        self.followers.retain(|follower| !follower.is_gone());
+        self.followers.retain(|map_watcher| !map_watcher.is_gone());
         !self.followers.is_empty()
     }
 
@@ -223,7 +223,7 @@ impl Stripe {
 
 impl Owner {
     pub(super) async fn evict_streams(self: Arc<Self>) {
-        let (host, config) = (&self.base.host, &self.base.config);
+        let (host, config) = (&self.context.host, &self.context.config);
         let limit = config.head_bytes() / Stripes::<Stripe>::COUNT;
         let mut last_pass = host.now();
         loop {
@@ -231,7 +231,7 @@ impl Owner {
             let now = host.now();
             let idle = (now - last_pass >= config.idle_after / 4).then(|| {
                 last_pass = now;
-                self.base.archive.rest();
+                self.context.run_reader.rest();
                 now.0.checked_sub(config.idle_after).map(Instant)
             });
             let idle = idle.flatten();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::{NameHash, Seq, StreamId, StreamName, Timestamp};
 use freshet_host::Instant;
-use freshet_storage::run::{Archive, Manifest, Replay};
+use freshet_storage::run::{Manifest, RecordReader, RunReader};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -43,8 +43,8 @@ impl Read {
 }
 
 impl RecentReads {
-    pub fn note(&self, replay: &Replay, now: Instant) {
-        let &Replay { tenant, name, hash, stream, since, .. } = replay;
+    pub fn note(&self, replay: &RecordReader, now: Instant) {
+        let &RecordReader { tenant, name, hash, stream, since, .. } = replay;
         let (mut reads, records) = (self.0.lock(), replay.records.clone());
         let is_repeat = reads.get(name).is_some_and(|last| last.records.start == records.start);
         reads.insert(
@@ -60,13 +60,14 @@ impl RecentReads {
 
     /// Repeats the hot reads on a manifest that is about to be committed. A read that fails here
     /// is left for its reader to meet.
-    pub async fn warm(&self, archive: &Archive, manifest: &Manifest) {
-        let (reads, now) = (self.0.lock().clone(), archive.bucket().host().now());
+    pub async fn warm(&self, run_reader: &RunReader, manifest: &Manifest) {
+        let (reads, now) = (self.0.lock().clone(), run_reader.bucket().host().now());
         let hot = reads.into_iter().filter(|(_, read)| read.is_hot(now));
         join_all(hot.map(|(name, Read { tenant, hash, stream, records, since, .. })| async move {
             let (name, bytes) = (&name, BYTES_PER_STREAM);
-            let replay = Replay { tenant, manifest, name, hash, stream, records, since, bytes };
-            let _ = replay.read(archive).await;
+            let replay =
+                RecordReader { tenant, manifest, name, hash, stream, records, since, bytes };
+            let _ = replay.read(run_reader).await;
         }))
         .await;
     }

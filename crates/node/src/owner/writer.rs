@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use freshet_core::stream::{Change, Entry};
 use freshet_host::{Event, Instant};
-use freshet_storage::wal::{Landing, SlotObject, Window, encode_batch, write_slot};
-use freshet_storage::{LogCapacity, Priority};
+use freshet_storage::wal::{Landing, SlotObject, WalWindow, encode_batch, write_slot};
+use freshet_storage::{LogCapacity, StorePriority};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
@@ -32,15 +32,15 @@ const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 impl Owner {
     /// Returns when the log can take no more.
     pub(super) async fn write_log(self: Arc<Self>) {
-        let (host, config, log) = (&self.base.host, &self.base.config, self.log_id());
-        let mut window = Window::new(log, config.tuning.carry_bytes);
+        let (host, config, log) = (&self.context.host, &self.context.config, self.log_id());
+        let mut window = WalWindow::new(log, config.tuning.carry_bytes);
         let mut pending = VecDeque::<(Instant, Batch)>::new();
         let mut writes = FuturesUnordered::new();
         let (mut next_cut, mut rescued) = (host.now(), host.now());
         let mut lag_limit = LagLimit::default();
         let mut carry_budget = CarryBudget::default();
         loop {
-            let (now, capacity) = (host.now(), self.base.bucket.log_capacity());
+            let (now, capacity) = (host.now(), self.context.bucket.log_capacity());
             let lag = pending.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
             let in_flight = pending.iter().map(|(_, batch)| batch);
             let allowed = lag_limit.update(now, lag, self.log.open().has_reached_lag_limit());
@@ -128,10 +128,10 @@ impl Owner {
     /// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its
     /// batches durable and the store has no capacity to spare for it.
     async fn write_object(&self, object: SlotObject) -> (Option<Landing>, SlotObject) {
-        let bucket = self.base.bucket.with_priority(Priority::Log);
+        let bucket = self.context.bucket.with_priority(StorePriority::Log);
         let superfluous = async {
             loop {
-                self.base.host.sleep(HEDGE_AFTER).await;
+                self.context.host.sleep(HEDGE_AFTER).await;
                 if self.log.durable() > object.slot && !bucket.has_spare_capacity() {
                     return;
                 }
@@ -146,11 +146,11 @@ impl Owner {
     }
 
     fn cut_interval(&self) -> Duration {
-        let config = &self.base.config;
+        let config = &self.context.config;
         let own = Duration::from_secs(1) / config.log_puts_per_s.max(1);
         let Some(cap) = config.cluster_log_puts_per_s else { return own };
         let writers =
-            self.base.follower.peek(|map| map.live().filter(|(_, m)| m.weight > 0).count());
+            self.context.map_watcher.peek(|map| map.live().filter(|(_, m)| m.weight > 0).count());
         own.max((Duration::from_secs(writers as u64) / cap.max(1)).min(LONGEST_INTERVAL))
     }
 
@@ -159,7 +159,7 @@ impl Owner {
             self.tell_followers(key, entry);
         }
         batch.answers.drain(..).for_each(|(reply, outcome)| reply.send(outcome));
-        self.log.shelve(batch, self.base.host.now());
+        self.log.shelve(batch, self.context.host.now());
     }
 
     fn tell_followers(&self, key: StreamKey, entry: &Entry) {
@@ -178,19 +178,22 @@ impl Owner {
             Change::Trim { .. }
             | Change::Touch { .. }
             | Change::Tailed { .. }
-            | Change::Anchor { .. }
-            | Change::Unanchor { .. } => {}
+            | Change::AddRef { .. }
+            | Change::DropRef { .. } => {}
         }
     }
 
     /// For how long a batch has been waiting to become durable.
     pub fn stalled(&self) -> Duration {
-        self.log.waiting_since.lock().map_or(Duration::ZERO, |since| self.base.host.now() - since)
+        self.log
+            .waiting_since
+            .lock()
+            .map_or(Duration::ZERO, |since| self.context.host.now() - since)
     }
 
     /// For how long a durable batch has been waiting for a checkpoint to take it up.
     pub fn checkpoint_lag(&self) -> Duration {
-        self.log.backlog().map_or(Duration::ZERO, |(since, _)| self.base.host.now() - since)
+        self.log.backlog().map_or(Duration::ZERO, |(since, _)| self.context.host.now() - since)
     }
 
     pub fn unchecked_bytes(&self) -> usize {

@@ -13,7 +13,7 @@ use super::handshake::Purpose;
 use super::link::{Link, Remote};
 use super::pipe;
 use super::probe::{Finding, TICK};
-use super::wire::Response;
+use super::wire::PeerResponse;
 use crate::relay::Relay;
 
 /// In ticks: when a silent peer is probed, when it is reported, when its link is given up, and when
@@ -31,7 +31,7 @@ const RARE_PING: u32 = 25;
 
 impl Relay {
     pub(super) async fn dial(self: Arc<Self>, node: NodeEpoch, silent: Arc<AtomicU32>) {
-        let host = &self.base.host;
+        let host = &self.context.host;
         loop {
             let paced = host.sleep(TICK / 4);
             let counting = async {
@@ -93,18 +93,18 @@ impl Relay {
             }
         };
         let mut announced = false;
-        let receive = |responses: &mut dyn Iterator<Item = Response>| {
+        let receive = |responses: &mut dyn Iterator<Item = PeerResponse>| {
             for response in responses {
                 match response {
-                    Response::Durable(durable) => remote.durable.store(durable.0, Relaxed),
-                    Response::Pong => {
+                    PeerResponse::Durable(durable) => remote.durable.store(durable.0, Relaxed),
+                    PeerResponse::Pong => {
                         remote.pongs.fetch_add(1, Relaxed);
                         remote.since_pong.store(0, Relaxed);
                         heard();
                     }
-                    Response::Map(map) => {
-                        if self.base.follower.adopt(*map) {
-                            self.base.host.note(Event::MapFromPeer);
+                    PeerResponse::Map(map) => {
+                        if self.context.map_watcher.adopt(*map) {
+                            self.context.host.note(Event::MapFromPeer);
                         }
                     }
                     response => self.receive(&link, response),
@@ -118,7 +118,7 @@ impl Relay {
         tokio::select! {
             biased;
             read = pipe::read_packets(from, heard, receive) => read?,
-            written = remote.outbox.drain(&self.base.host, to, |_| {}) => written?,
+            written = remote.outbox.drain(&self.context.host, to, |_| {}) => written?,
             pinged = self.ping(node, &remote, silent) => return pinged,
         }
         Err(io::ErrorKind::UnexpectedEof.into())
@@ -129,7 +129,7 @@ impl Relay {
         if self.links.count() > FEW_LINKS {
             return RARE_PING;
         }
-        let nodes = self.base.follower.peek(|map| map.members.len());
+        let nodes = self.context.map_watcher.peek(|map| map.members.len());
         ((nodes / FEW_LINKS) as u32).clamp(1, RARE_PING)
     }
 
@@ -151,13 +151,13 @@ impl Relay {
                 }
             } else {
                 // Idle links fall into step, so that one wake-up serves them all.
-                let into_tick = self.base.host.now().0.as_nanos() % TICK.as_nanos();
+                let into_tick = self.context.host.now().0.as_nanos() % TICK.as_nanos();
                 pause -= Duration::from_nanos(into_tick as u64);
             }
-            self.base.host.sleep(pause).await;
+            self.context.host.sleep(pause).await;
             unused = if remote.used.swap(false, Relaxed) { 0 } else { unused + 1 };
             if unused > UNUSED
-                && !self.links.neighbours(&self.base.map()).any(|other| other == node)
+                && !self.links.neighbours(&self.context.map()).any(|other| other == node)
             {
                 return Ok(());
             }

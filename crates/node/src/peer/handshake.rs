@@ -9,12 +9,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_core::NodeEpoch;
 use freshet_host::{Connection, Network};
-use freshet_meta::{Claim, Pairing};
+use freshet_meta::{BucketClaim, Pairing};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::base::Base;
+use crate::context::NodeContext;
 
 /// What a connection is for.
 #[derive(Clone, Copy)]
@@ -41,7 +41,7 @@ type Welcome = [u64; 5];
 
 /// This process as the calling end of connections.
 pub(super) struct Dialer {
-    pub base: Arc<Base>,
+    pub context: Arc<NodeContext>,
     network: Arc<dyn Network>,
     /// Tells this process from others across its node epochs.
     process: u64,
@@ -50,8 +50,8 @@ pub(super) struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Self {
-        Self { process: base.host.random(), epoch: AtomicU64::new(0), base, network }
+    pub fn new(context: Arc<NodeContext>, network: Arc<dyn Network>) -> Self {
+        Self { process: context.host.random(), epoch: AtomicU64::new(0), context, network }
     }
 
     /// Connects to `node`. Returns `None` if it is no longer at its address, or in the map.
@@ -60,13 +60,14 @@ impl Dialer {
         node: NodeEpoch,
         purpose: Purpose,
     ) -> io::Result<Option<Connection>> {
-        let base = &self.base;
-        let address = base.follower.peek(|map| Some(map.members.get(&node)?.peer_address.clone()));
+        let context = &self.context;
+        let address =
+            context.map_watcher.peek(|map| Some(map.members.get(&node)?.peer_address.clone()));
         let Some(address) = address else { return Ok(None) };
         let mut connection = self.network.connect(&address).await?;
 
-        let (own, random) = (self.epoch.load(Relaxed), || base.host.random());
-        let pairing = base.claims.pairing();
+        let (own, random) = (self.epoch.load(Relaxed), || context.host.random());
+        let pairing = context.claims.pairing();
         let [generation, nonce] = claim_words(pairing.claim);
         let hello =
             [purpose.magic(), own, node.0, self.process, random(), random(), generation, nonce];
@@ -78,14 +79,14 @@ impl Dialer {
         }
         let proof = proof(&pairing, b"dialer", hello, welcome).finalize().into_bytes();
         connection.write_all(&proof).await?;
-        compare_claims(base, hello, welcome)?;
+        compare_claims(context, hello, welcome)?;
         Ok(Some(connection))
     }
 }
 
 /// Returns what the dialer wants, and the number that its process goes by.
 pub(super) async fn welcome(
-    base: &Base,
+    context: &NodeContext,
     connection: &mut Connection,
     own: NodeEpoch,
 ) -> io::Result<(Purpose, u64)> {
@@ -94,30 +95,30 @@ pub(super) async fn welcome(
     let purpose = purpose.ok_or_else(|| {
         io::Error::other("the caller does not speak this version of the peer protocol")
     })?;
-    let pairing = base.claims.pairing();
+    let pairing = context.claims.pairing();
     let [generation, nonce] = claim_words(pairing.claim);
-    let welcome = [own.0, base.host.random(), base.host.random(), generation, nonce];
+    let welcome = [own.0, context.host.random(), context.host.random(), generation, nonce];
     let mut reply = words(&welcome);
     reply.extend(proof(&pairing, b"listener", hello, welcome).finalize().into_bytes());
     connection.write_all(&reply).await?;
     if check(connection, proof(&pairing, b"dialer", hello, welcome)).await? && wanted == own.0 {
-        compare_claims(base, hello, welcome).map(|()| (purpose, process))
+        compare_claims(context, hello, welcome).map(|()| (purpose, process))
     } else {
         Err(io::Error::other("the caller does not know the cluster's secret"))
     }
 }
 
-fn claim_words(claim: Claim) -> [u64; 2] {
+fn claim_words(claim: BucketClaim) -> [u64; 2] {
     [claim.generation.0, claim.nonce]
 }
 
 /// Claims also differ for a moment after the database has restarted, until the node that is behind has
 /// asked it again. So this is an error to retry, and no sign that the peer has gone.
-fn compare_claims(base: &Base, hello: Hello, welcome: Welcome) -> io::Result<()> {
+fn compare_claims(context: &NodeContext, hello: Hello, welcome: Welcome) -> io::Result<()> {
     if hello.last_chunk::<2>() == welcome.last_chunk() {
         return Ok(());
     }
-    base.follower.hurry();
+    context.map_watcher.hurry();
     Err(io::Error::other("the peer has another claim on the bucket"))
 }
 

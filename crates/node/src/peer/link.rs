@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use freshet_admission::Permit;
+use freshet_admission::MemoryPermit;
 use freshet_core::{BatchNo, NodeEpoch};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::pipe::Outbox;
-use super::wire::{Call, Inquiry, Request, Response};
+use super::wire::{Call, ListRequest, PeerRequest, PeerResponse};
 use crate::owner::Owner;
 
 /// A busy link gets a ping each tick for as long as anything comes back, so this many in flight mean
@@ -49,13 +49,13 @@ impl Remote {
     /// Returns the number of pongs at which this ping has been answered.
     pub fn ping(&self) -> u64 {
         let number = self.pings.fetch_add(1, Relaxed) + 1;
-        self.outbox.send(&Request::Ping);
+        self.outbox.send(&PeerRequest::Ping);
         number
     }
 }
 
 impl Link {
-    pub(super) fn local(owner: Arc<Owner>, responses: UnboundedSender<Response>) -> Arc<Self> {
+    pub(super) fn local(owner: Arc<Owner>, responses: UnboundedSender<PeerResponse>) -> Arc<Self> {
         Self::new(owner.epoch, Way::Local(owner, Caller::Local(responses)))
     }
 
@@ -72,24 +72,24 @@ impl Link {
             Way::Local(owner, caller) => owner.submit(call, caller),
             Way::Remote(remote) => {
                 remote.used.store(true, Relaxed);
-                remote.outbox.send(&Request::Call(call));
+                remote.outbox.send(&PeerRequest::Call(call));
             }
         }
     }
 
-    pub fn inquire(&self, inquiry: Inquiry) {
+    pub fn inquire(&self, inquiry: ListRequest) {
         match &self.way {
             Way::Local(owner, caller) => owner.list(inquiry, caller),
             Way::Remote(remote) => {
                 remote.used.store(true, Relaxed);
-                remote.outbox.send(&Request::Inquiry(inquiry));
+                remote.outbox.send(&PeerRequest::List(inquiry));
             }
         }
     }
 
     pub fn ask_for_map(&self, after: freshet_core::LogPosition) {
         if let Way::Remote(remote) = &self.way {
-            remote.outbox.send(&Request::Map(after));
+            remote.outbox.send(&PeerRequest::Map(after));
         }
     }
 
@@ -144,14 +144,14 @@ impl Link {
 #[derive(Clone)]
 pub(crate) enum Caller {
     /// Bounded by the relay's limit on calls, and the owner's on entries.
-    Local(UnboundedSender<Response>),
+    Local(UnboundedSender<PeerResponse>),
     Remote(Arc<Outbox>),
     /// The owner's own errands.
     Nobody,
 }
 
 impl Caller {
-    pub fn send(&self, response: Response) {
+    pub fn send(&self, response: PeerResponse) {
         match self {
             Self::Local(responses) => drop(responses.send(response)),
             Self::Remote(outbox) => outbox.send(&response),
@@ -160,7 +160,7 @@ impl Caller {
     }
 
     /// Whatever is sent later may overtake this. Its `memory` is held until it has been sent.
-    pub fn send_bulky(&self, response: Response, memory: Option<Permit>) {
+    pub fn send_bulky(&self, response: PeerResponse, memory: Option<MemoryPermit>) {
         match self {
             Self::Remote(outbox) => outbox.send_bulky(&response, memory),
             Self::Local(_) | Self::Nobody => self.send(response),

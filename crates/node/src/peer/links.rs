@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::{ClusterMap, suspicion};
-use freshet_host::{Lane, Network, Task};
+use freshet_core::cluster::{ClusterMap, failure_detector};
+use freshet_host::{Network, Task, ThreadPool};
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
 
@@ -14,7 +14,7 @@ use super::dial::{PROBED, UNREACHABLE};
 use super::handshake::Dialer;
 use super::link::Link;
 use super::probe::{Prober, TICK};
-use crate::base::Base;
+use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;
 
@@ -40,8 +40,8 @@ struct Peer {
 }
 
 impl Links {
-    pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Self {
-        let dialer = Arc::new(Dialer::new(base, network));
+    pub fn new(context: Arc<NodeContext>, network: Arc<dyn Network>) -> Self {
+        let dialer = Arc::new(Dialer::new(context, network));
         Self { prober: Prober::new(dialer.clone()), dialer, peers: RwLock::default() }
     }
 
@@ -88,7 +88,7 @@ impl Links {
     /// Peers that have answered neither on their link nor to a probe for the unreachable timeout.
     /// One that refuses connections is most likely dead, and is left out until that would have shown.
     pub fn unreachable(&self, map: &ClusterMap) -> Vec<NodeEpoch> {
-        let doubt = (suspicion::dead_after(map) * 2).div_duration_f64(TICK) as u32;
+        let doubt = (failure_detector::dead_after(map) * 2).div_duration_f64(TICK) as u32;
         self.silent_peers(|peer, ticks| ticks >= UNREACHABLE && (!peer.refused || ticks >= doubt))
     }
 
@@ -146,8 +146,10 @@ impl Relay {
         if node != self.links.own_epoch() {
             self.links.peers.write().entry(node).or_insert_with(|| {
                 let silent = Arc::<AtomicU32>::default();
-                let dialer =
-                    self.base.host.spawn(Lane::Live, self.clone().dial(node, silent.clone()));
+                let dialer = self
+                    .context
+                    .host
+                    .spawn(ThreadPool::Requests, self.clone().dial(node, silent.clone()));
                 Peer { silent, _dialer: Some(dialer), ..Peer::default() }
             });
         }

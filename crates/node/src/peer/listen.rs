@@ -7,14 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::codec;
-use freshet_host::{Backoff, Connection, Lane, Network};
+use freshet_host::{Backoff, Connection, Network, ThreadPool};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::handshake::{self, Purpose};
 use super::pipe::{self, Outbox};
-use super::wire::{Request, Response};
+use super::wire::{PeerRequest, PeerResponse};
 use super::{Caller, probe};
 use crate::owner::Owner;
 
@@ -35,7 +35,7 @@ struct Turn {
 ///
 /// Dropping this ends every connection, which is how relays learn that the epoch is over.
 pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
-    let host = &owner.base.host;
+    let host = &owner.context.host;
     let (latest, mut connections) = (Arc::<Latest>::default(), FuturesUnordered::new());
     let mut backoff = Backoff::new(host, "accepting peers");
     loop {
@@ -46,7 +46,7 @@ pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
             },
             accepted = network.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
                 Ok(connection) => {
-                    connections.push(host.spawn(Lane::Vital, serve(owner.clone(), latest.clone(), connection)));
+                    connections.push(host.spawn(ThreadPool::Control, serve(owner.clone(), latest.clone(), connection)));
                 }
                 Err(error) => backoff.wait(error).await,
             },
@@ -59,12 +59,15 @@ async fn serve(
     latest: Arc<Latest>,
     mut connection: Connection,
 ) -> io::Result<()> {
-    let base = owner.base.clone();
-    let welcome = handshake::welcome(&base, &mut connection, owner.epoch);
-    match base.host.timeout(HANDSHAKE_LIMIT, welcome).await.ok_or(io::ErrorKind::TimedOut)?? {
-        (Purpose::Probe, _) => probe::answer(&base, connection).await,
+    let context = owner.context.clone();
+    let welcome = handshake::welcome(&context, &mut connection, owner.epoch);
+    match context.host.timeout(HANDSHAKE_LIMIT, welcome).await.ok_or(io::ErrorKind::TimedOut)?? {
+        (Purpose::Probe, _) => probe::answer(&context, connection).await,
         (Purpose::Link, process) => {
-            base.host.spawn(Lane::Live, serve_link(owner, latest, connection, process)).await
+            context
+                .host
+                .spawn(ThreadPool::Requests, serve_link(owner, latest, connection, process))
+                .await
         }
     }
 }
@@ -91,27 +94,28 @@ async fn serve_link(
 }
 
 async fn converse(owner: &Arc<Owner>, connection: Connection, turn: &Turn) -> io::Result<()> {
-    let (host, caller) = (&owner.base.host, Caller::Remote(turn.outbox.clone()));
+    let (host, caller) = (&owner.context.host, Caller::Remote(turn.outbox.clone()));
     let (from, to) = tokio::io::split(connection);
-    let receive = |requests: &mut dyn Iterator<Item = Request>| {
+    let receive = |requests: &mut dyn Iterator<Item = PeerRequest>| {
         let _taking = turn.taking_calls.lock();
         if caller.is_gone() {
             return;
         }
         for request in requests {
             match request {
-                Request::Call(call) => owner.submit(call, &caller),
-                Request::Inquiry(inquiry) => owner.list(inquiry, &caller),
-                Request::Ping => caller.send(Response::Pong),
-                Request::Map(after) => owner.base.follower.peek(|map| {
+                PeerRequest::Call(call) => owner.submit(call, &caller),
+                PeerRequest::List(inquiry) => owner.list(inquiry, &caller),
+                PeerRequest::Ping => caller.send(PeerResponse::Pong),
+                PeerRequest::Map(after) => owner.context.map_watcher.peek(|map| {
                     if map.position > after {
-                        caller.send(Response::Map(Box::new(map.clone())));
+                        caller.send(PeerResponse::Map(Box::new(map.clone())));
                     }
                 }),
             }
         }
     };
-    let trailer = |packet: &mut Vec<u8>| codec::encode(&Response::Durable(owner.durable()), packet);
+    let trailer =
+        |packet: &mut Vec<u8>| codec::encode(&PeerResponse::Durable(owner.durable()), packet);
     let heard = AtomicBool::new(true);
     let silence = async {
         while heard.swap(false, Relaxed) {

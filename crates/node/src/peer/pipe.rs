@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use freshet_admission::{MemoryPool, Permit, Priority, Tenant};
+use freshet_admission::{MemoryPermit, MemoryPool, Priority, Tenant};
 use freshet_core::codec;
 use freshet_host::{Host, yield_now};
 use freshet_storage::frame;
@@ -64,12 +64,12 @@ struct State {
     full: VecDeque<Vec<u8>>,
     full_bytes: usize,
     unsent: Vec<u8>,
-    bulky: VecDeque<(Bytes, Option<Permit>)>,
+    bulky: VecDeque<(Bytes, Option<MemoryPermit>)>,
     bulky_bytes: usize,
     /// What the link carries in a [`TURN`], going by the last packet that was measured.
     turn_bytes: Option<usize>,
     /// None in a relay's outbox, whose calls are counted until they are answered.
-    memory: Option<Permit>,
+    memory: Option<MemoryPermit>,
     closed: bool,
 }
 
@@ -121,7 +121,7 @@ impl Outbox {
     }
 
     /// Lets later messages overtake this one, if it is longer than a slice.
-    pub fn send_bulky(&self, message: &impl Serialize, memory: Option<Permit>) {
+    pub fn send_bulky(&self, message: &impl Serialize, memory: Option<MemoryPermit>) {
         let mut bytes = Vec::new();
         codec::encode(message, &mut bytes);
         self.fill(|state| {

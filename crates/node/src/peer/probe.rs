@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
-use freshet_host::{Connection, Event, Host, Lane, Task};
+use freshet_host::{Connection, Event, Host, Task, ThreadPool};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::handshake::{Dialer, Purpose};
-use crate::base::Base;
+use crate::context::NodeContext;
 
 /// The unit in which a peer's silence is counted. Ticks, unlike time, stop while this node is paused
 /// or starved, so an observer that is late itself is slow to accuse others (as in Lifeguard).
@@ -61,10 +61,10 @@ impl Prober {
     pub fn probe(&self, node: NodeEpoch) -> Finding {
         let mut probes = self.probes.lock();
         let probe = probes.entry(node).or_insert_with(|| {
-            let host = &self.dialer.base.host;
+            let host = &self.dialer.context.host;
             host.note(Event::PeerProbed);
             let run = Run { node, dialer: self.dialer.clone(), probes: self.probes.clone() };
-            let _task = host.spawn(Lane::Vital, run.until_unwanted());
+            let _task = host.spawn(ThreadPool::Control, run.until_unwanted());
             Probe { finding: Finding::default(), unasked: 0, _task }
         });
         probe.unasked = 0;
@@ -140,19 +140,19 @@ impl Run {
     }
 
     fn host(&self) -> &Host {
-        &self.dialer.base.host
+        &self.dialer.context.host
     }
 }
 
 /// Answers a peer's probes. A node that has hung does not, since it is no better than dead.
-pub(super) async fn answer(base: &Base, mut connection: Connection) -> io::Result<()> {
+pub(super) async fn answer(context: &NodeContext, mut connection: Connection) -> io::Result<()> {
     loop {
-        let asked = base.host.timeout(SILENCE_LIMIT, connection.read_u8()).await;
+        let asked = context.host.timeout(SILENCE_LIMIT, connection.read_u8()).await;
         asked.ok_or(io::ErrorKind::TimedOut)??;
-        if base.pulse.is_hung() {
+        if context.pause_detector.is_hung() {
             return Err(io::Error::other("this node has hung"));
         }
-        send(&mut connection, base.pulse.is_busy().into()).await?;
+        send(&mut connection, context.pause_detector.is_busy().into()).await?;
     }
 }
 

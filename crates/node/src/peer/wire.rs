@@ -2,45 +2,45 @@
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
-use freshet_core::listing::{Names, Page};
-use freshet_core::stream::fork::Step;
+use freshet_core::listing::{ListPage, NameRange};
+use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp};
 use freshet_core::{
-    BatchNo, HashRange, LogPosition, Moment, NameHash, Span, StreamEpoch, StreamId, StreamName,
+    BatchNo, HashRange, LogPosition, LogicalTime, NameHash, Span, StreamEpoch, StreamId, StreamName,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::admission::TrafficClass;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Request {
+pub enum PeerRequest {
     Call(Call),
     Ping,
     /// From a node that cannot reach the database: any map that is newer than this.
     Map(LogPosition),
-    Inquiry(Inquiry),
+    List(ListRequest),
 }
 
 /// Asks an owner for its part of a page of a listing.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Inquiry {
+pub struct ListRequest {
     pub serial: u64,
     pub tenant: Tenant,
     /// In order. Unless the owner serves them all, it answers that it is unavailable.
     pub hashes: Vec<HashRange>,
-    pub names: Names,
+    pub names: NameRange,
     /// Of the whole page.
     pub limit: usize,
 }
 
-impl Inquiry {
+impl ListRequest {
     /// Roughly the memory that a page needs while it is put together.
     pub(crate) const BYTES: usize = 512 << 10;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Findings {
-    pub page: Page,
+pub struct ListResponse {
+    pub page: ListPage,
     /// Those of its streams that seem to have expired, or whose oldest records do.
     pub lapsed: Vec<StreamName>,
 }
@@ -53,36 +53,36 @@ pub struct Call {
     /// The tenure that the relay means. An owner waits for a later one, and turns away an earlier.
     pub epoch: StreamEpoch,
     /// Set if an earlier sending may have taken effect.
-    pub first_sent: Option<Moment>,
+    pub first_sent: Option<LogicalTime>,
     pub class: TrafficClass,
-    pub errand: Errand,
+    pub kind: CallKind,
 }
 
 impl Call {
     /// One that no client has made, and that creates nothing.
-    pub(crate) fn internal(name: StreamName, epoch: StreamEpoch, errand: Errand) -> Self {
+    pub(crate) fn internal(name: StreamName, epoch: StreamEpoch, kind: CallKind) -> Self {
         let (id, first_sent, class) = Default::default();
-        Self { id, name, epoch, first_sent, class, errand }
+        Self { id, name, epoch, first_sent, class, kind }
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Errand {
+pub enum CallKind {
     Do(Op),
     /// Read, and send every later update of the stream over this link.
     Follow(Read),
     /// Has no answer.
     Unfollow,
-    Fork(Box<Step>),
+    Fork(Box<ForkStep>),
 }
 
-impl From<Step> for Errand {
-    fn from(step: Step) -> Self {
+impl From<ForkStep> for CallKind {
+    fn from(step: ForkStep) -> Self {
         Self::Fork(Box::new(step))
     }
 }
 
-impl Errand {
+impl CallKind {
     pub fn is_change(&self) -> bool {
         match self {
             Self::Do(op) => op.is_change(),
@@ -117,16 +117,16 @@ impl Errand {
 
 /// Finds a call again in its relay.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct CallKey {
     pub hash: NameHash,
     pub serial: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Response {
-    Answer(Ticket, Outcome),
+pub enum PeerResponse {
+    Answer(CallKey, Outcome),
     /// The call has had no effect, and the tenure that it meant is over or ending.
-    Elsewhere(Ticket),
+    NotOwner(CallKey),
     Update(StreamName, Update),
     /// The owner's durable prefix. It ends every packet, and so also answers a ping.
     Durable(BatchNo),
@@ -134,7 +134,7 @@ pub enum Response {
     /// To a ping. Updates flow without one, and so do not show that the owner can hear.
     Pong,
     /// To the inquiry with this serial.
-    Findings(u64, Result<Findings, Refusal>),
+    List(u64, Result<ListResponse, Refusal>),
 }
 
 /// Something durable has happened to a stream that the relay follows.

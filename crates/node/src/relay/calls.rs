@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_admission::{MemoryPool, Patience, Permit};
-use freshet_core::stream::fork::Word;
+use freshet_admission::{MemoryPermit, MemoryPool, Patience};
+use freshet_core::stream::fork::ForkReply;
 use freshet_core::stream::{Answer, Op, Outcome, Read, Refusal, Shortage};
-use freshet_core::{Moment, NameHash, StreamEpoch, StreamId, StreamName};
+use freshet_core::{LogicalTime, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use futures::FutureExt;
 use hashbrown::HashTable;
@@ -21,7 +21,7 @@ use super::pacer::Deferral;
 use super::series::{Sequel, SeriesId};
 use crate::admission::{Requester, TrafficClass};
 use crate::peer::Link;
-use crate::peer::wire::{Call, Errand, Ticket};
+use crate::peer::wire::{Call, CallKey, CallKind};
 
 /// A little under the 10 s within which a client is promised an answer.
 pub(super) const PATIENCE: Duration = Duration::from_millis(9500);
@@ -46,7 +46,7 @@ pub(super) struct Pending {
     /// Its epoch is the earliest that the call may still be sent to.
     pub call: Call,
     /// The link that it is out on, and a moment no later than its sending.
-    pub sent: Option<(Arc<Link>, Moment)>,
+    pub sent: Option<(Arc<Link>, LogicalTime)>,
     pub series: Option<SeriesId>,
     pub sequel: Sequel,
     patience: Patience,
@@ -54,7 +54,7 @@ pub(super) struct Pending {
     pub deferral: Option<Deferral>,
     pub deadline: Instant,
     pub done: oneshot::Sender<Outcome>,
-    _memory: Permit,
+    _memory: MemoryPermit,
 }
 
 /// Where a name's calls can go just now.
@@ -79,7 +79,7 @@ impl Queue {
 
     /// The change that the call at `index` must not overtake. A read may overtake any.
     fn change_before(&self, index: usize) -> Option<&Pending> {
-        let is_change = |pending: &&Pending| pending.call.errand.is_change();
+        let is_change = |pending: &&Pending| pending.call.kind.is_change();
         self.calls.get(index).filter(is_change)?;
         self.calls.range(..index).rev().find(is_change)
     }
@@ -94,13 +94,13 @@ impl Pending {
     pub fn send(&mut self, link: &Arc<Link>, epoch: StreamEpoch) {
         if epoch >= self.call.epoch {
             self.call.epoch = epoch;
-            self.sent = Some((link.clone(), Moment { epoch, batch: link.durable() }));
+            self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable() }));
             link.call(self.call.clone());
         }
     }
 
     fn may_have_applied(&self) -> bool {
-        self.call.errand.is_change() && (self.sent.is_some() || self.call.first_sent.is_some())
+        self.call.kind.is_change() && (self.sent.is_some() || self.call.first_sent.is_some())
     }
 }
 
@@ -109,44 +109,44 @@ impl Relay {
         self: &Arc<Self>,
         requester: impl Into<Requester>,
         name: StreamName,
-        errand: Errand,
+        kind: CallKind,
     ) -> Answering {
-        self.enqueue(requester.into(), name, errand, None)
+        self.enqueue(requester.into(), name, kind, None)
     }
 
     /// Where calls are counted. They are never refused for it: the port stops reading instead.
     pub(super) fn memory(&self) -> &Arc<MemoryPool> {
-        self.base.admission.requests.memory()
+        self.context.admission.requests.memory()
     }
 
     pub(super) fn enqueue(
         self: &Arc<Self>,
         Requester { tenant, patience, arrived }: Requester,
         name: StreamName,
-        errand: Errand,
+        kind: CallKind,
         series: Option<SeriesId>,
     ) -> Answering {
         let (done, answer) = oneshot::channel();
         let answer =
             answer.map((|answer| answer.unwrap_or(Err(Refusal::Unknown))) as fn(Result<_, _>) -> _);
-        let hash = self.base.hash(&name);
+        let hash = self.context.hash(&name);
         let mut queues = self.calls.lock(hash);
         if queues.shut {
             let _ = done.send(Err(Refusal::Unavailable));
             return answer;
         }
-        let is_urgent = matches!(errand, Errand::Follow(Read { stream: Some(_), .. }));
+        let is_urgent = matches!(kind, CallKind::Follow(Read { stream: Some(_), .. }));
         let class = TrafficClass { tenant, is_urgent };
-        let now = self.base.host.now();
+        let now = self.context.host.now();
         let pending = Pending {
-            _memory: self.memory().charge(tenant, errand.bytes()),
+            _memory: self.memory().charge(tenant, kind.bytes()),
             call: Call {
                 id: self.mint_id(),
                 name,
                 epoch: StreamEpoch(0),
                 first_sent: None,
                 class,
-                errand,
+                kind,
             },
             sent: None,
             series,
@@ -201,14 +201,14 @@ impl Relay {
         }
         queue.calls[index].deferral = None;
         if queue.calls[index].sent.is_none() {
-            self.base.host.note(Event::CallHeld);
+            self.context.host.note(Event::CallHeld);
             self.hold(route.hindrance());
         }
     }
 
     /// A queue's place in its table. Names with one [`NameHash`] share a queue, like calls for one name.
     fn queue_hash(&self, hash: NameHash) -> u64 {
-        self.base.hasher.hash(hash.0.to_le_bytes())
+        self.context.hasher.hash(hash.0.to_le_bytes())
     }
 
     pub(super) fn mint_id(&self) -> StreamId {
@@ -219,15 +219,17 @@ impl Relay {
     pub(super) fn unfollow(self: &Arc<Self>, name: StreamName, hash: NameHash) {
         // Under this lock it cannot overtake a call to follow that is just being sent.
         let _order = self.calls.lock(hash);
-        let (owner, epoch) =
-            self.base.follower.peek(|map| (map.shard_of(hash).owner(), map.shard_of(hash).epoch));
+        let (owner, epoch) = self
+            .context
+            .map_watcher
+            .peek(|map| (map.shard_of(hash).owner(), map.shard_of(hash).epoch));
         if let Some(link) = owner.and_then(|owner| self.links.get(owner)) {
-            link.call(Call::internal(name, epoch, Errand::Unfollow));
+            link.call(Call::internal(name, epoch, CallKind::Unfollow));
         }
     }
 
     pub(super) fn route(self: &Arc<Self>, hash: NameHash) -> Route {
-        let (owner, epoch) = self.base.follower.peek(|map| {
+        let (owner, epoch) = self.context.map_watcher.peek(|map| {
             let shard = map.shard_of(hash);
             let live = shard.owner().filter(|&owner| map.is_live(owner));
             // A stopped shard can have a live owner: during a retry, or after a failed audit.
@@ -257,7 +259,7 @@ impl Relay {
     }
 
     /// Runs `act` on the queue of the call with this ticket and its place there, if it is still pending.
-    pub(super) fn with_call(&self, ticket: Ticket, act: impl FnOnce(&mut Queue, usize)) {
+    pub(super) fn with_call(&self, ticket: CallKey, act: impl FnOnce(&mut Queue, usize)) {
         self.with_queue(ticket.hash, |queue| {
             if let Ok(at) = queue.calls.binary_search_by_key(&ticket.serial, |it| it.call.id.serial)
             {
@@ -270,7 +272,7 @@ impl Relay {
     fn with_sent_call(
         &self,
         link: &Arc<Link>,
-        ticket: Ticket,
+        ticket: CallKey,
         act: impl FnOnce(&mut Queue, usize),
     ) {
         self.with_call(ticket, |queue, at| {
@@ -280,7 +282,7 @@ impl Relay {
         });
     }
 
-    pub(super) fn answer(self: &Arc<Self>, link: &Arc<Link>, ticket: Ticket, outcome: Outcome) {
+    pub(super) fn answer(self: &Arc<Self>, link: &Arc<Link>, ticket: CallKey, outcome: Outcome) {
         self.with_sent_call(link, ticket, |queue, at| {
             if let Err(Refusal::Overloaded(shortage)) = outcome
                 && queue.calls[at].patience == Patience::Waits
@@ -292,7 +294,7 @@ impl Relay {
             pending.sent = None;
             pending.pass(queue.calls.range_mut(..at));
             let is_read =
-                matches!(pending.call.errand, Errand::Do(Op::Read(_)) | Errand::Follow(_));
+                matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Follow(_));
             match outcome {
                 Ok(Answer::Word(word)) if is_read => self.complete_elsewhere(pending, *word),
                 outcome => self.complete(pending, outcome),
@@ -301,21 +303,21 @@ impl Relay {
     }
 
     /// Sees a read through that its owner has referred to the fork's source.
-    fn complete_elsewhere(self: &Arc<Self>, pending: Pending, word: Word) {
-        let Word::Inherited { info, source, loan } = word else {
+    fn complete_elsewhere(self: &Arc<Self>, pending: Pending, word: ForkReply) {
+        let ForkReply::Inherited { info, source, source_range } = word else {
             return self.complete(pending, Err(Refusal::Unavailable));
         };
         let this = self.clone();
-        self.base.host.detach(async move {
+        self.context.host.detach(async move {
             let Call { name, class, .. } = &pending.call;
-            let read = this.read_inherited(class.tenant, name, info, source, loan);
+            let read = this.read_inherited(class.tenant, name, info, source, source_range);
             let outcome =
-                this.base.host.timeout(pending.deadline - this.base.host.now(), read).await;
+                this.context.host.timeout(pending.deadline - this.context.host.now(), read).await;
             this.complete(pending, outcome.unwrap_or(Err(Refusal::Unavailable)));
         });
     }
 
-    pub(super) fn turn_back(&self, link: &Arc<Link>, ticket: Ticket) {
+    pub(super) fn turn_back(&self, link: &Arc<Link>, ticket: CallKey) {
         self.with_sent_call(link, ticket, |Queue { calls, .. }, at| {
             (calls[at].sent, calls[at].call.epoch) = (None, calls[at].call.epoch + 1);
         });
@@ -332,7 +334,7 @@ impl Relay {
         let outcome =
             if inconclusive && pending.may_have_applied() { Err(Unknown) } else { outcome };
         if outcome == Err(Unknown) {
-            self.base.host.note(Event::OutcomeUnknown);
+            self.context.host.note(Event::OutcomeUnknown);
         }
         let _ = pending.done.send(outcome);
     }

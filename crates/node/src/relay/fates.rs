@@ -10,13 +10,13 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_core::cluster::{ClusterMap, FinishedLog};
 use freshet_core::stream::{Ack, Change, Entry, Op};
-use freshet_core::{BatchNo, Moment, NodeEpoch, Seq, StreamId, StreamName};
-use freshet_host::{Lane, Task};
-use freshet_storage::keys::Log;
+use freshet_core::{BatchNo, LogicalTime, NodeEpoch, Seq, StreamId, StreamName};
+use freshet_host::{Task, ThreadPool};
+use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::read_finished;
 
 use super::Relay;
-use crate::peer::wire::{Call, Errand};
+use crate::peer::wire::{Call, CallKind};
 
 /// Bounds what a failover reads. A log has gone further only if its owner lived on unheard.
 const MOST_BATCHES: u64 = 256;
@@ -33,7 +33,7 @@ pub(super) enum Fate {
 
 /// The logs that calls wait for.
 #[derive(Default)]
-pub(super) struct Fates {
+pub(super) struct InDoubtWrites {
     /// Those asked about in this pass over the calls, with the earliest batch that matters.
     wanted: BTreeMap<NodeEpoch, (FinishedLog, BatchNo)>,
     readings: BTreeMap<NodeEpoch, Reading>,
@@ -59,14 +59,14 @@ struct Written {
     closed: bool,
 }
 
-impl Fates {
+impl InDoubtWrites {
     /// The fate of a call that was `sent` to `owner`, unless it is too early to tell. The relay's
     /// `own` epoch is later than the call's if it has joined again since.
     pub fn of(
         &mut self,
         call: &Call,
         owner: NodeEpoch,
-        sent: Moment,
+        sent: LogicalTime,
         own: NodeEpoch,
         map: &ClusterMap,
     ) -> Option<Fate> {
@@ -92,20 +92,20 @@ impl Reading {
     fn begin(relay: Arc<Relay>, log: FinishedLog, from: BatchNo) -> Self {
         let FinishedLog { node, window, end } = log;
         let from = from.max(BatchNo(end.0.saturating_sub(MOST_BATCHES)));
-        let (host, evidence) = (relay.base.host.clone(), Arc::<OnceLock<_>>::default());
+        let (host, evidence) = (relay.context.host.clone(), Arc::<OnceLock<_>>::default());
         let found = evidence.clone();
         let read = async move {
-            let (base, mut evidence) = (&relay.base, Evidence::starting_at(from));
+            let (context, mut evidence) = (&relay.context, Evidence::starting_at(from));
             let take = |batch, entries| match entries {
                 Some(entries) => evidence.add(batch, entries),
                 None => evidence = Evidence::starting_at(batch + 1),
             };
-            let log = Log { node, window };
-            read_finished(&base.bucket, &base.recovery_budget, log, from..end, take).await;
+            let log = WalKeys { node, window };
+            read_finished(&context.bucket, &context.recovery_budget, log, from..end, take).await;
             found.get_or_init(|| evidence);
             relay.stir();
         };
-        Self { evidence, _task: host.spawn(Lane::Bulk, read) }
+        Self { evidence, _task: host.spawn(ThreadPool::Compute, read) }
     }
 }
 
@@ -130,12 +130,12 @@ impl Evidence {
         }
     }
 
-    fn fate_of(&self, call: &Call, sent: Moment, own: NodeEpoch) -> Fate {
+    fn fate_of(&self, call: &Call, sent: LogicalTime, own: NodeEpoch) -> Fate {
         // This may take in other relays' calls too, which only costs a refusal.
         let last_call = StreamId { node: own.max(call.id.node), serial: u64::MAX };
         let key = |id| (call.name.clone(), id);
         let was_removed = self.removals.get(&call.name).is_some_and(|&batch| batch >= sent.batch);
-        let removes = matches!(call.errand, Errand::Do(Op::Trim { .. } | Op::Delete));
+        let removes = matches!(call.kind, CallKind::Do(Op::Trim { .. } | Op::Delete));
         match self.writes.range(key(call.id)..=key(last_call)).next() {
             Some(((_, id), Written { records, closed })) if *id == call.id => Fate::Stored(Ack {
                 records: Some(records.clone()),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use freshet_admission::{Permit, Priority, Tenant};
+use freshet_admission::{MemoryPermit, Priority, Tenant};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use hashbrown::HashTable;
@@ -27,7 +27,7 @@ pub(super) struct Feed {
 }
 
 /// An update, counted against the budget once for all the readers that have yet to take it.
-pub(super) type Letter = Arc<(Update, Permit)>;
+pub(super) type Letter = Arc<(Update, MemoryPermit)>;
 /// A reader that keeps up has one at a time, and leaving it allocates nothing.
 pub(super) type Letters = SmallVec<[Letter; 2]>;
 
@@ -92,7 +92,7 @@ impl Inbox {
 impl Relay {
     /// Returns the reader's place among the stream's.
     pub(super) fn join_feed(&self, name: &StreamName, hash: NameHash, inbox: Arc<Inbox>) -> usize {
-        let key = self.base.hasher.key(name, hash);
+        let key = self.context.hasher.key(name, hash);
         let mut feeds = self.feeds.lock(hash);
         let found =
             feeds.entry(key.table_hash, |feed| feed.name == *name, |feed| feed.key.table_hash);
@@ -101,7 +101,7 @@ impl Relay {
     }
 
     pub(super) fn leave_feed(self: &Arc<Self>, name: &StreamName, hash: NameHash, place: usize) {
-        let key = self.base.hasher.key(name, hash);
+        let key = self.context.hasher.key(name, hash);
         let mut feeds = self.feeds.lock(hash);
         let Ok(mut entry) = feeds.find_entry(key.table_hash, |feed| feed.name == *name) else {
             unreachable!("a feed lasts as long as its readers");
@@ -117,14 +117,14 @@ impl Relay {
         let bytes = 128 + if let Update::Written { span, .. } = &update { span.bytes() } else { 0 };
         let permit = self.inbox_memory.try_take(Tenant::DEFAULT, bytes, Priority::MAX);
         let letter = permit.map(|permit| Arc::new((update, permit)));
-        let hash = self.base.hash(name);
-        let key = self.base.hasher.key(name, hash);
+        let hash = self.context.hash(name);
+        let key = self.context.hasher.key(name, hash);
         let feeds = self.feeds.lock(hash);
         let readers =
             feeds.find(key.table_hash, |feed| feed.name == *name).map(|feed| &feed.readers);
         for (_, inbox) in readers.into_iter().flatten() {
             if !inbox.leave(letter.as_ref().map(|letter| (letter, bytes))) {
-                self.base.host.note(Event::ReaderLagged);
+                self.context.host.note(Event::ReaderLagged);
             }
         }
     }

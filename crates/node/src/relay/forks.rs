@@ -4,23 +4,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
-use freshet_core::stream::fork::{Fork, Lineage, Review, Step, Word};
+use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start};
-use freshet_core::{Moment, Seq, StreamName};
+use freshet_core::{LogicalTime, Seq, StreamName};
 
 use super::Relay;
 use super::calls::PATIENCE;
-use crate::peer::wire::Errand;
+use crate::peer::wire::CallKind;
 
 /// An attempt is lost if the name is taken or deleted between its probe and its birth.
 const ATTEMPTS: usize = 3;
 
 /// Has an anchor reviewed unless its fork is known to be born, even if the client hangs up.
-struct Doubt<'a>(&'a Relay, Option<Review>);
+struct Doubt<'a>(&'a Relay, Option<ForkRefCheck>);
 
 impl Drop for Doubt<'_> {
     fn drop(&mut self) {
-        self.1.take().into_iter().for_each(|review| self.0.base.reviews.ask(review));
+        self.1.take().into_iter().for_each(|ref_check| self.0.context.ref_checks.ask(ref_check));
     }
 }
 
@@ -35,7 +35,7 @@ impl Relay {
             }
             Err(Refusal::Unavailable)
         };
-        self.base.host.timeout(PATIENCE, attempts).await.unwrap_or(Err(Refusal::Unknown))
+        self.context.host.timeout(PATIENCE, attempts).await.unwrap_or(Err(Refusal::Unknown))
     }
 
     /// Takes a step whose answer is a word.
@@ -43,8 +43,8 @@ impl Relay {
         self: &Arc<Self>,
         tenant: Tenant,
         name: &StreamName,
-        step: Step,
-    ) -> Result<Word, Refusal> {
+        step: ForkStep,
+    ) -> Result<ForkReply, Refusal> {
         match self.submit(tenant, name.clone(), step.into()).await? {
             Answer::Word(word) => Ok(*word),
             _ => Err(Refusal::Unavailable),
@@ -56,7 +56,7 @@ impl Relay {
         tenant: Tenant,
         name: &StreamName,
     ) -> Result<Info, Refusal> {
-        match self.submit(tenant, name.clone(), Errand::Do(Op::Inspect)).await? {
+        match self.submit(tenant, name.clone(), CallKind::Do(Op::Inspect)).await? {
             Answer::Found(info) => Ok(info),
             _ => Err(Refusal::Unavailable),
         }
@@ -70,12 +70,14 @@ impl Relay {
         fork: &Fork,
     ) -> Result<Option<Answer>, Refusal> {
         let (probed, source) = futures::join!(
-            self.step(tenant, name, Step::Probe),
+            self.step(tenant, name, ForkStep::Probe),
             self.inspect(tenant, &fork.source)
         );
         match probed? {
-            Word::Vacant(since) => self.anchor_and_bear(tenant, name, fork, source?, since).await,
-            Word::Taken(info, lineage) if fork.describes(&info, &lineage) => {
+            ForkReply::Vacant(since) => {
+                self.anchor_and_bear(tenant, name, fork, source?, since).await
+            }
+            ForkReply::Taken(info, lineage) if fork.describes(&info, &lineage) => {
                 Ok(Some(Answer::Found(info)))
             }
             _ => Err(Refusal::Exists),
@@ -88,7 +90,7 @@ impl Relay {
         name: &StreamName,
         fork: &Fork,
         source: Info,
-        since: Moment,
+        since: LogicalTime,
     ) -> Result<Option<Answer>, Refusal> {
         let mut settings = source.settings.clone();
         if fork.content_type.as_ref().is_some_and(|own| *own != settings.content_type) {
@@ -99,11 +101,11 @@ impl Relay {
         let (point, part) = self.locate(tenant, fork, &source).await?;
 
         let id = self.mint_id();
-        let review = Review { source: fork.source.clone(), fork: name.clone(), id, since };
-        let mut doubt = Doubt(self, Some(review));
-        let anchor = Step::Anchor { source: source.id, id, fork: name.clone(), since, point };
-        let (anchor, depth, at) = match self.step(tenant, &fork.source, anchor).await {
-            Ok(Word::Anchored { anchor, depth, at }) => (anchor, depth, at),
+        let ref_check = ForkRefCheck { source: fork.source.clone(), fork: name.clone(), id, since };
+        let mut doubt = Doubt(self, Some(ref_check));
+        let fork_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
+        let (fork_ref, depth, at) = match self.step(tenant, &fork.source, fork_ref).await {
+            Ok(ForkReply::RefAdded { fork_ref, depth, at }) => (fork_ref, depth, at),
             // Whether or not there is an anchor, there is no fork.
             Ok(_) | Err(Refusal::Unknown) => return Err(Refusal::Unavailable),
             Err(refusal) => {
@@ -112,12 +114,14 @@ impl Relay {
             }
         };
 
-        let (offset, sub_offset) = (fork.offset.unwrap_or(anchor.records.end), fork.sub_offset);
+        let (offset, sub_offset) = (fork.offset.unwrap_or(fork_ref.records.end), fork.sub_offset);
         let (source, stream) = (fork.source.clone(), source.id);
-        let lineage = Lineage { source, stream, anchor, depth, offset, sub_offset };
+        let lineage = Lineage { source, stream, fork_ref, depth, offset, sub_offset };
         let bodies = fork.bodies_after(part.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };
-        match self.submit(tenant, name.clone(), Step::Bear { id, lineage, create, at }.into()).await
+        match self
+            .submit(tenant, name.clone(), ForkStep::Create { id, lineage, create, at }.into())
+            .await
         {
             Ok(created) => {
                 doubt.1 = None;
@@ -145,7 +149,7 @@ impl Relay {
         };
         let read = Op::Read(Read { from: Start::At(offset), stream: Some(source.id) });
         let Answer::Read(chunk) =
-            self.submit(tenant, fork.source.clone(), Errand::Do(read)).await?
+            self.submit(tenant, fork.source.clone(), CallKind::Do(read)).await?
         else {
             return Err(Refusal::Unavailable);
         };

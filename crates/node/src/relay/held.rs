@@ -10,13 +10,13 @@ use freshet_host::{Event, Instant};
 
 use super::Relay;
 use super::calls::{Pending, Queue, Route};
-use super::fates::{Fate, Fates};
+use super::fates::{Fate, InDoubtWrites};
 use super::series::Sequel;
-use crate::peer::wire::Errand;
+use crate::peer::wire::CallKind;
 
 /// Why calls are held.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Hindrance {
+pub(super) enum HoldReason {
     #[default]
     None,
     /// Only a change of the map or of a link can help them.
@@ -25,8 +25,8 @@ pub(super) enum Hindrance {
 }
 
 impl Route {
-    pub fn hindrance(&self) -> Hindrance {
-        if matches!(self, Self::Blocked) { Hindrance::NoRoute } else { Hindrance::Other }
+    pub fn hindrance(&self) -> HoldReason {
+        if matches!(self, Self::Blocked) { HoldReason::NoRoute } else { HoldReason::Other }
     }
 }
 
@@ -41,8 +41,8 @@ impl Relay {
     ///
     /// The streams that have waited longest go first. After a failover the new owners take seconds
     /// to load them all, and in any other order some stream would wait for the outage plus all that.
-    pub(super) fn attend_to_held(self: &Arc<Self>, fates: &mut Fates) -> Hindrance {
-        let (now, mut hindrance) = (self.base.host.now(), Hindrance::None);
+    pub(super) fn attend_to_held(self: &Arc<Self>, fates: &mut InDoubtWrites) -> HoldReason {
+        let (now, mut hindrance) = (self.context.host.now(), HoldReason::None);
         let is_due = |pending: &&Pending| pending.is_held() || self.is_overdue(pending, now);
         let mut due = Vec::new();
         for queues in self.calls.each() {
@@ -61,7 +61,7 @@ impl Relay {
     }
 
     fn is_overdue(&self, pending: &Pending, now: Instant) -> bool {
-        let is_tail = matches!(pending.call.errand, Errand::Follow(_));
+        let is_tail = matches!(pending.call.kind, CallKind::Follow(_));
         // On a node that is cut off, waiting is in vain, and another can serve the client at once. But
         // a peer that refuses connections shows that the network works, and only a tail ends then.
         now >= pending.deadline
@@ -71,14 +71,14 @@ impl Relay {
     fn attend_to(
         self: &Arc<Self>,
         queue: &mut Queue,
-        fates: &mut Fates,
+        fates: &mut InDoubtWrites,
         now: Instant,
-    ) -> Hindrance {
+    ) -> HoldReason {
         let route = self.route(queue.hash);
         let mut behind_a_change = false;
         for _ in 0..queue.calls.len() {
             let mut pending = queue.calls.pop_front().expect("each is put back at most once");
-            let is_change = pending.call.errand.is_change();
+            let is_change = pending.call.kind.is_change();
             let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
                 Some(deferral) => Err(Refusal::Overloaded(deferral.shortage)),
                 None => Err(Refusal::Unavailable),
@@ -109,7 +109,7 @@ impl Relay {
             behind_a_change |= is_change && !underway;
             queue.calls.push_back(pending);
         }
-        if queue.calls.iter().any(Pending::is_held) { route.hindrance() } else { Hindrance::None }
+        if queue.calls.iter().any(Pending::is_held) { route.hindrance() } else { HoldReason::None }
     }
 
     /// If the call's link is lost, makes it ready to be sent again, or else finds its outcome. One
@@ -118,15 +118,15 @@ impl Relay {
         &self,
         pending: &mut Pending,
         route: &Route,
-        fates: &mut Fates,
+        fates: &mut InDoubtWrites,
     ) -> Option<Outcome> {
         let (link, sent) = pending.sent.as_ref().filter(|(link, _)| link.is_closed())?;
-        let (host, owner, sent) = (&self.base.host, link.peer, *sent);
-        let is_repeatable = pending.call.errand.is_repeatable();
+        let (host, owner, sent) = (&self.context.host, link.peer, *sent);
+        let is_repeatable = pending.call.kind.is_repeatable();
         if !is_repeatable || pending.sequel != Sequel::None {
             // An owner that lives on may yet store it, and nothing else is waiting for its end.
             let has_way = matches!(route, Route::Open(link, _) if !link.is_closed());
-            let fate = self.base.follower.peek(|map| match map.is_live(owner) && has_way {
+            let fate = self.context.map_watcher.peek(|map| match map.is_live(owner) && has_way {
                 true => Some(Fate::Unknown),
                 false => fates.of(&pending.call, owner, sent, self.links.own_epoch(), map),
             });
@@ -146,7 +146,7 @@ impl Relay {
                 Fate::Stored(_) => {}
             }
         }
-        if pending.call.errand.is_change() {
+        if pending.call.kind.is_change() {
             pending.call.first_sent.get_or_insert(sent);
             host.note(Event::CallSentAgain);
         }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::fork::{Loan, Step, Word};
+use freshet_core::stream::fork::{ForkReply, ForkStep, SourceRange};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal};
 use freshet_core::{Seq, Span, StreamName};
 use freshet_host::Event;
@@ -23,33 +23,41 @@ impl Relay {
         fork: &StreamName,
         info: Info,
         source: StreamName,
-        loan: Loan,
+        source_range: SourceRange,
     ) -> Outcome {
-        self.base.host.note(Event::InheritedRead);
-        let own = Loan { stream: info.id, records: loan.records.end..info.next, since: loan.since };
+        self.context.host.note(Event::InheritedRead);
+        let own = SourceRange {
+            stream: info.id,
+            records: source_range.records.end..info.next,
+            since: source_range.since,
+        };
         // What is still to be read, with the oldest records last.
-        let mut loans = vec![(fork.clone(), own), (source, loan)];
+        let mut loans = vec![(fork.clone(), own), (source, source_range)];
         let (mut spans, mut bytes, mut shares) = (Vec::<Span>::new(), 0, Vec::new());
-        while let Some((lender, loan)) = loans.pop() {
-            if loan.records.is_empty() {
+        while let Some((lender, source_range)) = loans.pop() {
+            if source_range.records.is_empty() {
                 continue;
             }
-            let end = loan.records.end;
-            let lending = self.submit(tenant, lender.clone(), Step::Lend(loan.clone()).into());
+            let end = source_range.records.end;
+            let lending = self.submit(
+                tenant,
+                lender.clone(),
+                ForkStep::ReadSource(source_range.clone()).into(),
+            );
             let lent = match lending.await {
                 Ok(Answer::Read(chunk)) => chunk.spans,
                 Ok(Answer::Word(word)) => {
-                    let Word::Inherited { source, loan: older, .. } = *word else {
+                    let ForkReply::Inherited { source, source_range: older, .. } = *word else {
                         return Err(Refusal::Unavailable);
                     };
-                    let rest = Loan { records: older.records.end..end, ..loan };
+                    let rest = SourceRange { records: older.records.end..end, ..source_range };
                     loans.extend([(lender, rest), (source, older)]);
                     continue;
                 }
                 _ if !spans.is_empty() => break,
                 Err(refusal @ (Refusal::NotFound | Refusal::Trimmed { .. })) => {
                     let next = if let Refusal::Trimmed { first } = refusal { first } else { end };
-                    let missing = loan.records.start..next;
+                    let missing = source_range.records.start..next;
                     return Err(self.explain(tenant, fork, &info, &lender, missing).await);
                 }
                 Err(refusal) => return Err(refusal),
@@ -60,7 +68,7 @@ impl Relay {
             bytes += lent_bytes;
             let is_cut_short = spans.last().is_some_and(|last| last.end() < end);
             match self.memory().try_take(tenant, lent_bytes, NORMAL) {
-                _ if is_cut_short || bytes >= self.base.config.chunk_bytes() / 2 => break,
+                _ if is_cut_short || bytes >= self.context.config.chunk_bytes() / 2 => break,
                 None if !spans.is_empty() => break,
                 share => shares.extend(share),
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
-use freshet_core::listing::{Listed, MAX_LIMIT, Names, Page};
+use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::{Answer, Op, Refusal, Shortage};
 use freshet_core::{HashRange, NodeEpoch, StreamName};
 use futures::future::try_join_all;
@@ -21,12 +21,12 @@ use tokio::sync::oneshot;
 use super::Relay;
 use super::calls::PATIENCE;
 use crate::admission::NORMAL;
-use crate::peer::wire::{Errand, Findings, Inquiry};
+use crate::peer::wire::{CallKind, ListRequest, ListResponse};
 
 const PARALLEL_OWNERS: usize = 64;
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
-type Found = Result<Findings, Refusal>;
+type Found = Result<ListResponse, Refusal>;
 
 /// Those that are out, by serial.
 #[derive(Default)]
@@ -52,34 +52,40 @@ impl Relay {
     pub async fn list(
         self: &Arc<Self>,
         tenant: Tenant,
-        names: Names,
+        names: NameRange,
         limit: usize,
-    ) -> Result<Page, Refusal> {
+    ) -> Result<ListPage, Refusal> {
         let page = async {
-            let memory = self.base.admission.requests.take(tenant, Inquiry::BYTES, NORMAL).await;
+            let memory =
+                self.context.admission.requests.take(tenant, ListRequest::BYTES, NORMAL).await;
             let _memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
             let (page, lapsed) = self.gather(tenant, &names, limit.clamp(1, MAX_LIMIT)).await?;
             let streams = page.streams.into_iter().map(|it| self.settle(tenant, it, &lapsed));
             let streams = try_join_all(streams).await?.into_iter().flatten().collect();
-            Ok(Page { streams, ..page })
+            Ok(ListPage { streams, ..page })
         };
-        self.base.host.timeout(PATIENCE, page).await.unwrap_or(Err(Refusal::Unavailable))
+        self.context.host.timeout(PATIENCE, page).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     async fn gather(
         self: &Arc<Self>,
         tenant: Tenant,
-        names: &Names,
+        names: &NameRange,
         limit: usize,
-    ) -> Result<(Page, BTreeSet<StreamName>), Refusal> {
-        let (mut page, mut lapsed) = (Page::default(), BTreeSet::new());
+    ) -> Result<(ListPage, BTreeSet<StreamName>), Refusal> {
+        let (mut page, mut lapsed) = (ListPage::default(), BTreeSet::new());
         let mut unheard = vec![HashRange::ALL];
         loop {
-            let owners = by_owner(&self.base.map(), std::mem::take(&mut unheard))?;
+            let owners = by_owner(&self.context.map(), std::mem::take(&mut unheard))?;
             let inquiries = stream::iter(owners).map(|(owner, hashes)| async move {
                 let serial = self.serial.fetch_add(1, Relaxed);
-                let inquiry =
-                    Inquiry { serial, tenant, hashes: hashes.clone(), names: names.clone(), limit };
+                let inquiry = ListRequest {
+                    serial,
+                    tenant,
+                    hashes: hashes.clone(),
+                    names: names.clone(),
+                    limit,
+                };
                 (hashes, self.inquire(owner, inquiry).await)
             });
             let mut answers = inquiries.buffer_unordered(PARALLEL_OWNERS);
@@ -97,12 +103,12 @@ impl Relay {
                 return Ok((page, lapsed));
             }
             unheard.sort_by_key(|range| range.start);
-            self.base.follower.hurry();
-            self.base.host.sleep(LOOK_AGAIN.max(self.base.follower.pace() * 4)).await;
+            self.context.map_watcher.hurry();
+            self.context.host.sleep(LOOK_AGAIN.max(self.context.map_watcher.pace() * 4)).await;
         }
     }
 
-    async fn inquire(self: &Arc<Self>, owner: Option<NodeEpoch>, inquiry: Inquiry) -> Found {
+    async fn inquire(self: &Arc<Self>, owner: Option<NodeEpoch>, inquiry: ListRequest) -> Found {
         let link = owner.and_then(|owner| self.link(owner)).filter(|link| link.is_lively());
         let link = link.ok_or(Refusal::Unavailable)?;
         let (asker, mut answer) = oneshot::channel();
@@ -110,7 +116,7 @@ impl Relay {
         let _out = Out(&self.inquiries, inquiry.serial);
         link.inquire(inquiry);
         while !link.is_closed() {
-            if let Some(found) = self.base.host.timeout(LOOK_AGAIN, &mut answer).await {
+            if let Some(found) = self.context.host.timeout(LOOK_AGAIN, &mut answer).await {
                 return found.unwrap_or(Err(Refusal::Unavailable));
             }
         }
@@ -121,14 +127,14 @@ impl Relay {
     async fn settle(
         self: &Arc<Self>,
         tenant: Tenant,
-        listed: Listed,
+        listed: ListedStream,
         lapsed: &BTreeSet<StreamName>,
-    ) -> Result<Option<Listed>, Refusal> {
+    ) -> Result<Option<ListedStream>, Refusal> {
         if !lapsed.contains(&listed.name) {
             return Ok(Some(listed));
         }
-        match self.submit(tenant, listed.name.clone(), Errand::Do(Op::Inspect)).await {
-            Ok(Answer::Found(info)) => Ok(Some(Listed::new(listed.name, info))),
+        match self.submit(tenant, listed.name.clone(), CallKind::Do(Op::Inspect)).await {
+            Ok(Answer::Found(info)) => Ok(Some(ListedStream::new(listed.name, info))),
             Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),
             Err(refusal) => Err(refusal),
         }

@@ -9,7 +9,7 @@ mod held;
 mod inherited;
 mod listing;
 mod pacer;
-mod reviews;
+mod ref_checks;
 mod series;
 mod stand_in;
 mod tail;
@@ -25,13 +25,13 @@ use freshet_host::Network;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::fates::Fates;
-use self::held::Hindrance;
-pub(crate) use self::reviews::Reviews;
-pub use self::series::Series;
+use self::fates::InDoubtWrites;
+use self::held::HoldReason;
+pub(crate) use self::ref_checks::Reviews;
+pub use self::series::OrderedCalls;
 pub use self::tail::Tail;
-use crate::base::Base;
-use crate::peer::wire::Response;
+use crate::context::NodeContext;
+use crate::peer::wire::PeerResponse;
 use crate::peer::{Link, Links};
 use crate::stripes::Stripes;
 
@@ -41,7 +41,7 @@ const CALM: Duration = Duration::from_millis(250);
 
 /// Locks are taken in this order: feeds, calls, the pacer or links, and then the local owner's.
 pub(crate) struct Relay {
-    pub base: Arc<Base>,
+    pub context: Arc<NodeContext>,
     pub links: Links,
     calls: Stripes<calls::Queues>,
     feeds: Stripes<feeds::Feeds>,
@@ -51,35 +51,35 @@ pub(crate) struct Relay {
     pacer: pacer::Pacer,
     inbox_memory: Arc<MemoryPool>,
     /// The worst that has come up since the calls were last looked over.
-    hindrance: Mutex<Hindrance>,
+    hindrance: Mutex<HoldReason>,
     stirred: Notify,
     pub cut_off: cut_off::CutOff,
 }
 
 impl Relay {
-    pub fn new(base: Arc<Base>, network: Arc<dyn Network>) -> Arc<Self> {
+    pub fn new(context: Arc<NodeContext>, network: Arc<dyn Network>) -> Arc<Self> {
         Arc::new(Self {
-            links: Links::new(base.clone(), network),
+            links: Links::new(context.clone(), network),
             calls: Stripes::default(),
             feeds: Stripes::default(),
             stand_ins: stand_in::StandIns::default(),
             inquiries: listing::Inquiries::default(),
             serial: AtomicU64::new(0),
             pacer: pacer::Pacer::default(),
-            inbox_memory: MemoryPool::new(base.config.inbox_bytes()),
+            inbox_memory: MemoryPool::new(context.config.inbox_bytes()),
             hindrance: Mutex::default(),
             stirred: Notify::new(),
             cut_off: cut_off::CutOff::default(),
-            base,
+            context,
         })
     }
 
     /// Says that a held call may be able to go on.
     pub fn stir(&self) {
-        self.hold(Hindrance::Other);
+        self.hold(HoldReason::Other);
     }
 
-    fn hold(&self, hindrance: Hindrance) {
+    fn hold(&self, hindrance: HoldReason) {
         let mut worst = self.hindrance.lock();
         if *worst < hindrance {
             *worst = hindrance;
@@ -87,32 +87,32 @@ impl Relay {
         }
     }
 
-    pub fn receive(self: &Arc<Self>, link: &Arc<Link>, response: Response) {
+    pub fn receive(self: &Arc<Self>, link: &Arc<Link>, response: PeerResponse) {
         match response {
-            Response::Answer(ticket, outcome) => self.answer(link, ticket, outcome),
-            Response::Elsewhere(ticket) => self.turn_back(link, ticket),
-            Response::Update(name, update) => self.deliver(&name, update),
-            Response::Findings(serial, found) => self.inquiries.answer(serial, found),
-            Response::Durable(_) | Response::Map(_) | Response::Pong => {}
+            PeerResponse::Answer(ticket, outcome) => self.answer(link, ticket, outcome),
+            PeerResponse::NotOwner(ticket) => self.turn_back(link, ticket),
+            PeerResponse::Update(name, update) => self.deliver(&name, update),
+            PeerResponse::List(serial, found) => self.inquiries.answer(serial, found),
+            PeerResponse::Durable(_) | PeerResponse::Map(_) | PeerResponse::Pong => {}
         }
     }
 
     pub fn reset_readers_of(&self, owner: NodeEpoch) {
-        let map = self.base.map();
+        let map = self.context.map();
         self.reset_readers(|hash| map.shard_of(hash).owner() == Some(owner));
     }
 
     /// Keeps links, readers and held calls in step with the cluster map.
     pub async fn run(self: &Arc<Self>) {
-        let (host, mut maps) = (&self.base.host, self.base.follower.maps());
+        let (host, mut maps) = (&self.context.host, self.context.map_watcher.maps());
         let mut known = Arc::<ClusterMap>::default();
         let (mut asked, mut next_hurry) = (host.now(), host.now());
         let (mut known_routes, mut next_pass) = (None, host.now());
-        let mut fates = Fates::default();
+        let mut fates = InDoubtWrites::default();
         loop {
             let map = maps.borrow_and_update().clone();
             self.follow_members(&map);
-            if self.cut_off.update(&self.base, &self.links, &map) {
+            if self.cut_off.update(&self.context, &self.links, &map) {
                 tracing::warn!("this node is cut off from its peers, and is not ready");
                 self.reset_readers(|_| true);
             }
@@ -129,29 +129,29 @@ impl Relay {
             let routes = Some((known.position, self.links.lively()));
             if routes != known_routes
                 || host.now() >= next_pass
-                || *self.hindrance.lock() == Hindrance::Other
+                || *self.hindrance.lock() == HoldReason::Other
             {
                 (known_routes, next_pass) = (routes, host.now() + CALM);
-                *self.hindrance.lock() = Hindrance::None;
+                *self.hindrance.lock() = HoldReason::None;
                 let found = self.attend_to_held(&mut fates);
                 let mut worst = self.hindrance.lock();
                 *worst = found.max(*worst);
             }
-            let holding = *self.hindrance.lock() != Hindrance::None;
+            let holding = *self.hindrance.lock() != HoldReason::None;
             // In a failover every node holds calls, and the database has more urgent work.
             if holding && host.now() >= next_hurry {
-                next_hurry = host.now() + self.base.follower.pace() * 4;
-                self.base.follower.hurry();
+                next_hurry = host.now() + self.context.map_watcher.pace() * 4;
+                self.context.map_watcher.hurry();
             }
             // A map grows with the cluster, and a slow database is slow for every node at once.
-            let patience = CALM.max(self.base.follower.pace() * 25);
-            if self.base.follower.silence() > patience && host.now() - asked >= patience {
+            let patience = CALM.max(self.context.map_watcher.pace() * 25);
+            if self.context.map_watcher.silence() > patience && host.now() - asked >= patience {
                 asked = host.now();
                 let links = self.links.open();
                 let some = links.iter().cycle().skip(host.random() as usize % 1024);
                 some.take(links.len().min(3)).for_each(|link| link.ask_for_map(known.position));
             }
-            let anxious = ANXIOUS.max(self.base.follower.pace() * 2).min(CALM);
+            let anxious = ANXIOUS.max(self.context.map_watcher.pace() * 2).min(CALM);
             // A burst of calls that are turned back is looked over once, not once for each.
             host.sleep(ANXIOUS / 4).await;
             tokio::select! {

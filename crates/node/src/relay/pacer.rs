@@ -22,7 +22,7 @@ use super::Relay;
 use super::calls::{LEAST_PATIENCE, Pending, Queue, Route};
 use super::series::Sequel;
 use crate::peer::Link;
-use crate::peer::wire::{Call, Ticket};
+use crate::peer::wire::{Call, CallKey};
 
 /// The least time from one window to the next: about one batch of the log.
 const ROUND: Duration = Duration::from_millis(20);
@@ -72,7 +72,7 @@ impl PacedFlow {
     }
 
     /// Sizes the window by how the last one fared, and moves the next one's calls to `window`.
-    fn take_window(&mut self, now: Instant, was_slow: bool, window: &mut Vec<Ticket>) {
+    fn take_window(&mut self, now: Instant, was_slow: bool, window: &mut Vec<CallKey>) {
         if std::mem::take(&mut self.was_refused) {
             self.window_bytes /= 4;
             self.paused_until = now + PAUSE_AFTER_REFUSAL;
@@ -85,7 +85,7 @@ impl PacedFlow {
         while self.window_bytes < limit.max(1)
             && let Some((serial, (hash, bytes))) = self.calls.pop_first()
         {
-            window.push(Ticket { hash, serial });
+            window.push(CallKey { hash, serial });
             self.window_bytes += bytes;
         }
     }
@@ -93,10 +93,10 @@ impl PacedFlow {
 
 impl PacedOwner {
     /// Moves to `window` the calls that are due. A lost link's all are, since they need another.
-    fn take_windows(&mut self, now: Instant, window: &mut Vec<Ticket>) {
+    fn take_windows(&mut self, now: Instant, window: &mut Vec<CallKey>) {
         if self.link.is_closed() {
             let calls = std::mem::take(&mut self.flows).into_values().flat_map(|flow| flow.calls);
-            return window.extend(calls.map(|(serial, (hash, _))| Ticket { hash, serial }));
+            return window.extend(calls.map(|(serial, (hash, _))| CallKey { hash, serial }));
         }
         let Some((began, _)) = self.round.take_if(|(_, ping)| self.link.has_answered(*ping)) else {
             return;
@@ -120,14 +120,14 @@ impl Pacer {
         let refused_before = pending.deferral.take().and_then(|deferral| deferral.refused_on);
         let refused_on = was_refused.then(|| link.clone()).or(refused_before);
         pending.deferral = Some(Deferral { shortage, refused_on });
-        let Call { id, class, errand, .. } = &mut pending.call;
+        let Call { id, class, kind, .. } = &mut pending.call;
         class.is_urgent |= was_refused;
 
         let mut owners = self.owners.lock();
         let fresh = || PacedOwner { link: link.clone(), flows: BTreeMap::new(), round: None };
         let flows = &mut owners.entry(link.peer).or_insert_with(fresh).flows;
         let flow = flows.entry((class.tenant, shortage)).or_insert_with(PacedFlow::new);
-        flow.calls.insert(id.serial, (hash, errand.bytes()));
+        flow.calls.insert(id.serial, (hash, kind.bytes()));
         flow.was_refused |= was_refused;
         if !self.is_active.swap(true, Relaxed) {
             self.activated.notify_one();
@@ -139,7 +139,7 @@ impl Pacer {
         self.is_active.load(Relaxed) && self.owners.lock().get(&link.peer).is_some_and(has_flow)
     }
 
-    fn take_windows(&self, now: Instant) -> Vec<Ticket> {
+    fn take_windows(&self, now: Instant) -> Vec<CallKey> {
         let (mut owners, mut window) = (self.owners.lock(), Vec::new());
         owners.values_mut().for_each(|owner| owner.take_windows(now, &mut window));
         owners.retain(|_, owner| !owner.flows.is_empty());
@@ -168,7 +168,7 @@ impl Relay {
             return Some(Shortage::Link);
         }
         // It queues behind the calls that wait for the same thing. Few calls need an owner's memory.
-        let needs = |shortage: &Shortage| *shortage == Shortage::Link || call.errand.is_change();
+        let needs = |shortage: &Shortage| *shortage == Shortage::Link || call.kind.is_change();
         let queues_for = |&shortage: &Shortage| {
             patience == Patience::Waits && self.pacer.is_pacing(link, tenant, shortage)
         };
@@ -176,7 +176,7 @@ impl Relay {
     }
 
     pub async fn pace_deferred_calls(self: Arc<Self>) {
-        let (host, pacer) = (&self.base.host, &self.pacer);
+        let (host, pacer) = (&self.context.host, &self.pacer);
         loop {
             while !pacer.is_active.load(Relaxed) {
                 pacer.activated.notified().await;
@@ -200,13 +200,13 @@ impl Relay {
         let shortage = *shortage;
         let refused_on = refused_on.clone().filter(|_| pending.must_keep_its_place());
         let is_overtaken = refused_on.is_some() && queue.last_change_done > pending.call.id.serial;
-        let is_too_late = self.base.host.now() + LEAST_PATIENCE > pending.deadline;
+        let is_too_late = self.context.host.now() + LEAST_PATIENCE > pending.deadline;
         if is_overtaken || is_too_late || pending.done.is_closed() {
             let pending = queue.calls.remove(index).expect("it has just been seen");
             queue.note_outcome(&pending);
             return self.complete(pending, Err(Refusal::Overloaded(shortage)));
         }
-        let is_change_out = |later: &Pending| later.sent.is_some() && later.call.errand.is_change();
+        let is_change_out = |later: &Pending| later.sent.is_some() && later.call.kind.is_change();
         match refused_on.filter(|_| queue.calls.range(index + 1..).any(is_change_out)) {
             Some(link) => self.pacer.defer(&mut queue.calls[index], queue.hash, &link, shortage),
             None => self.dispatch(queue, index, &self.route(queue.hash), None),
@@ -218,7 +218,7 @@ impl Pending {
     /// Whether it must not be done after a later change. A producer's appends are ordered by their
     /// counters instead, so the next ones wait for this one at the owner.
     fn must_keep_its_place(&self) -> bool {
-        let errand = &self.call.errand;
-        errand.is_change() && (errand.stamp().is_none() || self.sequel != Sequel::None)
+        let kind = &self.call.kind;
+        kind.is_change() && (kind.stamp().is_none() || self.sequel != Sequel::None)
     }
 }

@@ -14,11 +14,11 @@ use freshet_core::stream::{Op, Outcome};
 use super::Relay;
 use super::calls::Pending;
 use crate::Requester;
-use crate::peer::wire::Errand;
+use crate::peer::wire::CallKind;
 
 /// Each stream's changes are done in the order in which they are asked for here, or not at all.
 /// Only an append that waits for its producer's last one can be passed.
-pub struct Series {
+pub struct OrderedCalls {
     relay: Arc<Relay>,
     requester: Requester,
     id: SeriesId,
@@ -37,7 +37,7 @@ pub(super) enum Sequel {
     Answered,
 }
 
-impl Series {
+impl OrderedCalls {
     pub(crate) fn new(relay: Arc<Relay>, requester: Requester) -> Self {
         Self { id: SeriesId(relay.serial.fetch_add(1, Relaxed)), relay, requester }
     }
@@ -49,7 +49,7 @@ impl Series {
         op: Op,
     ) -> impl Future<Output = Outcome> + Send + Unpin + use<> {
         let series = op.is_change().then_some(self.id);
-        self.relay.enqueue(self.requester, name, Errand::Do(op), series)
+        self.relay.enqueue(self.requester, name, CallKind::Do(op), series)
     }
 }
 
@@ -81,7 +81,7 @@ impl Pending {
     }
 
     fn is_next_stamp_after(&self, last: &Self) -> bool {
-        let stamps = self.call.errand.stamp().zip(last.call.errand.stamp());
+        let stamps = self.call.kind.stamp().zip(last.call.kind.stamp());
         stamps.is_some_and(|(next, last)| {
             (&next.producer, next.epoch) == (&last.producer, last.epoch)
                 && next.counter.checked_sub(1) == Some(last.counter)

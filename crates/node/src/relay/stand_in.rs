@@ -38,7 +38,7 @@ impl StandIns {
     pub fn start(&self, relay: &Arc<Relay>) {
         let readers = std::mem::take(&mut *self.0.lock());
         if !readers.is_empty() {
-            relay.base.host.detach(stand_in(relay.clone(), readers));
+            relay.context.host.detach(stand_in(relay.clone(), readers));
         }
     }
 }
@@ -46,7 +46,7 @@ impl StandIns {
 /// Returns once each of the readers has been followed for, has read again, or has left.
 async fn stand_in(relay: Arc<Relay>, mut readers: Vec<Reader>) {
     while !readers.is_empty() {
-        relay.base.host.sleep(PAUSE).await;
+        relay.context.host.sleep(PAUSE).await;
         let attempts = stream::iter(readers).map(|reader| follow(relay.clone(), reader));
         let failed = attempts.buffer_unordered(PARALLEL_CALLS).filter_map(std::future::ready);
         readers = failed.collect().await;
@@ -62,5 +62,5 @@ async fn follow(relay: Arc<Relay>, reader: Reader) -> Option<Reader> {
     let mut tail = Tail::new(relay.clone(), Tenant::DEFAULT, reader.name.clone(), Start::Last(0));
     let outcome = tail.next().await;
     let is_transient = matches!(outcome, Err(Refusal::Unavailable | Refusal::Overloaded(_)));
-    (is_transient && !relay.is_shut(relay.base.hash(&reader.name))).then_some(reader)
+    (is_transient && !relay.is_shut(relay.context.hash(&reader.name))).then_some(reader)
 }

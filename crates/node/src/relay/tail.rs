@@ -14,7 +14,7 @@ use freshet_core::{NameHash, Seq, StreamName};
 use super::Relay;
 use super::calls::Answering;
 use super::feeds::{Inbox, Letters};
-use crate::peer::wire::{Errand, Update};
+use crate::peer::wire::{CallKind, Update};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
@@ -35,7 +35,7 @@ pub struct Tail {
 
 impl Tail {
     pub(crate) fn new(relay: Arc<Relay>, tenant: Tenant, name: StreamName, from: Start) -> Self {
-        let (hash, inbox) = (relay.base.hash(&name), Arc::<Inbox>::default());
+        let (hash, inbox) = (relay.context.hash(&name), Arc::<Inbox>::default());
         let place = relay.join_feed(&name, hash, inbox.clone());
         let (reached, live, reading) = (None, false, None);
         Self { relay, tenant, name, hash, inbox, place, from, reached, live, reading }
@@ -85,7 +85,7 @@ impl Tail {
                 Some((info, end)) => Read { from: Start::At(*end), stream: Some(info.id) },
                 None => Read { from: self.from, stream: None },
             };
-            self.relay.submit(self.tenant, self.name.clone(), Errand::Follow(read))
+            self.relay.submit(self.tenant, self.name.clone(), CallKind::Follow(read))
         });
         let outcome = reading.await;
         self.reading = None;
@@ -103,7 +103,7 @@ impl Tail {
                     && !self.relay.is_shut(self.hash)
                     && !self.relay.cut_off.is_certain() =>
             {
-                self.relay.base.host.sleep_about(RETRY_AFTER).await;
+                self.relay.context.host.sleep_about(RETRY_AFTER).await;
                 Ok(None)
             }
             Err(refusal) => Err(refusal),

@@ -3,32 +3,32 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::{ClusterMap, Command, FinishedLog, suspicion};
+use freshet_core::cluster::{ClusterMap, Command, FinishedLog, failure_detector};
 use freshet_storage::wal::audit;
 use futures::future::join_all;
 
-use super::Watch;
+use super::Controller;
 
 const PARALLEL_AUDITS: usize = 64;
 
-impl Watch {
+impl Controller {
     pub(super) async fn keep_auditing(self: Arc<Self>) {
-        let base = &self.base;
+        let context = &self.context;
         let is_due = |map: &ClusterMap| {
             map.steward() == Some(self.owner.epoch) && map.unaudited_logs().next().is_some()
         };
         let audit_one = |log: FinishedLog| async move {
-            let damage = audit(&base.bucket, log).await;
+            let damage = audit(&context.bucket, log).await;
             if let Some(damage) = &damage {
                 tracing::error!(node = %log.node, damage, "stopped a sealed node's shards");
             }
             (log.node, damage)
         };
         loop {
-            let map = base.follower.wait_for(is_due).await;
+            let map = context.map_watcher.wait_for(is_due).await;
             let audits = join_all(map.unaudited_logs().take(PARALLEL_AUDITS).map(audit_one));
-            base.enact(&Command::Audited(base.in_own_bucket(audits).await)).await;
-            base.host.sleep(suspicion::beat_interval(&map)).await;
+            context.enact(&Command::Audited(context.in_own_bucket(audits).await)).await;
+            context.host.sleep(failure_detector::beat_interval(&map)).await;
         }
     }
 }

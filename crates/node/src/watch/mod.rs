@@ -2,11 +2,11 @@
 //! seals those that have failed and recovers their shards. One, the steward, also does the chores.
 
 mod audit;
-mod calendar;
 mod headcount;
 mod heartbeat;
 mod recoveries;
 mod recovery;
+mod schedule;
 mod steward;
 mod store_probe;
 
@@ -14,33 +14,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::failover::expected_nodes;
-use freshet_core::cluster::suspicion::{self, Cause, Observer, SEAL_WINDOW};
-use freshet_core::cluster::{ClusterMap, ShardLoad, Survey};
+use freshet_core::cluster::failure_detector::{self, Observer, SEAL_WINDOW, SealCause};
+use freshet_core::cluster::{ClusterMap, Heartbeats, ShardLoad};
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Event, Instant, Lane};
+use freshet_host::{Event, Instant, ThreadPool};
 use futures::future::join;
 use parking_lot::Mutex;
 
-pub(crate) use self::calendar::Calendar;
 use self::headcount::Headcount;
 use self::recoveries::Recoveries;
-pub(crate) use self::recovery::{Replay, Scope, recover};
+pub(crate) use self::recovery::{Scope, WalReplay, recover};
+pub(crate) use self::schedule::SweepSchedule;
 use self::store_probe::StoreProbe;
-use crate::base::Base;
+use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;
 
 /// The oldest nodes survey at every beat: the steward, and those who would take over from it.
 const ELDERS: usize = 3;
 
-pub(crate) struct Watch {
-    base: Arc<Base>,
+pub(crate) struct Controller {
+    context: Arc<NodeContext>,
     relay: Arc<Relay>,
     owner: Arc<Owner>,
     /// Since when, and until when, this node's beats have got through without a break.
     contact: Mutex<Option<(Instant, Instant)>>,
     store_probe: StoreProbe,
-    survey: Mutex<Arc<Survey>>,
+    survey: Mutex<Arc<Heartbeats>>,
     /// When this node learned of each recent seal, oldest first.
     seals: Mutex<Vec<Instant>>,
     headcount: Mutex<Headcount>,
@@ -51,11 +51,11 @@ pub(crate) struct Watch {
     last_behind: Mutex<Option<Instant>>,
 }
 
-impl Watch {
+impl Controller {
     pub fn new(relay: Arc<Relay>, owner: Arc<Owner>) -> Arc<Self> {
         Arc::new(Self {
-            start: (relay.base.host.now(), relay.base.map().count_owners()),
-            base: relay.base.clone(),
+            start: (relay.context.host.now(), relay.context.map().count_owners()),
+            context: relay.context.clone(),
             relay,
             owner,
             contact: Mutex::default(),
@@ -68,7 +68,7 @@ impl Watch {
         })
     }
 
-    pub fn survey(&self) -> Arc<Survey> {
+    pub fn survey(&self) -> Arc<Heartbeats> {
         self.survey.lock().clone()
     }
 
@@ -76,29 +76,31 @@ impl Watch {
     /// would send it all of the cluster's clients, and their connections would stay.
     pub fn is_early(&self) -> bool {
         let (started, owners) = self.start;
-        let expected = expected_nodes(owners, self.base.host.now() - started);
-        expected > 1 && suspicion::count_beating(&self.base.map(), &self.survey()) < expected
+        let expected = expected_nodes(owners, self.context.host.now() - started);
+        expected > 1
+            && failure_detector::count_beating(&self.context.map(), &self.survey()) < expected
     }
 
     pub async fn run(self: &Arc<Self>) {
-        let host = &self.base.host;
+        let host = &self.context.host;
         let chores = join(self.clone().keep_order(), self.clone().stand_in());
-        let _chores = host.spawn(Lane::Bulk, chores);
-        let _audits = host.spawn(Lane::Bulk, self.clone().keep_auditing());
-        let _sweeps = host.spawn(Lane::Spare, self.clone().keep_sweeping());
-        let _watch = host.spawn(Lane::Vital, self.clone().keep_watch());
+        let _chores = host.spawn(ThreadPool::Compute, chores);
+        let _audits = host.spawn(ThreadPool::Compute, self.clone().keep_auditing());
+        let _sweeps = host.spawn(ThreadPool::Background, self.clone().keep_sweeping());
+        let _watch = host.spawn(ThreadPool::Control, self.clone().keep_watch());
         let this = self.clone();
-        host.spawn(Lane::Vital, async move { this.store_probe.run(&this.owner).await }).await;
+        host.spawn(ThreadPool::Control, async move { this.store_probe.run(&this.owner).await })
+            .await;
     }
 
     async fn keep_watch(self: Arc<Self>) {
-        let host = &self.base.host;
-        let mut recoveries = Recoveries::new(self.base.clone(), self.owner.epoch);
+        let host = &self.context.host;
+        let mut recoveries = Recoveries::new(self.context.clone(), self.owner.epoch);
         let (mut next_survey, mut next_alarm) = (host.now(), host.now());
         let (mut tended, mut was_elder) = (LogPosition(0), false);
         loop {
-            let map = self.base.map();
-            let beat = suspicion::beat_interval(&map);
+            let map = self.context.map();
+            let beat = failure_detector::beat_interval(&map);
             let refused = self.relay.links.refused_wards(&map);
             // A new elder may be the steward, and must not place shards by a survey that is seconds old.
             let is_elder = self.is_elder(&map);
@@ -117,11 +119,12 @@ impl Watch {
                 // No survey can show one of them dead before it has been silent for long enough.
                 let survey = self.survey();
                 let silence = refused.iter().filter_map(|node| Some(survey.get(node)?.age)).max();
-                let limit = suspicion::dead_after_refusals(&map, self.relay.links.refused().len());
+                let limit =
+                    failure_detector::dead_after_refusals(&map, self.relay.links.refused().len());
                 let to_go = silence.map(|age| limit.saturating_sub(age));
                 next_alarm = asked + to_go.unwrap_or_default();
             }
-            let map = self.base.map();
+            let map = self.context.map();
             if std::mem::replace(&mut tended, map.position) != map.position {
                 self.headcount.lock().observe(&map, host.now());
                 for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
@@ -138,36 +141,37 @@ impl Watch {
 
     /// Returns those that this node has sealed.
     async fn seal_suspects(&self) -> Vec<NodeEpoch> {
-        let (base, mut sealed) = (&self.base, Vec::new());
-        let Ok(survey) = base.catalog.survey().await.map(Arc::new) else { return sealed };
+        let (context, mut sealed) = (&self.context, Vec::new());
+        let Ok(survey) = context.metadata.survey().await.map(Arc::new) else { return sealed };
         *self.survey.lock() = survey.clone();
-        self.store_probe.note_survey(&survey, base.host.now());
-        let map = base.map();
-        for (node, cause) in suspicion::suspects(&map, &survey, &self.observe(&map, &survey)) {
-            if !base.follower.peek(|map| map.is_live(node)) {
+        self.store_probe.note_survey(&survey, context.host.now());
+        let map = context.map();
+        for (node, cause) in failure_detector::suspects(&map, &survey, &self.observe(&map, &survey))
+        {
+            if !context.map_watcher.peek(|map| map.is_live(node)) {
                 continue;
             }
-            match base.catalog.seal(node).await {
+            match context.metadata.seal(node).await {
                 Ok(true) => {
                     tracing::warn!(%node, ?cause, "sealed a node");
-                    base.host.note(match cause {
-                        Cause::Dead => Event::SealedDead,
-                        Cause::Silent => Event::SealedSilent,
-                        Cause::Stalled => Event::SealedStalled,
-                        Cause::Isolated => Event::SealedIsolated,
+                    context.host.note(match cause {
+                        SealCause::Dead => Event::SealedDead,
+                        SealCause::Silent => Event::SealedSilent,
+                        SealCause::Stalled => Event::SealedStalled,
+                        SealCause::Isolated => Event::SealedIsolated,
                     });
                     sealed.push(node);
                 }
                 Ok(false) => {}
                 Err(_) => break,
             }
-            base.follower.hurry();
+            context.map_watcher.hurry();
         }
         sealed
     }
 
-    fn observe(&self, map: &ClusterMap, survey: &Survey) -> Observer {
-        let (node, now) = (self.owner.epoch, self.base.host.now());
+    fn observe(&self, map: &ClusterMap, survey: &Heartbeats) -> Observer {
+        let (node, now) = (self.owner.epoch, self.context.host.now());
         let mut contact = self.contact.lock();
         // A database that answers surveys can still be stuck on writes. And at the end of an outage,
         // a beat that was stuck on the way can land before this node has noticed the break.
@@ -180,7 +184,7 @@ impl Watch {
         drop(contact);
 
         let links = &self.relay.links;
-        let late = suspicion::late_nodes(map, survey, in_contact);
+        let late = failure_detector::late_nodes(map, survey, in_contact);
         if self.is_elder(map) {
             late.iter().for_each(|&other| _ = links.prober.probe(other));
         }
@@ -202,11 +206,11 @@ impl Watch {
 
     fn note_seal(&self, recoveries: &mut Recoveries, node: NodeEpoch, sealed_here: bool) {
         if recoveries.note_seal(node, sealed_here) {
-            self.seals.lock().push(self.base.host.now());
+            self.seals.lock().push(self.context.host.now());
         }
     }
 
     fn expected_nodes(&self) -> usize {
-        self.headcount.lock().expected(self.base.host.now())
+        self.headcount.lock().expected(self.context.host.now())
     }
 }

@@ -8,17 +8,17 @@ use std::time::Duration;
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failover::MOST_RECOVERIES;
 use freshet_core::cluster::{ClusterMap, Job};
-use freshet_host::{Instant, Lane, Task};
+use freshet_host::{Instant, Task, ThreadPool};
 
 use super::recover;
-use crate::base::Base;
+use crate::context::NodeContext;
 
 /// A recovery that has run for this long no longer counts against the node's share. It may be stuck
 /// for good, as on a log that this release cannot read.
 const COUNTS_FOR: Duration = Duration::from_secs(3);
 
 pub(super) struct Recoveries {
-    base: Arc<Base>,
+    context: Arc<NodeContext>,
     own: NodeEpoch,
     sealed: BTreeMap<NodeEpoch, Sealed>,
 }
@@ -33,8 +33,8 @@ struct Sealed {
 }
 
 impl Recoveries {
-    pub fn new(base: Arc<Base>, own: NodeEpoch) -> Self {
-        Self { base, own, sealed: BTreeMap::new() }
+    pub fn new(context: Arc<NodeContext>, own: NodeEpoch) -> Self {
+        Self { context, own, sealed: BTreeMap::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -44,14 +44,14 @@ impl Recoveries {
     /// Notes a seal, and returns whether it is news.
     pub fn note_seal(&mut self, node: NodeEpoch, sealed_here: bool) -> bool {
         let is_news = !self.sealed.contains_key(&node);
-        let claims = (0, self.base.host.now());
+        let claims = (0, self.context.host.now());
         self.sealed.entry(node).or_insert(Sealed { sealed_here, claims, running: None });
         is_news
     }
 
     /// Drops the recoveries that are finished, and begins those for which there is a turn and room.
     pub fn begin_due(&mut self, map: &ClusterMap, expected_nodes: usize) {
-        let (host, now) = (&self.base.host, self.base.host.now());
+        let (host, now) = (&self.context.host, self.context.host.now());
         self.sealed.retain(|node, _| map.members.contains_key(node));
         // A suspended recovery may stay so for days, and must not take up room.
         for (&node, sealed) in &mut self.sealed {
@@ -72,7 +72,7 @@ impl Recoveries {
                     || map.is_turn_to_recover(self.own, node, now - sealed.claims.1))
             {
                 room -= 1;
-                let task = host.spawn(Lane::Bulk, recover(self.base.clone(), node));
+                let task = host.spawn(ThreadPool::Compute, recover(self.context.clone(), node));
                 sealed.running = Some((now, task));
             }
         }

@@ -6,32 +6,32 @@
 
 use std::sync::Arc;
 
-use freshet_core::cluster::{Command, Gap, Job, Shard, Verdict};
+use freshet_core::cluster::{Command, Job, RecoveryOutcome, Shard, WalGap};
 use freshet_core::codec::DecodeError;
 use freshet_core::{BatchNo, NodeEpoch};
-use freshet_host::{Event, Lane};
+use freshet_host::{Event, ThreadPool};
 use freshet_meta::{TableRow, Wanted};
 use freshet_storage::checkpoint::Checkpoint;
-use freshet_storage::keys::Log;
-use freshet_storage::wal::{Inquest, SealedLog, Stretch};
-use freshet_storage::{Lease, Mint};
+use freshet_storage::keys::WalKeys;
+use freshet_storage::wal::{BatchRange, SealedLog, WalRecovery};
+use freshet_storage::{ObjectIdAllocator, ObjectIdLease};
 use futures::future::join;
 
-use crate::base::Base;
-use crate::catalog::insist;
+use crate::context::NodeContext;
+use crate::metadata::insist;
 
 /// Returns once the node is finished, by this node or by another.
-pub(crate) async fn recover(base: Arc<Base>, node: NodeEpoch) {
-    while let Some(attempt) = base.quarantine.declare_recovery(&base, node).await {
-        let Err(gap) = try_to_finish(&base, node).await else { return attempt.forget() };
+pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
+    while let Some(attempt) = context.quarantine.declare_recovery(&context, node).await {
+        let Err(gap) = try_to_finish(&context, node).await else { return attempt.forget() };
         tracing::error!(%node, damage = gap.reason, "stopped a sealed node's shards");
-        attempt.stop(&base, Job::Recovery(node), gap).await;
+        attempt.stop(&context, Job::Recovery(node), gap).await;
     }
 }
 
-async fn try_to_finish(base: &Arc<Base>, node: NodeEpoch) -> Result<(), Gap> {
+async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
     // Both are final only once the seal is committed: the trim point, and the node's shards.
-    let (ledger, map) = base.trusted_ledger(&Wanted::Objects(node, Vec::new())).await;
+    let (ledger, map) = context.trusted_ledger(&Wanted::Objects(node, Vec::new())).await;
     let (Some(row), Some(member)) =
         (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
     else {
@@ -40,55 +40,55 @@ async fn try_to_finish(base: &Arc<Base>, node: NodeEpoch) -> Result<(), Gap> {
     let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
     // A node without shards has no entries to lose, and needs no fences.
     let (tables, verdict) = if shards.is_empty() {
-        (Vec::new(), Verdict::Unread)
+        (Vec::new(), RecoveryOutcome::Unread)
     } else {
         // The last heartbeat is evidence of how far the log went, so it is waited for.
-        let survey = insist(&base.host, || base.catalog.survey()).await;
+        let survey = insist(&context.host, || context.metadata.survey()).await;
         let job = Job::Recovery(node);
         let beat = survey.get(&node);
         let reported = beat.map_or(row.trim, |beat| beat.report.durable);
         let sealed = SealedLog {
-            log: Log { node, window: member.window },
+            log: WalKeys { node, window: member.window },
             trim: row.trim,
             reported: map.gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
             report_age: beat.map(|beat| beat.age).unwrap_or_default(),
         };
-        let replay = Replay {
+        let replay = WalReplay {
             sealed,
-            lease: Mint::on_behalf_of(node, base.host.random()).lease(),
+            lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
             may_end_at: map.accepted_end(job),
             had_gap: map.unaccepted_gap(job).is_some(),
         };
         if map.must_defer(node) {
-            let (_, end) = replay.checkpoint(base, Scope::Nothing).await?;
-            (Vec::new(), Verdict::Deferred { trim: row.trim, end })
+            let (_, end) = replay.checkpoint(context, Scope::Nothing).await?;
+            (Vec::new(), RecoveryOutcome::Deferred { trim: row.trim, end })
         } else {
             let name_heirs = async {
                 if !replay.had_gap {
-                    base.name_heirs(node, &survey).await;
+                    context.name_heirs(node, &survey).await;
                 }
             };
-            let checkpoint = replay.checkpoint(base, Scope::All(shards.clone()));
+            let checkpoint = replay.checkpoint(context, Scope::All(shards.clone()));
             let (tables, end) = join(checkpoint, name_heirs).await.0?;
-            (tables, Verdict::Ends(end))
+            (tables, RecoveryOutcome::Ends(end))
         }
     };
 
-    let survey = base.catalog.survey().await.unwrap_or_default();
-    let heirs = base.heirs_of(node, &survey);
+    let survey = context.metadata.survey().await.unwrap_or_default();
+    let heirs = context.heirs_of(node, &survey);
     let command =
-        Command::Finish { node, heirs, verdict: verdict.clone(), nonce: base.host.random() };
-    match (base.catalog.finish(*row, &tables, &command).await, verdict) {
-        (None, _) => base.host.note(Event::RecoveryOvertaken),
-        (Some(_), Verdict::Deferred { .. }) => {
+        Command::Finish { node, heirs, verdict: verdict.clone(), nonce: context.host.random() };
+    match (context.metadata.finish(*row, &tables, &command).await, verdict) {
+        (None, _) => context.host.note(Event::RecoveryOvertaken),
+        (Some(_), RecoveryOutcome::Deferred { .. }) => {
             tracing::warn!(%node, "nodes died recovering this one; going on shard by shard");
         }
-        (Some(_), Verdict::Unread | Verdict::Ends(_)) => {
-            base.host.note(Event::RecoveryFinished);
+        (Some(_), RecoveryOutcome::Unread | RecoveryOutcome::Ends(_)) => {
+            context.host.note(Event::RecoveryFinished);
             tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
         }
     }
-    base.follower.hurry();
+    context.map_watcher.hurry();
     Ok(())
 }
 
@@ -102,9 +102,9 @@ pub(crate) enum Scope {
 }
 
 /// One attempt to turn a sealed log into checkpoints.
-pub(crate) struct Replay {
+pub(crate) struct WalReplay {
     pub sealed: SealedLog,
-    pub lease: Arc<Lease>,
+    pub lease: Arc<ObjectIdLease>,
     /// A gap from this batch on counts as the end of the log. It must be known before the log is read,
     /// or objects that were restored just before an operator gave them up would be missed.
     pub may_end_at: Option<BatchNo>,
@@ -112,34 +112,34 @@ pub(crate) struct Replay {
     pub had_gap: bool,
 }
 
-impl Replay {
+impl WalReplay {
     /// Fences the log. Returns the tables that hold its entries, and its end. Never returns if this
     /// release cannot read it.
     pub async fn checkpoint(
         &self,
-        base: &Arc<Base>,
+        context: &Arc<NodeContext>,
         scope: Scope,
-    ) -> Result<(Vec<TableRow>, BatchNo), Gap> {
+    ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
         // Otherwise each retry would leave checkpoints in the bucket that nothing will commit.
         if self.had_gap && !matches!(scope, Scope::Nothing) {
-            self.read_through(base, Scope::Nothing).await?;
+            self.read_through(context, Scope::Nothing).await?;
         }
-        self.read_through(base, scope).await
+        self.read_through(context, scope).await
     }
 
     async fn read_through(
         &self,
-        base: &Arc<Base>,
+        context: &Arc<NodeContext>,
         scope: Scope,
-    ) -> Result<(Vec<TableRow>, BatchNo), Gap> {
-        let stretches = checkpoint_stretches(base, self.sealed, self.lease.clone(), scope);
-        match base.in_own_bucket(stretches).await {
+    ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
+        let stretches = checkpoint_stretches(context, self.sealed, self.lease.clone(), scope);
+        match context.in_own_bucket(stretches).await {
             Ok((tables, Ok(end))) => Ok((tables, end)),
             Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
                 Ok((tables, gap.from))
             }
             Ok((_, Err(gap))) => {
-                base.check_not_deposed().await;
+                context.check_not_deposed().await;
                 Err(gap)
             }
             Err(error) => {
@@ -154,44 +154,45 @@ impl Replay {
 /// Writes one checkpoint for each stretch of the log, so that memory does not grow with its length.
 /// Each is ranked by where its stretch ends, and they are all committed together.
 async fn checkpoint_stretches(
-    base: &Arc<Base>,
+    context: &Arc<NodeContext>,
     sealed: SealedLog,
-    lease: Arc<Lease>,
+    lease: Arc<ObjectIdLease>,
     scope: Scope,
-) -> Result<(Vec<TableRow>, Result<BatchNo, Gap>), DecodeError> {
-    let mut inquest = Inquest::open(&base.bucket, &base.recovery_budget, sealed).await;
+) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
+    let mut recovery = WalRecovery::open(&context.bucket, &context.recovery_budget, sealed).await;
     let mut tables = Vec::new();
-    while let Some(stretch) = inquest.next_stretch(base.config.stretch_bytes()).await? {
-        let write = write_checkpoint(base.clone(), lease.clone(), scope.clone(), stretch);
+    while let Some(stretch) = recovery.next_range(context.config.stretch_bytes()).await? {
+        let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), stretch);
         // Meanwhile more of the log is read, or in an ordinary failover, the fences go in.
-        let both = join(base.host.spawn(Lane::Bulk, write), inquest.advance());
-        tables.extend(base.in_own_bucket(both).await.0);
+        let both = join(context.host.spawn(ThreadPool::Compute, write), recovery.advance());
+        tables.extend(context.in_own_bucket(both).await.0);
     }
     // A wrong bucket shows an empty log, so that answer needs a check that began after it was read.
     if tables.is_empty() {
-        base.check_bucket().await;
+        context.check_bucket().await;
     }
-    Ok((tables, inquest.verdict()))
+    Ok((tables, recovery.verdict()))
 }
 
 async fn write_checkpoint(
-    base: Arc<Base>,
-    lease: Arc<Lease>,
+    context: Arc<NodeContext>,
+    lease: Arc<ObjectIdLease>,
     scope: Scope,
-    Stretch { mut batches, end }: Stretch,
+    BatchRange { mut batches, end }: BatchRange,
 ) -> Vec<TableRow> {
     let shards = match scope {
         Scope::All(shards) => shards,
         Scope::Only(shard) => {
             for batch in &mut batches {
-                batch.retain(|entry| shard.range.contains(base.hash(&entry.name)));
+                batch.retain(|entry| shard.range.contains(context.hash(&entry.name)));
             }
             [shard].into()
         }
         Scope::Nothing => return Vec::new(),
     };
-    let (seed, sizes) = (base.identity.seed, base.config.sizes());
+    let (seed, sizes) = (context.identity.seed, context.config.sizes());
     let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
-    let written = base.brake.unless(checkpoint.write(&base.bucket, &lease, &batches).await).await;
+    let written =
+        context.fatal.unless(checkpoint.write(&context.bucket, &lease, &batches).await).await;
     written.iter().map(|written| written.table.row(written.table.hashes.start)).collect()
 }

@@ -5,13 +5,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::{ClusterMap, Command, Heir, Order, Plan, Survey, placement, suspicion};
+use freshet_core::cluster::{
+    ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, failure_detector, placement,
+};
 use freshet_core::{LogPosition, NameHash};
 use freshet_host::{Event, Instant};
 use freshet_meta::Wanted;
 use freshet_storage::collect::Inventory;
 
-use super::{Calendar, ELDERS, Watch};
+use super::{Controller, ELDERS, SweepSchedule};
 
 /// Every node reads every order, and what comes of it, from the one database. A cluster that starts
 /// large has many times this to do, which at once would crowd out the heartbeats.
@@ -24,11 +26,11 @@ const LONGEST_HOLD: Duration = Duration::from_secs(20);
 
 /// The command that gives owners to the shards that are free, or in a mass failure, names the heirs
 /// of those that soon will be.
-fn rehome(map: &ClusterMap, survey: &Survey, expected: usize) -> Option<Command> {
+fn rehome(map: &ClusterMap, survey: &Heartbeats, expected: usize) -> Option<Command> {
     if !map.is_mass_failure() {
         return None;
     }
-    let fit = suspicion::fit_nodes(map, survey);
+    let fit = failure_detector::fit_nodes(map, survey);
     if map.free_shards().next().is_some() {
         let heirs = placement::heirs(map, survey, &fit, expected, map.free_shards());
         return (!heirs.is_empty()).then_some(Command::Assign(heirs));
@@ -38,16 +40,16 @@ fn rehome(map: &ClusterMap, survey: &Survey, expected: usize) -> Option<Command>
         shard.owner().is_some_and(|owner| sealed.contains(&owner)) && !shard.has_heir_among(&fit)
     });
     let heirs = placement::heirs(map, survey, &fit, expected, orphans.take(MOST_PLANS));
-    let order = |heir: &Heir| map.shard_of(heir.shard).order(Some(Plan::Move(heir.node)));
+    let order = |heir: &NewOwner| map.shard_of(heir.shard).order(Some(Plan::Move(heir.node)));
     (!heirs.is_empty()).then(|| Command::Order(heirs.iter().map(order).collect()))
 }
 
 /// The orders that bring the cluster closest to balance, or `None` while that cannot be told.
-fn rebalance(map: &ClusterMap, survey: &Survey) -> Option<Vec<Order>> {
+fn rebalance(map: &ClusterMap, survey: &Heartbeats) -> Option<Vec<PlanChange>> {
     if map.free_shards().next().is_some() {
         return None;
     }
-    let fit = suspicion::fit_nodes(map, survey);
+    let fit = failure_detector::fit_nodes(map, survey);
     // A shard that has just arrived or split has no measured load, and its node would look idle.
     let loads = survey
         .iter()
@@ -61,7 +63,7 @@ fn rebalance(map: &ClusterMap, survey: &Survey) -> Option<Vec<Order>> {
 }
 
 /// Leaves out the orders that must wait their turn.
-fn pace(map: &ClusterMap, survey: &Survey, orders: &mut Vec<Order>) {
+fn pace(map: &ClusterMap, survey: &Heartbeats, orders: &mut Vec<PlanChange>) {
     // Withdrawals go first. Moves go by heir, since an adoption costs the same for many shards as for one.
     orders.sort_by_key(|order| order.plan);
     placement::pace(map, survey, orders);
@@ -85,9 +87,16 @@ impl BalanceHold {
         }
     }
 
-    fn apply(&mut self, map: &ClusterMap, survey: &Survey, now: Instant, orders: &mut Vec<Order>) {
+    fn apply(
+        &mut self,
+        map: &ClusterMap,
+        survey: &Heartbeats,
+        now: Instant,
+        orders: &mut Vec<PlanChange>,
+    ) {
         let is_failing_over = self.last_failover.is_some_and(|at| now - at < SETTLE_FOR);
-        let can_wait = |order: &Order| placement::can_wait(map, survey, order, is_failing_over);
+        let can_wait =
+            |order: &PlanChange| placement::can_wait(map, survey, order, is_failing_over);
         self.since = orders.iter().any(can_wait).then(|| self.since.unwrap_or(now));
         if self.since.is_some_and(|since| now - since < LONGEST_HOLD) {
             orders.retain(|order| !can_wait(order));
@@ -95,60 +104,60 @@ impl BalanceHold {
     }
 }
 
-impl Watch {
+impl Controller {
     pub fn is_balanced(&self) -> bool {
-        let (map, survey) = (self.base.map(), self.survey());
-        suspicion::fit_nodes(&map, &survey).len() == map.members.len()
+        let (map, survey) = (self.context.map(), self.survey());
+        failure_detector::fit_nodes(&map, &survey).len() == map.members.len()
             && map.shards().iter().all(|shard| shard.plan.is_none())
             && rebalance(&map, &survey).is_some_and(|orders| orders.is_empty())
     }
 
     async fn become_steward(&self) -> Arc<ClusterMap> {
-        self.base.follower.wait_for(|map| map.steward() == Some(self.owner.epoch)).await
+        self.context.map_watcher.wait_for(|map| map.steward() == Some(self.owner.epoch)).await
     }
 
     pub(super) async fn keep_order(self: Arc<Self>) {
-        let (base, mut saved) = (&self.base, LogPosition(0));
+        let (context, mut saved) = (&self.context, LogPosition(0));
         let mut hold = BalanceHold::default();
         loop {
             let map = self.become_steward().await;
-            let every = base.config.tuning.snapshot_every;
+            let every = context.config.tuning.snapshot_every;
             if map.position - saved >= every {
                 // Some commands are kept, so that a node that is a moment behind needs no snapshot.
                 let drop_through = LogPosition(map.position.0.saturating_sub(every / 2));
-                if base.catalog.save_snapshot(&map, drop_through).await.is_ok() {
-                    base.host.note(Event::SnapshotSaved);
+                if context.metadata.save_snapshot(&map, drop_through).await.is_ok() {
+                    context.host.note(Event::SnapshotSaved);
                     saved = map.position;
                 }
             }
-            let (survey, now) = (self.survey(), base.host.now());
+            let (survey, now) = (self.survey(), context.host.now());
             hold.observe(&map, now);
             if let Some(command) = rehome(&map, &survey, self.expected_nodes()) {
-                base.enact(&command).await;
+                context.enact(&command).await;
             } else if let Some(mut orders) = rebalance(&map, &survey) {
                 hold.apply(&map, &survey, now, &mut orders);
                 pace(&map, &survey, &mut orders);
                 if !orders.is_empty() {
-                    base.enact(&Command::Order(orders)).await;
+                    context.enact(&Command::Order(orders)).await;
                 }
             }
-            base.host.sleep(suspicion::beat_interval(&map)).await;
+            context.host.sleep(failure_detector::beat_interval(&map)).await;
         }
     }
 
     /// Gives out the shards that a steward, which may be stuck, has left free.
     pub(super) async fn stand_in(self: Arc<Self>) {
-        let (base, own) = (&self.base, self.owner.epoch);
+        let (context, own) = (&self.context, self.owner.epoch);
         let is_needed = |map: &ClusterMap| {
             map.live().take(ELDERS).skip(1).any(|(node, _)| node == own)
                 && map.free_shards().next().is_some()
         };
         loop {
-            base.follower.wait_for(is_needed).await;
-            base.host.sleep(STAND_IN_AFTER).await;
-            let command = rehome(&base.map(), &self.survey(), self.expected_nodes());
+            context.map_watcher.wait_for(is_needed).await;
+            context.host.sleep(STAND_IN_AFTER).await;
+            let command = rehome(&context.map(), &self.survey(), self.expected_nodes());
             if let Some(assign @ Command::Assign(_)) = command {
-                base.enact(&assign).await;
+                context.enact(&assign).await;
             }
         }
     }
@@ -156,43 +165,43 @@ impl Watch {
     /// Sweeps once a period, and also once a node has gone or its log is no longer kept, since a crash
     /// is what leaves orphans.
     pub(super) async fn keep_sweeping(self: Arc<Self>) {
-        let (base, mut calendar) = (&self.base, Calendar::new(&self.base));
-        let pause = base.config.sweep_every.min(Duration::from_secs(10));
+        let (context, mut schedule) = (&self.context, SweepSchedule::new(&self.context));
+        let pause = context.config.sweep_every.min(Duration::from_secs(10));
         loop {
             let before = self.become_steward().await;
-            base.host.sleep(pause).await;
-            let kept = base.map().kept_logs();
+            context.host.sleep(pause).await;
+            let kept = context.map().kept_logs();
             self.sweep().await;
             let has_shrunk = |now: &ClusterMap| {
                 before.members.keys().any(|node| !now.members.contains_key(node))
                     || !kept.is_empty() && !kept.is_subset(&now.kept_logs())
             };
-            let next_period = async { while !calendar.tick().await.includes(NameHash(0)) {} };
+            let next_period = async { while !schedule.tick().await.includes(NameHash(0)) {} };
             tokio::select! {
                 biased;
-                _ = base.follower.wait_for(|now| has_shrunk(now) || now.to_recover().next().is_some()) => {}
+                _ = context.map_watcher.wait_for(|now| has_shrunk(now) || now.to_recover().next().is_some()) => {}
                 () = next_period => {}
             }
         }
     }
 
     async fn sweep(&self) {
-        let base = &self.base;
-        let inventory = base.in_own_bucket(Inventory::take(&base.bucket)).await;
-        let (ledger, map) = base.trusted_ledger(&Wanted::Everything).await;
-        base.check_marks(&inventory.marks, &ledger).await;
+        let context = &self.context;
+        let inventory = context.in_own_bucket(Inventory::take(&context.bucket)).await;
+        let (ledger, map) = context.trusted_ledger(&Wanted::Everything).await;
+        context.check_marks(&inventory.marks, &ledger).await;
         let orphans = inventory.orphans(&ledger, &map);
         // A sealed node would count its own mark among the orphans, and that may be the last one.
         if orphans.count() == 0 || ledger.epoch(self.owner.epoch).is_none_or(|own| own.sealed) {
             return;
         }
-        futures::join!(base.vouch(&inventory.marks, &ledger), self.owner.save_mark(&ledger));
-        base.check_bucket().await;
-        if !base.confirm_claim(&ledger).await {
+        futures::join!(context.vouch(&inventory.marks, &ledger), self.owner.save_mark(&ledger));
+        context.check_bucket().await;
+        if !context.confirm_claim(&ledger).await {
             return;
         }
-        orphans.clear(&base.bucket).await;
-        (0..orphans.count()).for_each(|_| base.host.note(Event::OrphanCollected));
+        orphans.clear(&context.bucket).await;
+        (0..orphans.count()).for_each(|_| context.host.note(Event::OrphanCollected));
         tracing::info!(objects = orphans.count(), "swept the bucket");
     }
 }

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use freshet_core::cluster::Survey;
-use freshet_core::cluster::suspicion::STALL;
+use freshet_core::cluster::Heartbeats;
+use freshet_core::cluster::failure_detector::STALL;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
@@ -25,7 +25,7 @@ pub(super) struct StoreProbe {
 }
 
 impl StoreProbe {
-    pub fn note_survey(&self, survey: &Survey, now: Instant) {
+    pub fn note_survey(&self, survey: &Heartbeats, now: Instant) {
         let has_stall = survey.values().any(|heartbeat| heartbeat.report.may_be_stalled());
         *self.stall_seen.lock() = has_stall.then_some(now);
     }
@@ -36,7 +36,7 @@ impl StoreProbe {
     }
 
     pub async fn run(&self, owner: &Owner) {
-        let (host, bucket) = (&owner.base.host, &owner.base.bucket);
+        let (host, bucket) = (&owner.context.host, &owner.context.bucket);
         loop {
             let seen = self.stall_seen.lock().filter(|&at| host.now() - at < DOUBT_LASTS);
             let is_in_doubt = seen.is_some() || bucket.stalled() > STALL / 4;

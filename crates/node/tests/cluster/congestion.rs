@@ -8,7 +8,7 @@ use freshet_admission::Tenant;
 use freshet_core::Bodies;
 use freshet_core::stream::{Append, Op, Refusal};
 use freshet_host::Event;
-use freshet_node::{Config, Node, Requester};
+use freshet_node::{Node, NodeConfig, Requester};
 use futures::future::join_all;
 
 use crate::rig::{Rig, create, impatient, name};
@@ -44,7 +44,7 @@ impl Outcome {
 impl Cluster {
     async fn start() -> Self {
         let mut rig = Rig::new();
-        rig.config = Config::default();
+        rig.config = NodeConfig::default();
         let store = ShortStore::install(&mut rig);
         let nodes = rig.start(3).await;
         join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
@@ -130,7 +130,7 @@ async fn appends_beyond_the_stores_bandwidth_wait_if_their_clients_do() {
 async fn a_burst_on_a_quiet_node_is_not_multiplied_until_it_jams_a_narrow_store() {
     const BURST_BYTES: usize = 1_000_000;
     let mut rig = Rig::new();
-    rig.config = Config::default();
+    rig.config = NodeConfig::default();
     let store = ShortStore::install(&mut rig);
     let (nodes, host) = (rig.start(1).await, &rig.host);
     create(&nodes[0], &name(0)).await;

@@ -33,7 +33,7 @@ enum Block {
 }
 
 impl Scene {
-    async fn new(configure: impl FnOnce(&mut freshet_node::Config)) -> Self {
+    async fn new(configure: impl FnOnce(&mut freshet_node::NodeConfig)) -> Self {
         let mut rig = Rig::new();
         let [directory_block_bytes, record_block_bytes, stream_block_bytes] = [1; 3];
         let object_bytes = 1 << 20;
@@ -385,11 +385,11 @@ async fn readers_of_forks_get_past_a_source_that_was_lost_whole() {
     futures::join!(create(&scene.node, &scene.names[0]), scene.append(0, "a"));
     let birth = scene.newest_table().await;
     scene.fork(1, 0).await;
-    let anchor = scene.add_run(&[1], "own").await;
+    let fork_ref = scene.add_run(&[1], "own").await;
     scene.fork(2, 1).await;
     scene.add_run(&[2], "own").await;
     scene.flip_bit(&birth.object_key(), birth.offset + u64::from(birth.directory)).await;
-    let scene = scene.damage(&anchor, Block::FirstRow).await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
     let read = read_all(&scene.node, &scene.names[2]).await;
     assert!(matches!(read, Err(Refusal::Damaged(_))), "no loss is accepted yet: {read:?}");
 
@@ -407,10 +407,10 @@ async fn a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed() {
     scene.delete(1).await;
     scene.newest_table().await;
     scene.fork(1, 0).await;
-    let anchor = scene.add_run(&[1], "own").await;
+    let fork_ref = scene.add_run(&[1], "own").await;
     scene.node.call(scene.names[0].clone(), Op::Trim { before: Seq(2) }).await.unwrap();
     scene.add_run(&[0], "later").await;
-    let scene = scene.damage(&anchor, Block::FirstRow).await;
+    let scene = scene.damage(&fork_ref, Block::FirstRow).await;
     scene.accept_loss().await;
     assert_eq!(scene.history(1).await, ["2 lost", "new-0", "own-1"]);
 }

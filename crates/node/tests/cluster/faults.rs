@@ -9,15 +9,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Pairing, Snapshot,
-    TableRow, Wanted, Written,
+    Answered, Beat, CatchUp, Commit, Database, EpochRow, MapSnapshot, MemoryDatabase,
+    MetadataSnapshot, Pairing, TableRow, Wanted, WriteOutcome,
 };
-use freshet_storage::{Listed, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError};
 use tokio::sync::watch;
 
 pub struct Faults {
     store: parking_lot::Mutex<Arc<dyn Store>>,
-    database: Arc<Memory>,
+    database: Arc<MemoryDatabase>,
     state: watch::Sender<State>,
     /// For a test to deliver late.
     pub last_finish: parking_lot::Mutex<Option<Finish>>,
@@ -49,7 +49,7 @@ pub struct Hold {
 }
 
 impl Faults {
-    pub fn new(store: Arc<dyn Store>, database: Arc<Memory>) -> Arc<Self> {
+    pub fn new(store: Arc<dyn Store>, database: Arc<MemoryDatabase>) -> Arc<Self> {
         Arc::new(Self {
             store: store.into(),
             database,
@@ -151,7 +151,7 @@ impl Store for Faults {
         self.pass(&format!("get {key}"), async { self.store().get(key, range).await }).await
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.pass(&format!("list {folder}"), async { self.store().list(folder, keys).await }).await
     }
 
@@ -178,19 +178,19 @@ impl Database for Faults {
         self.pass("sql catch up", self.database.catch_up(after)).await
     }
 
-    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+    async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
         self.pass("sql snapshot", self.database.save_snapshot(snapshot)).await
     }
 
-    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.pass("sql propose", self.database.propose(seen, command)).await
     }
 
-    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
         self.pass("sql join", self.database.join(seen, nonce, command)).await
     }
 
-    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
         let call = match commit {
             Commit { command: Some(_), .. } => "sql commit command",
             Commit { remove, .. } if remove.is_empty() => "sql commit checkpoint",
@@ -199,7 +199,12 @@ impl Database for Faults {
         self.pass(call, self.database.commit(seen, commit)).await
     }
 
-    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+    async fn seal(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        command: Bytes,
+    ) -> Answered<WriteOutcome> {
         self.pass("sql seal", self.database.seal(seen, node, command)).await
     }
 
@@ -209,12 +214,12 @@ impl Database for Faults {
         epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
-    ) -> Answered<Written> {
+    ) -> Answered<WriteOutcome> {
         *self.last_finish.lock() = Some((seen, epoch, tables.to_vec(), command.clone()));
         self.pass("sql finish", self.database.finish(seen, epoch, tables, command)).await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         self.pass("sql ledger", self.database.ledger(wanted)).await
     }
 

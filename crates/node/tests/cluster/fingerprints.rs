@@ -8,7 +8,7 @@ use freshet_core::cluster::{ClusterMap, Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{LogPosition, StreamName};
-use freshet_meta::{Database, Snapshot, Wanted};
+use freshet_meta::{Database, MapSnapshot, Wanted};
 use freshet_node::Node;
 
 use crate::faults::Hold;
@@ -59,7 +59,7 @@ async fn a_running_node_refuses_the_snapshot_of_another_log() {
     let _ledgers = faults.hold("sql ledger");
     let other = rewrite(&rig, &node, 2).await;
     let (at, fingerprint) = (other.position, other.fingerprint());
-    let snapshot = Snapshot { at, fingerprint, map: other.to_bytes(), drop_through: at };
+    let snapshot = MapSnapshot { at, fingerprint, map: other.to_bytes(), drop_through: at };
     rig.database.save_snapshot(snapshot).await.unwrap();
     assert!(rig.database.catch_up(node.map().position).await.unwrap().snapshot.is_some());
     assert!(stops(&node).await);

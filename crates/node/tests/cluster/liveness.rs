@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::Timestamp;
 use freshet_core::stream::{Op, Refusal, Start};
-use freshet_host::{Event, Host, Instant, Lane, Machine, Network, RealMachine};
+use freshet_host::{Event, Host, Instant, Machine, Network, RealMachine, ThreadPool};
 use freshet_node::Node;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -34,13 +34,14 @@ impl Machine for Starvable {
         self.machine.sleep(duration)
     }
 
-    fn spawn(&self, lane: Lane, mut task: BoxFuture<'static, ()>) {
+    fn spawn(&self, pool: ThreadPool, mut task: BoxFuture<'static, ()>) {
         let mut is_starved = self.is_starved.subscribe();
         let gated = async move {
             loop {
-                let _ = is_starved.wait_for(|&starved| !starved || lane == Lane::Vital).await;
+                let _ =
+                    is_starved.wait_for(|&starved| !starved || pool == ThreadPool::Control).await;
                 let until_starved = poll_fn(|context| {
-                    if lane != Lane::Vital && *is_starved.borrow() {
+                    if pool != ThreadPool::Control && *is_starved.borrow() {
                         return std::task::Poll::Ready(false);
                     }
                     task.as_mut().poll(context).map(|()| true)
@@ -50,7 +51,7 @@ impl Machine for Starvable {
                 }
             }
         };
-        self.machine.spawn(lane, Box::pin(gated));
+        self.machine.spawn(pool, Box::pin(gated));
     }
 
     fn random(&self) -> u64 {

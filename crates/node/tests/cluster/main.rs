@@ -39,7 +39,7 @@ use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start};
 use freshet_host::Event;
-use freshet_meta::{CatchUp, Database, Snapshot};
+use freshet_meta::{CatchUp, Database, MapSnapshot};
 use freshet_node::{Fatal, Mismatch};
 use futures::future::join_all;
 
@@ -259,7 +259,7 @@ async fn a_snapshot_in_which_a_sealed_node_is_live_is_refused_and_not_waited_on(
     rig.database.seal(lost.position, node, Command::Seal(node).to_bytes()).await.unwrap();
     lost.apply(Command::Reweigh { node, weight: 2 });
     let CatchUp { end: at, fingerprint, .. } = rig.database.catch_up(lost.position).await.unwrap();
-    let snapshot = Snapshot { at, fingerprint, map: lost.to_bytes(), drop_through: at };
+    let snapshot = MapSnapshot { at, fingerprint, map: lost.to_bytes(), drop_through: at };
     rig.database.save_snapshot(snapshot).await.unwrap();
     assert!(rig.try_start().await.is_err_and(is_behind));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshet_core::cluster::{ClusterMap, Job};
 use freshet_core::stream::Op;
 use freshet_host::Event;
-use freshet_node::{Config, Node};
+use freshet_node::{Node, NodeConfig};
 use futures::future::join_all;
 
 use crate::faults::Faults;
@@ -160,7 +160,7 @@ async fn a_node_that_is_behind_is_spared_moves_for_balance_but_not_for_ever() {
 #[tokio::test(start_paused = true)]
 async fn the_compactions_that_an_outage_of_the_database_put_off_come_back_one_by_one() {
     let mut rig = Rig::new();
-    rig.config = Config::default();
+    rig.config = NodeConfig::default();
     let (node, faults) = rig.start_faulty().await;
     let names = Vec::from_iter((0..200).map(name));
     join_all(names.iter().map(|name| create(&node, name))).await;

@@ -6,13 +6,13 @@ use std::time::Duration;
 use freshet_core::StreamName;
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
-use freshet_storage::{Cloud, Store};
+use freshet_storage::{ObjectStoreBackend, Store};
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, is_behind, name_at, read_all, soon, stamped};
 
 fn empty_store() -> Arc<dyn Store> {
-    Arc::new(Cloud::in_memory())
+    Arc::new(ObjectStoreBackend::in_memory())
 }
 
 async fn all_keys(store: &dyn Store) -> Vec<String> {

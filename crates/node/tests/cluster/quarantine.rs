@@ -13,7 +13,7 @@ use freshet_core::cluster::{ClusterMap, Command, Job, JobEvent, Plan};
 use freshet_core::stream::Refusal;
 use freshet_host::Host;
 use freshet_node::Node;
-use freshet_storage::{Listed, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -70,7 +70,7 @@ impl Store for Tripwire {
         self.store.get(key, range).await
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.store.list(folder, keys).await
     }
 

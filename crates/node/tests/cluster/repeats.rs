@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_core::Moment;
+use freshet_core::LogicalTime;
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Create, Op, Refusal};
 use freshet_meta::{Database, Wanted};
@@ -46,7 +46,8 @@ async fn an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_th
     rig.until("eviction", async || heir.gauges().warm_streams == 0).await;
     let has_dropped_it = async || {
         let rows = rig.database.ledger(&Wanted::Everything).await.unwrap().tables;
-        rows.iter().any(|row| Table::from_bytes(&row.table).unwrap().forgotten > Moment::default())
+        rows.iter()
+            .any(|row| Table::from_bytes(&row.table).unwrap().forgotten > LogicalTime::default())
     };
     rig.until("a merge", has_dropped_it).await;
     create(&heir, &name(0)).await;

@@ -12,9 +12,11 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
-use freshet_meta::{Database, Incarnation, Memory};
-use freshet_node::{Config, Fatal, Mismatch, Node, Requester, Verification, World, verify};
-use freshet_storage::{Cloud, Put, Store};
+use freshet_meta::{Database, Incarnation, MemoryDatabase};
+use freshet_node::{
+    Environment, Fatal, Mismatch, Node, NodeConfig, Requester, Verification, verify,
+};
+use freshet_storage::{ObjectStoreBackend, Put, Store};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -45,9 +47,9 @@ impl Network for Pipes {
 
 pub struct Rig {
     pub host: Host,
-    pub config: Config,
+    pub config: NodeConfig,
     pub store: Arc<dyn Store>,
-    pub database: Arc<Memory>,
+    pub database: Arc<MemoryDatabase>,
     listeners: Listeners,
 }
 
@@ -57,8 +59,11 @@ impl Rig {
         Self {
             database: new_database(&host),
             host,
-            config: Config { checkpoint_every: Duration::from_millis(200), ..Config::default() },
-            store: Arc::new(Cloud::in_memory()),
+            config: NodeConfig {
+                checkpoint_every: Duration::from_millis(200),
+                ..NodeConfig::default()
+            },
+            store: Arc::new(ObjectStoreBackend::in_memory()),
             listeners: Listeners::default(),
         }
     }
@@ -75,7 +80,7 @@ impl Rig {
         let (sender, incoming) = mpsc::unbounded_channel();
         let peer_address = format!("node-{}", self.listeners.lock().len());
         self.listeners.lock().insert(peer_address.clone(), sender);
-        let world = World {
+        let world = Environment {
             host: self.host.clone(),
             network: Arc::new(Pipes {
                 listeners: self.listeners.clone(),
@@ -84,7 +89,7 @@ impl Rig {
             store,
             database,
         };
-        Node::start(world, Config { peer_address, ..self.config.clone() }).await
+        Node::start(world, NodeConfig { peer_address, ..self.config.clone() }).await
     }
 
     pub async fn start(&self, count: usize) -> Vec<Node> {
@@ -142,14 +147,15 @@ impl Rig {
     pub async fn try_verify(
         &self,
         store: Arc<dyn Store>,
-        database: Arc<Memory>,
+        database: Arc<MemoryDatabase>,
     ) -> Result<Verification, Fatal> {
         verify(self.host.clone(), store, database, &self.config.bucket_name, |_| {}).await
     }
 
     /// A rig on the same network, with copies of the database and the bucket as they are now.
     pub async fn copy(&self) -> Self {
-        let (database, store) = (new_database(&self.host), Arc::new(Cloud::in_memory()));
+        let (database, store) =
+            (new_database(&self.host), Arc::new(ObjectStoreBackend::in_memory()));
         database.restore(self.database.backup());
         for key in self.keys("").await {
             let body = self.store.get(&key, None).await.unwrap();
@@ -160,9 +166,9 @@ impl Rig {
     }
 }
 
-fn new_database(host: &Host) -> Arc<Memory> {
+fn new_database(host: &Host) -> Arc<MemoryDatabase> {
     let clock = host.clone();
-    let database = Memory::new(move || clock.now().0);
+    let database = MemoryDatabase::new(move || clock.now().0);
     database.restart_as(Incarnation(host.random() / 2));
     Arc::new(database)
 }

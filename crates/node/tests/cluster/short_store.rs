@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_host::{Host, Instant};
-use freshet_storage::{Listed, Put, Store, StoreError, keys};
+use freshet_storage::{ListedObject, Put, Store, StoreError, keys};
 use parking_lot::Mutex;
 
 use crate::rig::Rig;
@@ -96,7 +96,7 @@ impl Store for ShortStore {
         found
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.objects.list(folder, keys).await
     }
 

@@ -13,7 +13,7 @@ use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
 use freshet_core::{Seq, StreamName};
 use freshet_host::{Event, Host};
 use freshet_node::Node;
-use freshet_storage::{Listed, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError};
 use futures::future::{join_all, try_join_all};
 
 use crate::rig::{Rig, name, read_all, stamped};
@@ -54,7 +54,7 @@ impl Store for Unhurried {
         self.after_a_moment().await.get(key, range).await
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         self.after_a_moment().await.list(folder, keys).await
     }
 

@@ -6,7 +6,7 @@ use freshet_admission::Tenant;
 use freshet_core::stream::{Append, Create, Op, Outcome, Refusal, Shortage};
 use freshet_core::{Bodies, StreamName};
 use freshet_host::{Event, Network};
-use freshet_node::{Config, Node, Requester, Streams};
+use freshet_node::{Node, NodeConfig, Requester, Streams};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -245,7 +245,7 @@ async fn a_storm_of_creates_does_not_make_another_tenants_streams_cold() {
 /// How many of 64 appends of 256 KiB, sent at once by an impatient client, are accepted.
 async fn accepted_of_a_burst(has_neighbour: bool) -> usize {
     let mut rig = Rig::new();
-    rig.config = Config::default();
+    rig.config = NodeConfig::default();
     let node = rig.start(1).await.remove(0);
     let own = || node.streams(impatient(Tenant::from_hash(1)));
     own().call(name(0), Op::Create(Create::default())).await.unwrap();

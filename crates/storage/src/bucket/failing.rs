@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_core::cluster::FailingRequest;
 use freshet_host::Instant;
 
-use super::Bucket;
+use super::RetryingStore;
 use crate::StoreError;
 
 /// Requests for an object are reported once they have had nothing but failures for this long.
@@ -55,7 +55,7 @@ impl FailingKeys {
     }
 }
 
-impl Bucket {
+impl RetryingStore {
     /// A few of the objects for which requests have long had nothing but failures.
     pub fn failing_requests(&self) -> Vec<FailingRequest> {
         let (mut failing, now) = (self.failing.lock(), self.host.now());

@@ -15,11 +15,11 @@ use freshet_admission::Tenant;
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 
-use self::congestion::Controller;
+use self::congestion::CongestionController;
 pub use self::congestion::LogCapacity;
 pub(crate) use self::congestion::Requesters;
 use self::failing::FailingKeys;
-pub use self::priority::Priority;
+pub use self::priority::StorePriority;
 pub use self::read::ReadError;
 pub(crate) use self::read::{BACKGROUND_PATIENCE, READS_BEFORE_DAMAGE};
 pub use self::unreadable::Unreadable;
@@ -27,12 +27,12 @@ use crate::{Space, Store, StoreError};
 
 /// A node's handle on the store, for requests of one priority class. Cheap to clone.
 #[derive(Clone)]
-pub struct Bucket {
+pub struct RetryingStore {
     store: Arc<dyn Store>,
     host: Host,
-    priority: Priority,
+    priority: StorePriority,
     requesters: Requesters,
-    controller: Arc<Controller>,
+    controller: Arc<CongestionController>,
     health: Arc<Mutex<Health>>,
     failing: Arc<Mutex<FailingKeys>>,
 }
@@ -44,18 +44,18 @@ struct Health {
     hedge_after: Duration,
 }
 
-impl Bucket {
-    /// Its requests are of the class [`Priority::Load`], and are the node's own.
+impl RetryingStore {
+    /// Its requests are of the class [`StorePriority::Load`], and are the node's own.
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
         let health = Health { waiting_since: None, hedge_after: Duration::from_millis(200) };
-        let controller = Controller::new(host.clone());
+        let controller = CongestionController::new(host.clone());
         let (health, failing) = (Arc::new(health.into()), Arc::default());
         let requesters = Requesters::new(Tenant::DEFAULT);
-        Self { store, host, priority: Priority::Load, requesters, controller, health, failing }
+        Self { store, host, priority: StorePriority::Load, requesters, controller, health, failing }
     }
 
     /// A handle whose requests are of this class.
-    pub fn with_priority(&self, priority: Priority) -> Self {
+    pub fn with_priority(&self, priority: StorePriority) -> Self {
         Self { priority, ..self.clone() }
     }
 

@@ -3,7 +3,7 @@
 /// What a request is for, most important first. When the store is the bottleneck, the later
 /// classes make way for the earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
+pub enum StorePriority {
     /// This node's own write-ahead log.
     Log,
     /// What a failover or a handoff waits for: WAL recovery, fences, marks and adoption.
@@ -17,7 +17,7 @@ pub enum Priority {
     GarbageCollection,
 }
 
-impl Priority {
+impl StorePriority {
     pub(super) const ALL: [Self; 7] = [
         Self::Log,
         Self::Recovery,

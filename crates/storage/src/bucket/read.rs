@@ -10,8 +10,8 @@ use freshet_core::codec::DecodeError;
 use freshet_host::Event;
 
 use super::congestion::Request;
-use super::{Bucket, Unreadable};
-use crate::{Listed, Store, StoreError, keys};
+use super::{RetryingStore, Unreadable};
+use crate::{ListedObject, Store, StoreError, keys};
 
 /// A reader that has had nothing but failures for this long is told so.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -50,7 +50,7 @@ impl From<DecodeError> for ReadError {
     }
 }
 
-impl Bucket {
+impl RetryingStore {
     /// The whole object, however long that takes. `bytes` is a guess at its size.
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
         let call = |store| get_if_present(store, key.to_owned(), None);
@@ -95,15 +95,15 @@ impl Bucket {
         Err(ReadError::Damaged(format!("bytes {range:?} of {key} fail their checksum")))
     }
 
-    pub(crate) async fn list(&self, folder: &str, keys: Range<&str>) -> Vec<Listed> {
+    pub(crate) async fn list(&self, folder: &str, keys: Range<&str>) -> Vec<ListedObject> {
         let call = |store: Arc<dyn Store>| {
             let [folder, start, end] = [folder, keys.start, keys.end].map(str::to_owned);
             async move { store.list(&folder, &start..&end).await }
         };
-        self.insist(folder, Request::Bulk, call).await
+        self.insist(folder, Request::Compute, call).await
     }
 
-    pub(crate) async fn list_all(&self, folder: &str) -> Vec<Listed> {
+    pub(crate) async fn list_all(&self, folder: &str) -> Vec<ListedObject> {
         self.list(folder, folder..keys::END).await
     }
 }
@@ -148,7 +148,7 @@ mod tests {
             unreachable!()
         }
 
-        async fn list(&self, _: &str, _: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        async fn list(&self, _: &str, _: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
             unreachable!()
         }
 
@@ -157,9 +157,9 @@ mod tests {
         }
     }
 
-    fn bucket(script: impl Fn(&str, u32) -> Answer + Send + Sync + 'static) -> Bucket {
+    fn bucket(script: impl Fn(&str, u32) -> Answer + Send + Sync + 'static) -> RetryingStore {
         let host = Host::new(RealMachine::on_current_runtime());
-        Bucket::new(Arc::new(Scripted(script, Mutex::new(0))), host)
+        RetryingStore::new(Arc::new(Scripted(script, Mutex::new(0))), host)
     }
 
     fn block_unless_denied(is_denied: bool) -> Answer {

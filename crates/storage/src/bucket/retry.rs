@@ -7,12 +7,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Backoff, Event, Instant, Lane, Task};
+use freshet_host::{Backoff, Event, Instant, Task, ThreadPool};
 use futures::future::{self, Either, FutureExt, select, select_all};
 use tokio::sync::oneshot;
 
 use super::congestion::Request;
-use super::{Bucket, Priority};
+use super::{RetryingStore, StorePriority};
 use crate::{Store, StoreError};
 
 /// Of one request. The oldest attempt stays, as the nearest to its end if the store is slow.
@@ -23,7 +23,7 @@ const HEDGE_ONE_IN: u32 = 32;
 /// refused one's batch along with their own. By the end of this pause, one has usually landed.
 const THROTTLED_LOG_PAUSE: Duration = Duration::from_millis(800);
 
-impl Bucket {
+impl RetryingStore {
     /// Makes attempts until one succeeds, however long that takes. `key` is the object or the folder.
     pub(super) async fn insist<T, F>(
         &self,
@@ -65,7 +65,7 @@ impl Bucket {
                 call(self.store.clone()),
                 tell_overdue,
             );
-            attempts.push(self.host.spawn(Lane::Store, pause.then(|()| attempt)));
+            attempts.push(self.host.spawn(ThreadPool::Store, pause.then(|()| attempt)));
             if attempts.len() > MOST_ATTEMPTS_AT_ONCE {
                 drop(attempts.remove(1));
             }
@@ -83,7 +83,7 @@ impl Bucket {
             }
             repeats += u32::from(is_overdue);
             pause = match error {
-                StoreError::Throttled(_) if self.priority == Priority::Log => {
+                StoreError::Throttled(_) if self.priority == StorePriority::Log => {
                     let carried = self.host.sleep_about(THROTTLED_LOG_PAUSE);
                     backoff.wait(error).then(|()| carried).boxed()
                 }
@@ -113,7 +113,7 @@ impl Bucket {
             future::pending().await
         };
         let sent = self.host.now();
-        let call = self.watch_for_silence(!matches!(request, Request::Bulk), call);
+        let call = self.watch_for_silence(!matches!(request, Request::Compute), call);
         let result = select(pin!(call), pin!(watch)).await.factor_first().0;
         permit.finish(result.as_ref().err());
         if hedge_after.is_some_and(|delay| self.host.now() - sent < delay) {
@@ -126,7 +126,7 @@ impl Bucket {
     /// A lost read is cheap to repeat, and a tail may be waiting for it.
     fn timeout_factor(&self, request: Request, repeats: u32) -> u32 {
         match request {
-            _ if self.priority == Priority::GarbageCollection => 8 << repeats.min(3),
+            _ if self.priority == StorePriority::GarbageCollection => 8 << repeats.min(3),
             Request::Get(_) => 1,
             _ => 1 << repeats.min(2),
         }

@@ -15,7 +15,7 @@ use freshet_host::Backoff;
 
 use super::congestion::Request;
 use super::read::get_if_present;
-use super::{Bucket, ReadError};
+use super::{ReadError, RetryingStore};
 use crate::{StoreError, keys};
 
 /// While new credentials spread through a store, it may deny requests at random. At worst, when it
@@ -31,7 +31,7 @@ pub struct Unreadable {
     pub error: String,
 }
 
-impl Bucket {
+impl RetryingStore {
     /// A GET that ends with the bytes, with `None` if the object is absent, with
     /// [`ReadError::Unreadable`], or once `patience` has run out with [`ReadError::Unavailable`].
     pub(super) async fn get_or_diagnose(

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use freshet_core::ObjectId;
 
 use super::congestion::Request;
-use super::{Bucket, Priority};
-use crate::{Lease, Put, Store, StoreError, keys};
+use super::{RetryingStore, StorePriority};
+use crate::{ObjectIdLease, Put, Store, StoreError, keys};
 
 /// The most that S3 takes.
 const KEYS_PER_DELETE: usize = 1000;
 
-impl Bucket {
+impl RetryingStore {
     /// Whether this call stored the object. If not, something may be there, of anybody's making.
     pub(crate) async fn put(&self, key: &str, body: &[Bytes], mode: Put) -> bool {
         let call = |store: Arc<dyn Store>| {
@@ -33,13 +33,13 @@ impl Bucket {
     /// cannot land later, whole or torn, on top of the one that did.
     pub(crate) async fn upload(
         &self,
-        lease: &Lease,
+        lease: &ObjectIdLease,
         key_of: impl Fn(ObjectId) -> String,
         body: &[Bytes],
     ) -> ObjectId {
         let mut tried = Vec::new();
         let call = |store: Arc<dyn Store>| {
-            let object = lease.mint();
+            let object = lease.object_ids();
             tried.push(object);
             let (key, body) = (key_of(object), body.to_vec());
             async move { store.put(&key, body, Put::Overwrite).await.map(|()| object) }
@@ -55,9 +55,9 @@ impl Bucket {
         stored
     }
 
-    /// Always of the class [`Priority::GarbageCollection`].
+    /// Always of the class [`StorePriority::GarbageCollection`].
     pub async fn delete(&self, keys: &[String]) {
-        let this = self.with_priority(Priority::GarbageCollection);
+        let this = self.with_priority(StorePriority::GarbageCollection);
         for keys in keys.chunks(KEYS_PER_DELETE) {
             let call = |store: Arc<dyn Store>| {
                 let keys = keys.to_vec();
@@ -68,7 +68,7 @@ impl Bucket {
                     }
                 }
             };
-            this.insist(&keys[0], Request::Bulk, call).await;
+            this.insist(&keys[0], Request::Compute, call).await;
         }
     }
 

@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 
 use self::space::DiskSpace;
 use self::staging::Staging;
-use crate::{Listed, Put, Space, Store, StoreError, keys};
+use crate::{ListedObject, Put, Space, Store, StoreError, keys};
 
 /// Cheap to clone. Several processes may share one directory.
 #[derive(Clone)]
@@ -83,14 +83,14 @@ impl Files {
     }
 
     /// Every object below `folder`, which ends in a slash, in no order.
-    fn list(&self, folder: &str) -> io::Result<Vec<Listed>> {
+    fn list(&self, folder: &str) -> io::Result<Vec<ListedObject>> {
         let mut found = Vec::new();
         for entry in unless_missing(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
             let entry = entry?;
             let key = format!("{folder}{}", entry.file_name().display());
             match unless_missing(entry.metadata())? {
                 Some(file) if file.is_dir() => found.extend(self.list(&format!("{key}/"))?),
-                Some(file) => found.push(Listed { key, bytes: file.len() }),
+                Some(file) => found.push(ListedObject { key, bytes: file.len() }),
                 None => {}
             }
         }
@@ -122,7 +122,7 @@ impl Store for Directory {
         self.run(move |files| files.get(&key, range)).await?.ok_or(StoreError::NotFound)
     }
 
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         let folder = folder.to_owned();
         let mut found = self.run(move |files| files.list(&folder)).await?;
         found.retain(|listed| keys.start < listed.key.as_str() && listed.key.as_str() < keys.end);
@@ -165,6 +165,6 @@ mod tests {
         put("log/2/b", "", Put::IfAbsent).await.unwrap();
         store.delete(&["log/2/a".into(), "log/3/a".into()]).await.unwrap();
         let listed = store.list("log/", "log/1/a".."~").await.unwrap();
-        assert_eq!(listed, [Listed { key: "log/2/b".into(), bytes: 0 }]);
+        assert_eq!(listed, [ListedObject { key: "log/2/b".into(), bytes: 0 }]);
     }
 }

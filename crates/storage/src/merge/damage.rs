@@ -2,16 +2,16 @@
 
 use std::slice;
 
-use freshet_core::Moment;
+use freshet_core::LogicalTime;
 
 use super::output::Output;
-use super::{Merge, Merged};
+use super::{Compaction, CompactionOutput};
 use crate::ReadError;
 use crate::run::{Run, Scan};
 
-impl Merge {
+impl Compaction {
     /// The ranks of the inputs that have a part that cannot be read. It reads all of each.
-    pub async fn find_damaged_inputs(&self) -> Result<Vec<Moment>, ReadError> {
+    pub async fn find_damaged_inputs(&self) -> Result<Vec<LogicalTime>, ReadError> {
         let mut damaged = Vec::new();
         for run in &self.inputs {
             match self.check(run).await {
@@ -24,7 +24,7 @@ impl Merge {
 
     async fn check(&self, run: &Run) -> Result<(), ReadError> {
         let runs = slice::from_ref(run);
-        let mut scan = Scan::open(&self.archive, self.seed, self.range, runs, true).await?;
+        let mut scan = Scan::open(&self.run_reader, self.seed, self.range, runs, true).await?;
         while let Some(stream) = scan.next().await? {
             let mut blocks = stream.sources.iter().filter_map(|source| source.block.as_ref());
             blocks.try_for_each(|block| block.raw().map(drop))?;
@@ -36,9 +36,9 @@ impl Merge {
     /// it: a stream that they delete is dropped here, whatever the damaged run says of it.
     ///
     /// Their trims are not applied, since the damaged run may hold a fork's anchor on those records.
-    pub async fn run_beside_damage(&self, newer: &[Run]) -> Result<Merged, ReadError> {
+    pub async fn run_beside_damage(&self, newer: &[Run]) -> Result<CompactionOutput, ReadError> {
         let open = |runs, with_records| {
-            Scan::open(&self.archive, self.seed, self.range, runs, with_records)
+            Scan::open(&self.run_reader, self.seed, self.range, runs, with_records)
         };
         let (mut scan, mut newer) = (open(&self.inputs, true).await?, open(newer, false).await?);
         let mut output = Output::new(self);

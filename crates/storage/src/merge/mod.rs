@@ -8,17 +8,17 @@ mod tiers;
 
 use std::sync::Arc;
 
-use freshet_core::stream::fork::Review;
+use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{HashRange, HashSeed, StreamName};
 
 use self::output::Output;
 pub use self::tiers::{Due, Tiers};
-use crate::run::{Archive, Run, Scan, Sizes, Table};
-use crate::{Lease, ReadError};
+use crate::run::{Run, RunReader, Scan, Sizes, Table};
+use crate::{ObjectIdLease, ReadError};
 
-pub struct Merge {
-    pub archive: Arc<Archive>,
-    pub lease: Arc<Lease>,
+pub struct Compaction {
+    pub run_reader: Arc<RunReader>,
+    pub lease: Arc<ObjectIdLease>,
     pub seed: HashSeed,
     pub sizes: Sizes,
     /// A stream with this much in the inputs' own blocks moves it to a stream object.
@@ -31,7 +31,7 @@ pub struct Merge {
 }
 
 #[derive(Default)]
-pub struct Merged {
+pub struct CompactionOutput {
     pub tables: Vec<Table>,
     /// Every object that was written: to be deleted if the merge is abandoned.
     pub created: Vec<String>,
@@ -41,15 +41,16 @@ pub struct Merged {
     /// and it does so in its log.
     pub expired: Vec<StreamName>,
     /// The anchors for which alone something was kept.
-    pub reviews: Vec<Review>,
+    pub ref_checks: Vec<ForkRefCheck>,
     /// Why some stream object that was due to be rewritten was left as it is.
     pub damage: Option<ReadError>,
 }
 
-impl Merge {
+impl Compaction {
     /// However large the inputs, it holds only a few windows of each, one table, and some spills.
-    pub async fn run(&self) -> Result<Merged, ReadError> {
-        let mut scan = Scan::open(&self.archive, self.seed, self.range, &self.inputs, true).await?;
+    pub async fn run(&self) -> Result<CompactionOutput, ReadError> {
+        let mut scan =
+            Scan::open(&self.run_reader, self.seed, self.range, &self.inputs, true).await?;
         let mut output = Output::new(self);
         let added = async {
             while let Some(stream) = scan.next().await? {

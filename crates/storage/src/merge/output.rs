@@ -5,13 +5,13 @@ use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::{Origin, Producer, ProducerId};
-use freshet_core::{Moment, Timestamp};
-use freshet_host::{Lane, Task};
+use freshet_core::stream::{Origin, ProducerId, ProducerState};
+use freshet_core::{LogicalTime, Timestamp};
+use freshet_host::{Task, ThreadPool};
 
 use super::spill::{self, Spill, Spilled};
-use super::{Merge, Merged};
-use crate::run::{Run, Scan, Stream, StreamRef, Table, TableWriter, Written};
+use super::{Compaction, CompactionOutput};
+use crate::run::{Run, Scan, Stream, StreamRef, Table, TableWriter, WrittenTable};
 use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.
@@ -20,13 +20,13 @@ const PARALLEL_SPILLS: usize = 64;
 const MOST_EXPIRED: usize = 1 << 20;
 
 pub(super) struct Output<'a> {
-    merge: &'a Merge,
+    merge: &'a Compaction,
     now: Timestamp,
     writer: TableWriter,
     /// Oldest first.
     spills: VecDeque<Spilling>,
-    forgotten: Moment,
-    merged: Merged,
+    forgotten: LogicalTime,
+    merged: CompactionOutput,
 }
 
 /// The stream has its row already, so that those after it need not wait in memory for the upload.
@@ -37,14 +37,14 @@ struct Spilling {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(merge: &'a Merge) -> Self {
+    pub fn new(merge: &'a Compaction) -> Self {
         Self {
             merge,
-            now: merge.archive.bucket().host().wall(),
+            now: merge.run_reader.bucket().host().wall(),
             writer: TableWriter::new(merge.sizes),
             spills: VecDeque::new(),
             forgotten: merge.inputs[0].tables()[0].forgotten,
-            merged: Merged::default(),
+            merged: CompactionOutput::default(),
         }
     }
 
@@ -89,7 +89,7 @@ impl<'a> Output<'a> {
         &mut self,
         stream: StreamRef<'_>,
         id: &ProducerId,
-        producer: &Producer,
+        producer: &ProducerState,
     ) -> Result<(), ReadError> {
         self.writer.add_producer(stream, id, producer);
         if self.writer.is_full() {
@@ -105,23 +105,23 @@ impl<'a> Output<'a> {
     }
 
     /// Notes that a deletion before this moment may have left no tombstone.
-    pub fn forget_until(&mut self, moment: Moment) {
+    pub fn forget_until(&mut self, moment: LogicalTime) {
         self.forgotten = self.forgotten.max(moment);
     }
 
     pub fn note_what_is_due(&mut self, Stream { name, head, .. }: &Stream) {
-        let Merged { expired, reviews, .. } = &mut self.merged;
+        let CompactionOutput { expired, ref_checks, .. } = &mut self.merged;
         let has_lapsed = head.lapses().is_some_and(|deadline| deadline <= self.now);
         if has_lapsed && expired.len() < MOST_EXPIRED {
             expired.push(name.clone());
         }
-        let anchors = head.costly_anchors().take(MOST_EXPIRED - reviews.len());
-        reviews.extend(anchors.map(|(id, anchor)| anchor.review(name, id)));
+        let fork_refs = head.costly_fork_refs().take(MOST_EXPIRED - ref_checks.len());
+        ref_checks.extend(fork_refs.map(|(id, fork_ref)| fork_ref.ref_check(name, id)));
     }
 
     /// All at once, since growing would copy the table and leave as much again with the allocator.
     fn make_room(&mut self) {
-        let Merge { inputs, range, sizes, .. } = self.merge;
+        let Compaction { inputs, range, sizes, .. } = self.merge;
         let input_bytes: u64 = inputs.iter().map(|run| run.bytes_in(*range)).sum();
         let bytes = sizes.object_bytes.min(input_bytes as usize);
         self.writer.records.reserve(bytes + bytes / 16);
@@ -148,7 +148,7 @@ impl<'a> Output<'a> {
             spills.len() < PARALLEL_SPILLS && under_way < merge.sizes.object_bytes
         })
         .await?;
-        let task = merge.archive.bucket().host().spawn(Lane::Spare, spill.run());
+        let task = merge.run_reader.bucket().host().spawn(ThreadPool::Background, spill.run());
         self.spills.push_back(Spilling { row, bytes, task });
         Ok(())
     }
@@ -172,21 +172,21 @@ impl<'a> Output<'a> {
 
     async fn end_table(&mut self) -> Result<(), ReadError> {
         self.await_spills(VecDeque::is_empty).await?;
-        let Merge { archive, lease, range, inputs, .. } = self.merge;
+        let Compaction { run_reader, lease, range, inputs, .. } = self.merge;
         let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.merge.sizes));
         let (bytes, table, index) =
             writer.finish(*range, inputs[inputs.len() - 1].rank(), self.now);
         let object = Bytes::from(bytes.into_boxed_slice());
-        let bucket = archive.bucket_for_compaction();
+        let bucket = run_reader.bucket_for_compaction();
         let id = bucket.upload(lease, keys::run_object, slice::from_ref(&object)).await;
         let written =
-            Written { table: Table { object: id, ..table }, index: Arc::new(index), object };
+            WrittenTable { table: Table { object: id, ..table }, index: Arc::new(index), object };
         // Only records of the last minutes are worth keeping: their number follows the load, and
         // not the shard's size.
         if inputs.iter().all(|run| run.tables()[0].in_checkpoint) {
-            archive.admit(&written);
+            run_reader.admit(&written);
         } else {
-            archive.admit_directory(&written);
+            run_reader.admit_directory(&written);
         }
         self.merged.created.push(written.table.object_key());
         self.merged.tables.push(written.table);
@@ -194,7 +194,10 @@ impl<'a> Output<'a> {
     }
 
     /// If adding the streams has failed, deletes what was written. Nothing can refer to it.
-    pub async fn finish(mut self, added: Result<(), ReadError>) -> Result<Merged, ReadError> {
+    pub async fn finish(
+        mut self,
+        added: Result<(), ReadError>,
+    ) -> Result<CompactionOutput, ReadError> {
         let finished = match added {
             Ok(()) => self.end_run().await,
             failed => failed,
@@ -203,8 +206,8 @@ impl<'a> Output<'a> {
             Ok(()) => Ok(self.merged),
             Err(error) => {
                 while self.await_spills(VecDeque::is_empty).await.is_err() {}
-                self.merge.archive.forget(&self.merged.tables, |_| false);
-                self.merge.archive.bucket().delete(&self.merged.created).await;
+                self.merge.run_reader.forget(&self.merged.tables, |_| false);
+                self.merge.run_reader.bucket().delete(&self.merged.created).await;
                 Err(error)
             }
         }

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use freshet_core::stream::{Origin, Settings};
-use freshet_core::{Moment, Seq, Timestamp};
+use freshet_core::{LogicalTime, Seq, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::output::Output;
-use super::{Merge, Merged};
+use super::{Compaction, CompactionOutput};
 use crate::ReadError;
 use crate::run::{Doubt, Extent, Scan, Source, Stream};
 
@@ -20,13 +20,13 @@ use crate::run::{Doubt, Extent, Scan, Source, Stream};
 const SKIPPED_NUMBERS: u64 = 1 << 40;
 const PARALLEL_CHECKS: usize = 16;
 
-impl Merge {
+impl Compaction {
     /// The inputs must begin with the shard's oldest run. Every stream object is read as well.
     /// `report` is told of each loss, in words.
-    pub async fn salvage(&self, report: impl Fn(String)) -> Result<Merged, ReadError> {
-        let mut scan = Scan::salvage(&self.archive, self.seed, self.range, &self.inputs).await?;
+    pub async fn salvage(&self, report: impl Fn(String)) -> Result<CompactionOutput, ReadError> {
+        let mut scan = Scan::salvage(&self.run_reader, self.seed, self.range, &self.inputs).await?;
         let (mut output, end) = (Output::new(self), self.inputs[self.inputs.len() - 1].rank());
-        let now = self.archive.bucket().host().wall();
+        let now = self.run_reader.bucket().host().wall();
         output.forget_until(end);
         let added = async {
             while let Some(mut stream) = scan.next().await? {
@@ -48,7 +48,7 @@ impl Merge {
 
     async fn drop_unreadable(&self, stream: &mut Stream) -> Result<(), ReadError> {
         let (bucket, hash, id) =
-            (&self.archive.bucket_for_compaction(), stream.hash, stream.head.id);
+            (&self.run_reader.bucket_for_compaction(), stream.hash, stream.head.id);
         let mut objects = stream.object_keys();
         let check = |source: Source| async move {
             match source.clone().check(bucket, hash, id).await {
@@ -67,14 +67,15 @@ impl Merge {
 }
 
 /// Makes up for what lost rows did to the head, and says what could not be known.
-fn repair_head(stream: &mut Stream, doubt: Doubt, end: Moment, now: Timestamp) -> Vec<String> {
+fn repair_head(stream: &mut Stream, doubt: Doubt, end: LogicalTime, now: Timestamp) -> Vec<String> {
     let (head, mut losses) = (&mut stream.head, Vec::new());
     if head.origin == Origin::Earlier {
         head.origin = Origin::Created { settings: Settings::default(), cleared: end };
         losses.push("lost its settings".to_owned());
     }
     // A fork shows how long its source was, even if the source's last writes are lost.
-    head.next = head.anchors().map(|(_, anchor)| anchor.records.end).fold(head.next, Seq::max);
+    head.next =
+        head.fork_refs().map(|(_, fork_ref)| fork_ref.records.end).fold(head.next, Seq::max);
     if doubt.may_be_longer && !head.closed && !head.is_retired() {
         head.next = head.next.max(head.first) + SKIPPED_NUMBERS;
         head.touched = head.touched.max(now);

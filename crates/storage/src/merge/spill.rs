@@ -10,17 +10,17 @@ use freshet_core::stream::fork::Kept;
 use freshet_host::Event;
 use futures::TryStreamExt;
 
-use super::Merge;
+use super::Compaction;
 use crate::run::{Extent, Piece, RecordBlocks, Sizes, Source, Stream, decode_spans, load};
-use crate::{Bucket, Lease, ReadError, keys};
+use crate::{ObjectIdLease, ReadError, RetryingStore, keys};
 
 /// Small objects are joined once a stream has this many, so that a byte is rewritten about twice
 /// on its way into an object of full size.
 const JOIN_AT: usize = 8;
 
 pub(super) struct Spill {
-    bucket: Bucket,
-    lease: Arc<Lease>,
+    bucket: RetryingStore,
+    lease: Arc<ObjectIdLease>,
     sizes: Sizes,
     stream: Stream,
     /// The stream objects to be rewritten, along with all that is still in tables.
@@ -39,7 +39,7 @@ pub(super) struct Spilled {
 
 /// Drops the extents that nobody can read. If the stream needs a new object, says which of
 /// its old ones go into that.
-pub(super) fn plan(merge: &Merge, stream: &mut Stream) -> Option<BTreeSet<ObjectId>> {
+pub(super) fn plan(merge: &Compaction, stream: &mut Stream) -> Option<BTreeSet<ObjectId>> {
     let kept = stream.head.kept();
     let (mut in_tables, mut objects) = (0, BTreeMap::<ObjectId, u64>::new());
     let mut rewritten = BTreeSet::new();
@@ -55,7 +55,7 @@ pub(super) fn plan(merge: &Merge, stream: &mut Stream) -> Option<BTreeSet<Object
     }
     objects.retain(|_, bytes| *bytes < merge.sizes.object_bytes as u64 / 4);
     if objects.len() >= JOIN_AT {
-        merge.archive.bucket().host().note(Event::StreamObjectsJoined);
+        merge.run_reader.bucket().host().note(Event::StreamObjectsJoined);
         rewritten.extend(objects.into_keys());
     }
     stream.sources.retain(|source| kept.has_any(&source.extent.records));
@@ -63,8 +63,8 @@ pub(super) fn plan(merge: &Merge, stream: &mut Stream) -> Option<BTreeSet<Object
 }
 
 impl Spill {
-    pub fn new(merge: &Merge, stream: Stream, rewritten: BTreeSet<ObjectId>) -> Self {
-        let (bucket, lease) = (merge.archive.bucket_for_compaction(), merge.lease.clone());
+    pub fn new(merge: &Compaction, stream: Stream, rewritten: BTreeSet<ObjectId>) -> Self {
+        let (bucket, lease) = (merge.run_reader.bucket_for_compaction(), merge.lease.clone());
         Self { bucket, lease, sizes: merge.sizes, stream, rewritten }
     }
 

@@ -91,7 +91,7 @@ fn reclaim_from(manifest: &Manifest, patience: Duration, now: Timestamp) -> Opti
 
 #[cfg(test)]
 mod tests {
-    use freshet_core::{HashRange, Moment};
+    use freshet_core::{HashRange, LogicalTime};
 
     use super::*;
     use crate::run::{Sizes, Table, TableWriter};
@@ -99,7 +99,8 @@ mod tests {
     #[test]
     fn a_rewrite_can_wait_only_for_a_while_and_holds_up_no_other_merge() {
         let (range, start) = (HashRange::ALL, Timestamp(0));
-        let table = TableWriter::new(Sizes::default()).finish(range, Moment::default(), start).1;
+        let table =
+            TableWriter::new(Sizes::default()).finish(range, LogicalTime::default(), start).1;
         let run = Run::new(vec![Table { obsoletes: Some(start), ..table }]);
         let manifest = Manifest { range, runs: vec![run; 3] };
         let tiers =

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freshet_core::codec::{self, DecodeError};
-use freshet_core::stream::{Head, Producer};
+use freshet_core::stream::{ProducerState, StreamHead};
 use freshet_core::{NodeEpoch, ObjectId, Seq, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,7 @@ impl Extent {
 pub struct Row<'a> {
     pub key: &'a str,
     pub stream: StreamId,
-    /// A [`Head`], a page of its anchors in the same form, or a [`Producer`].
+    /// A [`StreamHead`], a page of its anchors in the same form, or a [`ProducerState`].
     #[serde(serialize_with = "as_bytes")]
     pub(super) state: &'a [u8],
     #[serde(serialize_with = "as_bytes")]
@@ -78,11 +78,11 @@ impl<'a> Row<'a> {
         Ok(None)
     }
 
-    pub fn head(&self) -> Result<Head, DecodeError> {
+    pub fn head(&self) -> Result<StreamHead, DecodeError> {
         codec::decode(self.state)
     }
 
-    pub fn producer(&self) -> Result<Producer, DecodeError> {
+    pub fn producer(&self) -> Result<ProducerState, DecodeError> {
         codec::decode(self.state)
     }
 

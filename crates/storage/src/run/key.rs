@@ -24,12 +24,12 @@ pub enum Part<'a> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Key<'a> {
+pub struct RowKey<'a> {
     pub name: &'a str,
     pub part: Part<'a>,
 }
 
-impl<'a> Key<'a> {
+impl<'a> RowKey<'a> {
     pub fn parse(key: &'a str) -> Result<Self, DecodeError> {
         let Some((name, rest)) = key.split_once('\0') else {
             return Ok(Self { name: key, part: Part::Head });
@@ -53,7 +53,7 @@ impl<'a> Key<'a> {
     }
 }
 
-impl fmt::Display for Key<'_> {
+impl fmt::Display for RowKey<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.name)?;
         match self.part {
@@ -76,8 +76,8 @@ pub struct StreamRef<'a> {
 impl<'a> StreamRef<'a> {
     /// The key of a producer's row, and what the filter holds for it. For a head row, the filter
     /// holds the hash of the name.
-    pub(super) fn producer_key(self, producer: &'a ProducerId) -> (Key<'a>, NameHash) {
-        let key = Key { name: self.name.as_str(), part: Part::Producer(producer.as_str()) };
+    pub(super) fn producer_key(self, producer: &'a ProducerId) -> (RowKey<'a>, NameHash) {
+        let key = RowKey { name: self.name.as_str(), part: Part::Producer(producer.as_str()) };
         (key, self.hash.of_producer(producer))
     }
 }
@@ -87,8 +87,10 @@ impl<'a> StreamRef<'a> {
 /// Between two producers of one stream it is the shortest prefix that separates them, as in
 /// LevelDB, so that long IDs do not make a large index.
 pub(super) fn separator<'a>(previous: &str, first: &'a str) -> &'a str {
-    let Ok(Key { name, part: Part::Producer(_) }) = Key::parse(previous) else { return first };
-    if Key::name_in(first) != name {
+    let Ok(RowKey { name, part: Part::Producer(_) }) = RowKey::parse(previous) else {
+        return first;
+    };
+    if RowKey::name_in(first) != name {
         return first;
     }
     let common = previous.bytes().zip(first.bytes()).take_while(|(a, b)| a == b).count();
@@ -112,11 +114,11 @@ mod tests {
             Part::Producer("\0"),
             Part::Producer("é"),
         ];
-        let keys = ["a", "a b"].map(|name| parts.map(|part| Key { name, part }));
-        let texts = Vec::from_iter(keys.as_flattened().iter().map(Key::to_string));
+        let keys = ["a", "a b"].map(|name| parts.map(|part| RowKey { name, part }));
+        let texts = Vec::from_iter(keys.as_flattened().iter().map(RowKey::to_string));
         assert!(texts.is_sorted());
         for (key, text) in keys.as_flattened().iter().zip(&texts) {
-            assert_eq!(Key::parse(text), Ok(*key));
+            assert_eq!(RowKey::parse(text), Ok(*key));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::Head;
+use freshet_core::stream::StreamHead;
 use freshet_core::{HashSeed, Seq, StreamName};
 
 use super::Index;
@@ -57,7 +57,7 @@ impl Doubt {
     }
 
     /// Returns whether this row is the first after a lost one.
-    pub(super) fn note_row(&mut self, head: &Head) -> bool {
+    pub(super) fn note_row(&mut self, head: &StreamHead) -> bool {
         self.may_be_longer &= !head.is_fresh_start() && head.next == Seq(0);
         std::mem::take(&mut self.may_be_deleted)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::Tailed;
-use freshet_core::{HashRange, Moment, Timestamp};
+use freshet_core::{HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
 
 use super::Table;
@@ -34,7 +34,7 @@ impl Run {
         &self.0
     }
 
-    pub fn rank(&self) -> Moment {
+    pub fn rank(&self) -> LogicalTime {
         self.0[0].rank
     }
 
@@ -80,7 +80,7 @@ impl Manifest {
     }
 
     /// Every deletion that has left no tombstone came before this moment.
-    pub fn forgotten(&self) -> Moment {
+    pub fn forgotten(&self) -> LogicalTime {
         self.runs.first().map(|oldest| oldest.0[0].forgotten).unwrap_or_default()
     }
 

@@ -8,39 +8,39 @@
 //!
 //! The index holds a filter and the first key of each directory block. A stream's first row holds
 //! its head and its *extents*, which say where its records are: in this table's record blocks, or in
-//! stream objects. Extents, anchors and producers beyond a few are in further rows (see [`Key`]).
+//! stream objects. Extents, anchors and producers beyond a few are in further rows (see [`RowKey`]).
 //! Whatever points to a block also holds its checksum, from SQL downwards.
 
-mod archive;
 mod block;
-mod census;
 mod directory;
 mod filter;
 mod index;
 mod key;
+mod list_scan;
 mod lost;
 mod manifest;
 mod records;
 mod reel;
 mod replay;
+mod run_reader;
 mod scan;
 mod source;
 mod table;
 mod writer;
 
-pub use archive::{Archive, CacheSizes};
 pub use block::BlockRef;
-pub use census::{Census, Count};
 pub use directory::{Extent, Row};
 pub use index::Index;
-pub use key::{Key, Part, StreamRef};
+pub use key::{Part, RowKey, StreamRef};
+pub use list_scan::{Count, ListScan};
 pub(crate) use lost::Doubt;
 pub use manifest::{Manifest, Run};
 pub(crate) use records::{Piece, RecordBlocks, decode_spans};
-pub use replay::Replay;
+pub use replay::RecordReader;
+pub use run_reader::{CacheSizes, RunReader};
 pub(crate) use scan::{Scan, Stream};
 use source::Block;
 pub(crate) use source::{Source, load};
 pub use table::Table;
 pub(crate) use writer::TableWriter;
-pub use writer::{Sizes, Written};
+pub use writer::{Sizes, WrittenTable};

@@ -4,17 +4,17 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use freshet_host::{Event, Lane};
+use freshet_host::{Event, ThreadPool};
 use futures::future::{self, BoxFuture, FutureExt};
 
-use super::{Archive, BlockRef, Table};
+use super::{BlockRef, RunReader, Table};
 use crate::ReadError;
 
 const WINDOWS_AHEAD: usize = 2;
 
 /// Offsets count from the start of the table.
-pub(super) struct Reel<'a> {
-    archive: &'a Archive,
+pub(super) struct TableStream<'a> {
+    run_reader: &'a RunReader,
     table: &'a Table,
     window: Bytes,
     /// Where `window` begins.
@@ -24,18 +24,18 @@ pub(super) struct Reel<'a> {
     unasked: Range<u64>,
 }
 
-impl<'a> Reel<'a> {
+impl<'a> TableStream<'a> {
     /// Starts fetching at once.
-    pub fn new(archive: &'a Archive, table: &'a Table, part: Range<u64>) -> Self {
+    pub fn new(run_reader: &'a RunReader, table: &'a Table, part: Range<u64>) -> Self {
         let (window, ahead) = Default::default();
-        let mut reel = Self { archive, table, window, origin: part.start, ahead, unasked: part };
+        let mut reel = Self { run_reader, table, window, origin: part.start, ahead, unasked: part };
         reel.ask_ahead();
         reel
     }
 
     /// A block as it is stored, checked. It is a copy, so that it keeps no window in memory.
     pub async fn take(&mut self, block: BlockRef) -> Result<Bytes, ReadError> {
-        let (range, bucket) = (block.range(), self.archive.bucket_for_compaction());
+        let (range, bucket) = (block.range(), self.run_reader.bucket_for_compaction());
         let sound = |bytes: Bytes| block.stored(&bytes, range.start).is_some().then_some(bytes);
         match self.wind_through(range.clone()).await {
             Ok(bytes) => match sound(bytes.into()) {
@@ -65,7 +65,7 @@ impl<'a> Reel<'a> {
     fn ask_ahead(&mut self) {
         while self.ahead.len() < WINDOWS_AHEAD && !self.unasked.is_empty() {
             let Range { start, end } = self.unasked;
-            self.unasked.start = end.min(start + self.archive.sizes.window_bytes as u64);
+            self.unasked.start = end.min(start + self.run_reader.sizes.window_bytes as u64);
             self.ahead.push_back(self.fetch(start..self.unasked.start));
         }
     }
@@ -73,11 +73,13 @@ impl<'a> Reel<'a> {
     fn fetch(&self, part: Range<u64>) -> BoxFuture<'static, Result<Bytes, ReadError>> {
         let (bytes, range) = (part.end - part.start, self.table.locate(part));
         let whole = move |window: Bytes| (window.len() as u64 == bytes).then_some(window);
-        if let Some(window) = self.archive.fresh(self.table.object, range.clone()).and_then(whole) {
+        if let Some(window) =
+            self.run_reader.fresh(self.table.object, range.clone()).and_then(whole)
+        {
             return future::ok(window).boxed();
         }
-        let (bucket, key) = (self.archive.bucket_for_compaction(), self.table.object_key());
+        let (bucket, key) = (self.run_reader.bucket_for_compaction(), self.table.object_key());
         let read = async move { bucket.read(&key, range, whole).await };
-        self.archive.bucket().host().spawn(Lane::Spare, read).boxed()
+        self.run_reader.bucket().host().spawn(ThreadPool::Background, read).boxed()
     }
 }

@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use freshet_admission::{Flow, Tenant, Turn};
+use freshet_admission::{FairPermit, Flow, Tenant};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
-use super::archive::{Address, ExtentQuery, FoundExtents, back_to};
-use super::{Archive, Extent, Manifest, StreamRef, Table, decode_spans};
-use crate::{Priority, ReadError, keys};
+use super::run_reader::{Address, ExtentQuery, FoundExtents, back_to};
+use super::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
+use crate::{ReadError, StorePriority, keys};
 
 /// Enough in flight to keep 400 MB/s coming from a store that takes 150 ms to answer.
 const READ_AHEAD_BYTES: usize = 64 << 20;
@@ -20,7 +20,7 @@ const SHORT_BYTES: usize = 256 << 10;
 /// A reader is refused while it still listens, so that no queue is worked off for nobody.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
-pub struct Replay<'a> {
+pub struct RecordReader<'a> {
     pub tenant: Tenant,
     pub manifest: &'a Manifest,
     pub name: &'a StreamName,
@@ -36,10 +36,10 @@ pub struct Replay<'a> {
 
 type Located<'a> = (&'a Table, Extent);
 
-impl<'a> Replay<'a> {
+impl<'a> RecordReader<'a> {
     /// The first of the records. There are none only if all are older than `since`.
-    pub async fn read(&self, archive: &Archive) -> Result<Vec<Span>, ReadError> {
-        let mut extents = self.locate(archive).await?;
+    pub async fn read(&self, run_reader: &RunReader) -> Result<Vec<Span>, ReadError> {
+        let mut extents = self.locate(run_reader).await?;
         extents.retain(|(_, extent)| extent.latest >= self.since);
         if let Some(at) = extents.iter().position(|(_, extent)| extent.is_lost()) {
             let lost = &extents[at].1.records;
@@ -51,16 +51,16 @@ impl<'a> Replay<'a> {
         }
         let (now, later) = extents.split_at(prefix(&extents, self.bytes));
         let addresses = self.addresses(now);
-        let _turn = self.wait_for_memory(archive, now).await?;
+        let _turn = self.wait_for_memory(run_reader, now).await?;
 
         // Finding its first block waiting shows that a reader is working through the stream.
-        let in_stride = addresses.first().is_some_and(|first| archive.is_cached(first));
-        let fetches = archive.blocks(self.tenant, &addresses, Priority::Replay);
+        let in_stride = addresses.first().is_some_and(|first| run_reader.is_cached(first));
+        let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
         let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
-        let ahead = prefix(later, ahead.min(archive.sizes.block_bytes / 4));
+        let ahead = prefix(later, ahead.min(run_reader.sizes.block_bytes / 4));
         if ahead > 0 {
             // The cache keeps these fetches going.
-            archive.blocks(self.tenant, &self.addresses(&later[..ahead]), Priority::Replay);
+            run_reader.blocks(self.tenant, &self.addresses(&later[..ahead]), StorePriority::Replay);
         }
 
         let mut spans = Vec::new();
@@ -76,27 +76,27 @@ impl<'a> Replay<'a> {
     /// Waits until there is memory for the blocks of these extents.
     async fn wait_for_memory<'b>(
         &self,
-        archive: &'b Archive,
+        run_reader: &'b RunReader,
         extents: &[Located<'_>],
-    ) -> Result<Turn<'b>, ReadError> {
+    ) -> Result<FairPermit<'b>, ReadError> {
         let block_bytes = extents.iter().map(|(_, extent)| extent.block.raw_bytes);
         let own_bytes: usize = extents.iter().map(|(_, extent)| extent.bytes()).sum();
         let flow = Flow { tenant: self.tenant, class: (own_bytes > SHORT_BYTES).into() };
-        let turn = archive.reading.acquire(flow, block_bytes.fold(0, u32::saturating_add));
-        let turn = archive.bucket().host().timeout(LONGEST_WAIT, turn).await;
+        let turn = run_reader.reading.acquire(flow, block_bytes.fold(0, u32::saturating_add));
+        let turn = run_reader.bucket().host().timeout(LONGEST_WAIT, turn).await;
         turn.ok_or_else(|| ReadError::Unavailable("too many reads are waiting for it".to_owned()))
     }
 
     /// Where the first of the records are, in order, with none missing and none twice. It finds
     /// enough for one read and its read-ahead, however long the stream is.
-    async fn locate(&self, archive: &Archive) -> Result<Vec<Located<'a>>, ReadError> {
+    async fn locate(&self, run_reader: &RunReader) -> Result<Vec<Located<'a>>, ReadError> {
         // A reader that is a little behind needs only the newest runs, which are still in memory.
         let tables: Vec<_> = self.manifest.tables_of(self.name.as_str()).collect();
-        let cold = tables.iter().rposition(|table| archive.fresh(table.object, 0..0).is_none());
+        let cold = tables.iter().rposition(|table| run_reader.fresh(table.object, 0..0).is_none());
         let (older, newer) = tables.split_at(cold.map_or(0, |newest| newest + 1));
-        let mut found = self.extents(archive, newer).await?;
+        let mut found = self.extents(run_reader, newer).await?;
         if !found.first().is_some_and(|found| self.begins_in(found)) {
-            found.splice(..0, self.extents(archive, older).await?);
+            found.splice(..0, self.extents(run_reader, older).await?);
         }
 
         let Range { mut start, mut end } = self.records;
@@ -142,7 +142,7 @@ impl<'a> Replay<'a> {
     /// What each of the tables has, from the one in which the records begin.
     async fn extents(
         &self,
-        archive: &Archive,
+        run_reader: &RunReader,
         tables: &[&Table],
     ) -> Result<Vec<FoundExtents>, ReadError> {
         let query = ExtentQuery {
@@ -151,7 +151,7 @@ impl<'a> Replay<'a> {
             since: self.since,
             limit: 2 * MOST_BLOCKS,
         };
-        let lookups = tables.iter().map(|table| archive.extents(self.tenant, table, &query));
+        let lookups = tables.iter().map(|table| run_reader.extents(self.tenant, table, &query));
         back_to(lookups, |found| self.begins_in(found)).await
     }
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::{Head, Producer, ProducerId};
+use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, StreamId, StreamName};
 use futures::future::try_join_all;
 
 use super::lost::{Doubt, LostRows};
-use super::reel::Reel;
-use super::{Archive, Block, Index, Key, Part, Row, Run, Source, Table};
+use super::reel::TableStream;
+use super::{Block, Index, Part, Row, RowKey, Run, RunReader, Source, Table};
 use crate::bucket::BACKGROUND_PATIENCE;
 use crate::{ReadError, keys};
 
@@ -19,7 +19,7 @@ use crate::{ReadError, keys};
 pub(crate) struct Stream {
     pub name: StreamName,
     pub hash: NameHash,
-    pub head: Head,
+    pub head: StreamHead,
     pub sources: Vec<Source>,
     /// The stream objects of earlier streams of this name.
     pub superseded: Vec<String>,
@@ -68,27 +68,27 @@ impl<'a> Scan<'a> {
     /// Skips the names outside `range`, which a split leaves behind. Reads the tables' record
     /// blocks only `with_records`.
     pub async fn open(
-        archive: &'a Archive,
+        run_reader: &'a RunReader,
         seed: HashSeed,
         range: HashRange,
         runs: &'a [Run],
         with_records: bool,
     ) -> Result<Self, ReadError> {
-        Self::open_with(archive, seed, range, runs, with_records, None).await
+        Self::open_with(run_reader, seed, range, runs, with_records, None).await
     }
 
     /// A scan with records that skips the rows that cannot be read. See [`doubt`](Self::doubt).
     pub async fn salvage(
-        archive: &'a Archive,
+        run_reader: &'a RunReader,
         seed: HashSeed,
         range: HashRange,
         runs: &'a [Run],
     ) -> Result<Self, ReadError> {
-        Self::open_with(archive, seed, range, runs, true, Some(LostRows::default())).await
+        Self::open_with(run_reader, seed, range, runs, true, Some(LostRows::default())).await
     }
 
     async fn open_with(
-        archive: &'a Archive,
+        run_reader: &'a RunReader,
         seed: HashSeed,
         range: HashRange,
         runs: &'a [Run],
@@ -96,7 +96,7 @@ impl<'a> Scan<'a> {
         lost: Option<LostRows>,
     ) -> Result<Self, ReadError> {
         let cursor = |run: &'a Run| Cursor {
-            archive,
+            run_reader,
             seed,
             range,
             with_records,
@@ -154,11 +154,13 @@ impl<'a> Scan<'a> {
 
     /// The next producer row of the last stream, in the order of IDs, summed over the runs. Those
     /// of deleted streams are left out, and that is how they leave the bucket.
-    pub async fn next_producer(&mut self) -> Result<Option<(ProducerId, Producer)>, ReadError> {
+    pub async fn next_producer(
+        &mut self,
+    ) -> Result<Option<(ProducerId, ProducerState)>, ReadError> {
         let Some(stream) = &self.current else { return Ok(None) };
         let fronts = self.cursors.iter().filter_map(|cursor| cursor.peek_producer(stream));
         let Some(id) = fronts.min().cloned() else { return Ok(None) };
-        let mut sum: Option<Producer> = None;
+        let mut sum: Option<ProducerState> = None;
         for cursor in &mut self.cursors {
             if cursor.peek_producer(stream) == Some(&id)
                 && let Some((_, Decoded::Producer(.., newer))) = cursor.rows.pop_front()
@@ -175,7 +177,7 @@ impl<'a> Scan<'a> {
 }
 
 struct Cursor<'a> {
-    archive: &'a Archive,
+    run_reader: &'a RunReader,
     seed: HashSeed,
     range: HashRange,
     with_records: bool,
@@ -192,8 +194,8 @@ struct Cursor<'a> {
 enum Decoded {
     Head(Box<Stream>),
     Extents(Vec<Source>),
-    Forks(Box<Head>),
-    Producer(StreamId, ProducerId, Producer),
+    Forks(Box<StreamHead>),
+    Producer(StreamId, ProducerId, ProducerState),
 }
 
 impl Decoded {
@@ -220,8 +222,8 @@ struct OpenTable<'a> {
     index: Arc<Index>,
     /// The number of the directory block to decode next.
     next_block: usize,
-    directory: Reel<'a>,
-    records: Option<Reel<'a>>,
+    directory: TableStream<'a>,
+    records: Option<TableStream<'a>>,
     last_block: Option<Arc<Block>>,
 }
 
@@ -315,17 +317,18 @@ impl<'a> Cursor<'a> {
         table: &'a Table,
     ) -> impl Future<Output = Result<OpenTable<'a>, ReadError>> + use<'a> {
         let (start, end) = (table.directory.into(), table.index.offset.into());
-        let directory = Reel::new(self.archive, table, start..end);
-        let records = self.with_records.then(|| Reel::new(self.archive, table, 0..start));
-        let (archive, mut fetch) = (self.archive, self.archive.index(Tenant::DEFAULT, table));
+        let directory = TableStream::new(self.run_reader, table, start..end);
+        let records = self.with_records.then(|| TableStream::new(self.run_reader, table, 0..start));
+        let (run_reader, mut fetch) =
+            (self.run_reader, self.run_reader.index(Tenant::DEFAULT, table));
         async move {
             // The fetch is shared with loads, and gives up when they must. A scan can wait longer.
-            let host = archive.bucket().host();
+            let host = run_reader.bucket().host();
             let deadline = host.now() + BACKGROUND_PATIENCE;
             let index = loop {
                 match fetch.await {
                     Err(ReadError::Unavailable(_)) if host.now() < deadline => {
-                        fetch = archive.index(Tenant::DEFAULT, table)
+                        fetch = run_reader.index(Tenant::DEFAULT, table)
                     }
                     index => break index?,
                 }
@@ -338,7 +341,7 @@ impl<'a> Cursor<'a> {
         let mut last: Option<(StreamName, NameHash)> = None;
         for row in Row::all(block) {
             let row = row?;
-            let key = Key::parse(row.key)?;
+            let key = RowKey::parse(row.key)?;
             let (name, hash) = match &last {
                 Some(same) if same.0.as_str() == key.name => same,
                 _ => {

@@ -5,12 +5,12 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use freshet_core::codec::DecodeError;
 use freshet_core::{NameHash, StreamId};
-use freshet_host::Lane;
+use freshet_host::ThreadPool;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 
 use super::{BlockRef, Extent, decode_spans};
 use crate::compression::decompress;
-use crate::{Bucket, ReadError, keys};
+use crate::{ReadError, RetryingStore, keys};
 
 const BLOCKS_PER_READ: usize = 4;
 const PARALLEL_READS: usize = 8;
@@ -47,7 +47,7 @@ impl Source {
     /// Reads and decodes the records, to find out whether that can be done.
     pub async fn check(
         self,
-        bucket: &Bucket,
+        bucket: &RetryingStore,
         hash: NameHash,
         stream: StreamId,
     ) -> Result<(), ReadError> {
@@ -62,7 +62,7 @@ impl Source {
 /// Each of one stream's extents with its block, in order. Those that wait stay compressed, and
 /// those that are lost are left out.
 pub(crate) fn load(
-    bucket: &Bucket,
+    bucket: &RetryingStore,
     hash: NameHash,
     stream: StreamId,
     sources: Vec<Source>,
@@ -84,7 +84,7 @@ pub(crate) fn load(
                 let (reader, key) = (bucket.clone(), keys::stream_object(hash, stream, object));
                 // A task of its own, so that it is retried and checked while the caller uploads.
                 let read = async move { reader.read(&key, start..end, check).await };
-                bucket.host().spawn(Lane::Bulk, read).await?
+                bucket.host().spawn(ThreadPool::Compute, read).await?
             }
         };
         let open = |(source, block): (Source, Arc<Block>)| Ok((source.extent, block.raw()?));
@@ -119,7 +119,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::{Listed, Put, Store, StoreError};
+    use crate::{ListedObject, Put, Store, StoreError};
 
     struct Empty(Host);
 
@@ -134,7 +134,7 @@ mod tests {
             Ok(())
         }
 
-        async fn list(&self, _: &str, _: Range<&str>) -> Result<Vec<Listed>, StoreError> {
+        async fn list(&self, _: &str, _: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
             unreachable!()
         }
 
@@ -146,7 +146,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn reads_ahead_that_nobody_is_waiting_for_keep_no_write_from_the_store() {
         let host = Host::new(RealMachine::on_current_runtime());
-        let bucket = Bucket::new(Arc::new(Empty(host.clone())), host.clone());
+        let bucket = RetryingStore::new(Arc::new(Empty(host.clone())), host.clone());
         let extent = Extent {
             records: Default::default(),
             latest: Default::default(),

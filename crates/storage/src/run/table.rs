@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{Head, Tailed};
-use freshet_core::{HashRange, Moment, NameHash, ObjectId, Timestamp};
+use freshet_core::stream::{StreamHead, Tailed};
+use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, Timestamp};
 use freshet_meta::{TableKey, TableRow};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ pub struct Table {
     /// Its last block.
     pub index: BlockRef,
     /// Where its run's stretch of the log ends. This tells runs apart, and orders them.
-    pub rank: Moment,
+    pub rank: LogicalTime,
     /// Its first row's key. Every key in the run's earlier tables sorts before it.
     pub first_name: Box<str>,
     /// The shard that it was written for, which may since have split.
@@ -35,7 +35,7 @@ pub struct Table {
     /// An anchor that keeps records counts as due already, since only a review can tell.
     pub expires: Option<Timestamp>,
     /// Every tombstone that has been dropped from its run came before this.
-    pub forgotten: Moment,
+    pub forgotten: LogicalTime,
     /// What its rows mean by [`Tailed::Now`], if any says so. Once the shard has left the owner that
     /// had those readers, it is the time until which they are waited for.
     pub tailed: Tailed,
@@ -63,7 +63,7 @@ impl Table {
     }
 
     /// Brings a head from one of its rows up to date with [`tailed`](Self::tailed).
-    pub(super) fn resolve_readers(&self, head: &mut Head) {
+    pub(super) fn resolve_readers(&self, head: &mut StreamHead) {
         if head.is_tailed() {
             head.tailed = self.tailed;
         }

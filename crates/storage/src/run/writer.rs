@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::{Head, Producer, ProducerId, Tailed};
-use freshet_core::{HashRange, Moment, NameHash, ObjectId, StreamId, Timestamp, codec};
+use freshet_core::stream::{ProducerId, ProducerState, StreamHead, Tailed};
+use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, Timestamp, codec};
 use serde::Serialize;
 
 use super::directory::DirectoryBlocks;
-use super::{BlockRef, Extent, Index, Key, Part, RecordBlocks, StreamRef, Table};
+use super::{BlockRef, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table};
 
 /// The sizes that blocks and objects are filled to.
 #[derive(Clone, Copy, Debug)]
@@ -42,13 +42,13 @@ impl Sizes {
     }
 
     /// An anchor holds a name of up to 512 bytes, so a page of them is at most half a block too.
-    fn anchors_per_row(self) -> usize {
+    fn fork_refs_per_row(self) -> usize {
         (self.directory_block_bytes / 1200).max(1)
     }
 }
 
 /// A table that has been uploaded, with what its writer can spare the first readers from fetching.
-pub struct Written {
+pub struct WrittenTable {
     pub table: Table,
     pub index: Arc<Index>,
     /// The whole object that it lies in.
@@ -92,17 +92,17 @@ impl TableWriter {
     }
 
     /// Adds the stream's head and its anchors. Returns the number of its head row.
-    pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &Head) -> usize {
-        let paged = head.page_anchors(self.sizes.anchors_per_row());
+    pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &StreamHead) -> usize {
+        let paged = head.page_fork_refs(self.sizes.fork_refs_per_row());
         let inline = paged.as_ref().map_or(head, |(bare, _)| bare);
-        let row = self.add_row(Key { name, part: Part::Head }, head.id, inline);
+        let row = self.add_row(RowKey { name, part: Part::Head }, head.id, inline);
         self.rows[row].extents = self.records.end_stream();
         self.hashes.push(hash.0);
         for (page, number) in paged.iter().flat_map(|(_, pages)| pages).zip(0..) {
-            self.add_row(Key { name, part: Part::Forks(number) }, head.id, page);
+            self.add_row(RowKey { name, part: Part::Forks(number) }, head.id, page);
         }
         // A fork may have gone unannounced at any time.
-        let doubted = head.costly_anchors().next().map(|_| Timestamp(0));
+        let doubted = head.costly_fork_refs().next().map(|_| Timestamp(0));
         self.expires = self.expires.into_iter().chain(head.lapses()).chain(doubted).min();
         if head.is_tailed() {
             self.tailed = Tailed::Now;
@@ -112,13 +112,13 @@ impl TableWriter {
 
     /// Adds a producer of the stream that was ended last, in this table or the one before. Add them
     /// in the order of their IDs.
-    pub fn add_producer(&mut self, stream: StreamRef, id: &ProducerId, producer: &Producer) {
+    pub fn add_producer(&mut self, stream: StreamRef, id: &ProducerId, producer: &ProducerState) {
         let (key, hash) = stream.producer_key(id);
         self.add_row(key, stream.id, producer);
         self.hashes.push(hash.0);
     }
 
-    fn add_row(&mut self, key: Key, stream: StreamId, state: &impl Serialize) -> usize {
+    fn add_row(&mut self, key: RowKey, stream: StreamId, state: &impl Serialize) -> usize {
         let (key_start, state_start) = (self.keys.len(), self.states.len());
         write!(self.keys, "{key}").expect("a string takes any text");
         codec::encode(state, &mut self.states);
@@ -142,7 +142,7 @@ impl TableWriter {
     pub fn finish(
         self,
         hashes: HashRange,
-        rank: Moment,
+        rank: LogicalTime,
         now: Timestamp,
     ) -> (Vec<u8>, Table, Index) {
         let (mut bytes, extents) = self.records.finish();
@@ -156,7 +156,7 @@ impl TableWriter {
             for page in pages {
                 let Extent { records, latest, .. } = &previous[previous.len() - 1];
                 let part = Part::Extents { after: records.end, latest: *latest };
-                packer.add(&Key { name: key, part }.to_string(), row.stream, &[], page);
+                packer.add(&RowKey { name: key, part }.to_string(), row.stream, &[], page);
                 previous = page;
             }
         }
@@ -175,7 +175,7 @@ impl TableWriter {
             in_checkpoint: false,
             obsoletes: None,
             expires: self.expires,
-            forgotten: Moment::default(),
+            forgotten: LogicalTime::default(),
             tailed: self.tailed,
         };
         (bytes, table, index)
@@ -189,7 +189,7 @@ mod tests {
     #[test]
     fn a_table_fills_up_even_if_all_its_records_are_in_stream_objects() {
         let mut writer = TableWriter::new(Sizes { object_bytes: 10_000, ..Sizes::default() });
-        let row = writer.end_stream("long", NameHash(1), &Head::default());
+        let row = writer.end_stream("long", NameHash(1), &StreamHead::default());
         assert!(!writer.is_full());
         let (records, latest, block, within) = Default::default();
         let extent = Extent { records, latest, object: Some(ObjectId::default()), block, within };

@@ -14,6 +14,6 @@ mod window;
 pub use audit::audit;
 pub use budget::RecoveryBudget;
 pub use object::{Contents, SlotObject, encode_batch};
-pub use seal::{Inquest, SealedLog, Stretch, read_finished};
+pub use seal::{BatchRange, SealedLog, WalRecovery, read_finished};
 pub use slot::{Landing, write_slot};
-pub use window::Window;
+pub use window::WalWindow;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use freshet_core::BatchNo;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
-use freshet_host::{Backoff, Event, Lane, Task};
+use freshet_host::{Backoff, Event, Task, ThreadPool};
 use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
@@ -19,8 +19,8 @@ use futures::stream::FuturesUnordered;
 use super::budget::{RecoveryBudget, Reservation};
 use super::object::{Contents, PREAMBLE_BYTES, declared_length, decode_batch};
 use crate::bucket::READS_BEFORE_DAMAGE;
-use crate::keys::Log;
-use crate::{Bucket, Priority, Put, Unreadable};
+use crate::keys::WalKeys;
+use crate::{Put, RetryingStore, StorePriority, Unreadable};
 
 /// The most slots that are read at once.
 pub(super) const PARALLEL_READS: u64 = 512;
@@ -84,14 +84,14 @@ type Found = (Source, Option<Contents>);
 impl LogReader {
     /// Waits for a part of the budget. The log is known not to end before `least_end`.
     pub async fn open(
-        bucket: &Bucket,
+        bucket: &RetryingStore,
         budget: &RecoveryBudget,
-        log: Log,
+        log: WalKeys,
         from: BatchNo,
         least_end: BatchNo,
     ) -> Self {
         Self {
-            slots: Slots { bucket: bucket.with_priority(Priority::Recovery), log },
+            slots: Slots { bucket: bucket.with_priority(StorePriority::Recovery), log },
             memory: budget.reserve().await,
             begun: FuturesUnordered::new(),
             next: from,
@@ -107,7 +107,7 @@ impl LogReader {
         }
     }
 
-    pub fn bucket(&self) -> &Bucket {
+    pub fn bucket(&self) -> &RetryingStore {
         &self.slots.bucket
     }
 
@@ -221,7 +221,7 @@ impl LogReader {
                     Visit::Fence => Some(slots.fence(slot, limit).await),
                 }
             };
-            self.begun.push(self.slots.bucket.host().spawn(Lane::Bulk, visit));
+            self.begun.push(self.slots.bucket.host().spawn(ThreadPool::Compute, visit));
         }
     }
 
@@ -318,8 +318,8 @@ impl LogReader {
 /// The requests for a log's slots.
 #[derive(Clone)]
 struct Slots {
-    bucket: Bucket,
-    log: Log,
+    bucket: RetryingStore,
+    log: WalKeys,
 }
 
 impl Slots {

@@ -10,16 +10,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use freshet_core::BatchNo;
-use freshet_core::cluster::Gap;
+use freshet_core::cluster::WalGap;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
-use freshet_host::{Event, Instant, Lane, Task};
+use freshet_host::{Event, Instant, Task, ThreadPool};
 
 use super::audit::last_written;
 use super::budget::RecoveryBudget;
 use super::reader::{LogReader, PARALLEL_READS, Visit};
-use crate::Bucket;
-use crate::keys::Log;
+use crate::RetryingStore;
+use crate::keys::WalKeys;
 
 /// How many slots past the end of the log are always looked at, however small its window is.
 const READ_AHEAD: u64 = 32;
@@ -31,7 +31,7 @@ const LISTING_PATIENCE_DIVISOR: u32 = 16;
 /// What the database knows of a sealed node's log.
 #[derive(Clone, Copy, Debug)]
 pub struct SealedLog {
-    pub log: Log,
+    pub log: WalKeys,
     /// Every batch before this one is in a committed checkpoint.
     pub trim: BatchNo,
     /// The durable prefix in the writer's last heartbeat. The log cannot end before it.
@@ -42,7 +42,7 @@ pub struct SealedLog {
 
 /// Consecutive batches of a log, for one checkpoint.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Stretch {
+pub struct BatchRange {
     /// Those that are not empty, in order.
     pub batches: Vec<Vec<Entry>>,
     /// The first batch that is not included.
@@ -50,7 +50,7 @@ pub struct Stretch {
 }
 
 /// The recovery of one log, from its trim point on.
-pub struct Inquest {
+pub struct WalRecovery {
     sealed: SealedLog,
     reader: LogReader,
     /// The first slot that has never been visited.
@@ -69,9 +69,9 @@ enum Listing {
     Over,
 }
 
-impl Inquest {
+impl WalRecovery {
     /// Waits for a part of the budget, which it holds until it is dropped.
-    pub async fn open(bucket: &Bucket, budget: &RecoveryBudget, sealed: SealedLog) -> Self {
+    pub async fn open(bucket: &RetryingStore, budget: &RecoveryBudget, sealed: SealedLog) -> Self {
         let reader =
             LogReader::open(bucket, budget, sealed.log, sealed.trim, sealed.reported).await;
         Self {
@@ -90,10 +90,10 @@ impl Inquest {
     ///
     /// Batches that landed objects cover are in the log whatever the fences turn up. So those that
     /// have been read are decoded, and can be checkpointed, while the first fences go in.
-    pub async fn next_stretch(
+    pub async fn next_range(
         &mut self,
         most_bytes: usize,
-    ) -> Result<Option<Stretch>, DecodeError> {
+    ) -> Result<Option<BatchRange>, DecodeError> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         loop {
             self.reader.check_format()?;
@@ -111,7 +111,7 @@ impl Inquest {
                 break;
             }
         }
-        Ok((!batches.is_empty()).then(|| Stretch { batches, end: self.reader.next() }))
+        Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.reader.next() }))
     }
 
     /// Makes the next round of requests, which a caller may do while it works on a stretch. Returns
@@ -127,7 +127,7 @@ impl Inquest {
     }
 
     /// The end of the log, or else what is wrong with it. Ask when there are no more stretches.
-    pub fn verdict(&self) -> Result<BatchNo, Gap> {
+    pub fn verdict(&self) -> Result<BatchNo, WalGap> {
         let from = self.reader.next();
         if from >= self.reader.end() {
             return Ok(from);
@@ -137,7 +137,7 @@ impl Inquest {
         if let Some(denial) = self.reader.first_denial() {
             reason += &format!(" ({denial})");
         }
-        Err(Gap { from, stated_end: self.reader.stated_end(), reason })
+        Err(WalGap { from, stated_end: self.reader.stated_end(), reason })
     }
 
     fn is_about_to_fence(&self) -> bool {
@@ -209,7 +209,7 @@ impl Inquest {
         let last_slot = async move { last_written(&bucket, log, from).await };
         let host = self.reader.bucket().host();
         let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
-        Listing::Running { last_slot: host.spawn(Lane::Bulk, last_slot), deadline }
+        Listing::Running { last_slot: host.spawn(ThreadPool::Compute, last_slot), deadline }
     }
 
     /// Moves the horizon past any object that the listing shows beyond the slots visited.
@@ -227,9 +227,9 @@ impl Inquest {
 /// Reads these batches of a log that is finished, and passes each to `take` in order, with `None` for
 /// one that has been collected or cannot be read.
 pub async fn read_finished(
-    bucket: &Bucket,
+    bucket: &RetryingStore,
     budget: &RecoveryBudget,
-    log: Log,
+    log: WalKeys,
     batches: Range<BatchNo>,
     mut take: impl FnMut(BatchNo, Option<Vec<Entry>>),
 ) {

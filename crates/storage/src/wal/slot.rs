@@ -4,8 +4,8 @@ use freshet_host::{Backoff, Event};
 
 use super::SlotObject;
 use crate::bucket::READS_BEFORE_DAMAGE;
-use crate::keys::Log;
-use crate::{Bucket, Priority, Put};
+use crate::keys::WalKeys;
+use crate::{Put, RetryingStore, StorePriority};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landing {
@@ -16,8 +16,8 @@ pub enum Landing {
     Fenced,
 }
 
-pub async fn write_slot(bucket: &Bucket, log: Log, object: &SlotObject) -> Landing {
-    let (bucket, key) = (bucket.with_priority(Priority::Log), log.slot(object.slot));
+pub async fn write_slot(bucket: &RetryingStore, log: WalKeys, object: &SlotObject) -> Landing {
+    let (bucket, key) = (bucket.with_priority(StorePriority::Log), log.slot(object.slot));
     let mut backoff = Backoff::new(bucket.host(), "a write to the log");
     let mut wrong_reads = 0;
     loop {

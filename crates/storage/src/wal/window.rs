@@ -6,10 +6,10 @@ use bytes::Bytes;
 use freshet_core::BatchNo;
 
 use super::SlotObject;
-use crate::keys::Log;
+use crate::keys::WalKeys;
 
-pub struct Window {
-    log: Log,
+pub struct WalWindow {
+    log: WalKeys,
     carry_bytes: usize,
     carry_batches: usize,
     durable: BatchNo,
@@ -17,8 +17,8 @@ pub struct Window {
     frames: VecDeque<Option<Bytes>>,
 }
 
-impl Window {
-    pub fn new(log: Log, carry_bytes: usize) -> Self {
+impl WalWindow {
+    pub fn new(log: WalKeys, carry_bytes: usize) -> Self {
         Self {
             log,
             carry_bytes,

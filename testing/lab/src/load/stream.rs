@@ -29,7 +29,7 @@ pub struct Stream {
     pub tailers: u32,
     /// Tells a running producer that there is more to send.
     pub more_due: Notify,
-    ledger: Mutex<Ledger>,
+    ledger: Mutex<MetadataSnapshot>,
 }
 
 impl Stream {
@@ -48,7 +48,7 @@ impl Stream {
         }
     }
 
-    pub fn ledger(&self) -> MutexGuard<'_, Ledger> {
+    pub fn ledger(&self) -> MutexGuard<'_, MetadataSnapshot> {
         self.ledger.lock()
     }
 
@@ -59,7 +59,7 @@ impl Stream {
 
 /// Keeps a record from when it is due until it is acknowledged and every tailer has it.
 #[derive(Default)]
-pub struct Ledger {
+pub struct MetadataSnapshot {
     pub known: Known,
     pub has_producer: bool,
     /// The number of the first record in `open`.
@@ -108,7 +108,7 @@ pub struct Delivery {
     pub spread: Option<Duration>,
 }
 
-impl Ledger {
+impl MetadataSnapshot {
     /// How many records have become due so far.
     pub fn scheduled(&self) -> u64 {
         self.settled + self.open.len() as u64
@@ -239,7 +239,7 @@ mod tests {
 
     #[test]
     fn a_record_is_owed_until_it_is_acknowledged_and_every_tailer_has_it() {
-        let (mut ledger, due) = (Ledger::default(), Instant::now());
+        let (mut ledger, due) = (MetadataSnapshot::default(), Instant::now());
         ledger.schedule(due, 2, Manners::Patient);
         let only = Append { counter: 0, first: 0, count: 1 };
         assert_eq!((ledger.next_to_send(due), ledger.next_to_send(due)), (Some(only), None));
@@ -256,7 +256,7 @@ mod tests {
 
     #[test]
     fn a_stock_producer_joins_records_while_it_lingers_and_never_joins_its_backlog() {
-        let (mut ledger, start) = (Ledger::default(), Instant::now());
+        let (mut ledger, start) = (MetadataSnapshot::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
         for ms in [0, 4, 6, 54, 101] {
             ledger.schedule(at(ms), 0, Manners::Stock);

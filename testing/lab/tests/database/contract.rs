@@ -6,9 +6,10 @@ use anyhow::Result;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
 use freshet_core::{BatchNo, Generation, LogPosition, NameHash, NodeEpoch};
-use freshet_meta::Written::{Behind, Refused};
+use freshet_meta::WriteOutcome::{Behind, Refused};
 use freshet_meta::{
-    CatchUp, Claim, Commit, EpochRow, Incarnation, Ledger, Pairing, Snapshot, TableRow, Wanted,
+    BucketClaim, CatchUp, Commit, EpochRow, Incarnation, MapSnapshot, MetadataSnapshot, Pairing,
+    TableRow, Wanted,
 };
 
 use crate::rig::{Rig, START, bytes, done, epoch, join, row, step};
@@ -33,7 +34,7 @@ pub async fn catching_up_gives_the_commands_or_a_snapshot_and_the_rest(rig: &Rig
     let after = |position| db.catch_up(LogPosition(position));
     let save_of = |fingerprint, at, map, drop| {
         let (at, drop_through) = (LogPosition(at), LogPosition(drop));
-        db.save_snapshot(Snapshot { at, fingerprint, map: bytes(map), drop_through })
+        db.save_snapshot(MapSnapshot { at, fingerprint, map: bytes(map), drop_through })
     };
     let save = |at, map, drop| save_of(fingerprint(1..=at), at, map, drop);
     assert_eq!(after(0).await?, news(None, 1));
@@ -91,9 +92,10 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
         trim: BatchNo(20),
         floor: 200,
     };
-    let Ledger { incarnation, pairing, .. } = db.ledger(&Wanted::Epochs).await?;
+    let MetadataSnapshot { incarnation, pairing, .. } = db.ledger(&Wanted::Epochs).await?;
     let (epochs, tables) = (vec![last], vec![row(1, 2)]);
-    let sealed = Ledger { incarnation, pairing, end: LogPosition(3), fingerprint, epochs, tables };
+    let sealed =
+        MetadataSnapshot { incarnation, pairing, end: LogPosition(3), fingerprint, epochs, tables };
     for lost in
         [EpochRow { commits: 3, ..last }, EpochRow { seal_fingerprint: Fingerprint(7), ..last }]
     {
@@ -159,9 +161,9 @@ pub async fn the_ledger_selects_by_shard_and_by_object_with_all_64_bits(rig: &Ri
 
 pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &Rig) -> Result<()> {
     let db = rig.node().await?;
-    let Ledger { incarnation, pairing: none, .. } = db.ledger(&Wanted::Epochs).await?;
+    let MetadataSnapshot { incarnation, pairing: none, .. } = db.ledger(&Wanted::Epochs).await?;
     let pairing = |generation, incarnation| Pairing {
-        claim: Claim { generation: Generation(generation), incarnation, nonce: u64::MAX },
+        claim: BucketClaim { generation: Generation(generation), incarnation, nonce: u64::MAX },
         bucket_name: "s3://it's".to_owned(),
         peer_secret: [1, 2, 3, u64::MAX],
     };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use freshet_core::LogPosition;
 use freshet_core::cluster::Fingerprint;
-use freshet_meta::{Commit, Snapshot, Wanted, Written};
+use freshet_meta::{Commit, MapSnapshot, Wanted, WriteOutcome};
 use futures::future::try_join_all;
 
 use crate::rig::{Rig, START, bytes, done, epoch, join, row, step};
@@ -33,7 +33,7 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
         let (mut seen, mut witnessed) = (START, Vec::new());
         for round in 0..ROUNDS {
             let command = bytes(format!("{n}.{round}"));
-            let Written::Done(own) = db.propose(seen, command.clone()).await? else {
+            let WriteOutcome::Done(own) = db.propose(seen, command.clone()).await? else {
                 bail!("the log went back")
             };
             witnessed.push((own.0, command));
@@ -45,7 +45,7 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
             witnessed.extend((base + 1..).zip(news.commands));
             seen = news.end;
             let drop_through = LogPosition(seen.0.saturating_sub(3));
-            db.save_snapshot(Snapshot { at: seen, fingerprint, map: bytes(seen), drop_through })
+            db.save_snapshot(MapSnapshot { at: seen, fingerprint, map: bytes(seen), drop_through })
                 .await?;
         }
         Ok(witnessed)
@@ -65,7 +65,7 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
 
 pub async fn a_call_sent_many_times_at_once_takes_effect_once(rig: &Rig) -> Result<()> {
     let nodes = rig.nodes(4).await?;
-    let winners = |all: Vec<_>| all.into_iter().filter(|w| *w != Written::Refused).collect();
+    let winners = |all: Vec<_>| all.into_iter().filter(|w| *w != WriteOutcome::Refused).collect();
     for round in 0..15 {
         let epochs = Rig::race(&nodes, |_, db| async move { join(&*db, round).await }).await?;
         let node = epochs[0];
@@ -102,7 +102,7 @@ pub async fn nothing_is_committed_after_the_seal_and_the_ledger_is_never_halfway
         let writer = writer.clone();
         let writing = tokio::spawn(async move {
             let mut made = 0;
-            while let Written::Done(_) = writer.commit(START, &step(node, made + 1)).await? {
+            while let WriteOutcome::Done(_) = writer.commit(START, &step(node, made + 1)).await? {
                 made += 1;
                 tokio::task::yield_now().await;
             }

@@ -7,7 +7,9 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use freshet_core::{BatchNo, LogPosition, NameHash, NodeEpoch, ObjectId};
 use freshet_lab::cluster::Postgres;
-use freshet_meta::{Commit, Database, EpochRow, Memory, TableKey, TableRow, Wanted, Written};
+use freshet_meta::{
+    Commit, Database, EpochRow, MemoryDatabase, TableKey, TableRow, Wanted, WriteOutcome,
+};
 use futures::future::try_join_all;
 use tempfile::TempDir;
 
@@ -15,7 +17,7 @@ use tempfile::TempDir;
 pub const START: LogPosition = LogPosition(0);
 
 pub enum Rig {
-    Memory(Arc<Memory>),
+    Memory(Arc<MemoryDatabase>),
     Sqlite(TempDir),
     Postgres { server: Box<Postgres>, _logs: TempDir },
 }
@@ -23,7 +25,7 @@ pub enum Rig {
 impl Rig {
     pub async fn memory() -> Result<Self> {
         let start = Instant::now();
-        Ok(Self::Memory(Arc::new(Memory::new(move || start.elapsed()))))
+        Ok(Self::Memory(Arc::new(MemoryDatabase::new(move || start.elapsed()))))
     }
 
     pub async fn sqlite() -> Result<Self> {
@@ -82,13 +84,13 @@ pub fn bytes(text: impl ToString) -> Bytes {
     text.to_string().into()
 }
 
-pub fn done(position: u64) -> Written {
-    Written::Done(LogPosition(position))
+pub fn done(position: u64) -> WriteOutcome {
+    WriteOutcome::Done(LogPosition(position))
 }
 
 pub async fn join(database: &dyn Database, nonce: u64) -> Result<NodeEpoch> {
     match database.join(START, nonce, bytes("join")).await? {
-        Written::Done(position) => Ok(NodeEpoch(position.0)),
+        WriteOutcome::Done(position) => Ok(NodeEpoch(position.0)),
         other => bail!("joining gave {other:?}"),
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use freshet_core::LogPosition;
-use freshet_meta::{Database, Memory, Wanted, Written};
+use freshet_meta::{Database, MemoryDatabase, Wanted, WriteOutcome};
 
 use crate::rig::{Rig, START, bytes, join, step};
 
@@ -25,14 +25,14 @@ async fn sqlite_has_everything_when_it_is_opened_again() -> Result<()> {
 
 #[tokio::test]
 async fn a_restored_memory_is_behind_those_who_knew_it() -> Result<()> {
-    let db = Memory::new(|| Duration::ZERO);
+    let db = MemoryDatabase::new(|| Duration::ZERO);
     let node = join(&db, 1).await?;
     let backup = db.backup();
     db.commit(START, &step(node, 1)).await?;
     db.propose(START, bytes("forgotten")).await?;
 
     db.restore(backup);
-    assert_eq!(db.propose(LogPosition(2), bytes("")).await?, Written::Behind);
-    assert_eq!(db.commit(START, &step(node, 2)).await?, Written::Behind);
+    assert_eq!(db.propose(LogPosition(2), bytes("")).await?, WriteOutcome::Behind);
+    assert_eq!(db.commit(START, &step(node, 2)).await?, WriteOutcome::Behind);
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use freshet_checker::{Operation, Reply, Request, View};
 use freshet_core::StreamName;
-use freshet_core::listing::{Names, Page};
+use freshet_core::listing::{ListPage, NameRange};
 
 use super::{Workload, micros, serve};
 use crate::world::{dice, executor};
@@ -13,13 +13,13 @@ impl Workload {
         let some_name = || self.streams[dice::below(self.streams.len())].name.clone();
         let mut prefix = some_name().to_string();
         prefix.truncate(dice::below(prefix.len() + 1));
-        let names = Names { prefix, after: dice::percent(30).then(some_name) };
+        let names = NameRange { prefix, after: dice::percent(30).then(some_name) };
         let (start, limit) = (micros(executor::now()), dice::scale(1..50) as usize);
-        let Names { prefix, after } = names.clone();
+        let NameRange { prefix, after } = names.clone();
         let page =
             serve(server.process, async move { server.node.list(&prefix, after, limit).await });
         let page = executor::timeout(dice::millis(500..15_000), page).await;
-        let Some(Some(Ok(Page { streams, next_after }))) = page else { return };
+        let Some(Some(Ok(ListPage { streams, next_after }))) = page else { return };
 
         let covers = |name: &StreamName| {
             names.contains(name.as_str()) && next_after.as_ref().is_none_or(|last| name <= last)

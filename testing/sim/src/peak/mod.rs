@@ -13,7 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_node::Config;
+use freshet_node::NodeConfig;
 use futures::future::{Either, join, select};
 
 use self::load::{Load, Service};
@@ -69,7 +69,7 @@ impl Trouble {
 
 /// The server's default settings, with sizes scaled down as far as the cores are.
 pub fn plan(trouble: Trouble) -> Plan {
-    let mut config = Config { memory_bytes: 64 << 20, ..Config::default() };
+    let mut config = NodeConfig { memory_bytes: 64 << 20, ..NodeConfig::default() };
     config.tuning.carry_bytes /= 100;
     config.tuning.checkpoint_bytes /= 100;
     config.tuning.lowest_tier_bytes /= 100;

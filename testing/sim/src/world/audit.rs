@@ -8,8 +8,8 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
-use freshet_meta::{Database, Memory, Pairing, TableRow, Wanted};
-use freshet_storage::keys::{self, Log};
+use freshet_meta::{Database, MemoryDatabase, Pairing, TableRow, Wanted};
+use freshet_storage::keys::{self, WalKeys};
 use parking_lot::Mutex;
 
 use super::database::at_once;
@@ -17,7 +17,7 @@ use super::database::at_once;
 /// What the store and the database hold.
 pub struct Audit {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
-    pub memory: Memory,
+    pub memory: MemoryDatabase,
     state: Mutex<State>,
 }
 
@@ -31,7 +31,7 @@ struct State {
 }
 
 impl Audit {
-    pub fn new(memory: Memory) -> Arc<Self> {
+    pub fn new(memory: MemoryDatabase) -> Arc<Self> {
         Arc::new(Self { objects: Mutex::default(), memory, state: Mutex::default() })
     }
 
@@ -53,7 +53,7 @@ impl Audit {
         if state.suspended {
             return;
         }
-        if let Some((log, slot)) = Log::parse_slot(key) {
+        if let Some((log, slot)) = WalKeys::parse_slot(key) {
             let ledger = at_once(self.memory.ledger(&Wanted::Epochs));
             let needed = ledger.epoch(log.node).is_some_and(|row| slot >= row.trim);
             assert!(!needed, "{key} was removed, and is not before its log's trim point");
@@ -89,20 +89,20 @@ impl Audit {
     }
 
     /// The log of `node`, if it has shards and so must be fenced before its seal is finished.
-    pub(super) fn log_at_stake(&self, node: NodeEpoch) -> Option<Log> {
+    pub(super) fn log_at_stake(&self, node: NodeEpoch) -> Option<WalKeys> {
         let map = self.map();
-        map.shards_of(node).next().map(|_| Log { node, window: map.members[&node].window })
+        map.shards_of(node).next().map(|_| WalKeys { node, window: map.members[&node].window })
     }
 
     /// The log's seal has just been finished, so it must end in a whole window of slots.
-    pub(super) fn finished(&self, log: Log) {
+    pub(super) fn finished(&self, log: WalKeys) {
         let (objects, mut state) = (self.objects.lock(), self.state.lock());
         if state.suspended {
             return;
         }
         let slots = objects.range(log.slot(BatchNo(0))..log.folder() + "~").map(|(key, _)| key);
         let last: Vec<_> = slots.rev().take(log.window.into()).collect();
-        let number = |key: &&String| Log::parse_slot(key).expect("a slot").1;
+        let number = |key: &&String| WalKeys::parse_slot(key).expect("a slot").1;
         let span = last.first().map(number).zip(last.last().map(number)).map(|(a, b)| a - b + 1);
         let is_whole = last.len() == usize::from(log.window) && span == Some(log.window.into());
         assert!(is_whole, "the seal of {} was finished with a slot left open", log.node);

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
-use freshet_host::Lane;
+use freshet_host::ThreadPool;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -76,7 +76,7 @@ impl Core {
 pub struct Scheduler(mpsc::UnboundedSender<Message>);
 
 enum Message {
-    Spawn(Lane, BoxFuture<'static, ()>),
+    Spawn(ThreadPool, BoxFuture<'static, ()>),
     Wake(TaskId),
 }
 
@@ -89,15 +89,15 @@ impl Scheduler {
         Self(sender)
     }
 
-    pub fn spawn(&self, lane: Lane, work: BoxFuture<'static, ()>) {
-        let _ = self.0.send(Message::Spawn(lane, work));
+    pub fn spawn(&self, pool: ThreadPool, work: BoxFuture<'static, ()>) {
+        let _ = self.0.send(Message::Spawn(pool, work));
     }
 }
 
 type TaskId = u64;
 
 struct Task {
-    lane: Lane,
+    pool: ThreadPool,
     work: BoxFuture<'static, ()>,
     waker: Waker,
     is_queued: bool,
@@ -145,7 +145,7 @@ impl Lanes {
             let start = |thread: &Thread| thread.virtual_time.max(virtual_now);
             let runnable = self.threads.iter_mut();
             let runnable = runnable.filter(|(_, t)| !t.debt.is_zero() || !t.run_queue.is_empty());
-            let Some((&lane, thread)) = runnable.min_by_key(|(_, thread)| start(thread)) else {
+            let Some((&pool, thread)) = runnable.min_by_key(|(_, thread)| start(thread)) else {
                 self.enqueue(inbox.recv().await.expect("the lanes hold a sender"));
                 continue;
             };
@@ -155,7 +155,7 @@ impl Lanes {
             }
             let slice = thread.debt.min(TIME_SLICE);
             virtual_now = start(thread);
-            let handicap = if lane == Lane::Spare as u8 { SPARE_HANDICAP } else { 1 };
+            let handicap = if pool == ThreadPool::Background as u8 { SPARE_HANDICAP } else { 1 };
             let elapsed = slice.max(Duration::from_micros(1));
             thread.virtual_time = virtual_now + elapsed * handicap;
             thread.debt -= slice;
@@ -167,16 +167,16 @@ impl Lanes {
     fn enqueue(&mut self, message: Message) {
         let id = match message {
             Message::Wake(id) => id,
-            Message::Spawn(lane, work) => {
+            Message::Spawn(pool, work) => {
                 self.last_id += 1;
                 let waker = Arc::new(WakeTask(self.scheduler.clone(), self.last_id)).into();
-                self.tasks.insert(self.last_id, Task { lane, work, waker, is_queued: false });
+                self.tasks.insert(self.last_id, Task { pool, work, waker, is_queued: false });
                 self.last_id
             }
         };
         if let Some(task) = self.tasks.get_mut(&id).filter(|task| !task.is_queued) {
             task.is_queued = true;
-            self.threads.entry(task.lane as u8).or_default().run_queue.push_back(id);
+            self.threads.entry(task.pool as u8).or_default().run_queue.push_back(id);
         }
     }
 }
@@ -201,17 +201,17 @@ mod tests {
     use super::*;
 
     /// Spawns a second's work on each lane, and says after how many tenths of one each has ended.
-    fn tenths_until_done(lanes: &'static [Lane]) -> Vec<u128> {
+    fn tenths_until_done(lanes: &'static [ThreadPool]) -> Vec<u128> {
         executor::run(async move {
             let scheduler = Scheduler::start(Process::new("test".into()), Core::new());
-            let work = |&lane| {
+            let work = |&pool| {
                 let (done, ended) = oneshot::channel();
                 let work = async move {
                     charge(Duration::from_secs(1));
                     freshet_host::yield_now().await;
                     done.send(executor::now().as_millis() / 100).unwrap();
                 };
-                scheduler.spawn(lane, work.boxed());
+                scheduler.spawn(pool, work.boxed());
                 ended.map(Result::unwrap)
             };
             join_all(lanes.iter().map(work)).await
@@ -220,11 +220,11 @@ mod tests {
 
     #[test]
     fn the_live_and_bulk_lanes_share_the_core_evenly() {
-        assert_eq!(tenths_until_done(&[Lane::Live, Lane::Bulk]), [20, 20]);
+        assert_eq!(tenths_until_done(&[ThreadPool::Requests, ThreadPool::Compute]), [20, 20]);
     }
 
     #[test]
     fn the_spare_lane_gets_a_tenth_of_a_busy_core() {
-        assert_eq!(tenths_until_done(&[Lane::Live, Lane::Spare]), [11, 20]);
+        assert_eq!(tenths_until_done(&[ThreadPool::Requests, ThreadPool::Background]), [11, 20]);
     }
 }

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, EpochRow, Ledger, Memory, Pairing, Snapshot,
-    TableRow, Unavailable, Wanted, Written,
+    Answered, Beat, CatchUp, Commit, Database, EpochRow, MapSnapshot, MemoryDatabase,
+    MetadataSnapshot, Pairing, TableRow, Unavailable, Wanted, WriteOutcome,
 };
 use futures::FutureExt;
 
@@ -34,7 +34,7 @@ impl Sql {
 
     async fn call<T: Send + 'static>(
         &self,
-        statement: impl AsyncFnOnce(&Memory) -> Answered<T> + Send + 'static,
+        statement: impl AsyncFnOnce(&MemoryDatabase) -> Answered<T> + Send + 'static,
     ) -> Answered<T> {
         let (audit, mishaps) = (self.audit.clone(), *self.remote.weather.database.lock());
         let effect = move || at_once(statement(&audit.memory));
@@ -66,19 +66,19 @@ impl Database for Sql {
         self.call(async move |memory| memory.catch_up(after).await).await
     }
 
-    async fn save_snapshot(&self, snapshot: Snapshot) -> Answered<()> {
+    async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
         self.call(async move |memory| memory.save_snapshot(snapshot).await).await
     }
 
-    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<Written> {
+    async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
         self.call(async move |memory| memory.propose(seen, command).await).await
     }
 
-    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<Written> {
+    async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
         self.call(async move |memory| memory.join(seen, nonce, command).await).await
     }
 
-    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<Written> {
+    async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
         let (commit, audit) = (commit.clone(), self.audit.clone());
         self.call(async move |memory| {
             let written = memory.commit(seen, &commit).await;
@@ -88,7 +88,12 @@ impl Database for Sql {
         .await
     }
 
-    async fn seal(&self, seen: LogPosition, node: NodeEpoch, command: Bytes) -> Answered<Written> {
+    async fn seal(
+        &self,
+        seen: LogPosition,
+        node: NodeEpoch,
+        command: Bytes,
+    ) -> Answered<WriteOutcome> {
         self.call(async move |memory| memory.seal(seen, node, command).await).await
     }
 
@@ -98,13 +103,13 @@ impl Database for Sql {
         epoch: EpochRow,
         tables: &[TableRow],
         command: Bytes,
-    ) -> Answered<Written> {
+    ) -> Answered<WriteOutcome> {
         let (tables, audit) = (tables.to_vec(), self.audit.clone());
         self.call(async move |memory| {
             let at_stake = audit.log_at_stake(epoch.node);
             let written = memory.finish(seen, epoch, &tables, command).await;
             audit.committed(&tables);
-            if let (Ok(Written::Done(_)), Some(log)) = (&written, at_stake) {
+            if let (Ok(WriteOutcome::Done(_)), Some(log)) = (&written, at_stake) {
                 audit.finished(log);
             }
             written
@@ -112,7 +117,7 @@ impl Database for Sql {
         .await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<Ledger> {
+    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let wanted = wanted.clone();
         self.call(async move |memory| memory.ledger(&wanted).await).await
     }

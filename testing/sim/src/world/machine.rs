@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::Timestamp;
-use freshet_host::{Instant, Lane};
+use freshet_host::{Instant, ThreadPool};
 use futures::future::BoxFuture;
 
 use super::cpu::{Core, Scheduler};
@@ -57,14 +57,14 @@ impl freshet_host::Machine for Machine {
         Box::pin(self.process.sleep(duration))
     }
 
-    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
-        if let Some(scheduler) = self.scheduler.as_ref().filter(|_| lane != Lane::Vital) {
-            return scheduler.spawn(lane, task);
+    fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
+        if let Some(scheduler) = self.scheduler.as_ref().filter(|_| pool != ThreadPool::Control) {
+            return scheduler.spawn(pool, task);
         }
-        let sloth = match lane {
-            Lane::Vital | Lane::Store | Lane::Live => self.sloth,
-            Lane::Bulk => 500,
-            Lane::Spare => 700,
+        let sloth = match pool {
+            ThreadPool::Control | ThreadPool::Store | ThreadPool::Requests => self.sloth,
+            ThreadPool::Compute => 500,
+            ThreadPool::Background => 700,
         };
         self.process.spawn(sloth, task);
     }

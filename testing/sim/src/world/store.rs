@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_storage::{Listed, Put, Store, StoreError};
+use freshet_storage::{ListedObject, Put, Store, StoreError};
 use parking_lot::Mutex;
 
 use super::audit::Audit;
@@ -22,13 +22,13 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const MOST_FLIPS: u32 = 3;
 
 /// One machine's connection to the store.
-pub struct Bucket {
+pub struct RetryingStore {
     audit: Arc<Audit>,
     remote: Remote,
     flips: Mutex<BTreeMap<String, u32>>,
 }
 
-impl Bucket {
+impl RetryingStore {
     pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency_ms: u64) -> Self {
         let (service, latency_ms) = (Place::Store, latency_ms / 5..latency_ms);
         let remote = Remote { weather, caller, service, latency_ms, patience: PATIENCE };
@@ -63,7 +63,7 @@ pub fn with_flipped_bit(bytes: &Bytes) -> Bytes {
 }
 
 #[async_trait]
-impl Store for Bucket {
+impl Store for RetryingStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let (key, body, mishaps) = (key.to_owned(), Bytes::from(body.concat()), self.mishaps());
         trace::record((&key, &body));
@@ -112,8 +112,8 @@ impl Store for Bucket {
     }
 
     /// A listing is no snapshot: its two pages are read at different times.
-    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<Listed>, StoreError> {
-        let mut listed = Vec::<Listed>::new();
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        let mut listed = Vec::<ListedObject>::new();
         for most in [if dice::percent(30) { dice::below(40) } else { usize::MAX }, usize::MAX] {
             let after = listed.last().map_or(keys.start, |last| &last.key).to_owned();
             let (folder, end) = (folder.to_owned(), keys.end.to_owned());
@@ -121,7 +121,7 @@ impl Store for Bucket {
                 let objects = audit.objects.lock();
                 let found = objects.range((Bound::Excluded(after), Bound::Unbounded));
                 let found = found.take_while(|(key, _)| **key < end && key.starts_with(&folder));
-                let listed = |(key, body): (&String, &Bytes)| Listed {
+                let listed = |(key, body): (&String, &Bytes)| ListedObject {
                     key: key.clone(),
                     bytes: body.len() as u64,
                 };

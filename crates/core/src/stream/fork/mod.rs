@@ -1,17 +1,17 @@
 //! Forks: streams that begin with another stream's records, and copy none of them.
 //!
 //! A fork and its source may be in different shards, and nothing commits in two. So the source logs
-//! an [`Anchor`] first, and the fork is born second, with its [`Lineage`]. Whatever is cut short
-//! leaves an anchor too many and never one too few, and a [`Review`] drops that.
+//! an [`ForkRef`] first, and the fork is born second, with its [`Lineage`]. Whatever is cut short
+//! leaves an anchor too many and never one too few, and a [`ForkRefCheck`] drops that.
 
-mod kin;
+mod fork_links;
 mod rules;
 mod step;
 
 use bytes::Bytes;
-pub use kin::{Anchor, Kept, Kin, Lineage, Review};
+pub use fork_links::{ForkLinks, ForkRef, ForkRefCheck, Kept, Lineage};
 pub use rules::decide_step;
-pub use step::{Loan, Step, Word};
+pub use step::{ForkReply, ForkStep, SourceRange};
 
 use super::{ContentType, Expiry, Info, Retention};
 use crate::{Bodies, Seq, StreamName};

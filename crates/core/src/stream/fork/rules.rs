@@ -2,56 +2,64 @@
 
 use std::ops::Range;
 
-use super::{Anchor, Fork, Lineage, Loan, Step, Word};
+use super::{Fork, ForkRef, ForkReply, ForkStep, Lineage, SourceRange};
 use crate::stream::rules::{cleared, may_have_ended_since, refuse};
 use crate::stream::{
-    Answer, Birth, Change, Context, Create, Decision, Head, Info, Read, Refusal, Start, Write,
+    Answer, Change, Context, Create, Creation, Decision, Info, Read, Refusal, Start, StreamHead,
+    Write,
 };
-use crate::{BatchNo, Moment, Seq, Span, StreamId, StreamName, Timestamp};
+use crate::{BatchNo, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
-pub fn decide_step(head: &Head, step: Step, context: &Context) -> Decision {
+pub fn decide_step(head: &StreamHead, step: ForkStep, context: &Context) -> Decision {
     match step {
-        Step::Probe => probe(head, context),
-        Step::Anchor { source, .. } | Step::Lend(Loan { stream: source, .. })
+        ForkStep::Probe => probe(head, context),
+        ForkStep::AddRef { source, .. }
+        | ForkStep::ReadSource(SourceRange { stream: source, .. })
             if !head.is(source) =>
         {
             refuse(Refusal::NotFound)
         }
-        Step::Anchor { id, fork, since, point, .. } => anchor(head, id, fork, since, point),
-        Step::Bear { id, lineage, create, at } => bear(head, id, lineage, create, at, context),
-        Step::Settle { id, since } => settle(head, id, since, context),
-        Step::Unanchor { id } => unanchor(head, id, context),
-        Step::Lend(loan) => lend(head, loan, context),
+        ForkStep::AddRef { id, fork, since, point, .. } => fork_ref(head, id, fork, since, point),
+        ForkStep::Create { id, lineage, create, at } => {
+            bear(head, id, lineage, create, at, context)
+        }
+        ForkStep::Settle { id, since } => settle(head, id, since, context),
+        ForkStep::DropRef { id } => unanchor(head, id, context),
+        ForkStep::ReadSource(source_range) => lend(head, source_range, context),
     }
 }
 
-fn say(word: Word) -> Decision {
+fn say(word: ForkReply) -> Decision {
     Decision::Answer(Ok(word.into()))
 }
 
-fn probe(head: &Head, context: &Context) -> Decision {
-    let Moment { epoch, batch } = context.after;
+fn probe(head: &StreamHead, context: &Context) -> Decision {
+    let LogicalTime { epoch, batch } = context.after;
     match (head.info(epoch), head.lineage()) {
         _ if head.is_retired() => refuse(Refusal::Gone),
-        (Some(info), Some(lineage)) => say(Word::Taken(info, lineage.clone())),
+        (Some(info), Some(lineage)) => say(ForkReply::Taken(info, lineage.clone())),
         (Some(_), None) => refuse(Refusal::Exists),
         // Before the open batch, so that a deletion even in that one counts as later.
-        (None, _) => say(Word::Vacant(Moment { epoch, batch: BatchNo(batch - BatchNo(1)) })),
+        (None, _) => {
+            say(ForkReply::Vacant(LogicalTime { epoch, batch: BatchNo(batch - BatchNo(1)) }))
+        }
     }
 }
 
-fn anchor(
-    head: &Head,
+fn fork_ref(
+    head: &StreamHead,
     id: StreamId,
     fork: StreamName,
-    since: Moment,
+    since: LogicalTime,
     point: Option<Seq>,
 ) -> Decision {
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
-    let anchored = |anchor| Word::Anchored { anchor, depth, at: head.touched };
+    let anchored = |fork_ref| ForkReply::RefAdded { fork_ref, depth, at: head.touched };
     let point = point.unwrap_or(head.next);
-    if let Some(anchor) = head.kin.as_ref().and_then(|kin| kin.anchors.get(&id)) {
-        say(anchored(anchor.clone()))
+    if let Some(fork_ref) =
+        head.fork_links.as_ref().and_then(|fork_links| fork_links.fork_refs.get(&id))
+    {
+        say(anchored(fork_ref.clone()))
     } else if head.is_retired() {
         refuse(Refusal::Gone)
     } else if point < head.first {
@@ -60,24 +68,28 @@ fn anchor(
         refuse(Refusal::BeyondTail { next: head.next })
     } else if depth > Fork::MAX_DEPTH {
         refuse(Refusal::ForkTooDeep)
-    } else if head.kin.as_ref().is_some_and(|kin| kin.anchors.len() >= Fork::MAX_PER_SOURCE) {
+    } else if head
+        .fork_links
+        .as_ref()
+        .is_some_and(|fork_links| fork_links.fork_refs.len() >= Fork::MAX_PER_SOURCE)
+    {
         refuse(Refusal::TooManyForks)
     } else {
-        let anchor = Anchor { fork, records: head.first..point, since };
-        let change = Change::Anchor { fork: id, anchor: Box::new(anchor.clone()) };
-        Decision::Log(head.id, change, anchored(anchor).into())
+        let fork_ref = ForkRef { fork, records: head.first..point, since };
+        let change = Change::AddRef { fork: id, fork_ref: Box::new(fork_ref.clone()) };
+        Decision::Log(head.id, change, anchored(fork_ref).into())
     }
 }
 
 fn bear(
-    head: &Head,
+    head: &StreamHead,
     id: StreamId,
     lineage: Lineage,
     Create { settings, bodies, closed }: Create,
     at: Timestamp,
     context: &Context,
 ) -> Decision {
-    let (inherited, epoch) = (lineage.anchor.records.clone(), context.after.epoch);
+    let (inherited, epoch) = (lineage.fork_ref.records.clone(), context.after.epoch);
     let span = Span { first: inherited.end, timestamp: context.now.max(at), bodies };
     let (first, next) = (inherited.start, span.end());
     let info = Info { id, settings: settings.clone(), first, next, closed, epoch };
@@ -85,7 +97,7 @@ fn bear(
         Decision::Answer(Ok(Answer::Created(info)))
     } else if may_have_ended_since(head, context) {
         refuse(Refusal::Unknown)
-    } else if lineage.anchor.since < cleared(head, context) {
+    } else if lineage.fork_ref.since < cleared(head, context) {
         refuse(Refusal::Unavailable)
     } else if head.stored_settings().is_some() {
         refuse(Refusal::Exists)
@@ -93,43 +105,47 @@ fn bear(
         let (cleared, lineage) = (cleared(head, context), Some(lineage));
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention;
-        let birth = Some(Box::new(Birth { settings, cleared, lineage }));
+        let birth = Some(Box::new(Creation { settings, cleared, lineage }));
         let write = Write { birth, close: closed, cohort, ..Write::of(span, id) };
         Decision::Log(id, Change::Write(write), Answer::Created(info))
     }
 }
 
-fn settle(head: &Head, id: StreamId, since: Moment, context: &Context) -> Decision {
+fn settle(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Context) -> Decision {
     if head.is(id) {
-        say(Word::Alive)
+        say(ForkReply::Alive)
     } else if since >= context.after {
         // The probe was answered by a later owner than this one.
         refuse(Refusal::Unavailable)
     } else if since < cleared(head, context) || head.stored_settings().is_some() {
         // Another stream makes way for the fork only by being deleted, which bars it.
-        say(Word::Barred)
+        say(ForkReply::Barred)
     } else {
         let tombstone = Change::Delete { cleared: context.after, at: context.now };
-        Decision::Log(id, tombstone, Word::Barred.into())
+        Decision::Log(id, tombstone, ForkReply::Barred.into())
     }
 }
 
-fn unanchor(head: &Head, id: StreamId, context: &Context) -> Decision {
-    if !head.kin.as_ref().is_some_and(|kin| kin.anchors.contains_key(&id)) {
-        return say(Word::Unanchored);
+fn unanchor(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
+    if !head.fork_links.as_ref().is_some_and(|fork_links| fork_links.fork_refs.contains_key(&id)) {
+        return say(ForkReply::RefDropped);
     }
-    let change = if head.is_retired() && head.anchors().nth(1).is_none() {
+    let change = if head.is_retired() && head.fork_refs().nth(1).is_none() {
         Change::Delete { cleared: context.after, at: context.now }
     } else {
-        Change::Unanchor { fork: id }
+        Change::DropRef { fork: id }
     };
-    Decision::Log(head.id, change, Word::Unanchored.into())
+    Decision::Log(head.id, change, ForkReply::RefDropped.into())
 }
 
-fn lend(head: &Head, Loan { stream, records, since }: Loan, context: &Context) -> Decision {
+fn lend(
+    head: &StreamHead,
+    SourceRange { stream, records, since }: SourceRange,
+    context: &Context,
+) -> Decision {
     let covers = |held: &Range<Seq>| held.start <= records.start && records.end <= held.end;
     let is_kept = !head.is_retired() && covers(&(head.first..head.next))
-        || head.anchors().any(|(_, anchor)| covers(&anchor.records));
+        || head.fork_refs().any(|(_, fork_ref)| covers(&fork_ref.records));
     match head.stored_info(context.after.epoch) {
         Some(info) if is_kept => {
             let read = Read { from: Start::Time(since), stream: Some(stream) };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use freshet_core::listing::{Listed, Page};
+use freshet_core::listing::{ListPage, ListedStream};
 use freshet_core::stream::{Chunk, Refusal, Start};
 use freshet_core::{Seq, Span, StreamName};
 use serde::Deserialize;
@@ -33,7 +33,7 @@ pub async fn streams(
     State(admin): State<Admin>,
     Extension(access): Extension<Access>,
     Query(ask): Query<Listing>,
-) -> Result<Json<Page>, Problem> {
+) -> Result<Json<ListPage>, Problem> {
     access.may_list(&ask.prefix)?;
     let after = ask.after.as_deref().map(StreamName::new).transpose().map_err(Problem::bad)?;
     admin.node()?.list(&ask.prefix, after, PAGE_NAMES).await.map(Json).map_err(refused)
@@ -87,7 +87,7 @@ fn describe(name: StreamName, chunk: &Chunk) -> Value {
     });
     let place = json!({ "from": chunk.end().max(newest), "stream": chunk.info.id.to_string() });
     json!({
-        "stream": Listed::new(name, chunk.info.clone()),
+        "stream": ListedStream::new(name, chunk.info.clone()),
         "records": Value::from_iter(records),
         "place": (!chunk.is_final()).then_some(place),
     })

@@ -13,7 +13,7 @@ use super::policy::{Policy, REQUEST_BYTES};
 use super::queue::{AttemptId, Queue};
 use super::signal::DelaySignal;
 use super::window::Window;
-use crate::Priority;
+use crate::StorePriority;
 
 pub(super) struct Class {
     policy: Policy,
@@ -48,7 +48,7 @@ impl Attempt {
 }
 
 impl Class {
-    pub fn new(priority: Priority) -> Self {
+    pub fn new(priority: StorePriority) -> Self {
         let policy = Policy::of(priority);
         Self {
             policy,

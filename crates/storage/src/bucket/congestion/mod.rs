@@ -22,7 +22,7 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Event, Host, Instant, Lane};
+use freshet_host::{Event, Host, Instant, ThreadPool};
 use parking_lot::{Mutex, MutexGuard};
 
 use self::carry::CarryLimit;
@@ -30,7 +30,7 @@ use self::class::{Attempt, Class};
 use self::latency::Latency;
 use self::queue::AttemptId;
 pub(crate) use self::queue::Requesters;
-use crate::{Priority, StoreError};
+use crate::{StoreError, StorePriority};
 
 /// Windows and rates are cut at most this often, so that one cut can take effect before the next.
 const ROUND: Duration = Duration::from_millis(250);
@@ -47,7 +47,7 @@ pub(super) enum Request {
     /// A GET whose size is only a generous guess.
     GetUpTo(u64),
     /// A LIST or a bulk delete. Either can take half a minute on a store that is not congested.
-    Bulk,
+    Compute,
 }
 
 /// What the store can take of this node's log just now.
@@ -65,14 +65,14 @@ pub struct LogCapacity {
     pub queueing_delay: Option<Duration>,
 }
 
-pub(super) struct Controller {
+pub(super) struct CongestionController {
     host: Host,
     state: Mutex<State>,
 }
 
 struct State {
-    /// In the order of [`Priority::ALL`].
-    classes: [Class; Priority::ALL.len()],
+    /// In the order of [`StorePriority::ALL`].
+    classes: [Class; StorePriority::ALL.len()],
     carry: CarryLimit,
     puts: Latency,
     gets: Latency,
@@ -85,18 +85,18 @@ struct State {
 
 /// One attempt's place in the queue of its class, and then in the window.
 pub(super) struct Permit {
-    controller: Arc<Controller>,
-    priority: Priority,
+    controller: Arc<CongestionController>,
+    priority: StorePriority,
     request: Request,
     id: AttemptId,
     attempt: Attempt,
     sent: Instant,
 }
 
-impl Controller {
+impl CongestionController {
     pub fn new(host: Host) -> Arc<Self> {
         let state = State {
-            classes: Priority::ALL.map(Class::new),
+            classes: StorePriority::ALL.map(Class::new),
             carry: CarryLimit::default(),
             puts: Latency::default(),
             gets: Latency::default(),
@@ -111,7 +111,7 @@ impl Controller {
     /// Waits until an attempt may be sent, at a request that was first made at `since`.
     pub async fn admit(
         self: &Arc<Self>,
-        priority: Priority,
+        priority: StorePriority,
         requesters: &Requesters,
         request: Request,
         since: Instant,
@@ -125,7 +125,7 @@ impl Controller {
             let admitted = class.enqueue(id, attempt, &requesters.borrow_and_update());
             class.dispatch(now);
             if class.waiting() > 0 && !std::mem::replace(&mut state.is_dispatching, true) {
-                self.host.detach_on(Lane::Store, self.clone().dispatch_while_any_wait());
+                self.host.detach_on(ThreadPool::Store, self.clone().dispatch_while_any_wait());
             }
             let controller = self.clone();
             (Permit { controller, priority, request, id, attempt, sent: now }, admitted)
@@ -143,7 +143,7 @@ impl Controller {
         permit
     }
 
-    pub fn has_spare(&self, priority: Priority) -> bool {
+    pub fn has_spare(&self, priority: StorePriority) -> bool {
         let (mut state, now) = self.current();
         let is_congested = state.queueing_delay(now).is_some();
         let class = state.class(priority);
@@ -155,7 +155,7 @@ impl Controller {
 
     pub fn log_capacity(&self) -> LogCapacity {
         let (mut state, now) = self.current();
-        let log = state.class(Priority::Log);
+        let log = state.class(StorePriority::Log);
         LogCapacity {
             wait: log.pacer.wait(now, log.waiting()),
             is_backed_up: log.late(now) >= 2,
@@ -189,7 +189,7 @@ impl Controller {
 }
 
 impl State {
-    fn class(&mut self, priority: Priority) -> &mut Class {
+    fn class(&mut self, priority: StorePriority) -> &mut Class {
         &mut self.classes[priority as usize]
     }
 
@@ -202,12 +202,12 @@ impl State {
             Request::Put(bytes) => (&self.puts, bytes, bytes),
             Request::Get(bytes) => (&self.gets, bytes, bytes),
             Request::GetUpTo(bytes) => (&self.gets, 0, bytes),
-            Request::Bulk => (&self.gets, 0, 0),
+            Request::Compute => (&self.gets, 0, 0),
         };
         let late_after = latency.late_after(likely_bytes);
         Attempt {
             body_bytes,
-            late_after: (!matches!(request, Request::Bulk)).then_some(late_after),
+            late_after: (!matches!(request, Request::Compute)).then_some(late_after),
             timeout: latency.timeout(likely_bytes),
         }
     }
@@ -219,13 +219,13 @@ impl State {
         let delay = self.queueing_delay(now);
         let verdicts = self.classes.each_mut().map(|class| class.end_round(now, rounds, delay));
         let is_congested = |priority| verdicts[priority as usize];
-        let Some(foremost) = Priority::ALL.into_iter().find(|&it| is_congested(it)) else {
+        let Some(foremost) = StorePriority::ALL.into_iter().find(|&it| is_congested(it)) else {
             return false;
         };
         // Redundancy is given up first for what appends wait for, and only then does that yield.
         let has_carry = self.carry.batches(now) >= 1.0;
         self.carry.halve(now);
-        for priority in Priority::ALL {
+        for priority in StorePriority::ALL {
             let makes_way = foremost < priority && !(has_carry && priority.holds_up_appends());
             let window = &mut self.class(priority).window;
             if is_congested(priority) {
@@ -268,14 +268,14 @@ impl Permit {
         if self.priority.is_background() && class.window.is_exhausted(now) {
             class.pacer.pause_until(now + took.min(self.attempt.timeout));
         }
-        if self.priority == Priority::Log {
+        if self.priority == StorePriority::Log {
             let delay = took.saturating_sub(late_after).min(MOST_DELAY);
             state.log_delay = (state.log_delay * 3 + delay) / 4;
         }
         match self.request {
             Request::Put(bytes) => state.puts.learn(bytes, took),
             Request::Get(bytes) => state.gets.learn(bytes, took),
-            Request::GetUpTo(_) | Request::Bulk => {}
+            Request::GetUpTo(_) | Request::Compute => {}
         }
     }
 }

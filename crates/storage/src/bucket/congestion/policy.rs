@@ -1,7 +1,7 @@
 //! What each priority class may ask of the store, at best and at worst.
 
 use super::queue::Order;
-use crate::Priority;
+use crate::StorePriority;
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
@@ -27,8 +27,8 @@ pub(super) struct Policy {
 }
 
 impl Policy {
-    pub fn of(priority: Priority) -> Self {
-        use Priority::*;
+    pub fn of(priority: StorePriority) -> Self {
+        use StorePriority::*;
         let (initial_window, least_requests, most_requests, least_rate) = match priority {
             // The log has no window to wait for. Its writer limits what it has in flight.
             Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 5.0),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use freshet_core::StreamName;
-use freshet_core::batch::{Route, Routes};
+use freshet_core::batch::{Routes, ShardRoute};
 use futures::future::try_join_all;
 use http::{Request, StatusCode};
 use tokio::time::{sleep, timeout};
@@ -28,8 +28,7 @@ impl RollCall {
         let http = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build()?;
         let routes = http.get(format!("{}/v1/map", survivors[0])).send().await?;
         let routes: Routes = routes.error_for_status()?.json().await?;
-        let is_lost =
-            |route: &&_| matches!(route, Route { url: Some(url), .. } if victims.contains(url));
+        let is_lost = |route: &&_| matches!(route, ShardRoute { url: Some(url), .. } if victims.contains(url));
         let lost = routes.shards.iter().filter(is_lost).count();
         ensure!(lost > 0, "the nodes to be killed have no shards");
 

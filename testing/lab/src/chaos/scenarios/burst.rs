@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use freshet_client::{Append, Bodies, Client, ContentType, Expiry, Item, Op, StreamName};
-use freshet_core::cluster::{Command, Order, Plan};
+use freshet_core::cluster::{Command, Plan, PlanChange};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch};
-use freshet_meta::{Database, Written};
+use freshet_meta::{Database, WriteOutcome};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
@@ -73,7 +73,7 @@ pub async fn move_everything_off(trial: &mut Trial, node: usize) -> Result<()> {
     let (view, epoch) = (trial.view().await?, trial.epoch_of(node).await?);
     let heirs = view.nodes.iter().map(|node| node.epoch).filter(|&other| other != epoch).cycle();
     let owned = view.ranges()?.into_iter().filter(|(shard, _)| shard.owner == Some(epoch));
-    let orders = Vec::from_iter(owned.zip(heirs).map(|((shard, range), heir)| Order {
+    let orders = Vec::from_iter(owned.zip(heirs).map(|((shard, range), heir)| PlanChange {
         range,
         epoch: StreamEpoch(shard.stream_epoch),
         plan: Some(Plan::Move(NodeEpoch(heir))),
@@ -82,7 +82,7 @@ pub async fn move_everything_off(trial: &mut Trial, node: usize) -> Result<()> {
     propose(&*database(trial).await?, &Command::Order(orders.clone())).await?;
     let moved = async || {
         let view = trial.view().await?;
-        let waits = |order: &Order| {
+        let waits = |order: &PlanChange| {
             let start = order.range.start.to_string();
             view.shards.iter().any(|it| it.start == start && it.stream_epoch == order.epoch.0)
         };
@@ -123,7 +123,7 @@ async fn database(trial: &Trial) -> Result<Arc<dyn Database>> {
 
 async fn propose(database: &dyn Database, command: &Command) -> Result<()> {
     match database.propose(LogPosition(0), command.to_bytes()).await? {
-        Written::Done(_) => Ok(()),
+        WriteOutcome::Done(_) => Ok(()),
         refusal => bail!("{command:?} was answered with {refusal:?}"),
     }
 }

@@ -4,23 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Member, Report, Survey};
+use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Heartbeats, Member, NodeReport};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Event, Host, Instant, Lane, watch};
+use freshet_host::{Backoff, Event, Host, Instant, ThreadPool, watch};
 use freshet_meta::{
-    Answered, Commit, Database, EpochRow, Ledger, Pairing, Snapshot, TableRow, Unavailable, Wanted,
-    Written,
+    Answered, Commit, Database, EpochRow, MapSnapshot, MetadataSnapshot, Pairing, TableRow,
+    Unavailable, Wanted, WriteOutcome,
 };
 use parking_lot::Mutex;
 
-use crate::brake::{Brake, Fatal};
+use crate::fatal::{Fatal, FatalSignal};
 
-pub(crate) struct Catalog {
+pub(crate) struct MetadataClient {
     host: Host,
     database: Arc<dyn Database>,
     maps: watch::Receiver<Arc<ClusterMap>>,
-    brake: Brake,
+    fatal: FatalSignal,
     /// When the first heartbeat since the last one that landed was sent.
     beating_since: Mutex<Option<Instant>>,
     /// When a commit was first sent, if no durable write has been answered since.
@@ -72,15 +72,15 @@ pub(crate) async fn insist<T, F: Future<Output = Answered<T>>>(
     }
 }
 
-impl Catalog {
+impl MetadataClient {
     pub fn new(
         host: Host,
         database: Arc<dyn Database>,
         maps: watch::Receiver<Arc<ClusterMap>>,
-        brake: Brake,
+        fatal: FatalSignal,
     ) -> Self {
         let (beating_since, committing_since) = Default::default();
-        Self { host, database, maps, brake, beating_since, committing_since }
+        Self { host, database, maps, fatal, beating_since, committing_since }
     }
 
     /// For how long this node's heartbeats or commits have gone unanswered. A database can answer
@@ -95,13 +95,13 @@ impl Catalog {
     }
 
     /// The position that a write has reached, or `None` if it was refused.
-    async fn settle(&self, written: Written) -> Option<LogPosition> {
+    async fn settle(&self, written: WriteOutcome) -> Option<LogPosition> {
         *self.committing_since.lock() = None;
         match written {
-            Written::Done(position) => Some(position),
-            Written::Refused => None,
-            Written::Behind => {
-                self.brake.pull(Fatal::behind("it has lost what this node saw")).await
+            WriteOutcome::Done(position) => Some(position),
+            WriteOutcome::Refused => None,
+            WriteOutcome::Behind => {
+                self.fatal.pull(Fatal::behind("it has lost what this node saw")).await
             }
         }
     }
@@ -148,11 +148,11 @@ impl Catalog {
         self.settle(insist(&self.host, finish).await).await
     }
 
-    pub async fn ledger(&self, wanted: &Wanted) -> Ledger {
+    pub async fn ledger(&self, wanted: &Wanted) -> MetadataSnapshot {
         let seen = self.seen();
         let ledger = insist(&self.host, || self.database.ledger(wanted)).await;
         if ledger.end < seen {
-            self.settle(Written::Behind).await;
+            self.settle(WriteOutcome::Behind).await;
         }
         ledger
     }
@@ -173,11 +173,11 @@ impl Catalog {
 
     pub async fn save_snapshot(&self, map: &ClusterMap, drop_through: LogPosition) -> Answered<()> {
         let (at, fingerprint) = (map.position, map.fingerprint());
-        let snapshot = Snapshot { at, fingerprint, map: map.to_bytes(), drop_through };
+        let snapshot = MapSnapshot { at, fingerprint, map: map.to_bytes(), drop_through };
         attempt(&self.host, 4, self.database.save_snapshot(snapshot)).await
     }
 
-    pub async fn beat(&self, node: NodeEpoch, report: &Report) -> Answered<()> {
+    pub async fn beat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
         self.beating_since.lock().get_or_insert(self.host.now());
         attempt(&self.host, 0, self.database.beat(node, report.to_bytes())).await?;
         *self.beating_since.lock() = None;
@@ -185,12 +185,12 @@ impl Catalog {
     }
 
     /// Surveys share the heartbeats' connection, so whoever asks, they run on the heartbeats' lane.
-    pub async fn survey(&self) -> Answered<Survey> {
+    pub async fn survey(&self) -> Answered<Heartbeats> {
         let (host, database) = (self.host.clone(), self.database.clone());
         let survey = async move { attempt(&host, 0, database.survey()).await };
-        let beats = self.host.spawn(Lane::Vital, survey).await?.into_iter();
+        let beats = self.host.spawn(ThreadPool::Control, survey).await?.into_iter();
         // A node that has yet to beat has an empty report, and so counts as not settled.
-        let report = |bytes: &[u8]| Report::from_bytes(bytes).unwrap_or_default();
+        let report = |bytes: &[u8]| NodeReport::from_bytes(bytes).unwrap_or_default();
         Ok(beats.map(|b| (b.node, Heartbeat { age: b.age, report: report(&b.report) })).collect())
     }
 }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
-use freshet_core::listing::Names;
-use freshet_core::stream::{Entry, Head};
+use freshet_core::listing::NameRange;
+use freshet_core::stream::{Entry, StreamHead};
 use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
-use super::{Archive, Key, Manifest, Part, Row, Run};
-use crate::{Priority, ReadError};
+use super::{Manifest, Part, Row, RowKey, Run, RunReader};
+use crate::{ReadError, StorePriority};
 
 /// About a directory block's worth, which has to be fetched anyway.
 const SPARE_ROWS: usize = 128;
@@ -21,8 +21,8 @@ const MOST_CHARGED_PER_BLOCK: usize = 16;
 /// What some stretch of the log says of the first of some names. A head here may lack its anchors,
 /// which no listing shows.
 #[derive(Default)]
-pub struct Census {
-    pub heads: BTreeMap<StreamName, Head>,
+pub struct ListScan {
+    pub heads: BTreeMap<StreamName, StreamHead>,
     /// The count stopped after this name. There is no head beyond it.
     pub through: Option<StreamName>,
 }
@@ -33,26 +33,26 @@ fn quota(limit: usize, share: f64) -> usize {
     (2.0 * limit as f64 * share) as usize + SPARE_ROWS
 }
 
-impl Census {
+impl ListScan {
     /// `entries` are in the order of the log, and from `share` of all hashes.
     pub fn of_entries<'a>(
         entries: impl Iterator<Item = &'a Entry>,
-        names: &Names,
+        names: &NameRange,
         limit: usize,
         share: f64,
     ) -> Self {
-        let mut census = Self::default();
+        let mut list_scan = Self::default();
         for entry in entries.filter(|entry| names.contains(entry.name.as_str())) {
-            if census.through.as_ref().is_some_and(|last| entry.name > *last) {
+            if list_scan.through.as_ref().is_some_and(|last| entry.name > *last) {
                 continue;
             }
-            census.heads.entry(entry.name.clone()).or_default().apply(entry);
-            if census.heads.len() > quota(limit, share) {
-                census.heads.pop_last();
-                census.through = census.heads.keys().next_back().cloned();
+            list_scan.heads.entry(entry.name.clone()).or_default().apply(entry);
+            if list_scan.heads.len() > quota(limit, share) {
+                list_scan.heads.pop_last();
+                list_scan.through = list_scan.heads.keys().next_back().cloned();
             }
         }
-        census
+        list_scan
     }
 
     /// Adds the census of the stretch that follows this one.
@@ -72,32 +72,38 @@ pub struct Count<'a> {
     pub tenant: Tenant,
     pub seed: HashSeed,
     pub hashes: HashRange,
-    pub names: &'a Names,
+    pub names: &'a NameRange,
     /// Of the whole page, over all shards.
     pub limit: usize,
 }
 
 impl Count<'_> {
-    pub async fn take(&self, archive: &Archive, manifest: &Manifest) -> Result<Census, ReadError> {
-        let runs = try_join_all(manifest.runs.iter().map(|run| self.of_run(archive, run))).await?;
-        let mut sum = Census::default();
+    pub async fn take(
+        &self,
+        run_reader: &RunReader,
+        manifest: &Manifest,
+    ) -> Result<ListScan, ReadError> {
+        let runs =
+            try_join_all(manifest.runs.iter().map(|run| self.of_run(run_reader, run))).await?;
+        let mut sum = ListScan::default();
         runs.into_iter().for_each(|newer| sum.absorb(newer));
         Ok(sum)
     }
 
     /// Tombstones, and the names that a split has left behind, use up the quota like any other row.
-    async fn of_run(&self, archive: &Archive, run: &Run) -> Result<Census, ReadError> {
+    async fn of_run(&self, run_reader: &RunReader, run: &Run) -> Result<ListScan, ReadError> {
         let (names, tables) = (self.names, run.tables());
         let mut rows_left = quota(self.limit, tables[0].hashes.share());
         let (mut heads, mut last) = (BTreeMap::new(), None);
         for table in with_heads(tables, names, |table| &table.first_name) {
-            let index = archive.index(self.tenant, table).await?;
+            let index = run_reader.index(self.tenant, table).await?;
             for (_, block) in with_heads(&index.blocks, names, |(first, _)| first) {
-                let block = archive.block_in(self.tenant, table, *block, Priority::Replay).await?;
+                let block =
+                    run_reader.block_in(self.tenant, table, *block, StorePriority::Replay).await?;
                 let mut other_rows = 0;
                 for row in Row::all(&block) {
                     let row = row?;
-                    let key = Key::parse(row.key)?;
+                    let key = RowKey::parse(row.key)?;
                     if !names.contains(key.name) {
                         continue;
                     }
@@ -106,7 +112,7 @@ impl Count<'_> {
                         continue;
                     }
                     if rows_left == 0 {
-                        return Ok(Census { heads, through: last });
+                        return Ok(ListScan { heads, through: last });
                     }
                     rows_left -= 1;
                     let name = StreamName::new(key.name).map_err(|_| DecodeError::Malformed)?;
@@ -118,7 +124,7 @@ impl Count<'_> {
                 rows_left = rows_left.saturating_sub(other_rows.min(MOST_CHARGED_PER_BLOCK));
             }
         }
-        Ok(Census { heads, through: None })
+        Ok(ListScan { heads, through: None })
     }
 }
 
@@ -126,15 +132,15 @@ impl Count<'_> {
 /// first key in each. One that lies wholly among a stream's other rows is left out.
 fn with_heads<'a, T>(
     parts: &'a [T],
-    names: &Names,
+    names: &NameRange,
     first: fn(&T) -> &str,
 ) -> impl Iterator<Item = &'a T> + use<'a, T> {
     let start = parts.partition_point(|part| first(part) <= names.start()).saturating_sub(1);
-    let end = parts.partition_point(|part| !names.end_before(Key::name_in(first(part))));
+    let end = parts.partition_point(|part| !names.end_before(RowKey::name_in(first(part))));
     let has_heads = move |&at: &usize| {
         let key = first(&parts[at]);
-        let name = Key::name_in(key);
-        key == name || parts.get(at + 1).is_none_or(|next| Key::name_in(first(next)) != name)
+        let name = RowKey::name_in(key);
+        key == name || parts.get(at + 1).is_none_or(|next| RowKey::name_in(first(next)) != name)
     };
     (start..end).filter(has_heads).map(|at| &parts[at])
 }

@@ -7,9 +7,9 @@ use freshet_core::codec::DecodeError;
 use freshet_core::{Seq, Timestamp, portion};
 use futures::future::try_join_all;
 
-use super::{Address, Archive};
-use crate::run::{Extent, Key, Part, Row, StreamRef, Table};
-use crate::{Priority, ReadError};
+use super::{Address, RunReader};
+use crate::run::{Extent, Part, Row, RowKey, StreamRef, Table};
+use crate::{ReadError, StorePriority};
 
 /// The extents that a read wants.
 pub(crate) struct ExtentQuery<'a> {
@@ -36,8 +36,8 @@ impl ExtentQuery<'_> {
     /// Whether no row before this key has a wanted extent. That is true of a prefix of all keys.
     fn may_start_at(&self, key: &str) -> bool {
         let name = self.stream.name.as_str();
-        match Key::parse(key) {
-            Ok(Key { name: own, part: Part::Extents { after, latest } }) if own == name => {
+        match RowKey::parse(key) {
+            Ok(RowKey { name: own, part: Part::Extents { after, latest } }) if own == name => {
                 after <= self.records.start || latest < self.since
             }
             _ => key <= name,
@@ -47,8 +47,8 @@ impl ExtentQuery<'_> {
     /// Whether all of the stream's extents lie before this key.
     fn ends_before(&self, key: &str) -> bool {
         let name = self.stream.name.as_str();
-        let is_page = |key: Key| key.name == name && matches!(key.part, Part::Extents { .. });
-        key > name && !Key::parse(key).is_ok_and(is_page)
+        let is_page = |key: RowKey| key.name == name && matches!(key.part, Part::Extents { .. });
+        key > name && !RowKey::parse(key).is_ok_and(is_page)
     }
 }
 
@@ -67,7 +67,7 @@ impl FoundExtents {
             if query.ends_before(row.key) || row.stream != query.stream.id {
                 return Ok(ControlFlow::Break(()));
             }
-            if let Part::Extents { after, .. } = Key::parse(row.key)?.part
+            if let Part::Extents { after, .. } = RowKey::parse(row.key)?.part
                 && query.may_start_at(row.key)
             {
                 *self = Self { skipped_to: after, ..Self::default() };
@@ -89,7 +89,7 @@ impl FoundExtents {
     }
 }
 
-impl Archive {
+impl RunReader {
     pub(crate) async fn extents(
         &self,
         tenant: Tenant,
@@ -112,7 +112,9 @@ impl Archive {
                 return Ok(found);
             }
             rest = &rest[addresses.len()..];
-            for block in try_join_all(self.blocks(tenant, &addresses, Priority::Replay)).await? {
+            for block in
+                try_join_all(self.blocks(tenant, &addresses, StorePriority::Replay)).await?
+            {
                 if found.collect(&block, query)?.is_break() {
                     return Ok(found);
                 }

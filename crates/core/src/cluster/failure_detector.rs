@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::{ClusterMap, Heartbeat, Report, Survey};
+use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport};
 use crate::NodeEpoch;
 
 /// A node is stalled once the store has given it nothing for this long.
@@ -56,7 +56,7 @@ pub struct Observer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
+pub enum SealCause {
     /// Its process is gone.
     Dead,
     /// It is paused, or cut off from the database.
@@ -68,21 +68,25 @@ pub enum Cause {
 }
 
 /// The live nodes that have missed several heartbeats, for an observer that is so long `in_contact`.
-pub fn late_nodes(map: &ClusterMap, survey: &Survey, in_contact: Duration) -> Vec<NodeEpoch> {
+pub fn late_nodes(map: &ClusterMap, survey: &Heartbeats, in_contact: Duration) -> Vec<NodeEpoch> {
     let limit = beat_interval(map) * 5;
     let late = survey.iter().filter(|(_, heartbeat)| heartbeat.age.min(in_contact) > limit);
     late.map(|(&node, _)| node).filter(|&node| map.is_live(node)).collect()
 }
 
 /// How many live nodes were beating at the survey, or have joined since.
-pub fn count_beating(map: &ClusterMap, survey: &Survey) -> usize {
+pub fn count_beating(map: &ClusterMap, survey: &Heartbeats) -> usize {
     let Some(newest) = survey.keys().next_back() else { return 0 };
     let is_beating = |node| survey.get(&node).is_some_and(|it| it.age < beat_interval(map) * 5);
     map.live().filter(|&(node, _)| node > *newest || is_beating(node)).count()
 }
 
 /// The nodes to seal now.
-pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(NodeEpoch, Cause)> {
+pub fn suspects(
+    map: &ClusterMap,
+    survey: &Heartbeats,
+    observer: &Observer,
+) -> Vec<(NodeEpoch, SealCause)> {
     let evidence = Evidence::new(map, survey, observer);
     let nodes = || map.live().filter_map(|(node, _)| Some((node, survey.get(&node)?)));
     let gone = nodes().filter_map(|(node, beat)| Some((node, evidence.of_death(node, beat)?)));
@@ -99,7 +103,7 @@ pub fn suspects(map: &ClusterMap, survey: &Survey, observer: &Observer) -> Vec<(
 /// What one survey says of the whole cluster.
 struct Evidence<'a> {
     map: &'a ClusterMap,
-    survey: &'a Survey,
+    survey: &'a Heartbeats,
     observer: &'a Observer,
     isolated: Option<NodeEpoch>,
     /// Several nodes are in trouble, so the store or the database is the likelier cause. Recovering
@@ -108,7 +112,7 @@ struct Evidence<'a> {
 }
 
 impl<'a> Evidence<'a> {
-    fn new(map: &'a ClusterMap, survey: &'a Survey, observer: &'a Observer) -> Self {
+    fn new(map: &'a ClusterMap, survey: &'a Heartbeats, observer: &'a Observer) -> Self {
         let is_troubled = |node| {
             observer.maybe_alive.contains(node)
                 || survey.get(node).is_some_and(|beat| beat.report.may_be_stalled())
@@ -128,33 +132,34 @@ impl<'a> Evidence<'a> {
     }
 
     /// Why the node is held to be gone: dead, paused or cut off from everything.
-    fn of_death(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<Cause> {
+    fn of_death(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<SealCause> {
         let (Observer { refused, maybe_alive, .. }, silence) =
             (self.observer, self.silence(heartbeat));
         if node == self.observer.node {
             None
         } else if refused.contains(&node) && silence > dead_after_refusals(self.map, refused.len())
         {
-            Some(Cause::Dead)
+            Some(SealCause::Dead)
         } else {
-            (silence > self.silent_after() && !maybe_alive.contains(&node)).then_some(Cause::Silent)
+            (silence > self.silent_after() && !maybe_alive.contains(&node))
+                .then_some(SealCause::Silent)
         }
     }
 
     /// Why a node that may be alive is held to be cut off from something that it needs.
-    fn of_a_cut(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<Cause> {
+    fn of_a_cut(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<SealCause> {
         let patience = if self.is_widespread { WIDESPREAD_PATIENCE } else { Duration::ZERO };
         let is_other = node != self.observer.node;
         if is_other && self.silence(heartbeat) > self.silent_after().max(patience) {
-            Some(Cause::Silent)
+            Some(SealCause::Silent)
         } else if is_other && self.is_cut_from_store(node, &heartbeat.report, patience) {
-            self.map.shards_of(node).next().map(|_| Cause::Stalled)
+            self.map.shards_of(node).next().map(|_| SealCause::Stalled)
         } else {
-            (self.isolated == Some(node)).then_some(Cause::Isolated)
+            (self.isolated == Some(node)).then_some(SealCause::Isolated)
         }
     }
 
-    fn is_cut_from_store(&self, node: NodeEpoch, report: &Report, patience: Duration) -> bool {
+    fn is_cut_from_store(&self, node: NodeEpoch, report: &NodeReport, patience: Duration) -> bool {
         // After a long outage of the store, each node has a pile of requests to get through first.
         let outage = report.stalled.max(report.log_lag);
         let grace = (outage / 4).clamp(STALL / 2, STALL * 2) + beat_interval(self.map);
@@ -170,7 +175,7 @@ impl<'a> Evidence<'a> {
 }
 
 /// Whether `node` can be given shards: it beats, reaches the store, and is in no broken pair.
-pub fn fit_nodes(map: &ClusterMap, survey: &Survey) -> BTreeSet<NodeEpoch> {
+pub fn fit_nodes(map: &ClusterMap, survey: &Heartbeats) -> BTreeSet<NodeEpoch> {
     let beat = beat_interval(map);
     // Of a broken pair, the one that is worse off is unfit. The other may be all that is left.
     let blames = blames(map, survey);
@@ -187,7 +192,7 @@ pub fn fit_nodes(map: &ClusterMap, survey: &Survey) -> BTreeSet<NodeEpoch> {
 }
 
 /// The owner of shards that is to blame for the most broken pairs.
-fn most_isolated(map: &ClusterMap, survey: &Survey) -> Option<NodeEpoch> {
+fn most_isolated(map: &ClusterMap, survey: &Heartbeats) -> Option<NodeEpoch> {
     let mut blames = blames(map, survey);
     blames.retain(|&node, _| map.shards_of(node).next().is_some());
     blames.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
@@ -198,8 +203,8 @@ type Pair = (NodeEpoch, NodeEpoch);
 /// Pairs of beating nodes of which one has a complaint about the other.
 fn pairs(
     map: &ClusterMap,
-    survey: &Survey,
-    complaints: fn(&Report) -> &[NodeEpoch],
+    survey: &Heartbeats,
+    complaints: fn(&NodeReport) -> &[NodeEpoch],
 ) -> BTreeSet<Pair> {
     // A beat shows that a node is alive only if it is later than its peers' loss of it. Otherwise
     // whoever has lost several neighbours at once would be the one to blame.
@@ -216,7 +221,7 @@ fn pairs(
 /// It is the one in more pairs, or else the younger: a node that is sealed comes back as the
 /// youngest, and so cannot go on to bring the others down. Pairs that are only in doubt count too,
 /// since those of one cut are reported one by one, and each would be blamed on the wrong node.
-fn blames(map: &ClusterMap, survey: &Survey) -> BTreeMap<NodeEpoch, usize> {
+fn blames(map: &ClusterMap, survey: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
     let broken = pairs(map, survey, |report| &report.unreachable);
     let doubted = pairs(map, survey, |report| &report.doubted);
     let counts = tally(broken.union(&doubted).flat_map(|&(older, younger)| [older, younger]));

@@ -14,7 +14,7 @@ const BUSY: Duration = Duration::from_millis(200);
 /// One that shows that it has hung. However busy a node is, its tasks take turns far more often.
 const HUNG: Duration = Duration::from_secs(4);
 
-pub(crate) struct Pulse {
+pub(crate) struct PauseDetector {
     host: Host,
     pub vital: Ticker,
     pub live: Ticker,
@@ -27,7 +27,7 @@ pub(crate) struct Ticker {
     last: Mutex<(Instant, Duration)>,
 }
 
-impl Pulse {
+impl PauseDetector {
     pub fn new(host: Host) -> Self {
         let ticker = || Ticker { host: host.clone(), last: Mutex::new((host.now(), TICK)) };
         Self { vital: ticker(), live: ticker(), host }
@@ -76,24 +76,24 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_node_that_was_slow_to_start_is_not_busy() {
         let host = Host::new(RealMachine::on_current_runtime());
-        let pulse = Pulse::new(host.clone());
+        let pause_detector = PauseDetector::new(host.clone());
         host.sleep(BUSY * 2).await;
-        host.timeout(TICK * 3 / 2, pulse.live.run()).await;
-        assert!(!pulse.is_busy());
+        host.timeout(TICK * 3 / 2, pause_detector.live.run()).await;
+        assert!(!pause_detector.is_busy());
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_pause_shows_before_anything_has_run_and_passes_by_itself() {
         let host = Host::new(RealMachine::on_current_runtime());
-        let pulse = Pulse::new(host.clone());
-        let mut running = pulse.vital.run().boxed();
+        let pause_detector = PauseDetector::new(host.clone());
+        let mut running = pause_detector.vital.run().boxed();
         host.timeout(PAUSE * 2, &mut running).await;
-        assert!(pulse.is_steady());
+        assert!(pause_detector.is_steady());
         host.sleep(PAUSE).await;
-        assert!(!pulse.is_steady());
+        assert!(!pause_detector.is_steady());
         host.timeout(TICK / 2, &mut running).await;
-        assert!(!pulse.is_steady());
+        assert!(!pause_detector.is_steady());
         host.timeout(TICK, &mut running).await;
-        assert!(pulse.is_steady());
+        assert!(pause_detector.is_steady());
     }
 }

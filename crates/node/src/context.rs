@@ -6,26 +6,26 @@ use freshet_admission::Admission;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, HashSeed, NameHash, NodeEpoch, StreamName};
-use freshet_host::{Backoff, Host, Lane, Network, watch};
+use freshet_host::{Backoff, Host, Network, ThreadPool, watch};
 use freshet_meta::Database;
-use freshet_storage::run::Archive;
+use freshet_storage::run::RunReader;
 use freshet_storage::wal::RecoveryBudget;
-use freshet_storage::{Bucket, Store, claim};
+use freshet_storage::{RetryingStore, Store, claim};
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
-use crate::brake::{Brake, Fatal, Mismatch};
-use crate::catalog::Catalog;
+use crate::NodeConfig;
 use crate::claims::Claims;
-use crate::follower::Follower;
-use crate::pulse::Pulse;
+use crate::fatal::{Fatal, FatalSignal, Mismatch};
+use crate::map_watcher::MapWatcher;
+use crate::metadata::MetadataClient;
+use crate::pause_detector::PauseDetector;
 use crate::quarantine::Quarantine;
 use crate::relay::Reviews;
 use crate::table_hash::TableHasher;
 
 /// Everything outside the node.
 #[derive(Clone)]
-pub struct World {
+pub struct Environment {
     pub host: Host,
     pub network: Arc<dyn Network>,
     pub store: Arc<dyn Store>,
@@ -48,11 +48,11 @@ pub(crate) async fn until<T, R>(
 
 /// Drawn by a cluster's first node, and kept in its database.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Identity {
+pub(crate) struct ClusterIdentity {
     pub seed: HashSeed,
 }
 
-impl Versioned for Identity {
+impl Versioned for ClusterIdentity {
     const VERSION: u8 = 2;
 }
 
@@ -63,74 +63,79 @@ pub(crate) enum IfEmpty {
     Fail,
 }
 
-impl Identity {
-    async fn load(catalog: &Catalog, bucket: &Bucket, if_empty: IfEmpty) -> Result<Self, Fatal> {
-        if let Some(stored) = catalog.identity().await {
+impl ClusterIdentity {
+    async fn load(
+        metadata: &MetadataClient,
+        bucket: &RetryingStore,
+        if_empty: IfEmpty,
+    ) -> Result<Self, Fatal> {
+        if let Some(stored) = metadata.identity().await {
             return Ok(Self::from_bytes(&stored)?);
         }
         // In this order: a claim is made only for a database that has its identity.
         let is_bucket_used = claim::is_superseded(bucket, Generation(0)).await;
-        let stored = match (catalog.identity().await, if_empty) {
+        let stored = match (metadata.identity().await, if_empty) {
             (Some(stored), _) => stored,
             (None, _) if is_bucket_used => return Err(Mismatch::OtherCluster.into()),
             (None, IfEmpty::Fail) => return Err(Mismatch::NoCluster.into()),
             (None, IfEmpty::CreateCluster) => {
                 tracing::info!("the database and the bucket are unused; creating a new cluster");
-                catalog.identify(Self { seed: HashSeed(bucket.host().random()) }.to_bytes()).await
+                metadata.identify(Self { seed: HashSeed(bucket.host().random()) }.to_bytes()).await
             }
         };
         Ok(Self::from_bytes(&stored)?)
     }
 }
 
-pub(crate) struct Base {
-    pub config: Config,
+pub(crate) struct NodeContext {
+    pub config: NodeConfig,
     pub host: Host,
     pub admission: Arc<Admission>,
-    pub bucket: Bucket,
-    pub archive: Arc<Archive>,
+    pub bucket: RetryingStore,
+    pub run_reader: Arc<RunReader>,
     pub recovery_budget: RecoveryBudget,
-    pub catalog: Catalog,
-    pub follower: Follower,
-    pub identity: Identity,
+    pub metadata: MetadataClient,
+    pub map_watcher: MapWatcher,
+    pub identity: ClusterIdentity,
     pub hasher: TableHasher,
-    pub brake: Brake,
-    pub reviews: Reviews,
-    pub pulse: Pulse,
+    pub fatal: FatalSignal,
+    pub ref_checks: Reviews,
+    pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub claims: Claims,
 }
 
-impl Base {
+impl NodeContext {
     pub async fn open(
         host: Host,
         store: Arc<dyn Store>,
         database: Arc<dyn Database>,
-        config: Config,
+        config: NodeConfig,
         if_empty: IfEmpty,
     ) -> Result<Arc<Self>, Fatal> {
-        let brake = Brake::default();
-        let follower = Follower::new(host.clone(), database.clone(), brake.clone());
-        let catalog = Catalog::new(host.clone(), database, follower.maps(), brake.clone());
-        let bucket = Bucket::new(store, host.clone());
-        let identity = Identity::load(&catalog, &bucket, if_empty).await?;
-        let archive = Arc::new(Archive::new(bucket.clone(), config.cache_sizes()));
-        let reviews = Reviews::default();
+        let fatal = FatalSignal::default();
+        let map_watcher = MapWatcher::new(host.clone(), database.clone(), fatal.clone());
+        let metadata =
+            MetadataClient::new(host.clone(), database, map_watcher.maps(), fatal.clone());
+        let bucket = RetryingStore::new(store, host.clone());
+        let identity = ClusterIdentity::load(&metadata, &bucket, if_empty).await?;
+        let run_reader = Arc::new(RunReader::new(bucket.clone(), config.cache_sizes()));
+        let ref_checks = Reviews::default();
         Ok(Arc::new(Self {
             admission: Admission::new(&host, config.threads, config.client_memory()),
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),
             claims: Claims::default(),
             hasher: TableHasher::new(&host),
-            pulse: Pulse::new(host.clone()),
+            pause_detector: PauseDetector::new(host.clone()),
             config,
             host,
             bucket,
-            archive,
-            catalog,
-            follower,
+            run_reader,
+            metadata,
+            map_watcher,
             identity,
-            brake,
-            reviews,
+            fatal,
+            ref_checks,
             quarantine: Quarantine::default(),
         }))
     }
@@ -141,12 +146,13 @@ impl Base {
         work: impl Future<Output = T>,
     ) -> Result<T, Fatal> {
         let this = self.clone();
-        let _follower = self.host.spawn(Lane::Live, async move { this.follower.run().await });
-        self.brake.guard(work).await
+        let _follower =
+            self.host.spawn(ThreadPool::Requests, async move { this.map_watcher.run().await });
+        self.fatal.guard(work).await
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.follower.map()
+        self.map_watcher.map()
     }
 
     pub fn hash(&self, name: &StreamName) -> NameHash {
@@ -156,15 +162,15 @@ impl Base {
     /// Returns once the epoch is sealed, by whomever.
     pub async fn seal(&self, epoch: NodeEpoch) {
         let mut backoff = Backoff::new(&self.host, "sealing a node epoch");
-        while let Err(error) = self.catalog.seal(epoch).await {
+        while let Err(error) = self.metadata.seal(epoch).await {
             backoff.wait(error).await;
         }
     }
 
     /// Proposes a command, once, and waits for a map that shows it. Only time is lost if that fails.
     pub async fn enact(&self, command: &Command) {
-        if let Ok(position) = self.catalog.propose(command).await {
-            self.follower.reach(position).await;
+        if let Ok(position) = self.metadata.propose(command).await {
+            self.map_watcher.reach(position).await;
         }
     }
 }

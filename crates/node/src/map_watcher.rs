@@ -12,17 +12,17 @@ use freshet_host::{Event, Host, Instant, watch};
 use freshet_meta::{CatchUp, Database};
 use tokio::sync::Notify;
 
-use crate::base::until;
-use crate::brake::{Brake, Fatal};
-use crate::catalog::insist;
+use crate::context::until;
+use crate::fatal::{Fatal, FatalSignal};
+use crate::metadata::insist;
 
 /// Past this, the write-ahead log is the quicker way to confirm ownership.
 const SLOW: Duration = Duration::from_millis(100);
 
-pub(crate) struct Follower {
+pub(crate) struct MapWatcher {
     host: Host,
     database: Arc<dyn Database>,
-    brake: Brake,
+    fatal: FatalSignal,
     map: watch::Sender<Arc<ClusterMap>>,
     /// Of the database's claim on the bucket, as of the latest answer.
     generation: watch::Sender<Generation>,
@@ -40,10 +40,10 @@ struct Queries {
     waiting_since: Option<Instant>,
 }
 
-impl Follower {
-    pub fn new(host: Host, database: Arc<dyn Database>, brake: Brake) -> Self {
+impl MapWatcher {
+    pub fn new(host: Host, database: Arc<dyn Database>, fatal: FatalSignal) -> Self {
         let (map, generation, queries, wanted) = Default::default();
-        Self { host, database, brake, map, generation, queries, wanted }
+        Self { host, database, fatal, map, generation, queries, wanted }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -136,7 +136,7 @@ impl Follower {
             Ok((number, self.apply(&map, least, news)))
         };
         let (number, applied) = insist(&self.host, ask).await;
-        self.brake.unless(applied).await;
+        self.fatal.unless(applied).await;
         self.queries.send_modify(|q| (q.answered, q.waiting_since) = (number, None));
     }
 

@@ -7,15 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_core::ObjectId;
-use freshet_host::Lane;
+use freshet_host::ThreadPool;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use super::Archive;
+use super::RunReader;
 use super::cache::{Fetch, Place};
 use crate::bucket::Requesters;
 use crate::run::{BlockRef, Table};
-use crate::{Priority, ReadError};
+use crate::{ReadError, StorePriority};
 
 /// Adjacent blocks are fetched together up to this size.
 const COALESCED_BYTES: u64 = 4 << 20;
@@ -47,7 +47,7 @@ impl Address {
     }
 }
 
-impl Archive {
+impl RunReader {
     pub(crate) fn is_cached(&self, address: &Address) -> bool {
         self.blocks.get(address.place()).is_some()
     }
@@ -57,7 +57,7 @@ impl Archive {
         tenant: Tenant,
         table: &Table,
         block: BlockRef,
-        priority: Priority,
+        priority: StorePriority,
     ) -> Fetch<Bytes> {
         self.blocks(tenant, &[Address::in_table(table, block)], priority).remove(0)
     }
@@ -67,7 +67,7 @@ impl Archive {
         &self,
         tenant: Tenant,
         addresses: &[Address],
-        priority: Priority,
+        priority: StorePriority,
     ) -> Vec<Fetch<Bytes>> {
         self.in_use.store(true, Relaxed);
         let cached = addresses.iter().map_while(|address| self.blocks.get_ready(address.place()));
@@ -111,12 +111,13 @@ impl Archive {
     pub(super) fn fetch(
         &self,
         group: Vec<Address>,
-        priority: Priority,
+        priority: StorePriority,
         requesters: Requesters,
     ) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
         let range = group[0].range().start..group[group.len() - 1].range().end;
         let raw_bytes: u64 = group.iter().map(|address| u64::from(address.block.raw_bytes)).sum();
-        let lane = if raw_bytes > LIVE_LANE_BYTES { Lane::Bulk } else { Lane::Live };
+        let lane =
+            if raw_bytes > LIVE_LANE_BYTES { ThreadPool::Compute } else { ThreadPool::Requests };
         let bucket = self.bucket.with_priority(priority).on_behalf_of(requesters);
         let fresh = self.fresh(group[0].object, range.clone());
         let fetch = async move {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::stream::Refusal;
-use freshet_core::stream::fork::{Review, Step, Word};
+use freshet_core::stream::fork::{ForkRefCheck, ForkReply, ForkStep};
 use freshet_host::Event;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -31,15 +31,15 @@ pub(crate) struct Reviews {
 
 #[derive(Default)]
 struct Queue {
-    order: VecDeque<Review>,
-    members: BTreeSet<Review>,
+    order: VecDeque<ForkRefCheck>,
+    members: BTreeSet<ForkRefCheck>,
 }
 
 impl Reviews {
-    pub fn ask(&self, review: Review) {
+    pub fn ask(&self, ref_check: ForkRefCheck) {
         let mut queue = self.queue.lock();
-        if queue.order.len() < MOST_QUEUED && queue.members.insert(review.clone()) {
-            queue.order.push_back(review);
+        if queue.order.len() < MOST_QUEUED && queue.members.insert(ref_check.clone()) {
+            queue.order.push_back(ref_check);
             self.asked.notify_one();
         }
     }
@@ -49,29 +49,30 @@ impl Reviews {
         self.queue.lock().order.len() < MOST_QUEUED / 2
     }
 
-    fn take(&self) -> Vec<Review> {
+    fn take(&self) -> Vec<ForkRefCheck> {
         let Queue { order, members } = &mut *self.queue.lock();
         let taken = order.drain(..order.len().min(PARALLEL_REVIEWS));
-        taken.filter(|review| members.remove(review)).collect()
+        taken.filter(|ref_check| members.remove(ref_check)).collect()
     }
 }
 
 impl Relay {
     pub async fn review_anchors(self: Arc<Self>) {
-        let (host, reviews) = (&self.base.host, &self.base.reviews);
+        let (host, ref_checks) = (&self.context.host, &self.context.ref_checks);
         loop {
-            let round = reviews.take();
+            let round = ref_checks.take();
             if round.is_empty() {
-                reviews.asked.notified().await;
+                ref_checks.asked.notified().await;
                 continue;
             }
-            let results = join_all(round.iter().map(|review| self.review_anchor(review))).await;
+            let results =
+                join_all(round.iter().map(|ref_check| self.review_anchor(ref_check))).await;
             let mut rest = REST;
-            for (review, result) in round.into_iter().zip(results) {
+            for (ref_check, result) in round.into_iter().zip(results) {
                 if result.is_err_and(|refusal| !matches!(refusal, Refusal::Damaged(_))) {
                     rest = REST_AFTER_FAILURE;
-                    if reviews.is_mostly_free() {
-                        reviews.ask(review);
+                    if ref_checks.is_mostly_free() {
+                        ref_checks.ask(ref_check);
                     }
                 }
             }
@@ -79,13 +80,13 @@ impl Relay {
         }
     }
 
-    async fn review_anchor(self: &Arc<Self>, review: &Review) -> Result<(), Refusal> {
-        let &Review { id, since, .. } = review;
-        if self.step(Tenant::DEFAULT, &review.fork, Step::Settle { id, since }).await?
-            == Word::Barred
+    async fn review_anchor(self: &Arc<Self>, ref_check: &ForkRefCheck) -> Result<(), Refusal> {
+        let &ForkRefCheck { id, since, .. } = ref_check;
+        if self.step(Tenant::DEFAULT, &ref_check.fork, ForkStep::Settle { id, since }).await?
+            == ForkReply::Barred
         {
-            self.step(Tenant::DEFAULT, &review.source, Step::Unanchor { id }).await?;
-            self.base.host.note(Event::AnchorDropped);
+            self.step(Tenant::DEFAULT, &ref_check.source, ForkStep::DropRef { id }).await?;
+            self.context.host.note(Event::AnchorDropped);
         }
         Ok(())
     }

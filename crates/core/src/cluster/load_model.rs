@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::placement::lot;
-use super::{ClusterMap, Plan, Shard, ShardLoad, Survey};
+use super::placement::rendezvous_score;
+use super::{ClusterMap, Heartbeats, Plan, Shard, ShardLoad};
 use crate::{NameHash, NodeEpoch};
 
 /// What a fair share of the hashes weighs even when nobody writes. Traffic far below this moves
@@ -11,55 +11,58 @@ use crate::{NameHash, NodeEpoch};
 const RESTING_OPS_PER_S: f64 = 10_000.0;
 
 /// The load of every shard, and of every node that can take more.
-pub(super) struct Scales<'a> {
+pub(super) struct LoadModel<'a> {
     map: &'a ClusterMap,
     reported: BTreeMap<NameHash, ShardLoad>,
-    pub nodes: BTreeMap<NodeEpoch, Pan>,
+    pub nodes: BTreeMap<NodeEpoch, NodeLoad>,
     /// The nodes of each weight, by load. Only the first of each can be the lightest.
     ranks: BTreeMap<u16, BTreeSet<(i64, NodeEpoch)>>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Pan {
+pub(super) struct NodeLoad {
     pub weight: u16,
     pub load: i64,
 }
 
-impl Pan {
+impl NodeLoad {
     pub fn level(self) -> f64 {
         self.load as f64 / f64::from(self.weight)
     }
 }
 
-impl<'a> Scales<'a> {
-    pub fn new(map: &'a ClusterMap, survey: &Survey, fit: &BTreeSet<NodeEpoch>) -> Self {
+impl<'a> LoadModel<'a> {
+    pub fn new(map: &'a ClusterMap, survey: &Heartbeats, fit: &BTreeSet<NodeEpoch>) -> Self {
         let reported = survey.values().flat_map(|heartbeat| &heartbeat.report.loads);
         let nodes = map.live().filter(|(node, member)| member.weight > 0 && fit.contains(node));
-        let mut scales = Self {
+        let mut load_model = Self {
             map,
             reported: reported.map(|load| (load.shard, *load)).collect(),
-            nodes: nodes.map(|(node, m)| (node, Pan { weight: m.weight, load: 0 })).collect(),
+            nodes: nodes.map(|(node, m)| (node, NodeLoad { weight: m.weight, load: 0 })).collect(),
             ranks: BTreeMap::new(),
         };
         for shard in map.shards() {
-            let load = scales.load_of(shard);
-            if let Some(pan) = destination(shard).and_then(|node| scales.nodes.get_mut(&node)) {
-                pan.load += load;
+            let load = load_model.load_of(shard);
+            if let Some(node_load) =
+                destination(shard).and_then(|node| load_model.nodes.get_mut(&node))
+            {
+                node_load.load += load;
             }
         }
-        for (&node, pan) in &scales.nodes {
-            scales.ranks.entry(pan.weight).or_default().insert((pan.load, node));
+        for (&node, node_load) in &load_model.nodes {
+            load_model.ranks.entry(node_load.weight).or_default().insert((node_load.load, node));
         }
-        scales
+        load_model
     }
 
     /// Keeps only `count` nodes in the running, drawn by `occasion`.
     pub fn shortlist(&mut self, count: usize, occasion: u64) {
-        let mut lots: Vec<_> = self.nodes.keys().map(|&node| lot(node, occasion)).collect();
+        let mut lots: Vec<_> =
+            self.nodes.keys().map(|&node| rendezvous_score(node, occasion)).collect();
         if count < lots.len() {
             let (_, &mut first_out, _) = lots.select_nth_unstable(count);
             for rank in self.ranks.values_mut() {
-                rank.retain(|&(_, node)| lot(node, occasion) < first_out);
+                rank.retain(|&(_, node)| rendezvous_score(node, occasion) < first_out);
             }
         }
     }
@@ -87,7 +90,7 @@ impl<'a> Scales<'a> {
         if self.nodes.is_empty() || self.nodes.len() >= count {
             return f64::INFINITY;
         }
-        let weights: f64 = self.nodes.values().map(|pan| f64::from(pan.weight)).sum();
+        let weights: f64 = self.nodes.values().map(|node_load| f64::from(node_load.weight)).sum();
         self.total() / (weights / self.nodes.len() as f64 * count as f64)
     }
 
@@ -95,17 +98,17 @@ impl<'a> Scales<'a> {
     pub fn lightest(&self, extra: i64) -> Option<(NodeEpoch, f64)> {
         let levels = self.ranks.iter().filter_map(|(&weight, rank)| {
             let &(load, node) = rank.first()?;
-            Some((node, Pan { weight, load: load + extra }.level()))
+            Some((node, NodeLoad { weight, load: load + extra }.level()))
         });
         levels.min_by(|a, b| a.1.total_cmp(&b.1))
     }
 
     pub fn add(&mut self, node: NodeEpoch, load: i64) {
-        let Some(pan) = self.nodes.get_mut(&node) else { return };
-        let rank = self.ranks.entry(pan.weight).or_default();
-        rank.remove(&(pan.load, node));
-        pan.load += load;
-        rank.insert((pan.load, node));
+        let Some(node_load) = self.nodes.get_mut(&node) else { return };
+        let rank = self.ranks.entry(node_load.weight).or_default();
+        rank.remove(&(node_load.load, node));
+        node_load.load += load;
+        rank.insert((node_load.load, node));
     }
 
     pub fn place(&mut self, shard: &Shard) -> Option<NodeEpoch> {

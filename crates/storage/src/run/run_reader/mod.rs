@@ -23,8 +23,8 @@ pub(super) use self::blocks::Address;
 use self::cache::Cache;
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 use self::fresh::Fresh;
-use super::{Index, Table, Written};
-use crate::{Bucket, Priority, ReadError};
+use super::{Index, Table, WrittenTable};
+use crate::{ReadError, RetryingStore, StorePriority};
 
 #[derive(Clone, Copy, Debug)]
 pub struct CacheSizes {
@@ -38,8 +38,8 @@ pub struct CacheSizes {
     pub window_bytes: usize,
 }
 
-pub struct Archive {
-    bucket: Bucket,
+pub struct RunReader {
+    bucket: RetryingStore,
     pub(super) sizes: CacheSizes,
     indexes: Cache<Arc<Index>>,
     blocks: Arc<Cache<Bytes>>,
@@ -50,8 +50,8 @@ pub struct Archive {
     pub(super) reading: FairQueue,
 }
 
-impl Archive {
-    pub fn new(bucket: Bucket, sizes: CacheSizes) -> Self {
+impl RunReader {
+    pub fn new(bucket: RetryingStore, sizes: CacheSizes) -> Self {
         let (indexes, blocks) =
             (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
         let reading = FairQueue::new(sizes.reading_bytes.try_into().unwrap_or(u32::MAX));
@@ -59,13 +59,13 @@ impl Archive {
         Self { bucket, sizes, indexes, blocks, fresh, in_use, reading }
     }
 
-    pub fn bucket(&self) -> &Bucket {
+    pub fn bucket(&self) -> &RetryingStore {
         &self.bucket
     }
 
     /// The bucket, for a pass through whole tables and for what that writes.
-    pub(crate) fn bucket_for_compaction(&self) -> Bucket {
-        self.bucket.with_priority(Priority::Compaction)
+    pub(crate) fn bucket_for_compaction(&self) -> RetryingStore {
+        self.bucket.with_priority(StorePriority::Compaction)
     }
 
     pub fn cached_bytes(&self) -> u64 {
@@ -81,17 +81,17 @@ impl Archive {
     }
 
     /// Keeps at hand what this node has just written.
-    pub fn admit(&self, written: &Written) {
+    pub fn admit(&self, written: &WrittenTable) {
         self.keep(written, 0, &written.object);
     }
 
     /// The same, but for the records.
-    pub(crate) fn admit_directory(&self, written: &Written) {
+    pub(crate) fn admit_directory(&self, written: &WrittenTable) {
         let origin = written.table.offset + u64::from(written.table.directory);
         self.keep(written, origin, &Bytes::copy_from_slice(&written.object[origin as usize..]));
     }
 
-    fn keep(&self, Written { table, index, .. }: &Written, origin: u64, bytes: &Bytes) {
+    fn keep(&self, WrittenTable { table, index, .. }: &WrittenTable, origin: u64, bytes: &Bytes) {
         self.in_use.store(true, Relaxed);
         self.indexes.insert(table.place(), table.index.raw_bytes, index.clone());
         self.fresh.lock().insert(table.object, origin, bytes, self.sizes.fresh_bytes);

@@ -5,20 +5,20 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::stream::Head;
-use crate::{Moment, Seq, Span, StreamId, StreamName};
+use crate::stream::StreamHead;
+use crate::{LogicalTime, Seq, Span, StreamId, StreamName};
 
 /// Only the heads of forks and of their sources have this.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Kin {
+pub struct ForkLinks {
     pub(in crate::stream) lineage: Option<Lineage>,
     /// The anchors that this stretch of the log added and did not drop, by their forks' IDs.
-    pub(in crate::stream) anchors: BTreeMap<StreamId, Anchor>,
+    pub(in crate::stream) fork_refs: BTreeMap<StreamId, ForkRef>,
     /// The anchors of earlier stretches that this one dropped. An anchor that came and went within
     /// the stretch leaves no trace, so neither collection outgrows the limit on a source's forks.
     dropped: BTreeSet<StreamId>,
     /// The first moment after the stream was deleted for all but its forks.
-    pub(in crate::stream) retired: Option<Moment>,
+    pub(in crate::stream) retired: Option<LogicalTime>,
 }
 
 /// Where a fork comes from.
@@ -27,7 +27,7 @@ pub struct Lineage {
     pub source: StreamName,
     pub stream: StreamId,
     /// The source's copy of this is what keeps the records.
-    pub anchor: Anchor,
+    pub fork_ref: ForkRef,
     /// 1 for the fork of a stream that is no fork.
     pub depth: u8,
     /// The fork point as the client put it, by which a repeated request is known.
@@ -37,61 +37,61 @@ pub struct Lineage {
 
 /// A fork's hold on records of its source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Anchor {
+pub struct ForkRef {
     pub fork: StreamName,
     /// From the oldest record that the source had, to the fork point.
     pub records: Range<Seq>,
     /// A moment of the fork's shard, from before the anchor. The fork cannot be born once its name
     /// has been deleted since, which is how the fork's owner can promise that it never will be.
-    pub since: Moment,
+    pub since: LogicalTime,
 }
 
 /// An anchor to ask its fork's owner about, and to drop if the fork is no more and never will be.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Review {
+pub struct ForkRefCheck {
     pub source: StreamName,
     pub fork: StreamName,
     pub id: StreamId,
-    pub since: Moment,
+    pub since: LogicalTime,
 }
 
-impl Anchor {
-    pub fn review(&self, source: &StreamName, id: StreamId) -> Review {
-        Review { source: source.clone(), fork: self.fork.clone(), id, since: self.since }
+impl ForkRef {
+    pub fn ref_check(&self, source: &StreamName, id: StreamId) -> ForkRefCheck {
+        ForkRefCheck { source: source.clone(), fork: self.fork.clone(), id, since: self.since }
     }
 }
 
-impl Kin {
-    pub(in crate::stream) fn add_anchor(&mut self, fork: StreamId, anchor: Anchor) {
-        self.anchors.insert(fork, anchor);
+impl ForkLinks {
+    pub(in crate::stream) fn add_fork_ref(&mut self, fork: StreamId, fork_ref: ForkRef) {
+        self.fork_refs.insert(fork, fork_ref);
     }
 
-    pub(in crate::stream) fn drop_anchor(&mut self, fork: StreamId) {
-        if self.anchors.remove(&fork).is_none() {
+    pub(in crate::stream) fn drop_fork_ref(&mut self, fork: StreamId) {
+        if self.fork_refs.remove(&fork).is_none() {
             self.dropped.insert(fork);
         }
     }
 
     pub(in crate::stream) fn absorb(&mut self, newer: Self) {
         self.retired = self.retired.or(newer.retired);
-        newer.dropped.into_iter().for_each(|fork| self.drop_anchor(fork));
-        self.anchors.extend(newer.anchors);
+        newer.dropped.into_iter().for_each(|fork| self.drop_fork_ref(fork));
+        self.fork_refs.extend(newer.fork_refs);
     }
 
     /// Roughly its memory.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + 192 * self.anchors.len()
+        size_of::<Self>() + 192 * self.fork_refs.len()
     }
 }
 
-impl Head {
+impl StreamHead {
     pub fn lineage(&self) -> Option<&Lineage> {
-        self.kin.as_ref()?.lineage.as_ref()
+        self.fork_links.as_ref()?.lineage.as_ref()
     }
 
     /// The first record that is stored under this name, and not under a source's.
     pub fn fork_point(&self) -> Seq {
-        self.lineage().map_or(Seq(0), |lineage| lineage.anchor.records.end)
+        self.lineage().map_or(Seq(0), |lineage| lineage.fork_ref.records.end)
     }
 
     /// Whether the stream has been deleted, and is still stored for its forks.
@@ -99,41 +99,55 @@ impl Head {
         self.retired().is_some()
     }
 
-    pub(in crate::stream) fn retired(&self) -> Option<Moment> {
-        self.kin.as_ref()?.retired
+    pub(in crate::stream) fn retired(&self) -> Option<LogicalTime> {
+        self.fork_links.as_ref()?.retired
     }
 
-    pub fn anchors(&self) -> impl Iterator<Item = (StreamId, &Anchor)> {
-        let anchors = self.kin.iter().flat_map(|kin| &kin.anchors);
-        anchors.map(|(&fork, anchor)| (fork, anchor))
+    pub fn fork_refs(&self) -> impl Iterator<Item = (StreamId, &ForkRef)> {
+        let fork_refs = self.fork_links.iter().flat_map(|fork_links| &fork_links.fork_refs);
+        fork_refs.map(|(&fork, fork_ref)| (fork, fork_ref))
     }
 
     /// Cuts the head into a head without anchors, and pages of up to `per_page` anchors for that
     /// to [absorb](Self::absorb). Returns `None` if it has no more than one page of them.
-    pub fn page_anchors(&self, per_page: usize) -> Option<(Self, Vec<Self>)> {
-        let kin = self.kin.as_ref().filter(|it| it.anchors.len() + it.dropped.len() > per_page)?;
-        let page = |kin| Self { id: self.id, kin: Some(Box::new(kin)), ..Self::default() };
+    pub fn page_fork_refs(&self, per_page: usize) -> Option<(Self, Vec<Self>)> {
+        let fork_links = self
+            .fork_links
+            .as_ref()
+            .filter(|it| it.fork_refs.len() + it.dropped.len() > per_page)?;
+        let page = |fork_links| Self {
+            id: self.id,
+            fork_links: Some(Box::new(fork_links)),
+            ..Self::default()
+        };
         // The drops come first, since a fork's anchor may have been dropped and added again.
-        let dropped = Vec::from_iter(kin.dropped.iter().copied());
-        let dropped = dropped
-            .chunks(per_page)
-            .map(|forks| Kin { dropped: forks.iter().copied().collect(), ..Kin::default() });
-        let anchors = Vec::from_iter(kin.anchors.clone());
-        let anchors = anchors
-            .chunks(per_page)
-            .map(|anchors| Kin { anchors: anchors.iter().cloned().collect(), ..Kin::default() });
-        let bare = Kin { lineage: kin.lineage.clone(), retired: kin.retired, ..Kin::default() };
-        let bare = Self { kin: Some(Box::new(bare)), ..self.clone() };
-        Some((bare, dropped.chain(anchors).map(page).collect()))
+        let dropped = Vec::from_iter(fork_links.dropped.iter().copied());
+        let dropped = dropped.chunks(per_page).map(|forks| ForkLinks {
+            dropped: forks.iter().copied().collect(),
+            ..ForkLinks::default()
+        });
+        let fork_refs = Vec::from_iter(fork_links.fork_refs.clone());
+        let fork_refs = fork_refs.chunks(per_page).map(|fork_refs| ForkLinks {
+            fork_refs: fork_refs.iter().cloned().collect(),
+            ..ForkLinks::default()
+        });
+        let bare = ForkLinks {
+            lineage: fork_links.lineage.clone(),
+            retired: fork_links.retired,
+            ..ForkLinks::default()
+        };
+        let bare = Self { fork_links: Some(Box::new(bare)), ..self.clone() };
+        Some((bare, dropped.chain(fork_refs).map(page).collect()))
     }
 
     /// The anchors that keep records, or the name, from going.
-    pub fn costly_anchors(&self) -> impl Iterator<Item = (StreamId, &Anchor)> {
-        self.anchors().filter(|(_, anchor)| self.is_retired() || anchor.records.start < self.first)
+    pub fn costly_fork_refs(&self) -> impl Iterator<Item = (StreamId, &ForkRef)> {
+        self.fork_refs()
+            .filter(|(_, fork_ref)| self.is_retired() || fork_ref.records.start < self.first)
     }
 
     pub(in crate::stream) fn is_anchored(&self) -> bool {
-        self.anchors().next().is_some()
+        self.fork_refs().next().is_some()
     }
 
     /// The records that a merge of this stretch must keep. It need not know other stretches'
@@ -141,7 +155,7 @@ impl Head {
     /// now.
     pub fn kept(&self) -> Kept {
         let mut from = if self.is_retired() { Seq(u64::MAX) } else { self.first };
-        let anchored = self.costly_anchors().map(|(_, anchor)| anchor.records.clone());
+        let anchored = self.costly_fork_refs().map(|(_, fork_ref)| fork_ref.records.clone());
         let mut anchored: Vec<_> = anchored.filter(|records| !records.is_empty()).collect();
         anchored.sort_by_key(|records| records.start);
         anchored.dedup_by(|later, kept| {

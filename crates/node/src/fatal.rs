@@ -4,7 +4,7 @@ use freshet_core::codec::DecodeError;
 use freshet_host::watch;
 use freshet_storage::checkpoint::ForeignEntry;
 
-use crate::base::until;
+use crate::context::until;
 
 /// Why a node must stop, since going on could destroy something.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,9 +82,9 @@ impl From<ForeignEntry> for Fatal {
 
 /// Stops the whole node, from wherever the reason comes to light.
 #[derive(Clone, Default)]
-pub(crate) struct Brake(watch::Sender<Option<Fatal>>);
+pub(crate) struct FatalSignal(watch::Sender<Option<Fatal>>);
 
-impl Brake {
+impl FatalSignal {
     /// Never returns: the caller is stopped with everything else.
     pub async fn pull<T>(&self, fatal: impl Into<Fatal>) -> T {
         self.0.send_modify(|reason| *reason = reason.take().or(Some(fatal.into())));

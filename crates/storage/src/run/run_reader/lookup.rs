@@ -5,22 +5,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::{Head, Producer, ProducerId};
+use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
 use freshet_core::{NameHash, StreamName};
-use freshet_host::Lane;
+use freshet_host::ThreadPool;
 use futures::FutureExt;
 use futures::future::{Shared, join_all, try_join_all};
 
 use super::cache::Fetch;
-use super::{Address, Archive, back_to};
+use super::{Address, RunReader, back_to};
 use crate::bucket::Requesters;
-use crate::run::{Index, Key, Manifest, Part, Row, Run, StreamRef, Table};
-use crate::{Priority, ReadError};
+use crate::run::{Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
+use crate::{ReadError, StorePriority};
 
 /// A directory up to this size takes no longer to fetch than its index alone.
 const SMALL_DIRECTORY_BYTES: u64 = 256 << 10;
 
-impl Archive {
+impl RunReader {
     /// Whether the filters in memory show, with no I/O, that no run knows the name.
     pub fn rules_out(&self, manifest: &Manifest, name: &StreamName, hash: NameHash) -> bool {
         self.rules_out_key(manifest, name.as_str(), hash)
@@ -54,13 +54,14 @@ impl Archive {
         manifest: &Manifest,
         name: &StreamName,
         hash: NameHash,
-    ) -> Result<Head, ReadError> {
+    ) -> Result<StreamHead, ReadError> {
         let name = name.as_str();
         // Many loads may be waiting for the store, so none keeps a future for a table in vain.
         let tables = manifest.tables_of(name).filter(|it| !self.table_rules_out(it, name, hash));
         let heads = tables.map(|table| self.head_in(tenant, table, name, hash));
-        let heads = back_to(heads, |head| head.as_ref().is_some_and(Head::is_fresh_start)).await?;
-        let mut head = Head::default();
+        let heads =
+            back_to(heads, |head| head.as_ref().is_some_and(StreamHead::is_fresh_start)).await?;
+        let mut head = StreamHead::default();
         heads.into_iter().flatten().for_each(|newer| head.absorb(newer));
         Ok(head)
     }
@@ -86,20 +87,21 @@ impl Archive {
         table: &Table,
         name: &str,
         hash: NameHash,
-    ) -> Result<Option<Head>, ReadError> {
+    ) -> Result<Option<StreamHead>, ReadError> {
         let mut head = self.row(tenant, table, name, hash, |row| row.head()).await?;
         head.iter_mut().for_each(|head| table.resolve_readers(head));
         // A head keeps either all of its anchors or none.
-        let is_bare = |head: &&mut Head| head.kin.is_some() && head.anchors().next().is_none();
+        let is_bare =
+            |head: &&mut StreamHead| head.fork_links.is_some() && head.fork_refs().next().is_none();
         if let Some(head) = head.as_mut().filter(is_bare) {
             let [first, last] =
-                [0, u32::MAX].map(|it| Key { name, part: Part::Forks(it) }.to_string());
+                [0, u32::MAX].map(|it| RowKey { name, part: Part::Forks(it) }.to_string());
             let index = self.index(tenant, table).await?;
             let starts_by = |key: &str| index.blocks.partition_point(|(own, _)| **own <= *key);
             let blocks = &index.blocks[..starts_by(&last)];
             let blocks = blocks.iter().skip(starts_by(&first).saturating_sub(1));
             let addresses = Vec::from_iter(blocks.map(|(_, it)| Address::in_table(table, *it)));
-            for block in try_join_all(self.blocks(tenant, &addresses, Priority::Load)).await? {
+            for block in try_join_all(self.blocks(tenant, &addresses, StorePriority::Load)).await? {
                 for row in Row::all(&block) {
                     let row = row?;
                     if (&*first..=&*last).contains(&row.key) {
@@ -118,7 +120,7 @@ impl Archive {
         manifest: &Manifest,
         stream: StreamRef<'_>,
         producer: &ProducerId,
-    ) -> Result<Option<Producer>, ReadError> {
+    ) -> Result<Option<ProducerState>, ReadError> {
         let (key, hash) = stream.producer_key(producer);
         let key = key.to_string();
         // A row may be left over from an earlier stream of the same name.
@@ -168,16 +170,21 @@ impl Archive {
         let Some(block) = self.index(tenant, table).await?.block_of(key, hash) else {
             return Ok(None);
         };
-        let block = self.block_in(tenant, table, block, Priority::Load).await?;
+        let block = self.block_in(tenant, table, block, StorePriority::Load).await?;
         Ok(Row::find(&block, key)?.map(part).transpose()?)
     }
 
     /// Never of a lower class than loads, since every load from the table may come to wait for it.
     pub(crate) fn index(&self, tenant: Tenant, table: &Table) -> Fetch<Arc<Index>> {
-        self.index_with(tenant, table, Priority::Load)
+        self.index_with(tenant, table, StorePriority::Load)
     }
 
-    fn index_with(&self, tenant: Tenant, table: &Table, priority: Priority) -> Fetch<Arc<Index>> {
+    fn index_with(
+        &self,
+        tenant: Tenant,
+        table: &Table,
+        priority: StorePriority,
+    ) -> Fetch<Arc<Index>> {
         if let Some(cached) = self.indexes.get_ready(table.place()) {
             return cached;
         }
@@ -203,7 +210,7 @@ impl Archive {
         };
         let load = |table: &Table| {
             self.fetch_recent_directory(table);
-            self.index_with(Tenant::DEFAULT, table, Priority::Recovery)
+            self.index_with(Tenant::DEFAULT, table, StorePriority::Recovery)
         };
         join_all(manifest.tables().filter(fits).map(load)).map(drop)
     }
@@ -220,7 +227,7 @@ impl Archive {
         }
         let requesters = Requesters::new(Tenant::DEFAULT);
         let (bucket, blocks, weight) = (
-            self.bucket.with_priority(Priority::Recovery).on_behalf_of(requesters.clone()),
+            self.bucket.with_priority(StorePriority::Recovery).on_behalf_of(requesters.clone()),
             self.blocks.clone(),
             table.index.raw_bytes,
         );
@@ -240,6 +247,11 @@ impl Archive {
             }
             Ok(Arc::new(index))
         };
-        drop(loader.expect(place, weight, requesters, self.bucket.host().spawn(Lane::Bulk, fetch)));
+        drop(loader.expect(
+            place,
+            weight,
+            requesters,
+            self.bucket.host().spawn(ThreadPool::Compute, fetch),
+        ));
     }
 }

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::suspicion::{Cause, Observer, beat_interval, fit_nodes, suspects};
-use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Survey};
+use freshet_core::cluster::failure_detector::{
+    Observer, SealCause, beat_interval, fit_nodes, suspects,
+};
+use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Heartbeats};
 
 use crate::fleet::Fleet;
 
@@ -13,7 +15,7 @@ const LONG: Duration = Duration::from_secs(60);
 /// A healthy cluster, as node 1 sees it.
 struct Scene {
     map: ClusterMap,
-    survey: Survey,
+    survey: Heartbeats,
     observer: Observer,
 }
 
@@ -32,7 +34,7 @@ impl Scene {
         self.node(node).report.unreachable.push(NodeEpoch(peer));
     }
 
-    fn suspects(&self) -> Vec<(u64, Cause)> {
+    fn suspects(&self) -> Vec<(u64, SealCause)> {
         let suspects = suspects(&self.map, &self.survey, &self.observer);
         suspects.into_iter().map(|(node, cause)| (node.0, cause)).collect()
     }
@@ -52,8 +54,8 @@ fn silence_is_suspected_in_time_for_a_handoff_and_a_refusal_shortens_the_wait() 
         scene.observer.refused.insert(NodeEpoch(3));
         for (age, expected) in [
             (beat, &[][..]),
-            (beat * 2, &[(3, Cause::Dead)]),
-            (Duration::from_secs(4), &[(2, Cause::Silent), (3, Cause::Dead)]),
+            (beat * 2, &[(3, SealCause::Dead)]),
+            (Duration::from_secs(4), &[(2, SealCause::Silent), (3, SealCause::Dead)]),
         ] {
             (scene.node(2).age, scene.node(3).age) = (age, age);
             assert_eq!(scene.suspects(), expected);
@@ -68,7 +70,7 @@ fn a_node_that_all_peers_refuse_does_not_take_one_late_beat_for_a_death() {
     scene.node(3).age = beat_interval(&scene.map) * 2;
     assert_eq!(scene.suspects(), []);
     scene.node(3).age = beat_interval(&scene.map) * 3;
-    assert_eq!(scene.suspects(), [(3, Cause::Dead)]);
+    assert_eq!(scene.suspects(), [(3, SealCause::Dead)]);
 }
 
 #[test]
@@ -78,7 +80,7 @@ fn the_end_of_an_outage_of_the_database_seals_nobody() {
     scene.observer.in_contact = Duration::from_secs(1);
     assert_eq!(scene.suspects(), []);
     scene.observer.in_contact = LONG;
-    assert_eq!(scene.suspects(), [(2, Cause::Silent), (3, Cause::Silent)]);
+    assert_eq!(scene.suspects(), [(2, SealCause::Silent), (3, SealCause::Silent)]);
 }
 
 #[test]
@@ -99,7 +101,7 @@ fn a_stalled_owner_is_suspected_only_while_the_store_works_for_others() {
     (scene.node(2).report.stalled, scene.node(3).report.stalled) = (LONG, LONG);
     assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![2, 3]));
     scene.observer.store_well = LONG;
-    assert_eq!(scene.suspects(), [(2, Cause::Stalled)]);
+    assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
 }
 
 #[test]
@@ -107,7 +109,7 @@ fn several_stalled_nodes_of_many_get_longer_than_one_does() {
     let mut scene = Scene::of(&[1; 12]);
     scene.observer.store_well = Duration::from_secs(2);
     scene.node(2).report.stalled = Duration::from_secs(2);
-    assert_eq!(scene.suspects(), [(2, Cause::Stalled)]);
+    assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
     (3..=4).for_each(|node| scene.node(node).report.stalled = Duration::from_secs(2));
     assert_eq!(scene.suspects(), []);
     scene.observer.store_well = Duration::from_secs(5);
@@ -125,7 +127,7 @@ fn a_node_gets_time_to_catch_up_after_a_long_outage_of_the_store() {
     scene.node(2).report.stalled = Duration::from_secs(12);
     assert_eq!(scene.suspects(), []);
     scene.node(2).report.stalled = Duration::from_millis(1500);
-    assert_eq!(scene.suspects(), [(2, Cause::Stalled)]);
+    assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
 }
 
 #[test]
@@ -135,7 +137,7 @@ fn a_node_cut_from_its_peers_is_blamed_whichever_side_complains() {
         for peer in 2..=4 {
             if complains { scene.cannot_reach(1, peer) } else { scene.cannot_reach(peer, 1) }
         }
-        assert_eq!((scene.suspects(), scene.unfit()), (vec![(1, Cause::Isolated)], vec![1]));
+        assert_eq!((scene.suspects(), scene.unfit()), (vec![(1, SealCause::Isolated)], vec![1]));
     }
 }
 
@@ -144,7 +146,7 @@ fn of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other() {
     let mut scene = Scene::of(&[1; 3]);
     scene.cannot_reach(2, 3);
     scene.cannot_reach(3, 2);
-    assert_eq!(scene.suspects(), [(3, Cause::Isolated)]);
+    assert_eq!(scene.suspects(), [(3, SealCause::Isolated)]);
 
     let mut rejoined = Scene::of(&[1, 1, 0]);
     rejoined.cannot_reach(3, 2);
@@ -192,7 +194,7 @@ fn the_first_peer_to_report_an_older_node_that_is_cut_off_is_not_blamed_for_it()
     (2..=4).for_each(|node| scene.node(node).report.doubted.push(NodeEpoch(1)));
     assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![]));
     scene.cannot_reach(4, 1);
-    assert_eq!((scene.suspects(), scene.unfit()), (vec![(1, Cause::Isolated)], vec![1]));
+    assert_eq!((scene.suspects(), scene.unfit()), (vec![(1, SealCause::Isolated)], vec![1]));
 }
 
 #[test]
@@ -230,7 +232,7 @@ fn a_stuck_log_is_a_cause_only_while_the_others_move() {
     let mut scene = Scene::of(&[1; 4]);
     scene.observer.store_well = LONG;
     scene.node(2).report.log_lag = LONG;
-    assert_eq!(scene.suspects(), [(2, Cause::Stalled)]);
+    assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
     scene.node(3).report.log_lag = Duration::from_secs(2);
     assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![]));
 }

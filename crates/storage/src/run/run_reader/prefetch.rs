@@ -6,8 +6,8 @@
 use freshet_admission::Tenant;
 use futures::future::join_all;
 
-use super::{Address, Archive};
-use crate::Priority;
+use super::{Address, RunReader};
+use crate::StorePriority;
 use crate::run::{Manifest, Run};
 
 /// About what each row adds to a table's index, in its filter.
@@ -15,7 +15,7 @@ const INDEX_BYTES_PER_ROW: usize = 3;
 /// The part of the block cache that one shard's directories may take.
 const CACHE_SHARE: usize = 16;
 
-impl Archive {
+impl RunReader {
     /// Brings whole directories into the cache, newest first, with a GET for every few megabytes.
     /// A run is skipped if it has more blocks than the active streams would ask for one by one.
     pub async fn prefetch_directories(&self, manifest: &Manifest) {
@@ -30,7 +30,7 @@ impl Archive {
             let bytes = blocks.iter().map(|address| address.block.raw_bytes as usize).sum();
             if let Some(left) = room.checked_sub(bytes) {
                 room = left;
-                fetches.extend(self.blocks(Tenant::DEFAULT, &blocks, Priority::Load));
+                fetches.extend(self.blocks(Tenant::DEFAULT, &blocks, StorePriority::Load));
             }
         }
         join_all(fetches).await;

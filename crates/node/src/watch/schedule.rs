@@ -6,9 +6,9 @@ use std::time::Duration;
 use freshet_core::NameHash;
 use freshet_host::Host;
 
-use crate::base::Base;
+use crate::context::NodeContext;
 
-pub(crate) struct Calendar {
+pub(crate) struct SweepSchedule {
     host: Host,
     period: Duration,
     last: u64,
@@ -20,12 +20,12 @@ pub(crate) struct Passed {
     length: u64,
 }
 
-impl Calendar {
-    pub fn new(base: &Base) -> Self {
-        let mut calendar =
-            Self { host: base.host.clone(), period: base.config.sweep_every, last: 0 };
-        calendar.last = calendar.phase();
-        calendar
+impl SweepSchedule {
+    pub fn new(context: &NodeContext) -> Self {
+        let mut schedule =
+            Self { host: context.host.clone(), period: context.config.sweep_every, last: 0 };
+        schedule.last = schedule.phase();
+        schedule
     }
 
     fn phase(&self) -> u64 {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_core::{NodeEpoch, ObjectId};
 use parking_lot::Mutex;
 
-pub struct Mint {
+pub struct ObjectIdAllocator {
     node: NodeEpoch,
     state: Mutex<State>,
 }
@@ -18,12 +18,12 @@ struct State {
 }
 
 /// The right to write objects and commit them. Hold it until the commit is settled.
-pub struct Lease {
-    mint: Arc<Mint>,
+pub struct ObjectIdLease {
+    object_ids: Arc<ObjectIdAllocator>,
     start: u64,
 }
 
-impl Mint {
+impl ObjectIdAllocator {
     pub fn new(node: NodeEpoch) -> Arc<Self> {
         Self::starting_at(node, 0)
     }
@@ -38,12 +38,12 @@ impl Mint {
         Arc::new(Self { node, state: Mutex::new(State { next, leases: BTreeSet::new() }) })
     }
 
-    pub fn lease(self: &Arc<Self>) -> Arc<Lease> {
+    pub fn lease(self: &Arc<Self>) -> Arc<ObjectIdLease> {
         let mut state = self.state.lock();
         let start = state.next;
         state.next += 1;
         state.leases.insert(start);
-        Arc::new(Lease { mint: self.clone(), start })
+        Arc::new(ObjectIdLease { object_ids: self.clone(), start })
     }
 
     /// Every object so far has a lower serial.
@@ -58,16 +58,16 @@ impl Mint {
     }
 }
 
-impl Lease {
-    pub(crate) fn mint(&self) -> ObjectId {
-        let mut state = self.mint.state.lock();
+impl ObjectIdLease {
+    pub(crate) fn object_ids(&self) -> ObjectId {
+        let mut state = self.object_ids.state.lock();
         state.next += 1;
-        ObjectId { node: self.mint.node, serial: state.next - 1 }
+        ObjectId { node: self.object_ids.node, serial: state.next - 1 }
     }
 }
 
-impl Drop for Lease {
+impl Drop for ObjectIdLease {
     fn drop(&mut self) {
-        self.mint.state.lock().leases.remove(&self.start);
+        self.object_ids.state.lock().leases.remove(&self.start);
     }
 }
