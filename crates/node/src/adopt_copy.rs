@@ -6,8 +6,8 @@ use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::Store;
 
-use crate::claims::Claimant;
 use crate::context::{IfEmpty, NodeContext};
+use crate::metadata::claims::Claimant;
 use crate::{Fatal, NodeConfig};
 
 /// Pairs the copied database with the bucket called `bucket_name`, under a new secret for peers.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshet_core::Bodies;
-use freshet_storage::merge::Tiers;
-use freshet_storage::run::Sizes;
+use freshet_storage::lsm::Sizes;
+use freshet_storage::lsm::compaction::Tiers;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {

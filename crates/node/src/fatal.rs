@@ -2,7 +2,7 @@
 
 use freshet_core::codec::DecodeError;
 use freshet_host::watch;
-use freshet_storage::checkpoint::ForeignEntry;
+use freshet_storage::lsm::checkpoint::ForeignEntry;
 
 use crate::context::until;
 

@@ -2,20 +2,17 @@
 //!
 //! - the [`relay`] takes any request, and sees it through to the stream's owner, wherever that is;
 //! - the [`owner`] serves the shards of one node epoch, and is replaced when that epoch is sealed;
-//! - the [`watch`] looks after the cluster: it beats, seals, recovers, balances and sweeps.
+//! - the [`control`] looks after the cluster: it beats, seals, recovers, balances and sweeps.
 //!
 //! Relays reach owners over [`peer`] links.
 
 mod admission;
 mod adopt_copy;
-mod bucket_check;
-mod claims;
 mod config;
 mod context;
+mod control;
 mod fatal;
 mod heirs;
-mod map_watcher;
-mod marks;
 mod memory;
 mod metadata;
 mod node;
@@ -29,7 +26,6 @@ mod stripes;
 mod supervisor;
 mod table_hash;
 mod verify;
-mod watch;
 
 pub use admission::Requester;
 pub use adopt_copy::adopt_copy;

@@ -1,7 +1,7 @@
 //! How `--memory` is divided. Everything whose size depends on clients, peers or data has a share here.
 
 use freshet_admission::ClientMemory;
-use freshet_storage::run::{CacheSizes, Sizes};
+use freshet_storage::lsm::{CacheSizes, Sizes};
 
 use crate::NodeConfig;
 

@@ -15,9 +15,9 @@ use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
 
-use crate::claims::Claimant;
 use crate::context::{Environment, IfEmpty, NodeContext, until};
 use crate::fatal::Fatal;
+use crate::metadata::claims::Claimant;
 use crate::relay::{OrderedCalls, Tail};
 use crate::supervisor::Supervisor;
 use crate::{NodeConfig, Requester, Streams};

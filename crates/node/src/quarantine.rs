@@ -260,7 +260,7 @@ impl Quarantine {
             }
             let due = retry_at.iter().filter(|&(_, &at)| at <= now).map(|(&(job, _), _)| job);
             let due = Vec::from_iter(due);
-            if !due.is_empty() && map.steward() == Some(*self.epoch.lock()) {
+            if !due.is_empty() && map.coordinator() == Some(*self.epoch.lock()) {
                 context.enact(&Command::Jobs(JobEvent::Retried, due)).await;
             }
             context.host.sleep(POLL_INTERVAL).await;

@@ -11,11 +11,11 @@ use freshet_meta::Wanted;
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
+use crate::control::{Controller, recover};
 use crate::fatal::Fatal;
 use crate::owner::Owner;
 use crate::peer;
 use crate::relay::Relay;
-use crate::watch::{Controller, recover};
 
 /// A node that has been sealed takes no shards for this long, in case the cause is still there.
 const PROBATION: Duration = Duration::from_secs(3);

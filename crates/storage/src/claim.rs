@@ -8,7 +8,7 @@ use freshet_core::Generation;
 use freshet_core::codec::Versioned;
 use freshet_meta::BucketClaim;
 
-use crate::bucket::READS_BEFORE_DAMAGE;
+use crate::store::retrying::READS_BEFORE_DAMAGE;
 use crate::{Put, RetryingStore, StorePriority, frame, keys};
 
 /// The end of the chain.

@@ -7,7 +7,7 @@ use freshet_core::stream::Origin;
 use freshet_core::{HashSeed, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::run::{Manifest, RunReader, Scan, Stream, decode_spans, load};
+use crate::lsm::{Manifest, RunReader, Scan, Stream, decode_spans, load};
 use crate::{ReadError, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 32;

@@ -11,10 +11,10 @@ use freshet_core::{
 };
 use freshet_host::{Host, RealMachine};
 use freshet_meta::{EpochRow, MetadataSnapshot, TableKey, TableRow};
-use freshet_storage::checkpoint::Checkpoint;
-use freshet_storage::collect::{self, Inventory, Orphans};
+use freshet_storage::gc::{self, Inventory, Orphans};
 use freshet_storage::keys::{self, WalKeys};
-use freshet_storage::run::{CacheSizes, Manifest, RunReader, Sizes};
+use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::lsm::{CacheSizes, Manifest, RunReader, Sizes};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store};
 
 const NODE: NodeEpoch = NodeEpoch(7);
@@ -69,13 +69,13 @@ async fn a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it() {
 async fn a_stream_object_stays_while_a_merge_of_its_owner_can_commit_it() {
     let keys = objects().map(|id| keys::stream_object(NameHash(1), StreamId::default(), id));
     let bucket = bucket_with(&keys).await;
-    let listed = collect::list_stream_objects(&bucket, HashRange::ALL).await;
+    let listed = gc::list_stream_objects(&bucket, HashRange::ALL).await;
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];
     let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
     let run_reader = RunReader::new(bucket, sizes);
     let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
     let orphans =
-        collect::orphaned_stream_objects(&run_reader, HashSeed(0), &manifest, listed, (NODE, 2));
+        gc::orphaned_stream_objects(&run_reader, HashSeed(0), &manifest, listed, (NODE, 2));
     assert_eq!(orphans.await.unwrap(), keys[..2]);
 }
 

@@ -10,10 +10,10 @@ use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, StreamEpoch, StreamId, StreamName};
 use freshet_host::{Host, Instant, RealMachine};
-use freshet_storage::checkpoint::Checkpoint;
-use freshet_storage::mark::ProgressMarker;
-use freshet_storage::merge::Compaction;
-use freshet_storage::run::{CacheSizes, Run, RunReader, Sizes};
+use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::lsm::compaction::Compaction;
+use freshet_storage::lsm::{CacheSizes, Run, RunReader, Sizes};
+use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
 };

@@ -11,7 +11,7 @@ use freshet_core::cluster::failure_detector::STALL;
 use freshet_core::{BatchNo, Generation, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::keys::WalKeys;
-use freshet_storage::mark::{Manifests, ProgressMarker};
+use freshet_storage::markers::{Manifests, ProgressMarker};
 use freshet_storage::wal::{
     Landing, RecoveryBudget, SealedLog, WalRecovery, WalWindow, encode_batch, write_slot,
 };

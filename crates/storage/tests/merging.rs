@@ -14,9 +14,9 @@ use freshet_core::{
     StreamName, Timestamp,
 };
 use freshet_host::{Host, RealMachine};
-use freshet_storage::checkpoint::Checkpoint;
-use freshet_storage::merge::Compaction;
-use freshet_storage::run::{CacheSizes, Manifest, Run, RunReader, Sizes, Table};
+use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::lsm::compaction::Compaction;
+use freshet_storage::lsm::{CacheSizes, Manifest, Run, RunReader, Sizes, Table};
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
     verify,

@@ -41,7 +41,7 @@ pub fn run(input: &[u8]) -> Option<()> {
 }
 
 fn plan(map: &mut ClusterMap, survey: &Heartbeats) {
-    let (node, long) = (map.steward().unwrap_or_default(), Duration::from_secs(60));
+    let (node, long) = (map.coordinator().unwrap_or_default(), Duration::from_secs(60));
     let refused = [node + 1].into();
     let observer =
         Observer { node, in_contact: long, store_well: long, refused, ..Observer::default() };

@@ -1,7 +1,7 @@
 //! A table's index, and probing whatever filter it describes.
 
 use freshet_core::{HashSeed, StreamName};
-use freshet_storage::run::Index;
+use freshet_storage::lsm::Index;
 
 pub fn run(input: &[u8]) -> Option<()> {
     let (index, name) = (Index::decode(input).ok()?, StreamName::new("m").ok()?);

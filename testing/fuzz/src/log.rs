@@ -5,10 +5,10 @@ use std::time::Duration;
 use freshet_core::cluster::{Ownership, Shard};
 use freshet_core::stream::Entry;
 use freshet_core::{BatchNo, HashRange, NodeEpoch, StreamEpoch, codec};
-use freshet_storage::checkpoint::Checkpoint;
 use freshet_storage::frame;
 use freshet_storage::keys::WalKeys;
-use freshet_storage::run::{Manifest, Run};
+use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::lsm::{Manifest, Run};
 use freshet_storage::wal::{RecoveryBudget, SealedLog, WalRecovery};
 use serde::{Deserialize, Serialize};
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use freshet_core::codec::Versioned;
 use freshet_core::{HashRange, StreamName, Timestamp};
 use freshet_storage::keys::{self, WalKeys};
-use freshet_storage::mark::{Manifests, ProgressMarker};
-use freshet_storage::merge::{Due, Tiers};
-use freshet_storage::run::{Manifest, Table};
+use freshet_storage::lsm::compaction::{Due, Tiers};
+use freshet_storage::lsm::{Manifest, Table};
+use freshet_storage::markers::{Manifests, ProgressMarker};
 
 use crate::sequence;
 use crate::shelf::{Shelf, runtime};

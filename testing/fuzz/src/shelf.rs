@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::{HashSeed, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
-use freshet_storage::merge::Compaction;
-use freshet_storage::run::{CacheSizes, Manifest, RecordReader, Run, RunReader, Sizes};
+use freshet_storage::lsm::compaction::Compaction;
+use freshet_storage::lsm::{CacheSizes, Manifest, RecordReader, Run, RunReader, Sizes};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, verify};
 use tokio::runtime::{Builder, Runtime};
 

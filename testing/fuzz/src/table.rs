@@ -3,7 +3,7 @@
 use freshet_core::stream::{StreamHead, Tailed};
 use freshet_core::{BatchNo, HashRange, LogicalTime, ObjectId, StreamName, Timestamp};
 use freshet_storage::keys;
-use freshet_storage::run::{BlockRef, Extent, Manifest, Run, Table};
+use freshet_storage::lsm::{BlockRef, Extent, Manifest, Run, Table};
 use serde::{Deserialize, Serialize};
 use xorf::BinaryFuse16;
 

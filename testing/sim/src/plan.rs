@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use freshet_node::{NodeConfig, Tuning};
-use freshet_storage::run::Sizes;
+use freshet_storage::lsm::Sizes;
 
 use crate::peak::{MassFailure, Trouble};
 use crate::world::{Mishaps, dice};

@@ -208,7 +208,7 @@ impl ClusterMap {
     }
 
     /// The node that does the cluster's chores. No promise depends on there being only one.
-    pub fn steward(&self) -> Option<NodeEpoch> {
+    pub fn coordinator(&self) -> Option<NodeEpoch> {
         self.live().next().map(|(node, _)| node)
     }
 

@@ -9,7 +9,7 @@ use freshet_core::stream::{
 };
 use freshet_core::{LogicalTime, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::Event;
-use freshet_storage::run::StreamRef;
+use freshet_storage::lsm::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
 
 use super::holdings::OwnedShard;

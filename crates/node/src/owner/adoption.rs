@@ -9,7 +9,7 @@ use freshet_core::cluster::{ClusterMap, Job, Plan, Shard};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::run::Manifest;
+use freshet_storage::lsm::Manifest;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};

@@ -9,8 +9,8 @@ use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition};
 use freshet_host::Event;
 use freshet_meta::Commit;
-use freshet_storage::checkpoint::Checkpoint;
-use freshet_storage::run::Run;
+use freshet_storage::lsm::Run;
+use freshet_storage::lsm::checkpoint::Checkpoint;
 
 use super::Owner;
 use super::departures::Departures;

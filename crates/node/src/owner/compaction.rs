@@ -13,8 +13,8 @@ use freshet_core::{LogicalTime, StreamName};
 use freshet_host::{Event, ThreadPool};
 use freshet_meta::Commit;
 use freshet_storage::ReadError;
-use freshet_storage::merge::{Compaction, CompactionOutput};
-use freshet_storage::run::{Run, Table};
+use freshet_storage::lsm::compaction::{Compaction, CompactionOutput};
+use freshet_storage::lsm::{Run, Table};
 
 use super::Owner;
 use super::damage::Strategy;

@@ -14,7 +14,7 @@ use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::SealedLog;
 
 use super::Owner;
-use crate::watch::{Scope, WalReplay};
+use crate::control::{Scope, WalReplay};
 
 impl Owner {
     /// Commits the shard's entries to its runs. Returns `false` if the log has turned out to have a

@@ -8,7 +8,7 @@ use freshet_core::cluster::{Command, NewOwner, Plan, Shard};
 use freshet_core::codec::Versioned;
 use freshet_host::Event;
 use freshet_meta::Commit;
-use freshet_storage::run::Manifest;
+use freshet_storage::lsm::Manifest;
 
 use super::Owner;
 use super::accept::Job;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use freshet_core::cluster::{Ownership, Shard, ShardLoad};
 use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
 use freshet_host::{Host, Instant};
-use freshet_storage::run::Manifest;
+use freshet_storage::lsm::Manifest;
 use parking_lot::Mutex;
 
 use super::Owner;

@@ -8,7 +8,7 @@ use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NameHash};
 use freshet_host::ThreadPool;
-use freshet_storage::run::{Count, ListScan};
+use freshet_storage::lsm::{Count, ListScan};
 use futures::future::try_join_all;
 
 use super::Owner;

@@ -7,15 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use freshet_core::ObjectId;
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::collect::{list_stream_objects, orphaned_stream_objects};
+use freshet_storage::gc::{list_stream_objects, orphaned_stream_objects};
 use freshet_storage::keys;
-use freshet_storage::mark::ProgressMarker;
+use freshet_storage::markers::ProgressMarker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Owner;
 use super::holdings::OwnedShard;
-use crate::watch::SweepSchedule;
+use crate::control::SweepSchedule;
 
 #[derive(Default)]
 pub(super) struct Litter {

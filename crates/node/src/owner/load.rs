@@ -10,7 +10,7 @@ use freshet_core::stream::{ProducerId, ProducerState, Refusal, StreamHead};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_storage::ReadError;
-use freshet_storage::run::StreamRef;
+use freshet_storage::lsm::StreamRef;
 use futures::future::join_all;
 
 use super::Owner;

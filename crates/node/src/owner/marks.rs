@@ -2,7 +2,7 @@
 
 use freshet_core::codec::Versioned;
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::mark::{Manifests, ProgressMarker};
+use freshet_storage::markers::{Manifests, ProgressMarker};
 use parking_lot::Mutex;
 
 use super::Owner;

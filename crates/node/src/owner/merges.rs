@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Command, Job};
 use freshet_core::{BatchNo, HashRange, LogicalTime};
-use freshet_storage::merge::{Due, Tiers};
-use freshet_storage::run::{Run, Table};
+use freshet_storage::lsm::compaction::{Due, Tiers};
+use freshet_storage::lsm::{Run, Table};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 

@@ -54,8 +54,8 @@ use tokio::sync::Notify;
 
 use self::holdings::OwnedShards;
 use crate::admission::TrafficClass;
-use crate::bucket_check::keep_checking_bucket;
 use crate::context::NodeContext;
+use crate::metadata::bucket_check::keep_checking_bucket;
 use crate::peer::Caller;
 use crate::peer::wire::{CallKey, PeerResponse};
 use crate::stripes::Stripes;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_core::stream::fork::{ForkReply, SourceRange};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal, Shortage, Start};
 use freshet_core::{Seq, Span, Timestamp, portion};
-use freshet_storage::run::RecordReader;
+use freshet_storage::lsm::RecordReader;
 
 use super::accept::Job;
 use super::holdings::OwnedShard;

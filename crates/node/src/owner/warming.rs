@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_admission::Tenant;
 use freshet_core::{NameHash, Seq, StreamId, StreamName, Timestamp};
 use freshet_host::Instant;
-use freshet_storage::run::{Manifest, RecordReader, RunReader};
+use freshet_storage::lsm::{Manifest, RecordReader, RunReader};
 use futures::future::join_all;
 use parking_lot::Mutex;
 

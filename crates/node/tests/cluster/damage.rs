@@ -12,7 +12,7 @@ use freshet_core::{Bodies, LogPosition, Seq, StreamName};
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
 use freshet_storage::Put;
-use freshet_storage::run::{Manifest, Sizes, Table};
+use freshet_storage::lsm::{Manifest, Sizes, Table};
 use futures::future::join_all;
 
 use crate::rig::{Rig, create, name, read_all, soon};

@@ -199,7 +199,7 @@ async fn a_node_that_becomes_the_steward_of_a_large_cluster_sees_newcomers_at_on
     let first = rig.try_start().await.unwrap();
     // These calls link it to every former owner, so that it seals them all after one survey.
     let _calls = Vec::from_iter((0..1000).map(|stream| first.call(name(stream), Op::Inspect)));
-    rig.until("the seals", async || first.map().steward() == first.epoch()).await;
+    rig.until("the seals", async || first.map().coordinator() == first.epoch()).await;
 
     let (newcomer, joined) = (rig.try_start().await.unwrap(), rig.host.now());
     rig.until("a survey", async || first.survey().contains_key(&newcomer.epoch().unwrap())).await;

@@ -8,7 +8,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Op, Refusal};
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
-use freshet_storage::mark::Manifests;
+use freshet_storage::markers::Manifests;
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, is_behind, name, name_at, order, owns, soon};

@@ -129,7 +129,7 @@ async fn a_reader_whose_object_is_deleted_under_it_reads_again() {
 async fn a_sweep_judges_by_the_database_as_it_is_after_the_listing() {
     let mut rig = Rig::new();
     rig.config.sweep_every = Duration::from_secs(1);
-    let (_steward, faults) = rig.start_faulty().await;
+    let (_coordinator, faults) = rig.start_faulty().await;
     let listing = faults.hold("list runs/");
     listing.caught(1).await;
 

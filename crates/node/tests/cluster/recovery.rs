@@ -123,7 +123,7 @@ async fn free_shards_get_an_owner_although_the_steward_is_stuck() {
 
     let elder = rig.try_start().await.unwrap();
     create(&elder, &name(0)).await;
-    assert_eq!(elder.map().steward(), steward.epoch());
+    assert_eq!(elder.map().coordinator(), steward.epoch());
 }
 
 #[tokio::test(start_paused = true)]

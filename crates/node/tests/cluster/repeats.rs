@@ -6,7 +6,7 @@ use freshet_core::LogicalTime;
 use freshet_core::codec::Versioned;
 use freshet_core::stream::{Answer, Create, Op, Refusal};
 use freshet_meta::{Database, Wanted};
-use freshet_storage::run::Table;
+use freshet_storage::lsm::Table;
 use futures::FutureExt;
 use tokio::io::AsyncWriteExt;
 

@@ -18,8 +18,8 @@ use futures::stream::FuturesUnordered;
 
 use super::budget::{RecoveryBudget, Reservation};
 use super::object::{Contents, PREAMBLE_BYTES, declared_length, decode_batch};
-use crate::bucket::READS_BEFORE_DAMAGE;
 use crate::keys::WalKeys;
+use crate::store::retrying::READS_BEFORE_DAMAGE;
 use crate::{Put, RetryingStore, StorePriority, Unreadable};
 
 /// The most slots that are read at once.

@@ -3,8 +3,8 @@
 use freshet_host::{Backoff, Event};
 
 use super::SlotObject;
-use crate::bucket::READS_BEFORE_DAMAGE;
 use crate::keys::WalKeys;
+use crate::store::retrying::READS_BEFORE_DAMAGE;
 use crate::{Put, RetryingStore, StorePriority};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use freshet_host::Event;
 use futures::TryStreamExt;
 
 use super::Compaction;
-use crate::run::{Extent, Piece, RecordBlocks, Sizes, Source, Stream, decode_spans, load};
+use crate::lsm::{Extent, Piece, RecordBlocks, Sizes, Source, Stream, decode_spans, load};
 use crate::{ObjectIdLease, ReadError, RetryingStore, keys};
 
 /// Small objects are joined once a stream has this many, so that a byte is rewritten about twice

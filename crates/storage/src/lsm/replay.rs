@@ -7,7 +7,7 @@ use freshet_admission::{FairPermit, Flow, Tenant};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
-use super::run_reader::{Address, ExtentQuery, FoundExtents, back_to};
+use super::reader::{Address, ExtentQuery, FoundExtents, back_to};
 use super::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority, keys};
 

@@ -5,7 +5,7 @@
 //! database at a time, by a [chain of claims](freshet_storage::claim). For a new incarnation a node
 //!
 //! 1. creates the next claim in the bucket,
-//! 2. *then* checks that the database has come as far as the [marks](crate::marks) say,
+//! 2. *then* checks that the database has come as far as the [marks](crate::metadata::markers) say,
 //! 3. *then* records the claim in the database, by compare-and-swap.
 //!
 //! A node that relies on the old claim does the opposite: it saves a mark, and then looks for the

@@ -12,6 +12,8 @@
 //! Whatever points to a block also holds its checksum, from SQL downwards.
 
 mod block;
+pub mod checkpoint;
+pub mod compaction;
 mod directory;
 mod filter;
 mod index;
@@ -19,10 +21,10 @@ mod key;
 mod list_scan;
 mod lost;
 mod manifest;
+mod reader;
 mod records;
 mod reel;
 mod replay;
-mod run_reader;
 mod scan;
 mod source;
 mod table;
@@ -35,9 +37,9 @@ pub use key::{Part, RowKey, StreamRef};
 pub use list_scan::{Count, ListScan};
 pub(crate) use lost::Doubt;
 pub use manifest::{Manifest, Run};
+pub use reader::{CacheSizes, RunReader};
 pub(crate) use records::{Piece, RecordBlocks, decode_spans};
 pub use replay::RecordReader;
-pub use run_reader::{CacheSizes, RunReader};
 pub(crate) use scan::{Scan, Stream};
 use source::Block;
 pub(crate) use source::{Source, load};

@@ -13,8 +13,8 @@ use futures::future::BoxFuture;
 
 use super::RunReader;
 use super::cache::{Fetch, Place};
-use crate::bucket::Requesters;
-use crate::run::{BlockRef, Table};
+use crate::lsm::{BlockRef, Table};
+use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
 
 /// Adjacent blocks are fetched together up to this size.

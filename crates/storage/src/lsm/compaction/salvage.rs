@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::output::Output;
 use super::{Compaction, CompactionOutput};
 use crate::ReadError;
-use crate::run::{Doubt, Extent, Scan, Source, Stream};
+use crate::lsm::{Doubt, Extent, Scan, Source, Stream};
 
 /// How many sequence numbers a stream skips if its length is unknown. At a million records a
 /// second, one run would have to span twelve days to hold more.

@@ -2,19 +2,19 @@
 //!
 //! The check takes a LIST, which can last half a minute, so it must not be on the path of a failover.
 //! A database can lose history only by becoming another incarnation, so it is enough to check when
-//! the bucket is [claimed](crate::claims) for that. Starts and sweeps, which can wait, check too.
+//! the bucket is [claimed](crate::metadata::claims) for that. Starts and sweeps, which can wait, check too.
 
 use std::sync::Arc;
 
 use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Fingerprint};
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::mark::{Manifests, ProgressMarker};
+use freshet_storage::markers::{Manifests, ProgressMarker};
 use futures::future::join_all;
 
 use crate::context::NodeContext;
 use crate::fatal::{Fatal, Mismatch};
-use crate::map_watcher::check_history;
+use crate::metadata::map_watcher::check_history;
 
 impl NodeContext {
     /// The map, once it has come as far as the ledger. Stops the node if they are of different logs.

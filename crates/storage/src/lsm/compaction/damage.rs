@@ -7,7 +7,7 @@ use freshet_core::LogicalTime;
 use super::output::Output;
 use super::{Compaction, CompactionOutput};
 use crate::ReadError;
-use crate::run::{Run, Scan};
+use crate::lsm::{Run, Scan};
 
 impl Compaction {
     /// The ranks of the inputs that have a part that cannot be read. It reads all of each.

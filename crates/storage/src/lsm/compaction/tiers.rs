@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::Timestamp;
 
-use crate::run::{Manifest, Run};
+use crate::lsm::{Manifest, Run};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tiers {
@@ -94,7 +94,7 @@ mod tests {
     use freshet_core::{HashRange, LogicalTime};
 
     use super::*;
-    use crate::run::{Sizes, Table, TableWriter};
+    use crate::lsm::{Sizes, Table, TableWriter};
 
     #[test]
     fn a_rewrite_can_wait_only_for_a_while_and_holds_up_no_other_merge() {

@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use super::lost::{Doubt, LostRows};
 use super::reel::TableStream;
 use super::{Block, Index, Part, Row, RowKey, Run, RunReader, Source, Table};
-use crate::bucket::BACKGROUND_PATIENCE;
+use crate::store::retrying::BACKGROUND_PATIENCE;
 use crate::{ReadError, keys};
 
 /// What some runs add up to for one name, but for the producers that have rows of their own.

@@ -11,7 +11,7 @@ use freshet_host::{Task, ThreadPool};
 
 use super::spill::{self, Spill, Spilled};
 use super::{Compaction, CompactionOutput};
-use crate::run::{Run, Scan, Stream, StreamRef, Table, TableWriter, WrittenTable};
+use crate::lsm::{Run, Scan, Stream, StreamRef, Table, TableWriter, WrittenTable};
 use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.

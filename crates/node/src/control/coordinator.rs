@@ -11,7 +11,7 @@ use freshet_core::cluster::{
 use freshet_core::{LogPosition, NameHash};
 use freshet_host::{Event, Instant};
 use freshet_meta::Wanted;
-use freshet_storage::collect::Inventory;
+use freshet_storage::gc::Inventory;
 
 use super::{Controller, ELDERS, SweepSchedule};
 
@@ -112,15 +112,15 @@ impl Controller {
             && rebalance(&map, &survey).is_some_and(|orders| orders.is_empty())
     }
 
-    async fn become_steward(&self) -> Arc<ClusterMap> {
-        self.context.map_watcher.wait_for(|map| map.steward() == Some(self.owner.epoch)).await
+    async fn become_coordinator(&self) -> Arc<ClusterMap> {
+        self.context.map_watcher.wait_for(|map| map.coordinator() == Some(self.owner.epoch)).await
     }
 
     pub(super) async fn keep_order(self: Arc<Self>) {
         let (context, mut saved) = (&self.context, LogPosition(0));
         let mut hold = BalanceHold::default();
         loop {
-            let map = self.become_steward().await;
+            let map = self.become_coordinator().await;
             let every = context.config.tuning.snapshot_every;
             if map.position - saved >= every {
                 // Some commands are kept, so that a node that is a moment behind needs no snapshot.
@@ -168,7 +168,7 @@ impl Controller {
         let (context, mut schedule) = (&self.context, SweepSchedule::new(&self.context));
         let pause = context.config.sweep_every.min(Duration::from_secs(10));
         loop {
-            let before = self.become_steward().await;
+            let before = self.become_coordinator().await;
             context.host.sleep(pause).await;
             let kept = context.map().kept_logs();
             self.sweep().await;

@@ -13,7 +13,7 @@ use freshet_core::{HashRange, HashSeed, StreamName};
 
 use self::output::Output;
 pub use self::tiers::{Due, Tiers};
-use crate::run::{Run, RunReader, Scan, Sizes, Table};
+use crate::lsm::{Run, RunReader, Scan, Sizes, Table};
 use crate::{ObjectIdLease, ReadError};
 
 pub struct Compaction {

@@ -10,7 +10,7 @@ use futures::future::{self, BoxFuture, Shared, WeakShared};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::ReadError;
-use crate::bucket::Requesters;
+use crate::store::retrying::Requesters;
 
 /// What an entry takes beside its value.
 const ENTRY_BYTES: u64 = 512;

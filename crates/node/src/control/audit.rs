@@ -15,7 +15,7 @@ impl Controller {
     pub(super) async fn keep_auditing(self: Arc<Self>) {
         let context = &self.context;
         let is_due = |map: &ClusterMap| {
-            map.steward() == Some(self.owner.epoch) && map.unaudited_logs().next().is_some()
+            map.coordinator() == Some(self.owner.epoch) && map.unaudited_logs().next().is_some()
         };
         let audit_one = |log: FinishedLog| async move {
             let damage = audit(&context.bucket, log).await;

@@ -13,8 +13,8 @@ use futures::future::{Shared, join_all, try_join_all};
 
 use super::cache::Fetch;
 use super::{Address, RunReader, back_to};
-use crate::bucket::Requesters;
-use crate::run::{Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
+use crate::lsm::{Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
+use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
 
 /// A directory up to this size takes no longer to fetch than its index alone.

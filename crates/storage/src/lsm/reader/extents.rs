@@ -8,7 +8,7 @@ use freshet_core::{Seq, Timestamp, portion};
 use futures::future::try_join_all;
 
 use super::{Address, RunReader};
-use crate::run::{Extent, Part, Row, RowKey, StreamRef, Table};
+use crate::lsm::{Extent, Part, Row, RowKey, StreamRef, Table};
 use crate::{ReadError, StorePriority};
 
 /// The extents that a read wants.

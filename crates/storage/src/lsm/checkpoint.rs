@@ -11,7 +11,7 @@ use freshet_core::cluster::Shard;
 use freshet_core::stream::{Entry, StreamHead};
 use freshet_core::{BatchNo, HashSeed, LogicalTime, NameHash, StreamName};
 
-use crate::run::{Piece, Sizes, StreamRef, Table, TableWriter, WrittenTable};
+use crate::lsm::{Piece, Sizes, StreamRef, Table, TableWriter, WrittenTable};
 use crate::{ObjectIdLease, RetryingStore, StorePriority, keys};
 
 #[derive(Debug, thiserror::Error)]

@@ -8,7 +8,7 @@ use futures::future::join_all;
 
 use super::{Address, RunReader};
 use crate::StorePriority;
-use crate::run::{Manifest, Run};
+use crate::lsm::{Manifest, Run};
 
 /// About what each row adds to a table's index, in its filter.
 const INDEX_BYTES_PER_ROW: usize = 3;

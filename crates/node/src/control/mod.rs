@@ -2,13 +2,13 @@
 //! seals those that have failed and recovers their shards. One, the steward, also does the chores.
 
 mod audit;
+mod coordinator;
 mod headcount;
 mod heartbeat;
 mod recoveries;
 mod recovery;
-mod schedule;
-mod steward;
 mod store_probe;
+mod sweep_schedule;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,8 +24,8 @@ use parking_lot::Mutex;
 use self::headcount::Headcount;
 use self::recoveries::Recoveries;
 pub(crate) use self::recovery::{Scope, WalReplay, recover};
-pub(crate) use self::schedule::SweepSchedule;
 use self::store_probe::StoreProbe;
+pub(crate) use self::sweep_schedule::SweepSchedule;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;

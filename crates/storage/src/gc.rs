@@ -13,8 +13,8 @@ use freshet_meta::MetadataSnapshot;
 use futures::future::{join_all, join3};
 
 use crate::keys::{self, WalKeys};
-use crate::mark::ProgressMarker;
-use crate::run::{Manifest, RunReader, Scan};
+use crate::lsm::{Manifest, RunReader, Scan};
+use crate::markers::ProgressMarker;
 use crate::{ListedObject, Put, ReadError, RetryingStore, StorePriority};
 
 /// All that is in the bucket, but for stream objects.

@@ -1,0 +1,7 @@
+//! The object store: the [`interface`] that Freshet needs of one, its two implementations, and the
+//! [`retrying`] layer through which all other code uses it.
+
+pub mod backend;
+pub mod directory;
+pub mod interface;
+pub mod retrying;
