@@ -1,7 +1,7 @@
 # When PostgreSQL fails over
 
 Four things went wrong with the documented setup, a primary and a synchronous standby. The tests are in
-`cargo test -p freshet-lab --test database failover` and `--test faults database`.
+`cargo test -p freshet-e2e --test database failover` and `--test faults database`.
 
 **A silent host.** The driver tries hosts in order, with 2 s for each TCP connection and no limit on the
 handshake. A heartbeat or a seal is given 1 s, so neither ever reached the second host, while calls with

@@ -20,7 +20,7 @@ beside the fences is no longer thrown away when data beats one: a second small o
 
 Five nodes fill their logs without the database and are killed, and one node recovers them all. With `--memory 256MiB`
 and 96 MiB of log, its peak resident memory fell from 547 MiB to 140
-(`cargo test -p freshet-lab --test faults one_node_recovers -- --nocapture`). These are with `--memory 1GiB` and
+(`cargo test -p freshet-e2e --test faults one_node_recovers -- --nocapture`). These are with `--memory 1GiB` and
 553 MiB of log in 2 GiB of objects. Each is a single run on a saturated machine, side by side with a release build
 of the server that had no budget:
 

@@ -1,12 +1,8 @@
-//! A laboratory for Freshet: local clusters, a stand-in store, workloads and faults.
+//! What the `freshet-lab` command does with a cluster of real processes.
 //!
-//! A [`cluster`] of real processes runs on the [`store`]. [`mod@bench`] puts it under a [`load`] and
-//! measures, [`chaos`] hurts it under clients of its own, and [`up`] leaves it to a person.
+//! [`mod@bench`] puts it under load and measures, [`chaos`] injects faults and checks what clients
+//! saw, and [`up`] leaves it running for a person or a script.
 
 pub mod bench;
 pub mod chaos;
-pub mod cluster;
-pub mod load;
-pub mod procfs;
-pub mod store;
 pub mod up;

@@ -1,7 +1,8 @@
 //! The `freshet-lab` command line.
 
 use clap::Parser;
-use freshet_lab::{bench, chaos, store, up};
+use freshet_fake_s3 as fake_s3;
+use freshet_lab::{bench, chaos, up};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -11,7 +12,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "freshet-lab", version)]
 enum Command {
     /// Serve an in-memory S3 that is as slow and unreliable as the real one.
-    Store(store::Args),
+    Store(fake_s3::Args),
     /// Run PostgreSQL, a store and some nodes on loopback until SIGINT or SIGTERM.
     Up(up::Args),
     /// Put a cluster under a load that checks every answer, and report latency and cost.
@@ -24,7 +25,7 @@ enum Command {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     match Command::parse() {
-        Command::Store(args) => store::run(args).await,
+        Command::Store(args) => fake_s3::run(args).await,
         Command::Up(args) => up::run(args).await,
         Command::Bench(bench) => bench.run().await,
         Command::Chaos(chaos) => chaos.run().await,

@@ -5,11 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use freshet_fake_s3::Conditions;
+use freshet_harness::{Cluster, ClusterOptions, NodeState, State, StoreChoice};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
-
-use crate::cluster::{Cluster, ClusterOptions, NodeState, State, StoreChoice};
-use crate::store::Conditions;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -1,7 +1,7 @@
 //! Tokens and TLS on three nodes, through the death of a stream's owner.
 
 use freshet_client::{Client, Config, ContentType, Error, ProducerConfig, Start, Trust};
-use freshet_lab::cluster::{Cluster, ClusterOptions};
+use freshet_harness::{Cluster, ClusterOptions};
 use futures::TryStreamExt;
 use serde_json::Value;
 use tokio::time::timeout;

@@ -52,7 +52,7 @@ impl Vault {
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(freshet_lab::cluster::programs::freshet().unwrap());
+        let mut command = Command::new(freshet_harness::programs::freshet().unwrap());
         command.args(line.split_whitespace()).env_clear().current_dir(&self.dir);
         command
     }

@@ -25,7 +25,7 @@ async fn start(flags: &[String]) -> Solo {
 
 /// What a command that must fail says.
 fn refusal(command: &str, flags: &[String]) -> String {
-    let output = Command::new(freshet_lab::cluster::programs::freshet().unwrap())
+    let output = Command::new(freshet_harness::programs::freshet().unwrap())
         .arg(command)
         .args(flags)
         .output();

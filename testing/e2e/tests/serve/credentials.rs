@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Json, Router};
-use freshet_lab::store::{self, BUCKET, Conditions};
+use freshet_fake_s3::{self as fake_s3, BUCKET, Conditions};
 use regex::bytes::Regex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -35,7 +35,7 @@ struct Store {
 impl Store {
     async fn start() -> Self {
         let ((inner, inner_address), (outer, address)) = (listen().await, listen().await);
-        tokio::spawn(store::serve(inner, Conditions::default()));
+        tokio::spawn(fake_s3::serve(inner, Conditions::default()));
         let signer = watch::Sender::default();
         let noted = signer.clone();
         tokio::spawn(async move {

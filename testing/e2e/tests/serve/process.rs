@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use freshet_lab::cluster::{Cluster, ClusterOptions};
+use freshet_harness::{Cluster, ClusterOptions};
 use futures::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::timeout;

@@ -65,7 +65,7 @@ impl Solo {
 
     /// What `freshet cluster ORDER` prints, having succeeded.
     pub async fn order(&self, order: &str) -> String {
-        let mut command = Command::new(freshet_lab::cluster::programs::freshet().unwrap());
+        let mut command = Command::new(freshet_harness::programs::freshet().unwrap());
         command.args(["cluster", order]).env_clear();
         command.env("FRESHET_ADMIN", format!("http://{}:4438", self.host));
         let output = command.output().await.unwrap();
@@ -111,7 +111,7 @@ impl Solo {
 }
 
 fn launch(dir: &TempDir, host: Ipv4Addr, flags: &[&str], env: &[(&str, &str)]) -> Child {
-    Command::new(freshet_lab::cluster::programs::freshet().unwrap())
+    Command::new(freshet_harness::programs::freshet().unwrap())
         .args(flags)
         .env_clear()
         .envs(env.iter().copied())

@@ -1,6 +1,6 @@
 //! What an operator is told of run objects that S3 refuses to give, as it does once they are archived.
 
-use freshet_lab::store::{self, BUCKET, Conditions};
+use freshet_fake_s3::{self as fake_s3, BUCKET, Conditions};
 use tempfile::TempDir;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,7 +18,7 @@ async fn start_store() -> String {
     let store = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (inner, outer) = (store.local_addr().unwrap(), proxy.local_addr().unwrap());
-    tokio::spawn(store::serve(store, Conditions::default()));
+    tokio::spawn(fake_s3::serve(store, Conditions::default()));
     tokio::spawn(async move {
         while let Ok((client, _)) = proxy.accept().await {
             tokio::spawn(refuse_runs(client, TcpStream::connect(inner).await.unwrap()));
@@ -61,7 +61,7 @@ async fn status_and_verify_name_an_object_that_answers_403_and_its_error() {
     node.wait_for("/ready").await;
     node.stream("s", Http1).post("2").expect(500).await;
     let says = async |line: &[&str]| {
-        let mut command = Command::new(freshet_lab::cluster::programs::freshet().unwrap());
+        let mut command = Command::new(freshet_harness::programs::freshet().unwrap());
         let output = command.args(line).env_clear().envs(env).output().await.unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };

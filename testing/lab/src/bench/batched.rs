@@ -8,6 +8,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use freshet_client::{Client, Config, ContentType, Expiry, ProducerConfig, Receipt, Seq};
+use freshet_harness::procfs;
+use freshet_load::Latencies;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
@@ -19,8 +21,6 @@ use super::figures::{Figures, figures};
 use super::options::Timing;
 use super::storage::Shelf;
 use super::target::Target;
-use crate::load::Latencies;
-use crate::procfs;
 
 #[derive(Args, Clone, Copy, Debug)]
 #[command(next_help_heading = "Load")]

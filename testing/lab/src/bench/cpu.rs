@@ -6,6 +6,8 @@
 
 use anyhow::Context;
 use clap::Args;
+use freshet_harness::Admin;
+use freshet_load::{Plan, Workload};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
@@ -15,8 +17,6 @@ use super::figures::{figures, publish_figures};
 use super::measure::measure;
 use super::options::Timing;
 use super::target::{OwnCluster, Target};
-use crate::cluster::Admin;
-use crate::load::{Plan, Workload};
 
 #[derive(Args, Debug)]
 pub struct CpuOptions {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::Args;
+use freshet_load::{Crowd, Load, Plan, Workload};
 use serde_json::json;
 
 use super::Output;
@@ -10,7 +11,6 @@ use super::figures::figures;
 use super::measure::measure;
 use super::options::{LoadOptions, Timing};
 use super::target::Target;
-use crate::load::{Crowd, Load, Plan, Workload};
 
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Crowd")]

@@ -3,14 +3,14 @@
 use std::time::SystemTime;
 
 use anyhow::Context;
+use freshet_harness::procfs;
+use freshet_load::{Load, Manners, Plan, Share};
 use futures::FutureExt;
 
 use super::options::Timing;
 use super::report::{NodeUse, Report};
 use super::store_meter::StoreMeter;
 use super::target::Target;
-use crate::load::{Load, Manners, Plan, Share};
-use crate::procfs;
 
 /// Runs a load to its end. Wrong answers are in the report, and are not an error here.
 pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Result<Report> {

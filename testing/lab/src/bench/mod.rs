@@ -18,6 +18,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use freshet_load::Workload;
 use serde_json::Value;
 
 use self::cpu::CpuOptions;
@@ -30,7 +31,6 @@ pub(crate) use self::storage::{Shelf, write};
 use self::storage::{bulk, idle, producers, replay, soak};
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
-use crate::load::Workload;
 
 /// Each benchmark checks every answer, and fails on a wrong one.
 #[derive(Debug, Subcommand)]

@@ -3,9 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
+use freshet_load::{Clients, Http, IMPATIENT_TIMEOUT, Manners, Plan, Share, Sizes, Workload};
 
 use super::target::Target;
-use crate::load::{Clients, Http, IMPATIENT_TIMEOUT, Manners, Plan, Share, Sizes, Workload};
 
 /// Quantities are for the whole cluster and for all shares together.
 #[derive(Args, Clone, Debug)]

@@ -3,12 +3,12 @@
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
+use freshet_load::{Latencies, Tally};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::figures::{Figures, figures};
 use super::store_meter::StoreUse;
-use crate::load::{Latencies, Tally};
 
 const PERCENTILES: [(&str, f64); 5] =
     [("p50", 50.0), ("p90", 90.0), ("p99", 99.0), ("p999", 99.9), ("max", 100.0)];

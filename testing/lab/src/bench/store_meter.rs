@@ -3,14 +3,13 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
+use freshet_fake_s3::{Stats, StoreControl, client_builder};
+use freshet_load::Latencies;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use object_store::aws::AmazonS3;
 use object_store::{ObjectStoreExt, PutPayload, RetryConfig};
 use serde::{Deserialize, Serialize};
-
-use crate::load::Latencies;
-use crate::store::{Stats, StoreControl, client_builder};
 
 /// A thousand samples in ten seconds, of which ten lie beyond the p99.
 const PROBE_EVERY: Duration = Duration::from_millis(10);

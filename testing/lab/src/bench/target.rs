@@ -6,10 +6,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use freshet_client::Token;
-
-use crate::cluster::{Cluster, ClusterOptions, State, StoreChoice};
-use crate::procfs;
-use crate::store::Conditions;
+use freshet_fake_s3::Conditions;
+use freshet_harness::procfs;
+use freshet_harness::{Cluster, ClusterOptions, State, StoreChoice};
 
 const OWN_CLUSTER_ONLY: [&str; 7] =
     ["nodes", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "Limits", "node_flags"];

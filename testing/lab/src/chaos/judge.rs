@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_checker::{self as checker, Micros, OUTAGE_LIMIT, Operation, Reply, Request};
+use freshet_load::Latencies;
 
 use super::clients::{Attempt, Testimony, is_cold};
 use super::report::{Phase, Report};
 use super::story::{QUIET, SECOND, Story, Stretch, overlap, without};
 use super::waits::wait;
-use crate::load::Latencies;
 
 /// A stream counts as touched for this long after its new owner has first answered.
 const AFTERMATH: Micros = 2 * SECOND;

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshet_checker::Micros;
+use freshet_fake_s3::{self as fake_s3, StoreControl};
+use freshet_harness::{Cluster, ClusterOptions, ClusterView, Direction, Link};
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore};
 use tokio::time::sleep;
@@ -15,8 +17,6 @@ use super::clients::{Clients, Mix};
 use super::judge::judge;
 use super::report::Report;
 use super::story::{QUIET, Story};
-use crate::cluster::{Cluster, ClusterOptions, ClusterView, Direction, Link};
-use crate::store::{self, StoreControl};
 
 pub struct Trial {
     pub size: Size,
@@ -156,7 +156,7 @@ impl Trial {
 
     /// The objects in a folder of the bucket, in the order of their keys.
     pub async fn objects(&self, folder: &str) -> Result<Vec<ObjectMeta>> {
-        let bucket = store::client_builder(&self.cluster.state().store_url).build()?;
+        let bucket = fake_s3::client_builder(&self.cluster.state().store_url).build()?;
         Ok(bucket.list(Some(&folder.into())).try_collect().await?)
     }
 

@@ -1,6 +1,4 @@
-//! The server keeps its promises while real processes are hurt under load.
+//! The server keeps its promises in each scenario of `freshet-lab chaos`, at its small size.
 
 mod chaos;
-mod database;
-mod failover;
 mod peak;

@@ -4,7 +4,7 @@
 use freshet_lab::chaos::{
     FailureVariant, PeakOptions, PeakReport, PeakScenario, ShortStoreVariant, Size,
 };
-use freshet_lab::load::Clients;
+use freshet_load::Clients;
 
 fn impatient() -> PeakOptions {
     PeakOptions { clients: Clients::Impatient, ..PeakOptions::default() }

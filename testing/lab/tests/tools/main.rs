@@ -1,6 +1,4 @@
-//! The lab's own tools do as they say, since every other test on a real cluster trusts them.
+//! The commands of `freshet-lab` do as they say.
 
 mod bench;
-mod cluster;
-mod load;
-mod store;
+mod up;

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use freshet_harness::{Cluster, ClusterOptions, ClusterView};
+use freshet_load::{Load, Plan};
 use rand::seq::index::sample;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -15,8 +17,6 @@ use tokio::time::{sleep, timeout};
 use self::roll_call::RollCall;
 use super::figures::{Figures, figures, print_figures};
 use super::target::OwnCluster;
-use crate::cluster::{Cluster, ClusterOptions, ClusterView};
-use crate::load::{Load, Plan};
 
 /// The longest that a stream may be out of service.
 const PROMISE: Duration = Duration::from_secs(10);

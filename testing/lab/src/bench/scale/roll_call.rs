@@ -7,12 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use freshet_core::StreamName;
 use freshet_core::batch::{Routes, ShardRoute};
+use freshet_load::content::Framing;
+use freshet_load::protocol::{self, stream_uri};
 use futures::future::try_join_all;
 use http::{Request, StatusCode};
 use tokio::time::{sleep, timeout};
-
-use crate::load::content::Framing;
-use crate::load::protocol::{self, stream_uri};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 

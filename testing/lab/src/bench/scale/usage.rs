@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use freshet_harness::Cluster;
+use freshet_harness::procfs;
 use serde_json::json;
 use tokio::time::sleep;
 
 use crate::bench::figures::Figures;
-use crate::cluster::Cluster;
-use crate::procfs;
 
 /// Each figure's name begins with `phase`.
 pub async fn over(cluster: &Cluster, phase: &str, duration: Duration) -> anyhow::Result<Figures> {

@@ -1,11 +1,11 @@
 //! What the store did for each byte of records, and what that comes to for 30 TB a month.
 
+use freshet_fake_s3::Stats;
 use serde_json::json;
 
 use super::Figures;
 use super::rig::Rig;
 use crate::bench::store_meter::{PROBE_PREFIX, Requests};
-use crate::store::Stats;
 
 const GB: f64 = 1e9;
 const GB_PER_MONTH: f64 = 30_000.0;

@@ -7,12 +7,12 @@ use std::time::Instant;
 use anyhow::Result;
 use clap::Args;
 use freshet_client::{Client, Config, Expiry};
+use freshet_load::Latencies;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::shelf::{Shelf, Write, write};
 use super::{Figures, progress};
 use crate::bench::target::Target;
-use crate::load::Latencies;
 
 const ITEMS_PER_BATCH: u64 = 3_000;
 const STREAMS_READ_BACK: u64 = 500;

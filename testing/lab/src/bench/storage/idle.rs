@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Args;
 use freshet_client::{Expiry, Start};
+use freshet_fake_s3::Stats;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -13,7 +14,6 @@ use rand::seq::index;
 use super::rig::Rig;
 use super::shelf::{Shelf, write};
 use super::{RigOptions, probe, progress, wait};
-use crate::store::Stats;
 
 const CREATES_PER_BATCH: u64 = 3_000;
 const BATCHES_IN_FLIGHT: usize = 32;

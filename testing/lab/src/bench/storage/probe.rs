@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use freshet_client::{ContentType, ProducerConfig};
+use freshet_load::Latencies;
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use tokio::time::{Instant, sleep_until};
 
 use super::rig::Rig;
-use crate::load::Latencies;
 
 /// Out of step with the log's 20 ms, so that calls meet every part of its interval.
 const EVERY: Duration = Duration::from_micros(13_700);

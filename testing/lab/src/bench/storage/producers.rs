@@ -10,6 +10,8 @@ use clap::Args;
 use freshet_client::{
     Ack, Answer, Append, Bodies, Client, ContentType, Expiry, Item, Op, ProducerId, Stamp,
 };
+use freshet_harness::procfs;
+use freshet_load::Latencies;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
@@ -19,8 +21,6 @@ use rand::{RngExt, SeedableRng};
 use super::rig::Rig;
 use super::shelf::{Shelf, write};
 use super::{RigOptions, probe, progress};
-use crate::load::Latencies;
-use crate::procfs;
 
 const APPENDS_PER_BATCH: u64 = 1_000;
 const BATCHES_IN_FLIGHT: usize = 16;

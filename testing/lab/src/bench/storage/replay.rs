@@ -9,12 +9,12 @@ use clap::Args;
 use freshet_client::{
     Answer, Chunk, Client, ContentType, Expiry, ProducerConfig, Receipt, Seq, Start,
 };
+use freshet_fake_s3::Stats;
 use futures::TryStreamExt;
 
 use super::rig::Rig;
 use super::shelf::{Shelf, write};
 use super::{RigOptions, probe, progress};
-use crate::store::Stats;
 
 /// Enough to fill a producer's window.
 const RECORDS_IN_FLIGHT: usize = 100_000;

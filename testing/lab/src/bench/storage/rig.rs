@@ -6,16 +6,14 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use freshet_client::Client;
+use freshet_fake_s3::Stats;
+use freshet_harness::{Cluster, Gauges, Verification};
 use futures::future::try_join_all;
 use serde_json::Value;
 use tokio::time::sleep;
 
 use super::{Figures, progress};
-use crate::{
-    bench::{print_figures, store_meter::StoreMeter, target::OwnCluster, target::Target},
-    cluster::{Cluster, Gauges, Verification},
-    store::Stats,
-};
+use crate::bench::{print_figures, store_meter::StoreMeter, target::OwnCluster, target::Target};
 
 /// Ends a wait for merges that is hopeless.
 const SETTLE_WITHIN: Duration = Duration::from_secs(30 * 60);

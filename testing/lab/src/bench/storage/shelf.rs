@@ -7,9 +7,8 @@ use freshet_client::{
     Answer, Append, Bodies, Chunk, Client, ContentType, Create, Error, Expiry, Item, Op, Producer,
     ProducerId, Seq, Settings, Stamp, Start, StreamName,
 };
+use freshet_load::{Content, Sizes};
 use futures::TryStreamExt;
-
-use crate::load::{Content, Sizes};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shelf {

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use freshet_load::{Latencies, Plan};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
@@ -17,10 +18,7 @@ use super::{
     shelf::Shelf,
     wait,
 };
-use crate::{
-    bench::{measure::measure, options::Timing, report::Report},
-    load::{Latencies, Plan},
-};
+use crate::bench::{measure::measure, options::Timing, report::Report};
 
 /// The run is compared with itself in this many periods: five minutes each, out of thirty.
 const PERIODS: u64 = 6;

@@ -4,12 +4,11 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use bytes::Bytes;
 use freshet_checker::{Append, Mark, Reply, Request, View};
+use freshet_load::Sizes;
+use freshet_load::content::{Content, claimed_number};
+use freshet_load::protocol::{self, Mode};
 use http::header::{CONTENT_TYPE, ETAG, RETRY_AFTER};
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
-
-use crate::load::Sizes;
-use crate::load::content::{Content, claimed_number};
-use crate::load::protocol::{self, Mode};
 
 /// The mark of a record that is not what its own number says it should be.
 const GARBLED: Mark = Mark::MAX;

@@ -6,14 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_checker::{Append, Expiry, Mark, Reply, Request, Stamp};
+use freshet_load::arrivals::Arrivals;
+use freshet_load::protocol::Mode;
 use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::tail;
 use super::wire::Wire;
-use crate::load::arrivals::Arrivals;
-use crate::load::protocol::Mode;
 
 const PRODUCERS_PER_STREAM: u64 = 4;
 const ZIPF_EXPONENT: f64 = 0.8;

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use freshet_checker::{Micros, Reply, Request};
 use freshet_core::StreamName;
 use freshet_core::batch::Routes;
+use freshet_load::protocol::Mode;
 use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use tokio::task::JoinSet;
@@ -29,7 +30,6 @@ use self::cold::ColdStreams;
 use self::habits::Busy;
 pub use self::testimony::{Attempt, Testimony};
 use self::wire::Wire;
-use crate::load::protocol::Mode;
 
 /// Ends a wait for a cluster that will never answer.
 const HOPELESS: Duration = Duration::from_secs(60);

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_checker::{Micros, Reply, Request, View};
+use freshet_load::protocol::{self, Mode};
+use freshet_load::sse::{Events, Update};
 use tokio::time::timeout;
 
 use super::dialect;
 use super::wire::Wire;
-use crate::load::protocol::{self, Mode};
-use crate::load::sse::{Events, Update};
 
 /// Follows `stream` for one response, or for `stay` at most. Returns how far the reader has got.
 pub async fn follow(wire: &Wire, stream: &Arc<str>, from: u64, mode: Mode, stay: Duration) -> u64 {

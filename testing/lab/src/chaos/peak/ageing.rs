@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use anyhow::Result;
 use freshet_client::{Client, Config, Expiry, StreamName};
+use freshet_harness::wait::wait_for;
+use freshet_harness::{Cluster, State};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::bench::{Shelf, write};
-use crate::cluster::wait::wait_for;
-use crate::cluster::{Cluster, State};
 
 const STREAMS_PER_BATCH: u64 = 2_000;
 const BATCHES_PER_NODE: usize = 8;

@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use freshet_harness::procfs;
 
 use super::trial::Trial;
-use crate::procfs;
 
 /// An append costs less CPU the more of them there are, since more share each wake-up and each
 /// write. The rate is about this power of the CPU that it takes.

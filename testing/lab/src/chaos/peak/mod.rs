@@ -1,7 +1,7 @@
 //! Trouble at peak load: scenarios that ask whether a busy cluster gets over a fault by itself.
 //!
 //! The other scenarios keep a light load's whole history, to catch wrong answers. These run a
-//! [`Load`](crate::load::Load) of real kinds of client, which checks each answer as it comes, against
+//! [`Load`](freshet_load::Load) of real kinds of client, which checks each answer as it comes, against
 //! pinned nodes that hold millions of streams. A scenario starts a `trial`, sets the load by
 //! `calibration`, divides the run into phases, and adds its own targets to the `report`.
 //!
@@ -17,7 +17,7 @@ mod trial;
 
 use std::path::PathBuf;
 
-use crate::load::Clients;
+use freshet_load::Clients;
 
 pub use self::report::PeakReport;
 pub use self::scenarios::{

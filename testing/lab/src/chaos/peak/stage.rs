@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use freshet_harness::{ClusterOptions, Cores};
+use freshet_load::{Clients, IMPATIENT_TIMEOUT, Plan, Sizes};
 
 use super::PeakOptions;
 use super::report::PeakReport;
 use crate::chaos::Size;
-use crate::cluster::{ClusterOptions, Cores};
-use crate::load::{Clients, IMPATIENT_TIMEOUT, Plan, Sizes};
 
 const TENANTS: usize = 4;
 

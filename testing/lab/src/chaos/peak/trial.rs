@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
+use freshet_harness::{Cluster, Direction, Link, State};
+use freshet_load::{Load, Plan, Tally};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ageing::IdleStreams;
@@ -12,8 +14,6 @@ use super::report::{CPU_TOLERANCE, PeakReport, PhaseKind, PhaseStart, RECOVERY_L
 use super::seals::{self, Injury};
 use super::stage::Stage;
 use crate::chaos::Size;
-use crate::cluster::{Cluster, Direction, Link, State};
-use crate::load::{Load, Plan, Tally};
 
 /// A cluster that has not answered everything by this time after the end has collapsed.
 const FINISH_WITHIN: Duration = Duration::from_secs(45);

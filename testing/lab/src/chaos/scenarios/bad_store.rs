@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use freshet_fake_s3::{Conditions, Faults};
 use tokio::time::sleep;
 
 use super::nodes::{self, LASTING};
 use crate::chaos::Size;
 use crate::chaos::trial::{Harm, Trial};
-use crate::store::{Conditions, Faults};
 
 /// Faults under which every promise still holds.
 pub fn ailments(size: Size) -> [(&'static str, Conditions); 5] {

@@ -8,13 +8,13 @@ use freshet_client::{Append, Bodies, Client, ContentType, Expiry, Item, Op, Stre
 use freshet_core::cluster::{Command, Plan, PlanChange};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch, StreamEpoch};
+use freshet_harness::wait::wait_for;
 use freshet_meta::{Database, WriteOutcome};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
 use crate::chaos::trial::Trial;
-use crate::cluster::wait::wait_for;
 
 /// Each active stream gets an append this often.
 const LAP: Duration = Duration::from_secs(10);

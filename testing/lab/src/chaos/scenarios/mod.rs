@@ -11,11 +11,11 @@ mod sealer;
 use std::path::Path;
 
 use anyhow::Result;
+use freshet_harness::ClusterOptions;
 
 use super::clients::Mix;
 use super::trial::Trial;
 use super::{Report, Size};
-use crate::cluster::ClusterOptions;
 
 #[derive(Clone, Copy, Debug, clap::Subcommand)]
 pub enum Scenario {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use freshet_harness::Direction::{Both, Inbound, Outbound};
+use freshet_harness::Link::{Peers, Sql, Store};
+use freshet_harness::wait::wait_for;
 use tokio::time::sleep;
 
 use crate::chaos::trial::{Harm, Trial};
-use crate::cluster::Direction::{Both, Inbound, Outbound};
-use crate::cluster::Link::{Peers, Sql, Store};
-use crate::cluster::wait::wait_for;
 
 /// Longer than a stream may be unavailable, so that waiting a fault out is no way to pass.
 pub const LASTING: Duration = Duration::from_secs(12);

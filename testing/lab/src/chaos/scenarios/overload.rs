@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use freshet_fake_s3::Conditions;
+use freshet_harness::procfs::peak_resident_bytes;
 use http::StatusCode;
 use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use rand::Rng;
@@ -19,8 +21,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
 use crate::chaos::trial::Trial;
-use crate::procfs::peak_resident_bytes;
-use crate::store::Conditions;
 
 pub const MEMORY_MIB: u64 = 256;
 const RECORD_BYTES: usize = 64 << 10;

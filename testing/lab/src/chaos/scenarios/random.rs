@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use freshet_fake_s3::Conditions;
+use freshet_harness::{Direction, Link};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
@@ -10,8 +12,6 @@ use tokio::time::{Instant, sleep};
 
 use super::{bad_store, burst, database, nodes, sealer};
 use crate::chaos::trial::{Harm, Trial};
-use crate::cluster::{Direction, Link};
-use crate::store::Conditions;
 
 type Dice = Xoshiro256PlusPlus;
 

@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use freshet_fake_s3::{Conditions, Latency, Stats};
+use freshet_harness::wait::wait_for;
+use freshet_harness::{Direction, Link};
 use tokio::time::sleep;
 
 use super::nodes::{LASTING, come_back};
 use crate::chaos::Size;
 use crate::chaos::trial::{Harm, Trial};
-use crate::cluster::wait::wait_for;
-use crate::cluster::{Direction, Link};
-use crate::store::{Conditions, Latency, Stats};
 
 const ROUND_TRIP: Duration = Duration::from_millis(250);
 

@@ -6,12 +6,12 @@ mod text;
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use freshet_load::{ClientSummary, Tally};
 use serde::Serialize;
 
 pub use self::phase::{PeakPhase, PhaseKind};
 use super::seals::{Injury, Seal};
 use crate::chaos::Size;
-use crate::load::{ClientSummary, Tally};
 
 /// P4's limit, which holds at every size and load.
 pub const UNAVAILABLE_LIMIT_S: f64 = 10.0;

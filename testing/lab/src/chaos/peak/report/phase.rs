@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
+use freshet_load::{Second, Setback, Tally};
 use serde::Serialize;
 
 use super::{PhaseStart, Record};
-use crate::load::{Second, Setback, Tally};
 
 /// Latency is normal while its p99 is within this factor of the quiet phase's.
 const NORMAL_RATIO: f64 = 1.25;

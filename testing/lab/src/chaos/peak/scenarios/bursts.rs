@@ -8,13 +8,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use freshet_load::{Clients, Load, Manners, Plan, Second, Tally, Workload};
 
 use crate::chaos::Size;
 use crate::chaos::peak::report::Limit::{AtLeast, AtMost};
 use crate::chaos::peak::report::{PeakReport, UNAVAILABLE_LIMIT_S};
 use crate::chaos::peak::stage::Stage;
 use crate::chaos::peak::trial::{self, Trial};
-use crate::load::{Clients, Load, Manners, Plan, Second, Tally, Workload};
 
 const ORDINARY_CPU: f64 = 0.5;
 

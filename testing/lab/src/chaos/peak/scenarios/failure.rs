@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use freshet_load::Clients;
 
 use crate::chaos::Size;
 use crate::chaos::peak::calibration::rate_factor;
 use crate::chaos::peak::report::{Limit, PeakReport, RECOVERY_LIMIT};
 use crate::chaos::peak::stage::Stage;
 use crate::chaos::peak::trial::{Harm, Trial};
-use crate::load::Clients;
 
 /// The longest that a stream may be unavailable while the survivors have room for the load.
 const UNAVAILABLE_LIMIT_S: f64 = 4.0;

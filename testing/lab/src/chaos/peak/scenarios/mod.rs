@@ -11,6 +11,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use clap::ValueEnum;
+use freshet_harness::Cores;
 
 pub use self::failure::FailureVariant;
 pub use self::many_nodes::ManyNodesVariant;
@@ -19,7 +20,6 @@ pub use self::short_store::ShortStoreVariant;
 use super::stage::{Nodes, Stage};
 use super::{PeakOptions, PeakReport};
 use crate::chaos::Size;
-use crate::cluster::Cores;
 
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum PeakScenario {

@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use freshet_fake_s3::{Limits, SlowSpells, StoreControl};
+use freshet_load::Sizes;
 use futures::future::try_join_all;
 
 use crate::bench::StoreMeter;
@@ -11,8 +13,6 @@ use crate::chaos::peak::report::Limit::{self, AtLeast, AtMost};
 use crate::chaos::peak::report::PeakReport;
 use crate::chaos::peak::stage::Stage;
 use crate::chaos::peak::trial::{Harm, Trial};
-use crate::load::Sizes;
-use crate::store::{Limits, SlowSpells, StoreControl};
 
 /// What one of the load's appends takes in a batch of the log, with its stream's name and its
 /// producer. It measured 57 to 60 at 4,000 appends a second for each node.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use freshet_load::Latencies;
 use http::header::{AUTHORIZATION, HOST};
 use http::{Method, Request};
 use http_body_util::Empty;
@@ -17,7 +18,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Client, TIMEOUT, complete, noise};
 use crate::chaos::peak::ageing::IdleStreams;
-use crate::load::Latencies;
 
 const STREAMS: u32 = 16;
 const READ_BYTES: usize = 20 << 10;

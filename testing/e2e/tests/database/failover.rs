@@ -1,0 +1,225 @@
+//! A PostgreSQL primary with a synchronous standby, and what a node hears when either fails.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use freshet_core::{LogPosition, NodeEpoch};
+use freshet_harness::{Postgres, Silence, SilentHost};
+use freshet_meta::{Answered, Commit, Database, EpochRow, Wanted, open};
+use futures::future::{join_all, try_join_all};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use crate::rig::{START, bytes, done, join, step};
+
+/// What a node gives a heartbeat or a seal, however often they have failed.
+const ATTEMPT: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(30);
+const STUCK: &str = "from pg_stat_activity where wait_event = 'SyncRep'";
+
+/// A primary and its standby, whose log has one command: the join of `node`.
+struct Pair {
+    primary: Postgres,
+    standby: Postgres,
+    node: NodeEpoch,
+    _logs: TempDir,
+}
+
+impl Pair {
+    async fn start(pgbouncer: bool) -> Result<Self> {
+        let logs = TempDir::new()?;
+        let primary = Postgres::start(&logs.path().join("log"), pgbouncer).await?;
+        let db = open(&primary.url()).await?;
+        db.identify(bytes("cluster")).await?;
+        let node = join(&*db, 1).await?;
+        let standby = primary.start_standby(pgbouncer).await?;
+        Ok(Self { primary, standby, node, _logs: logs })
+    }
+
+    async fn kill_standby(&mut self) -> Result<()> {
+        self.standby.kill().await?;
+        self.primary.wait_until("not exists (select from pg_stat_replication)").await
+    }
+
+    fn release(&self) -> Commit {
+        Commit { command: Some(bytes("release")), ..step(self.node, 1) }
+    }
+}
+
+async fn open_both(a: SocketAddr, b: SocketAddr, options: &str) -> Result<Arc<dyn Database>> {
+    Ok(open(&format!("postgres://freshet@{a},{b}/postgres{options}")).await?)
+}
+
+/// The answer to one attempt, if it gets one.
+async fn attempt<T>(call: impl Future<Output = Answered<T>>) -> Option<T> {
+    timeout(ATTEMPT, call).await.ok()?.ok()
+}
+
+async fn retry<T, F: Future<Output = Answered<T>>>(call: impl Fn() -> F) -> Result<T> {
+    let attempts = async {
+        loop {
+            match attempt(call()).await {
+                Some(answer) => return answer,
+                None => sleep(Duration::from_millis(20)).await,
+            }
+        }
+    };
+    timeout(PATIENCE, attempts).await.context("no attempt was answered")
+}
+
+/// Checks that no call is answered whose answer depends on where the log ends, for a node that has
+/// seen it end at `seen`.
+async fn assert_log_is_unavailable(db: &dyn Database, node: NodeEpoch, seen: LogPosition) {
+    assert_eq!(attempt(db.identity()).await, None);
+    assert_eq!(attempt(db.catch_up(seen)).await, None);
+    assert_eq!(attempt(db.ledger(&Wanted::Epochs)).await, None);
+    assert_eq!(attempt(db.commit(seen, &step(node, 1))).await, None);
+    assert_eq!(attempt(db.join(seen, 1, bytes("join"))).await, None);
+    assert_eq!(attempt(db.seal(seen, NodeEpoch(99), bytes("seal"))).await, None);
+    assert_eq!(attempt(db.finish(seen, EpochRow::default(), &[], bytes("finish"))).await, None);
+    assert_eq!(attempt(db.propose(seen, bytes("order"))).await, None);
+}
+
+#[tokio::test]
+async fn short_attempts_reach_the_promoted_standby_however_the_old_primary_is_silent() -> Result<()>
+{
+    let mut pair = Pair::start(false).await?;
+    pair.primary.kill().await?;
+    pair.standby.promote().await?;
+    let anywhere = "127.0.0.1:0".parse()?;
+    let black_hole = SilentHost::at(anywhere, Silence::BlackHole).await?;
+    let hang = SilentHost::at(anywhere, Silence::Hang).await?;
+
+    let reach = async |silent| {
+        // No handshake times out during the test, so giving a call up must be what starts the search.
+        let db = open_both(silent, pair.standby.address(), "?connect_timeout=600").await?;
+        retry(|| db.beat(pair.node, bytes("well"))).await?;
+        // The other connections go straight to the host that the heartbeats have found.
+        timeout(PATIENCE, db.catch_up(START)).await??;
+        anyhow::Ok(timeout(PATIENCE, db.propose(START, bytes("order"))).await??)
+    };
+    try_join_all([black_hole.address()?, hang.address()?, pair.primary.address()].map(reach))
+        .await?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_handshake_that_takes_longer_than_any_attempt_is_finished() -> Result<()> {
+    let pair = Pair::start(false).await?;
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await?, pair.primary.address());
+    let url = format!("postgres://freshet@{}/postgres?connect_timeout=20", listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((mut node, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                sleep(ATTEMPT * 3 / 2).await;
+                tokio::io::copy_bidirectional(&mut node, &mut TcpStream::connect(server).await?)
+                    .await
+            });
+        }
+    });
+    let db = open(&url).await?;
+    retry(|| db.beat(pair.node, bytes("well"))).await
+}
+
+#[tokio::test]
+async fn a_standby_that_lags_is_unavailable_and_not_a_database_that_lost_history() -> Result<()> {
+    for pgbouncer in [false, true] {
+        let pair = Pair::start(pgbouncer).await?;
+        pair.standby.query("select pg_wal_replay_pause()").await?;
+        pair.standby.wait_until("pg_get_wal_replay_pause_state() = 'paused'").await?;
+        let seen = LogPosition(2);
+        assert_eq!(open(&pair.primary.url()).await?.propose(START, bytes("")).await?, done(2));
+
+        let lagging = open(&pair.standby.url()).await?;
+        assert_log_is_unavailable(&*lagging, pair.node, seen).await;
+        // Nor may it tell an owner that there is no news, or show heartbeats that have grown old.
+        assert_eq!(attempt(lagging.catch_up(LogPosition(1))).await, None);
+        assert_eq!(attempt(lagging.survey()).await, None);
+
+        for options in ["", "?target_session_attrs=read-write"] {
+            let db = open_both(pair.standby.address(), pair.primary.address(), options).await?;
+            assert_eq!(retry(|| db.identity()).await?, Some(bytes("cluster")));
+            assert_eq!(retry(|| db.catch_up(seen)).await?.end, seen);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_former_primary_that_comes_back_is_unavailable_and_left_for_its_successor() -> Result<()>
+{
+    let mut pair = Pair::start(false).await?;
+    pair.primary.kill().await?;
+    pair.standby.promote().await?;
+    let seen = LogPosition(2);
+    assert_eq!(open(&pair.standby.url()).await?.propose(START, bytes("")).await?, done(2));
+
+    pair.primary.restart().await?;
+    assert_log_is_unavailable(&*open(&pair.primary.url()).await?, pair.node, seen).await;
+    let db = open_both(pair.primary.address(), pair.standby.address(), "").await?;
+    assert_eq!(retry(|| db.catch_up(seen)).await?.end, seen);
+    Ok(())
+}
+
+#[tokio::test]
+async fn attempts_that_are_given_up_while_the_standby_is_down_do_not_pile_up() -> Result<()> {
+    let check = async |pgbouncer| {
+        let mut pair = Pair::start(pgbouncer).await?;
+        let url = pair.primary.url();
+        let nodes = try_join_all([(); 3].map(|()| open(&url))).await?;
+        pair.kill_standby().await?;
+        let commit = pair.release();
+        for _ in 0..8 {
+            let answers = join_all(nodes.iter().map(|db| attempt(db.commit(START, &commit)))).await;
+            assert_eq!(answers, [None; 3]);
+        }
+        let waiting = format!("select count(*) {STUCK} or wait_event_type = 'Lock'");
+        let waiting: usize = pair.primary.query(&waiting).await?.parse()?;
+        assert!(waiting <= nodes.len(), "{waiting} sessions are waiting");
+        retry(|| nodes[0].beat(pair.node, bytes("well"))).await?;
+
+        pair.standby.restart().await?;
+        assert_eq!(retry(|| nodes[0].commit(START, &commit)).await?, done(2));
+        anyhow::Ok(())
+    };
+    try_join_all([false, true].map(check)).await.map(drop)
+}
+
+#[tokio::test]
+async fn nobody_hears_of_a_commit_that_is_visible_but_not_on_the_standby() -> Result<()> {
+    let check = async |(pgbouncer, restarts)| {
+        let mut pair = Pair::start(pgbouncer).await?;
+        let (db, commit) = (open(&pair.primary.url()).await?, pair.release());
+        pair.kill_standby().await?;
+        let end_the_wait = async {
+            pair.primary.wait_until(&format!("exists (select {STUCK})")).await?;
+            if restarts {
+                pair.primary.kill().await?;
+                pair.primary.restart().await
+            } else {
+                pair.primary
+                    .query(&format!("select pg_cancel_backend(pid) {STUCK}"))
+                    .await
+                    .map(drop)
+            }
+        };
+        let (answer, ended) = tokio::join!(db.commit(START, &commit), end_the_wait);
+        ended?;
+        assert!(answer.is_err(), "the commit gave {answer:?}");
+        pair.primary.wait_until("last = 2 from freshet.log").await?;
+        assert_log_is_unavailable(&*db, pair.node, LogPosition(1)).await;
+
+        // The failover loses the commit, which is then simply made again.
+        pair.primary.kill().await?;
+        pair.standby.restart().await?;
+        pair.standby.promote().await?;
+        let db = open(&pair.standby.url()).await?;
+        assert_eq!(retry(|| db.catch_up(START)).await?.end, LogPosition(1));
+        assert_eq!(retry(|| db.commit(LogPosition(1), &commit)).await?, done(2));
+        anyhow::Ok(())
+    };
+    try_join_all([(false, false), (true, false), (false, true)].map(check)).await.map(drop)
+}

@@ -1,0 +1,246 @@
+//! What PostgreSQL's locks, settings and connections must not do to a cluster.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use freshet_harness::Postgres;
+use freshet_meta::{Commit, Database, TableRow, Wanted, open};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::rig::{START, bytes, done, epoch, join, row, step};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+async fn start() -> Result<(Postgres, Arc<dyn Database>, TempDir)> {
+    let logs = TempDir::new()?;
+    let server = Postgres::start(&logs.path().join("log"), false).await?;
+    let db = open(&server.url()).await?;
+    db.identify(bytes("cluster")).await?;
+    Ok((server, db, logs))
+}
+
+async fn until(server: &Postgres, condition: &str) -> Result<()> {
+    let query = format!("select exists (select from pg_stat_activity where {condition})");
+    let holds = async {
+        while server.query(&query).await? != "t" {}
+        Ok(())
+    };
+    timeout(PATIENCE, holds).await.context(query.clone())?
+}
+
+/// A way to the server whose first connection freezes in its first call, and then neither sends nor
+/// reads. Later connections work.
+async fn freezer(server: SocketAddr, sends_sync: bool) -> Result<(String, mpsc::Receiver<()>)> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("postgres://freshet@{}/postgres?sslmode=disable", listener.local_addr()?);
+    let (freeze, frozen) = mpsc::channel(1);
+    tokio::spawn(async move {
+        let (mut node, mut first) = (listener.accept().await?.0, TcpStream::connect(server).await?);
+        pass_on(&mut node, &mut first, false).await?;
+        while pass_on(&mut first, &mut node, true).await? != b'Z' {}
+        // A call ends with a simple query or with `Sync`. The worst pause is just before the latter.
+        let mut kind = [0];
+        while node.peek(&mut kind).await? == 1 && (sends_sync || kind != *b"S") {
+            if b"QS".contains(&pass_on(&mut node, &mut first, true).await?) {
+                break;
+            }
+        }
+        freeze.send(()).await?;
+        while let Ok((mut node, _)) = listener.accept().await {
+            tokio::io::copy_bidirectional(&mut node, &mut TcpStream::connect(server).await?)
+                .await?;
+        }
+        anyhow::Ok(())
+    });
+    Ok((url, frozen))
+}
+
+/// Copies one message, and returns its kind. Only the start-up message has none.
+async fn pass_on(from: &mut TcpStream, to: &mut TcpStream, has_kind: bool) -> Result<u8> {
+    let mut message = if has_kind { vec![from.read_u8().await?] } else { vec![] };
+    let length = from.read_u32().await?;
+    message.extend(length.to_be_bytes());
+    from.take(u64::from(length) - 4).read_to_end(&mut message).await?;
+    to.write_all(&message).await?;
+    Ok(message[0])
+}
+
+#[tokio::test]
+async fn a_node_frozen_in_a_commit_stalls_nobody_and_recovers_by_dropping_the_call() -> Result<()> {
+    let (server, db, _logs) = start().await?;
+    let node = join(&*db, 1).await?;
+    let (url, mut frozen) = freezer(server.address(), false).await?;
+    let victim = open(&url).await?;
+    let commit = Commit { command: Some(bytes("release")), ..step(node, 1) };
+    tokio::select! {
+        answer = victim.commit(START, &commit) => panic!("a frozen call gave {answer:?}"),
+        _ = frozen.recv() => {}
+    }
+    let committed = async {
+        while db.catch_up(START).await?.end.0 < 2 {}
+        anyhow::Ok(())
+    };
+    timeout(PATIENCE, committed).await??;
+    assert_eq!(timeout(PATIENCE, victim.commit(START, &commit)).await??, done(2));
+    assert_eq!(timeout(PATIENCE, db.seal(START, node, bytes("seal"))).await??, done(3));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_stops_reading_a_large_ledger_stalls_nobody_nor_its_heartbeat() -> Result<()> {
+    let (server, db, _logs) = start().await?;
+    let node = join(&*db, 1).await?;
+    let large = |serial| TableRow { table: vec![0; 1 << 20].into(), ..row(node.0, serial) };
+    db.commit(START, &Commit { add: (1..32).map(large).collect(), ..step(node, 1) }).await?;
+    let (url, _frozen) = freezer(server.address(), true).await?;
+    let victim = open(&url).await?;
+    let others = async {
+        until(&server, "wait_event = 'ClientWrite'").await?;
+        victim.beat(node, bytes("well")).await?;
+        db.identify(bytes("newcomer")).await?;
+        db.commit(START, &step(node, 2)).await?;
+        db.seal(START, node, bytes("seal")).await?;
+        anyhow::Ok(db.finish(START, epoch(&*db, node).await?, &[], bytes("finish")).await?)
+    };
+    tokio::select! {
+        _ = victim.ledger(&Wanted::Everything) => panic!("a frozen call was answered"),
+        finished = timeout(PATIENCE, others) => assert_eq!(finished??, done(3)),
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_logs_lock_delays_neither_checkpoints_nor_heartbeats_nor_catching_up() -> Result<()> {
+    let (server, db, _logs) = start().await?;
+    let node = join(&*db, 1).await?;
+    let other = open(&server.url()).await?;
+    let checks = async {
+        until(&server, "wait_event = 'PgSleep'").await?;
+        assert_eq!(db.commit(START, &step(node, 1)).await?, done(1));
+        let meanwhile = async {
+            until(&server, "wait_event_type = 'Lock'").await?;
+            other.beat(node, bytes("well")).await?;
+            other.survey().await?;
+            anyhow::Ok(other.catch_up(START).await?.end.0)
+        };
+        tokio::select! {
+            answer = other.propose(START, bytes("")) => panic!("the lock let {answer:?} past"),
+            end = meanwhile => end,
+        }
+    };
+    tokio::select! {
+        held = server.query("select from freshet.log for update; select pg_sleep(60)") => {
+            panic!("the lock was let go: {held:?}")
+        }
+        end = timeout(PATIENCE, checks) => assert_eq!(end??, 1),
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn writes_wait_for_the_disk_even_if_the_server_would_not() -> Result<()> {
+    let (mut server, db, _logs) = start().await?;
+    // Nothing but a commit that asks for it flushes the server's log within a test's time.
+    server.query("alter system set synchronous_commit = off").await?;
+    server.query("alter system set wal_writer_delay = '10s'").await?;
+    server.kill().await?;
+    server.restart().await?;
+
+    // No call fails, although the connections are those of a server that is gone.
+    let node = join(&*db, 1).await?;
+    server.kill().await?;
+    server.restart().await?;
+    assert_eq!(db.commit(START, &step(node, 1)).await?, done(1));
+    server.kill().await?;
+    server.restart().await?;
+    assert_eq!(db.ledger(&Wanted::Everything).await?.tables, [row(node.0, 1)]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_schema_of_another_version_is_refused() -> Result<()> {
+    let (server, db, _logs) = start().await?;
+    server.query("update freshet.cluster set version = 99").await?;
+    assert!(db.identify(bytes("")).await.unwrap_err().to_string().contains("version 99"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn asking_for_tls_never_falls_back_to_plain_text() -> Result<()> {
+    let (server, _, _logs) = start().await?;
+    let db = open(&format!("{}?sslmode=require", server.url())).await?;
+    assert!(db.survey().await.unwrap_err().to_string().contains("TLS"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_error_repeats_the_password() -> Result<()> {
+    let down = open("postgres://me:s3cret@127.0.0.1:1/db").await?;
+    assert!(!format!("{:?}", down.survey().await.unwrap_err()).contains("s3cret"));
+    for url in ["mysql://me:s3cret@host/db", "postgres://me:a@b?s3cret=@host/db"] {
+        let error = open(url).await.err().context("it was opened")?;
+        assert!(!format!("{error} {error:?}").contains("s3cret"));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_that_died_before_the_clock_went_back_does_not_pass_for_alive() -> Result<()> {
+    let (server, db, _logs) = start().await?;
+    join(&*db, 1).await?;
+    server.query("update freshet.heartbeats set at = at + interval '1 day'").await?;
+    assert!(db.survey().await?[0].age > Duration::from_secs(3600));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_incarnation_outlasts_writes_and_vacuums_but_no_kind_of_restore() -> Result<()> {
+    let (mut server, db, _logs) = start().await?;
+    let incarnation = async || {
+        let answered = async {
+            loop {
+                if let Ok(ledger) = db.ledger(&Wanted::Epochs).await {
+                    return ledger.incarnation;
+                }
+            }
+        };
+        timeout(PATIENCE, answered).await
+    };
+    let (first, backup) = (incarnation().await?, server.backup().await?);
+    join(&*db, 1).await?;
+    server.query("vacuum freeze").await?;
+    assert_eq!(incarnation().await?, first);
+
+    server.restore(&backup).await?;
+    let second = incarnation().await?;
+    assert_ne!(second, first);
+
+    let reload = "with dumped as (delete from freshet.cluster returning *) \
+                  insert into freshet.cluster select * from dumped";
+    server.query(reload).await?;
+    assert_ne!(incarnation().await?, second);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_is_made_from_a_template_is_another_incarnation() -> Result<()> {
+    let (server, _db, _logs) = start().await?;
+    let open = async |name| {
+        freshet_meta::open(&format!("postgres://freshet@{}/{name}", server.address())).await
+    };
+    server.query("create database original").await?;
+    let original = open("original").await?;
+    original.identify(bytes("cluster")).await?;
+    let incarnation = original.ledger(&Wanted::Epochs).await?.incarnation;
+    drop(original);
+
+    server.query("create database copy template original").await?;
+    assert_ne!(open("copy").await?.ledger(&Wanted::Epochs).await?.incarnation, incarnation);
+    Ok(())
+}

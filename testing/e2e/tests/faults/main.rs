@@ -1,0 +1,4 @@
+//! The server keeps its promises while real processes are hurt under load.
+
+mod database;
+mod failover;

@@ -1,0 +1,128 @@
+//! Both ends of the calls that read the store's counts and make it misbehave while it runs.
+//!
+//! They answer at once, whatever the conditions, and are not counted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::extract::State;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use http::StatusCode;
+use serde::{Deserialize, Serialize};
+
+use crate::{BUCKET, Conditions, Faults, Limits, Stats, Store};
+
+#[derive(Serialize, Deserialize)]
+struct Damage {
+    bucket: String,
+    key: String,
+    harm: Harm,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Harm {
+    Lose,
+    FlipBit(u64),
+}
+
+pub(super) fn routes(store: Arc<Store>) -> Router {
+    // No bucket's name can start with an underscore.
+    Router::new()
+        .route("/stats", get(stats))
+        .route("/_lab/conditions", get(conditions).post(set_conditions))
+        .route("/_lab/damage", post(damage))
+        .with_state(store)
+}
+
+async fn stats(State(store): State<Arc<Store>>) -> Json<Stats> {
+    let mut stats = store.stats.lock().clone();
+    store.buckets.lock().values().for_each(|bucket| bucket.add_usage_to(&mut stats));
+    Json(stats)
+}
+
+async fn conditions(State(store): State<Arc<Store>>) -> Json<Conditions> {
+    Json(*store.conditions.lock())
+}
+
+async fn set_conditions(State(store): State<Arc<Store>>, Json(conditions): Json<Conditions>) {
+    store.set_conditions(conditions);
+}
+
+async fn damage(State(store): State<Arc<Store>>, Json(damage): Json<Damage>) -> StatusCode {
+    let found = store.in_bucket(&damage.bucket, |bucket| match damage.harm {
+        Harm::Lose => bucket.remove(&damage.key),
+        Harm::FlipBit(bit) => bucket.flip_bit(&damage.key, bit),
+    });
+    if found { StatusCode::OK } else { StatusCode::NOT_FOUND }
+}
+
+/// A handle on a running `freshet-lab store`. Keys are those of [`BUCKET`].
+#[derive(Clone, Debug)]
+pub struct StoreControl {
+    url: String,
+    http: reqwest::Client,
+}
+
+impl StoreControl {
+    pub fn new(url: &str) -> Result<Self> {
+        let http =
+            reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(10)).build()?;
+        Ok(Self { url: url.trim_end_matches('/').to_owned(), http })
+    }
+
+    pub async fn stats(&self) -> Result<Stats> {
+        self.get("/stats").await
+    }
+
+    pub async fn conditions(&self) -> Result<Conditions> {
+        self.get("/_lab/conditions").await
+    }
+
+    /// Applies to requests that arrive from now on.
+    pub async fn set_conditions(&self, conditions: Conditions) -> Result<()> {
+        self.post("/_lab/conditions", &conditions).await
+    }
+
+    /// Replaces the faults and keeps the other conditions. `Faults::default()` ends them all.
+    pub async fn set_faults(&self, faults: Faults) -> Result<()> {
+        self.set_conditions(Conditions { faults, ..self.conditions().await? }).await
+    }
+
+    /// Replaces the limits and keeps the other conditions. `Limits::default()` lifts them all.
+    pub async fn set_limits(&self, limits: Limits) -> Result<()> {
+        self.set_conditions(Conditions { limits, ..self.conditions().await? }).await
+    }
+
+    /// Makes an object vanish.
+    pub async fn lose(&self, key: &str) -> Result<()> {
+        self.damage(key, Harm::Lose).await.with_context(|| format!("losing {key}"))
+    }
+
+    /// Flips one bit of a stored object, counted from its start. A second call repairs it.
+    pub async fn flip_bit(&self, key: &str, bit: u64) -> Result<()> {
+        let flipped = self.damage(key, Harm::FlipBit(bit)).await;
+        flipped.with_context(|| format!("flipping bit {bit} of {key}"))
+    }
+
+    async fn damage(&self, key: &str, harm: Harm) -> Result<()> {
+        self.post("/_lab/damage", &Damage { bucket: BUCKET.into(), key: key.into(), harm }).await
+    }
+
+    async fn get<T: serde::de::DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let response = self.http.get(format!("{}{path}", self.url)).send().await?;
+        Ok(response.error_for_status()?.json().await?)
+    }
+
+    async fn post(&self, path: &str, body: &impl Serialize) -> Result<()> {
+        self.http
+            .post(format!("{}{path}", self.url))
+            .json(body)
+            .send()
+            .await?
+            .error_for_status()?;
+        Ok(())
+    }
+}

@@ -1,0 +1,263 @@
+//! The S3 operations, each taking effect atomically at a random moment within its latency.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use http::StatusCode;
+use s3s::dto::*;
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use tokio::time::{Instant, sleep_until};
+
+use crate::bucket::{Bucket, with_flipped_bit};
+use crate::conditions::{Conditions, PutFate, happens};
+use crate::{Store, upload};
+
+const MAX_KEYS: i32 = 1000;
+
+pub struct Api(pub Arc<Store>);
+
+impl Api {
+    fn conditions(&self) -> Conditions {
+        *self.0.conditions.lock()
+    }
+
+    /// Lets `lead` and one latency pass, and applies `effect` at some point of the latter.
+    async fn perform<T: Send + 'static>(
+        &self,
+        bucket: String,
+        lead: Duration,
+        effect: impl FnOnce(&mut Bucket) -> S3Result<T> + Send + 'static,
+    ) -> S3Result<T> {
+        let Conditions { latency, faults, limits, .. } = self.conditions();
+        let slowness = limits.slow_spells.map_or(1, |it| it.factor_at(self.0.started.elapsed()));
+        let latency = latency.draw(&mut rand::rng()) * slowness;
+        let start = Instant::now() + lead;
+        let result = if faults.outage {
+            Err(s3_error!(ServiceUnavailable, "the store is down"))
+        } else if happens(faults.throttle_rate) {
+            Err(s3_error!(SlowDown, "the store is throttling requests"))
+        } else {
+            // A task of its own, because a client that hangs up takes nothing back.
+            let store = self.0.clone();
+            let landing = tokio::spawn(async move {
+                reach(start + latency.mul_f64(rand::random())).await;
+                store.in_bucket(&bucket, effect)
+            });
+            landing.await.map_err(S3Error::internal_error)?
+        };
+        reach(start + latency).await;
+        result
+    }
+
+    /// Refuses a PUT that goes beyond the write rate of its key or of its prefix.
+    fn check_write_rates(
+        &self,
+        PutObjectInput { bucket, key, .. }: &PutObjectInput,
+    ) -> S3Result<()> {
+        let limits = self.conditions().limits;
+        let key_is_hot = |per_s: u32| {
+            let written = self.0.in_bucket(bucket, |bucket| Some(bucket.get(key)?.modified));
+            written
+                .is_some_and(|at| at.elapsed().unwrap_or_default() * per_s < Duration::from_secs(1))
+        };
+        let prefix_is_hot = |per_s| !self.0.prefix_rates.lock().admit(key, per_s);
+        let mut refusal = s3_error!(SlowDown, "too many writes");
+        if limits.key_writes_per_s.is_some_and(key_is_hot) {
+            refusal.set_status_code(StatusCode::TOO_MANY_REQUESTS);
+        } else if !limits.prefix_writes_per_s.is_some_and(prefix_is_hot) {
+            return Ok(());
+        }
+        self.0.stats.lock().count_throttled(key);
+        Err(refusal)
+    }
+
+    fn delete_delay(&self) -> Duration {
+        Duration::from_millis(self.conditions().limits.delete_delay_ms)
+    }
+
+    async fn read(&self, bucket: String, key: String) -> S3Result<super::bucket::Object> {
+        let find = move |bucket: &mut Bucket| bucket.get(&key).cloned().ok_or(s3_error!(NoSuchKey));
+        self.perform(bucket, Duration::ZERO, find).await
+    }
+}
+
+/// Sleeps unless `moment` has passed: the timer would round even that up to a millisecond.
+async fn reach(moment: Instant) {
+    if moment > Instant::now() {
+        sleep_until(moment).await;
+    }
+}
+
+/// Stores `body` if the request's preconditions hold, and returns its ETag.
+fn put_if(bucket: &mut Bucket, request: &PutObjectInput, body: Bytes) -> S3Result<String> {
+    let current = bucket.get(&request.key);
+    let matches = |condition: &ETagCondition| match condition {
+        ETagCondition::Any => current.is_some(),
+        ETagCondition::ETag(etag) => current.is_some_and(|object| object.etag == etag.value()),
+    };
+    if request.if_none_match.as_ref().is_some_and(matches)
+        || !request.if_match.as_ref().is_none_or(matches)
+    {
+        return Err(s3_error!(PreconditionFailed));
+    }
+    Ok(bucket.put(&request.key, body))
+}
+
+#[async_trait]
+impl S3 for Api {
+    async fn put_object(
+        &self,
+        mut request: S3Request<PutObjectInput>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
+        let conditions = self.conditions();
+        let body = upload::receive(&mut request.input).await?;
+        self.0.stats.lock().count_put(&request.input.key, body.len());
+        upload::verify(&request, &body)?;
+        self.0.link.transfer(body.len()).await;
+        if let Err(refusal) = self.check_write_rates(&request.input) {
+            return self.perform(request.input.bucket, Duration::ZERO, |_| Err(refusal)).await;
+        }
+
+        let fate = conditions.draw_put_fate();
+        let mut lead = conditions.transfer_time(body.len());
+        if let PutFate::LandsAfter(hang) = fate {
+            lead += hang;
+        }
+        let input = request.input;
+        let landing = self.perform(input.bucket.clone(), lead, move |bucket| {
+            match fate {
+                PutFate::Lands | PutFate::LandsAfter(_) => return put_if(bucket, &input, body),
+                PutFate::LandsButFails => drop(put_if(bucket, &input, body)),
+                PutFate::Tears => {
+                    let kept = rand::random_range(0..body.len().max(1));
+                    drop(put_if(bucket, &input, body.slice(..kept)));
+                }
+                PutFate::Fails => {}
+            }
+            Err(s3_error!(InternalError, "the upload failed"))
+        });
+        let e_tag = Some(ETag::Strong(landing.await?));
+        Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
+    }
+
+    async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        let GetObjectInput { bucket, key, range, .. } = request.input;
+        self.0.stats.lock().count_get(&key);
+        let object = self.read(bucket, key.clone()).await?;
+
+        let (mut body, mut content_range) = (object.body, None);
+        if let Some(range) = range {
+            let size = body.len() as u64;
+            let std::ops::Range { start, end } = range.check(size)?;
+            content_range = Some(format!("bytes {start}-{}/{size}", end.saturating_sub(1)));
+            body = body.slice(start as usize..end as usize);
+        }
+        let conditions = self.conditions();
+        if !body.is_empty() && happens(conditions.faults.flip_rate) {
+            body = with_flipped_bit(&body, rand::random_range(0..body.len() as u64 * 8));
+        }
+        reach(Instant::now() + conditions.transfer_time(body.len())).await;
+        self.0.stats.lock().count_sent(&key, body.len());
+        self.0.link.transfer(body.len()).await;
+        Ok(S3Response::new(GetObjectOutput {
+            content_length: Some(body.len() as i64),
+            content_range,
+            body: Some(s3s::Body::from(body).into()),
+            e_tag: Some(ETag::Strong(object.etag)),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        }))
+    }
+
+    async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        self.0.stats.lock().head += 1;
+        let object = self.read(request.input.bucket, request.input.key).await?;
+        Ok(S3Response::new(HeadObjectOutput {
+            content_length: Some(object.body.len() as i64),
+            e_tag: Some(ETag::Strong(object.etag)),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        }))
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        self.0.stats.lock().list += 1;
+        let input = request.input;
+        let delay = Duration::from_millis(self.conditions().limits.list_delay_ms);
+        let listing = self.perform(input.bucket, delay, move |bucket| {
+            let from = match (&input.continuation_token, &input.start_after) {
+                (Some(next_key), _) => Bound::Included(next_key.as_str()),
+                (None, Some(after)) => Bound::Excluded(after.as_str()),
+                (None, None) => Bound::Unbounded,
+            };
+            let (prefix, delimiter) = (input.prefix, input.delimiter);
+            let limit = input.max_keys.unwrap_or(MAX_KEYS).clamp(0, MAX_KEYS) as usize;
+            Ok(bucket.list(
+                &prefix.unwrap_or_default(),
+                &delimiter.unwrap_or_default(),
+                from,
+                limit,
+            ))
+        });
+        let page = listing.await?;
+        let key_count = page.objects.len() + page.common_prefixes.len();
+        let contents = page.objects.into_iter().map(|(key, object)| Object {
+            key: Some(key),
+            size: Some(object.body.len() as i64),
+            e_tag: Some(ETag::Strong(object.etag)),
+            last_modified: Some(object.modified.into()),
+            ..Default::default()
+        });
+        let groups = page.common_prefixes.into_iter().map(|it| CommonPrefix { prefix: Some(it) });
+        Ok(S3Response::new(ListObjectsV2Output {
+            key_count: Some(key_count as i32),
+            contents: Some(contents.collect()),
+            common_prefixes: Some(groups.collect()),
+            is_truncated: Some(page.next_key.is_some()),
+            next_continuation_token: page.next_key,
+            ..Default::default()
+        }))
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> S3Result<S3Response<DeleteObjectOutput>> {
+        self.0.stats.lock().delete += 1;
+        let DeleteObjectInput { bucket, key, .. } = request.input;
+        self.perform(bucket, self.delete_delay(), move |bucket| Ok(bucket.remove(&key))).await?;
+        Ok(S3Response::new(DeleteObjectOutput::default()))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        self.0.stats.lock().delete += 1;
+        let DeleteObjectsInput { bucket, delete, .. } = request.input;
+        if delete.objects.len() > MAX_KEYS as usize {
+            return Err(s3_error!(MalformedXML, "delete at most {MAX_KEYS} keys at once"));
+        }
+        let deletion = self.perform(bucket, self.delete_delay(), move |bucket| {
+            let remove = |object: ObjectIdentifier| {
+                bucket.remove(&object.key);
+                DeletedObject { key: Some(object.key), ..Default::default() }
+            };
+            Ok(delete.objects.into_iter().map(remove).collect())
+        });
+        let deleted = Some(deletion.await?).filter(|_| delete.quiet != Some(true));
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+    }
+}

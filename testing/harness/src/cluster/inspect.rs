@@ -1,0 +1,93 @@
+//! Looking inside a running cluster: its nodes' gauges, its database and its bucket.
+
+use anyhow::{Context, Result};
+use freshet_fake_s3 as fake_s3;
+use serde::Deserialize;
+
+use super::Cluster;
+
+/// A part of a node's answer to `/stats`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Gauges {
+    pub shards: u64,
+    pub warm_streams: u64,
+    pub runs: u64,
+    pub merges_due: u64,
+    pub unchecked_bytes: u64,
+    pub cached_bytes: u64,
+}
+
+/// What `freshet verify` found.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Verification {
+    pub clean: bool,
+    pub streams: u64,
+    pub records: u64,
+    pub live_bytes: u64,
+    pub problems: Vec<serde_json::Value>,
+    pub unreferenced: Vec<serde_json::Value>,
+}
+
+impl Cluster {
+    pub async fn gauges(&self, node: usize) -> Result<Gauges> {
+        self.admin.get(&self.nodes[node].state().admin_url, "/stats").await
+    }
+
+    /// How often these nodes, since they started, have outlived an epoch and joined again.
+    pub async fn rejoins(&self, nodes: &[usize]) -> Result<u64> {
+        let mut rejoins = 0;
+        for &node in nodes {
+            let stats: serde_json::Value =
+                self.admin.get(&self.nodes[node].state().admin_url, "/stats").await?;
+            rejoins += stats["events"]["rejoined"].as_u64().context("rejoins are not counted")?;
+        }
+        Ok(rejoins)
+    }
+
+    /// All that a node has logged, over all of its lives.
+    pub fn log_of(&self, node: usize) -> Result<String> {
+        let log = std::fs::read(self.logs.file(&format!("node-{node}")))?;
+        Ok(String::from_utf8_lossy(&log).into_owned())
+    }
+
+    /// The node that owns a stream, as the first node that is awake sees it.
+    pub async fn owner(&self, stream: &str) -> Result<usize> {
+        let awake = self.nodes.iter().find(|node| node.is_awake()).context("no node is awake")?;
+        let url = self.admin.owner_url(&awake.state().admin_url, stream).await?;
+        let owner = self.nodes.iter().position(|node| Some(node.state().url) == url);
+        owner.with_context(|| format!("{stream} is owned by {url:?}"))
+    }
+
+    /// The ID of the shard that a stream is in, as the first node that is awake sees it.
+    pub async fn shard(&self, stream: &str) -> Result<String> {
+        let awake = self.nodes.iter().find(|node| node.is_awake()).context("no node is awake")?;
+        let owner: serde_json::Value =
+            self.admin.get(&awake.state().admin_url, &format!("/owner/{stream}")).await?;
+        Ok(owner["shard"].as_str().context("the answer names no shard")?.to_owned())
+    }
+
+    /// PgBouncer's process ID, and how many statements have gone through it.
+    pub async fn bouncer_totals(&self) -> Result<(u32, u64)> {
+        self.sql.bouncer_totals().await
+    }
+
+    /// All of its tables and indexes, PostgreSQL's own included.
+    pub async fn database_bytes(&self) -> Result<u64> {
+        Ok(self.sql.query("SELECT pg_database_size(current_database())").await?.parse()?)
+    }
+
+    /// Runs `freshet verify`. Problems that it finds are in the result, and are not an error here.
+    pub async fn verify(&self) -> Result<Verification> {
+        let output = tokio::process::Command::new(&self.recipe.server)
+            .args(["verify", "--json", "--sql", &self.sql.url()])
+            .args(["--store", &format!("s3://{}", fake_s3::BUCKET)])
+            .env_clear()
+            .envs(fake_s3::client_env(self.store.address()))
+            .kill_on_drop(true)
+            .output()
+            .await?;
+        serde_json::from_slice(&output.stdout).with_context(|| {
+            format!("`freshet verify` said: {}", String::from_utf8_lossy(&output.stderr))
+        })
+    }
+}

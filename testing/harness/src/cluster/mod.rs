@@ -1,0 +1,265 @@
+//! A whole cluster of real processes on loopback, from its start to its end.
+
+mod harm;
+pub mod inspect;
+
+use std::ops::Range;
+use std::path::{self, Path, PathBuf};
+use std::process::ExitStatus;
+
+use anyhow::{Context, Result};
+use freshet_fake_s3::StoreControl;
+use futures::future::try_join_all;
+use nix::sys::signal::Signal;
+
+use crate::admin::{self, Admin, ClusterView};
+use crate::balancer::Balancer;
+use crate::cores::Pinning;
+use crate::issuer::Issuer;
+use crate::logs::Logs;
+use crate::network::Network;
+use crate::node::{Node, Recipe};
+use crate::programs;
+use crate::sql::Postgres;
+use crate::state::State;
+use crate::store_server::{StoreChoice, StoreServer};
+use crate::wait::Patience;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub nodes: usize,
+    /// Added to every `freshet serve`. A `--sql` among them takes the place of the cluster's database.
+    pub node_flags: Vec<String>,
+    /// The `freshet` program. By default, `$FRESHET_BIN` or the one that was built with the lab.
+    pub server: Option<PathBuf>,
+    /// A core for each of the first nodes.
+    pub pinning: Option<Pinning>,
+    /// With more than 0, the nodes ask for tokens, and [`State::tokens`] has one for each tenant.
+    pub tenants: usize,
+    pub store: StoreChoice,
+    /// Put PgBouncer, in transaction mode, in front of PostgreSQL.
+    pub pgbouncer: bool,
+    /// Spread connections to [`State::balancer_url`] over the nodes.
+    pub balancer: bool,
+    /// Send the nodes' traffic through proxies in this process, for [`Cluster::cut`].
+    pub cuttable: bool,
+    /// Let the database and the store go first when the nodes want all of the machine's cores.
+    pub nice_nodes: bool,
+    /// Where to keep the logs. By default they are kept only after a failure.
+    pub log_dir: Option<PathBuf>,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self {
+            nodes: 3,
+            node_flags: Vec::new(),
+            server: None,
+            pinning: None,
+            tenants: 0,
+            store: StoreChoice::default(),
+            pgbouncer: false,
+            balancer: false,
+            cuttable: false,
+            nice_nodes: false,
+            log_dir: None,
+        }
+    }
+}
+
+/// PostgreSQL, a store and nodes numbered from 0. None of them outlives this value or the lab.
+///
+/// A cluster that is dropped without [`Cluster::stop`] has failed, and shows the ends of its logs.
+pub struct Cluster {
+    // Fields are dropped in this order: first the nodes, then what they need, and the logs last.
+    nodes: Vec<Node>,
+    balancer: Option<Balancer>,
+    network: Option<Network>,
+    store: StoreServer,
+    sql: Postgres,
+    admin: Admin,
+    recipe: Recipe,
+    pinning: Option<Pinning>,
+    issuer: Option<Issuer>,
+    tokens: Vec<String>,
+    logs: Logs,
+}
+
+impl Cluster {
+    /// Returns when every node is ready. Shards may still be moving: see [`Self::wait_balanced`].
+    pub async fn start(options: ClusterOptions) -> Result<Self> {
+        let logs = Logs::new(options.log_dir.as_deref())?;
+        let (sql_log, store_log) = (logs.file("sql"), logs.file("store"));
+        let (sql, store) = tokio::try_join!(
+            Postgres::start(&sql_log, options.pgbouncer),
+            StoreServer::start(options.store, &store_log),
+        )?;
+        let issuer = (options.tenants > 0).then(Issuer::new).transpose()?;
+        let admin_token = issuer.as_ref().map(Issuer::admin_token).transpose()?;
+        let admin = Admin::with_token(admin_token.map(|token| token.parse()).transpose()?)?;
+        let recipe = Recipe {
+            server: options.server.map_or_else(programs::freshet, |it| Ok(path::absolute(it)?))?,
+            flags: issuer.iter().map(Issuer::node_flag).chain(options.node_flags).collect(),
+            nice: options.nice_nodes,
+        };
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            balancer: options.balancer.then(Balancer::open).transpose()?,
+            network: options.cuttable.then(|| Network::new(admin.clone())),
+            store,
+            sql,
+            admin,
+            recipe,
+            pinning: options.pinning,
+            issuer,
+            tokens: Vec::new(),
+            logs,
+        };
+        for tenant in 0..options.tenants {
+            cluster.tokens.push(cluster.token_for(&format!("tenant-{tenant}"))?);
+        }
+        cluster.add_nodes(options.nodes).await?;
+        Ok(cluster)
+    }
+
+    /// The addresses in it never change, and no cut affects them.
+    pub fn state(&self) -> State {
+        State {
+            nodes: self.nodes.iter().map(Node::state).collect(),
+            store_url: format!("http://{}", self.store.address()),
+            store_pid: self.store.process.pid(),
+            sql_url: self.sql.url(),
+            sql_pid: self.sql.pid(),
+            balancer_url: self.balancer.as_ref().map(Balancer::url),
+            tokens: self.tokens.clone(),
+        }
+    }
+
+    /// A token with which `subject` may read and write every stream.
+    pub fn token_for(&self, subject: &str) -> Result<String> {
+        self.issuer.as_ref().context("the cluster has no tenants")?.tenant_token(subject)
+    }
+
+    /// Holds `node-N.log`, `sql.log` and `store.log`.
+    pub fn log_dir(&self) -> &Path {
+        self.logs.dir()
+    }
+
+    pub fn sql(&mut self) -> &mut Postgres {
+        &mut self.sql
+    }
+
+    /// The store's counts and faults. SeaweedFS has neither.
+    pub fn store_control(&self) -> Option<&StoreControl> {
+        self.store.control.as_ref()
+    }
+
+    pub async fn view(&self, node: usize) -> Result<ClusterView> {
+        self.admin.view(&self.nodes[node].state().admin_url).await
+    }
+
+    /// Waits for a node that is expected to give up by itself.
+    pub async fn wait_exit(&mut self, node: usize) -> Result<ExitStatus> {
+        self.nodes[node].end(None).await.with_context(about(node))
+    }
+
+    /// [`Self::spawn`], then [`Self::wait_ready`].
+    pub async fn restart(&mut self, node: usize) -> Result<()> {
+        self.spawn(node).await?;
+        self.wait_ready(node).await
+    }
+
+    /// Starts a node anew, on its ports and in an empty directory. If it still runs, kills it first.
+    pub async fn spawn(&mut self, node: usize) -> Result<()> {
+        if self.nodes[node].is_up() {
+            self.kill(node).await?;
+        }
+        self.launch(node)
+    }
+
+    pub async fn wait_ready(&mut self, node: usize) -> Result<()> {
+        self.nodes[node].wait_ready(&self.admin).await.with_context(about(node))
+    }
+
+    /// Starts this many more nodes together, and returns their numbers when all are ready.
+    pub async fn add_nodes(&mut self, count: usize) -> Result<Range<usize>> {
+        let added = self.nodes.len()..self.nodes.len() + count;
+        added.clone().try_for_each(|_| self.spawn_new_node())?;
+        for node in added.clone() {
+            self.wait_ready(node).await?;
+        }
+        Ok(added)
+    }
+
+    /// Waits until the nodes that are neither down, paused nor cut share all shards fairly.
+    pub async fn wait_balanced(&mut self) -> Result<()> {
+        let patience = Patience::new();
+        loop {
+            self.ensure_no_crash()?;
+            let is_cut = |node| self.network.as_ref().is_some_and(|network| network.is_cut(node));
+            let well = (0..self.nodes.len()).filter(|&n| self.nodes[n].is_awake() && !is_cut(n));
+            let views = try_join_all(well.map(|node| self.view(node))).await;
+            match views.and_then(|views| admin::ensure_balanced(&views)) {
+                Ok(()) => return Ok(()),
+                Err(why) => patience.pause(why).await.context("the cluster is not balanced")?,
+            }
+        }
+    }
+
+    /// Fails if a node or the store has ended although the lab did not end it.
+    pub fn ensure_no_crash(&mut self) -> Result<()> {
+        for (number, node) in self.nodes.iter_mut().enumerate() {
+            node.ensure_no_crash().with_context(about(number))?;
+        }
+        self.store.process.ensure_running()
+    }
+
+    /// The nodes that have ended by themselves or by another's hand. They count as down from now.
+    pub fn reap(&mut self) -> Vec<(usize, ExitStatus)> {
+        let nodes = self.nodes.iter_mut().enumerate();
+        nodes.filter_map(|(number, node)| Some((number, node.reap()?))).collect()
+    }
+
+    /// Ends every process and removes all data. Fails if anything had crashed.
+    pub async fn stop(mut self) -> Result<()> {
+        self.ensure_no_crash()?;
+        Ok(tokio::task::spawn_blocking(|| self.discard()).await?)
+    }
+
+    /// Ends every process and removes all data, whatever became of them.
+    pub fn discard(mut self) {
+        self.logs.dismiss();
+    }
+
+    /// Like [`Self::discard`], but leaves the logs on disk, and returns where.
+    pub fn abandon(mut self) -> PathBuf {
+        self.logs.keep()
+    }
+
+    fn spawn_new_node(&mut self) -> Result<()> {
+        let number = self.nodes.len();
+        let log = self.logs.file(&format!("node-{number}"));
+        let node = Node::new(self.sql.address(), self.store.address(), self.network.as_ref(), log)?;
+        if let Some(balancer) = &self.balancer {
+            balancer.add(node.address());
+        }
+        self.nodes.push(node);
+        self.launch(number)
+    }
+
+    fn launch(&mut self, node: usize) -> Result<()> {
+        let cores = self.pinning.as_ref().and_then(|pinning| pinning.core_of(node));
+        self.nodes[node].spawn(&self.recipe, cores).with_context(about(node))
+    }
+}
+
+impl Drop for Cluster {
+    /// If the nodes went one by one, the rest would set about recovering them.
+    fn drop(&mut self) {
+        self.nodes.iter_mut().for_each(|node| drop(node.signal(Signal::SIGKILL)));
+    }
+}
+
+fn about(node: usize) -> impl FnOnce() -> String {
+    move || format!("node {node}")
+}

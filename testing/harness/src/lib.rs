@@ -1,0 +1,31 @@
+//! Starts a [`Cluster`] of real processes on loopback: PostgreSQL, an S3 server, nodes, and the
+//! proxies that cut their links. Tests and the `freshet-lab` command are built on it.
+
+mod admin;
+mod balancer;
+mod cluster;
+mod cores;
+mod issuer;
+mod logs;
+mod network;
+mod node;
+mod port;
+mod process;
+pub mod procfs;
+pub mod programs;
+mod proxy;
+mod silence;
+mod sql;
+mod state;
+mod store_server;
+pub mod wait;
+
+pub use admin::{Admin, ClusterView, NodeView, ShardView};
+pub use cluster::inspect::{Gauges, Verification};
+pub use cluster::{Cluster, ClusterOptions};
+pub use cores::{Cores, Pinning};
+pub use network::{Direction, Link};
+pub use silence::{Silence, SilentHost};
+pub use sql::{Backup, Postgres};
+pub use state::{NodeState, State};
+pub use store_server::StoreChoice;

@@ -1,0 +1,276 @@
+//! The stand-in store behaves as S3 does, and misbehaves as told, to the client that nodes use.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use freshet_fake_s3::{
+    self as fake_s3, Conditions, Faults, Latency, Limits, PrefixStats, StoreControl,
+};
+use freshet_harness::{Cluster, ClusterOptions, StoreChoice};
+use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, Checksum};
+use object_store::path::Path;
+use object_store::{
+    Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
+
+const BODY: Bytes = Bytes::from_static(b"0123456789");
+
+fn client(url: &str) -> AmazonS3 {
+    let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
+    let builder = fake_s3::client_builder(url).with_checksum_algorithm(Checksum::CRC64NVME);
+    builder.with_retry(no_retries).build().unwrap()
+}
+
+async fn serve(conditions: Conditions) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(fake_s3::serve(listener, conditions));
+    url
+}
+
+async fn start(conditions: Conditions) -> (AmazonS3, StoreControl) {
+    let url = serve(conditions).await;
+    (client(&url), StoreControl::new(&url).unwrap())
+}
+
+async fn create(s3: &AmazonS3, key: &str, body: Bytes) -> Result<(), Error> {
+    s3.put_opts(&key.into(), body.into(), PutMode::Create.into()).await.map(drop)
+}
+
+async fn read(s3: &AmazonS3, key: &str) -> Result<Bytes, Error> {
+    s3.get(&key.into()).await?.bytes().await
+}
+
+/// Runs 20 races of 8 writers each, and returns who won them.
+async fn race(s3: &AmazonS3) -> Vec<u8> {
+    let one_race = async |round| {
+        let key = format!("race/{round}");
+        let results = join_all((0..8).map(|writer| create(s3, &key, vec![writer].into()))).await;
+        let winner = read(s3, &key).await.unwrap()[0];
+        for (writer, result) in (0..).zip(results) {
+            match result {
+                Ok(()) => assert_eq!(writer, winner),
+                Err(Error::AlreadyExists { .. }) => assert_ne!(writer, winner),
+                Err(error) => panic!("{error}"),
+            }
+        }
+        winner
+    };
+    join_all((0..20).map(one_race)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_racing_conditional_puts_wins_and_not_always_the_first_sent() {
+    race(&start(Conditions::perfect()).await.0).await;
+    let latency = Latency::Uniform { min_ms: 100.0, max_ms: 100.0 };
+    let winners = race(&start(Conditions { latency, ..Conditions::perfect() }).await.0).await;
+    assert!(winners.iter().any(|&writer| writer >= 4), "{winners:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seaweedfs_starts_empty_and_lets_one_of_racing_conditional_puts_win() {
+    let options = ClusterOptions { nodes: 0, store: StoreChoice::SeaweedFs, ..Default::default() };
+    let cluster = Cluster::start(options).await.unwrap();
+    let s3 = client(&cluster.state().store_url);
+    assert!(s3.list(None).next().await.is_none());
+    race(&s3).await;
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_ranged_get_returns_just_that_range() {
+    let (s3, _) = start(Conditions::perfect()).await;
+    create(&s3, "a", BODY).await.unwrap();
+    let get = async |range| {
+        let options = GetOptions { range: Some(range), ..Default::default() };
+        s3.get_opts(&"a".into(), options).await?.bytes().await
+    };
+    assert_eq!(get(GetRange::Bounded(2..5)).await.unwrap(), "234");
+    assert_eq!(get(GetRange::Bounded(8..99)).await.unwrap(), "89");
+    assert_eq!(get(GetRange::Suffix(3)).await.unwrap(), "789");
+    get(GetRange::Offset(10)).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn listing_and_bulk_deletion_reach_every_key_across_pages() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    let keys: Vec<Path> = (0..2500).map(|n| format!("log/{}/{n:04}", n / 1000).into()).collect();
+    for key in keys.iter().map(Path::as_ref).chain(["lo", "log0", "runs/1"]) {
+        create(&s3, key, BODY).await.unwrap();
+    }
+    let log = Path::from("log");
+    let listed = s3.list_with_offset(Some(&log), &keys[99]).map_ok(|object| object.location);
+    assert_eq!(listed.try_collect::<Vec<_>>().await.unwrap(), keys[100..]);
+    let groups = s3.list_with_delimiter(Some(&log)).await.unwrap().common_prefixes;
+    assert_eq!(groups, ["log/0", "log/1", "log/2"].map(Path::from));
+
+    let deleted = s3.delete_stream(futures::stream::iter(keys.clone()).map(Ok).boxed());
+    assert_eq!(deleted.try_collect::<Vec<_>>().await.unwrap(), keys);
+    let stats = control.stats().await.unwrap();
+    assert_eq!((stats.list, stats.delete, stats.objects), (4, 3, 3));
+}
+
+#[tokio::test]
+async fn stats_count_requests_and_bytes_in_all_and_by_prefix() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    create(&s3, "log/1", BODY).await.unwrap();
+    create(&s3, "log/1", BODY).await.unwrap_err();
+    create(&s3, "marks/1", BODY).await.unwrap();
+    s3.put(&"marks/1".into(), "abc".into()).await.unwrap();
+    s3.get_range(&"log/1".into(), 0..4).await.unwrap();
+    assert_eq!(s3.head(&"marks/1".into()).await.unwrap().size, 3);
+
+    let it = control.stats().await.unwrap();
+    assert_eq!((it.put, it.get, it.head, it.bytes_in, it.bytes_out), (4, 1, 1, 33, 4));
+    assert_eq!((it.objects, it.bytes_stored), (2, 13));
+    let log = PrefixStats {
+        put: 2,
+        put_throttled: 0,
+        get: 1,
+        bytes_in: 20,
+        bytes_out: 4,
+        objects: 1,
+        bytes_stored: 10,
+    };
+    assert_eq!(it.prefixes["log/"], log);
+}
+
+#[tokio::test]
+async fn an_upload_that_does_not_match_its_checksum_is_refused() {
+    let url = serve(Conditions::perfect()).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    for (header, value) in [
+        ("x-amz-checksum-crc64nvme", "AAAAAAAAAAA=".to_owned()),
+        ("x-amz-checksum-sha256", "A".repeat(43) + "="),
+        ("x-amz-content-sha256", "0".repeat(64)),
+    ] {
+        let put = http.put(format!("{url}/freshet/a")).header(header, value).body(BODY);
+        let answer = put.send().await.unwrap().text().await.unwrap();
+        assert!(answer.contains("BadDigest"), "{header}: {answer}");
+    }
+    assert!(matches!(read(&client(&url), "a").await, Err(Error::NotFound { .. })));
+
+    let builder = fake_s3::client_builder(&url);
+    create(&builder.clone().build().unwrap(), "signed", BODY).await.unwrap();
+    let sha256 = builder.with_checksum_algorithm(Checksum::SHA256).build().unwrap();
+    create(&sha256, "sha256", BODY).await.unwrap();
+}
+
+#[tokio::test]
+async fn about_half_of_the_failed_puts_were_stored() {
+    let (s3, control) = start(Conditions { put_failure_rate: 1.0, ..Conditions::perfect() }).await;
+    for key in 0..400 {
+        create(&s3, &key.to_string(), BODY).await.unwrap_err();
+    }
+    // Seven standard deviations each way.
+    assert!((130..=270).contains(&control.stats().await.unwrap().objects));
+}
+
+#[tokio::test]
+async fn an_outage_and_throttling_refuse_requests_until_they_end() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    for (faults, code) in [
+        (Faults { outage: true, ..Faults::default() }, "ServiceUnavailable"),
+        (Faults { throttle_rate: 1.0, ..Faults::default() }, "SlowDown"),
+    ] {
+        control.set_faults(faults).await.unwrap();
+        for error in [create(&s3, "a", BODY).await.unwrap_err(), read(&s3, "a").await.unwrap_err()]
+        {
+            let message = error.to_string();
+            assert!(message.contains("503") && message.contains(code), "{message}");
+        }
+    }
+    control.set_faults(Faults::default()).await.unwrap();
+    create(&s3, "a", BODY).await.unwrap();
+}
+
+#[tokio::test]
+async fn writes_beyond_the_rate_of_a_key_or_a_prefix_are_refused_and_counted() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    create(&s3, "log/1", BODY).await.unwrap();
+    let refusal = async |limits, key: &str| {
+        control.set_limits(limits).await.unwrap();
+        s3.put(&key.into(), BODY.into()).await.unwrap_err().to_string()
+    };
+    let hot_key = Limits { key_writes_per_s: Some(0), ..Limits::default() };
+    assert!(refusal(hot_key, "log/1").await.contains("429"));
+    create(&s3, "log/2", BODY).await.unwrap();
+    let hot_prefix = Limits { prefix_writes_per_s: Some(0), ..Limits::default() };
+    assert!(refusal(hot_prefix, "log/3").await.contains("503"));
+    let log = control.stats().await.unwrap().prefixes["log/"];
+    assert_eq!((log.put, log.put_throttled, log.objects), (4, 2, 2));
+}
+
+#[tokio::test]
+async fn bandwidth_and_delays_hold_up_only_the_requests_that_they_name() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    let takes_a_tenth = async |limits, request: BoxFuture<'_, bool>| {
+        control.set_limits(limits).await.unwrap();
+        let began = Instant::now();
+        assert!(request.await && began.elapsed() >= Duration::from_millis(100), "{limits:?}");
+    };
+    let (none, key, body) = (Limits::default(), "a".into(), Bytes::from(vec![0; 101_000]));
+    let narrow = Limits { total_bandwidth_mb_s: Some(1.0), ..none };
+    takes_a_tenth(narrow, create(&s3, "a", body).map(|it| it.is_ok()).boxed()).await;
+    takes_a_tenth(narrow, read(&s3, "a").map(|it| it.is_ok()).boxed()).await;
+    let listing = s3.list_with_delimiter(None).map(|it| it.is_ok()).boxed();
+    takes_a_tenth(Limits { list_delay_ms: 100, delete_delay_ms: 600_000, ..none }, listing).await;
+    let deletion = s3.delete(&key).map(|it| it.is_ok()).boxed();
+    takes_a_tenth(Limits { delete_delay_ms: 100, list_delay_ms: 600_000, ..none }, deletion).await;
+}
+
+#[tokio::test]
+async fn a_hung_put_lands_after_its_client_has_left_unless_the_key_was_taken_meanwhile() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    let stats_reach = async |condition: &dyn Fn(fake_s3::Stats) -> bool| {
+        while !condition(control.stats().await.unwrap()) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    for (key, hang_ms, arrived) in [("taken", 2000, 1), ("free", 2500, 2)] {
+        control.set_faults(Faults { hang_rate: 1.0, hang_ms, ..Faults::default() }).await.unwrap();
+        let has_arrived = |stats: fake_s3::Stats| stats.put == arrived;
+        tokio::select! {
+            result = create(&s3, key, BODY) => panic!("the PUT did not hang: {result:?}"),
+            () = stats_reach(&has_arrived) => {}
+        }
+    }
+    control.set_faults(Faults::default()).await.unwrap();
+    create(&s3, "taken", "fence".into()).await.unwrap();
+
+    stats_reach(&|stats| stats.objects == 2).await;
+    assert_eq!(read(&s3, "free").await.unwrap(), BODY);
+    assert_eq!(read(&s3, "taken").await.unwrap(), "fence");
+}
+
+#[tokio::test]
+async fn a_torn_upload_fails_and_leaves_a_proper_prefix_in_the_way() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    control.set_faults(Faults { torn_rate: 1.0, ..Faults::default() }).await.unwrap();
+    create(&s3, "a", BODY).await.unwrap_err();
+    control.set_faults(Faults::default()).await.unwrap();
+    assert!(matches!(create(&s3, "a", BODY).await, Err(Error::AlreadyExists { .. })));
+    let stored = read(&s3, "a").await.unwrap();
+    assert!(stored.len() < BODY.len() && BODY.starts_with(&stored));
+}
+
+#[tokio::test]
+async fn a_bit_flipped_in_transit_passes_but_damage_at_rest_stays() {
+    let (s3, control) = start(Conditions::perfect()).await;
+    create(&s3, "a", BODY).await.unwrap();
+    control.set_faults(Faults { flip_rate: 1.0, ..Faults::default() }).await.unwrap();
+    let seen = read(&s3, "a").await.unwrap();
+    assert_eq!(seen.iter().zip(BODY).map(|(a, b)| (a ^ b).count_ones()).sum::<u32>(), 1);
+    control.set_faults(Faults::default()).await.unwrap();
+    assert_eq!(read(&s3, "a").await.unwrap(), BODY);
+
+    control.flip_bit("a", 8).await.unwrap();
+    control.flip_bit("a", 80).await.unwrap_err();
+    assert_eq!(read(&s3, "a").await.unwrap(), "0023456789");
+
+    control.lose("a").await.unwrap();
+    control.lose("a").await.unwrap_err();
+    assert!(matches!(read(&s3, "a").await, Err(Error::NotFound { .. })));
+}
