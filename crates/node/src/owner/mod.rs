@@ -1,41 +1,15 @@
 //! The part of a node that owns shards, for the length of one node epoch.
 //!
 //! A call is decided at once, under its stream's lock, against a head that includes changes that
-//! are not durable yet ([`accept`]). Its answer then waits: in the [`log`] if it rests on any such
-//! change, and otherwise for the owner to [`confirm`] that it still is the owner. Behind that, the
-//! log is folded into runs ([`checkpoint`]), shards come ([`adoption`]) and go ([`handoff`]), runs
-//! are merged ([`merges`]), and what those let go of is deleted ([`litter`]).
+//! are not durable yet (`accept`). Its answer then waits: in the `log` if it rests on any such
+//! change, and otherwise for the owner to `confirm` that it still is the owner. Behind that, the
+//! log is folded into runs (`checkpoint`), shards come (`adoption`) and go (`handoff`), runs
+//! are merged (`merges`), and what those let go of is deleted (`litter`).
 
-mod accept;
-mod adoption;
-mod arrivals;
-mod carry_budget;
-mod checkpoint;
-mod commit;
-mod compaction;
-mod confirm;
-mod damage;
-mod deferred;
-mod departures;
-mod early;
-mod eviction;
-mod fork_refs;
-mod handoff;
-mod holdings;
-mod lag_limit;
-mod list;
-mod litter;
-mod load;
-mod log;
-mod marks;
-mod merges;
-mod presence;
-mod producers;
-mod read;
-mod stagger;
-mod streams;
-mod warming;
-mod writer;
+mod jobs;
+mod serve;
+mod shards;
+mod wal;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -52,7 +26,7 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::holdings::OwnedShards;
+use self::shards::owned::OwnedShards;
 use crate::admission::TrafficClass;
 use crate::context::NodeContext;
 use crate::metadata::bucket_check::keep_checking_bucket;
@@ -69,25 +43,25 @@ const BEHIND_LOADS: usize = 256;
 pub(crate) struct Owner {
     pub context: Arc<NodeContext>,
     pub epoch: NodeEpoch,
-    streams: Stripes<streams::Stripe>,
+    streams: Stripes<serve::stream::Stripe>,
     /// For calls that wait for their shard, their stream, their predecessor or the store.
     waiting: Arc<MemoryPool>,
     /// For what the links from other nodes have yet to send.
     pub outboxes: Arc<MemoryPool>,
-    early: early::Deadlines,
-    presence_timers: presence::PresenceTimers,
-    log: log::WriteAhead,
-    unconfirmed: confirm::Unconfirmed,
+    early: serve::reorder::Deadlines,
+    presence_timers: serve::presence::PresenceTimers,
+    log: wal::buffer::WriteAhead,
+    unconfirmed: serve::read_barrier::Unconfirmed,
     holdings: watch::Sender<Arc<OwnedShards>>,
-    commit_state: commit::CommitState,
+    commit_state: shards::committer::CommitState,
     object_ids: Arc<ObjectIdAllocator>,
-    marks: marks::Marks,
-    litter: litter::Litter,
+    marks: shards::markers::Marks,
+    litter: jobs::gc::Litter,
     listings: FairQueue,
-    pub arrivals: arrivals::Arrivals,
+    pub arrivals: jobs::arrivals::Arrivals,
     /// The cold streams whose heads are being loaded.
     loads_under_way: AtomicUsize,
-    barriers: Mutex<damage::Barriers>,
+    barriers: Mutex<shards::damage::Barriers>,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
     draining: AtomicBool,
@@ -95,7 +69,7 @@ pub(crate) struct Owner {
 }
 
 /// Where a call's answer goes.
-struct Responder {
+pub(crate) struct Responder {
     caller: Caller,
     ticket: CallKey,
     class: TrafficClass,
@@ -135,19 +109,19 @@ impl Owner {
             streams: Stripes::default(),
             waiting: MemoryPool::new(context.config.waiting_bytes()),
             outboxes: MemoryPool::new(context.config.outbox_bytes()),
-            early: early::Deadlines::default(),
-            presence_timers: presence::PresenceTimers::default(),
-            log: log::WriteAhead::new(context.config.log_bytes()),
-            unconfirmed: confirm::Unconfirmed::default(),
+            early: serve::reorder::Deadlines::default(),
+            presence_timers: serve::presence::PresenceTimers::default(),
+            log: wal::buffer::WriteAhead::new(context.config.log_bytes()),
+            unconfirmed: serve::read_barrier::Unconfirmed::default(),
             holdings: watch::Sender::default(),
-            commit_state: commit::CommitState::default(),
+            commit_state: shards::committer::CommitState::default(),
             object_ids: ObjectIdAllocator::new(epoch),
-            marks: marks::Marks::default(),
-            litter: litter::Litter::default(),
-            listings: FairQueue::new(list::PARALLEL_LISTINGS),
+            marks: shards::markers::Marks::default(),
+            litter: jobs::gc::Litter::default(),
+            listings: FairQueue::new(serve::lister::PARALLEL_LISTINGS),
             loads_under_way: AtomicUsize::new(0),
-            arrivals: arrivals::Arrivals::default(),
-            barriers: damage::Barriers::new(context.config.reclaim_within).into(),
+            arrivals: jobs::arrivals::Arrivals::default(),
+            barriers: shards::damage::Barriers::new(context.config.reclaim_within).into(),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),
@@ -186,7 +160,7 @@ impl Owner {
             host.spawn(ThreadPool::Requests, keep_checking_bucket(self.clone())),
             host.spawn(ThreadPool::Compute, self.clone().keep_checkpoints()),
             host.spawn(ThreadPool::Compute, self.clone().evict_streams()),
-            host.spawn(ThreadPool::Compute, presence::PresenceTimers::run(self.clone())),
+            host.spawn(ThreadPool::Compute, serve::presence::PresenceTimers::run(self.clone())),
             host.spawn(ThreadPool::Requests, self.clone().keep_merging()),
             host.spawn(ThreadPool::Requests, self.clone().keep_tidy()),
             host.spawn(ThreadPool::Background, self.clone().sweep_stream_objects()),

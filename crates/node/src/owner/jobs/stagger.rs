@@ -1,0 +1,48 @@
+//! Staggering compactions. A node's shards fall due together, since one checkpoint adds a run to
+//! each, and so do those of all nodes after an outage of the database. So a shard that falls due
+//! waits for a random part of the time that its work took to pile up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_core::NameHash;
+use freshet_host::{Host, Instant};
+
+/// A shard gains runs while it waits, so even a long outage's work is spread over no more than this.
+const LONGEST_SPREAD: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Stagger {
+    shards: BTreeMap<NameHash, Stage>,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// Its last compaction ended at this time.
+    Resting(Instant),
+    /// It is due, and may begin at this time.
+    Due(Instant),
+}
+
+impl Stagger {
+    /// When a shard that is due may begin. The first call draws that from the next `spread`, or from
+    /// the length of the shard's rest if that is shorter, so that a busy shard keeps up.
+    pub fn start_of(&mut self, shard: NameHash, spread: Duration, host: &Host) -> Instant {
+        let rest = match self.shards.get(&shard) {
+            Some(&Stage::Due(start)) => return start,
+            Some(&Stage::Resting(since)) => host.now() - since,
+            None => Duration::MAX,
+        };
+        let start = host.now() + host.part_of(spread.min(rest).min(LONGEST_SPREAD));
+        self.shards.insert(shard, Stage::Due(start));
+        start
+    }
+
+    pub fn note_compacted(&mut self, shard: NameHash, now: Instant) {
+        self.shards.insert(shard, Stage::Resting(now));
+    }
+
+    pub fn retain(&mut self, stays: impl Fn(NameHash) -> bool) {
+        self.shards.retain(|&shard, _| stays(shard));
+    }
+}

@@ -1,0 +1,60 @@
+//! Which streams leave memory when their heads have outgrown their share.
+//!
+//! Stale streams go first. Then memory is divided max-min fairly: the tenants that hold the most
+//! streams give up their least recently used. Under plain LRU, one tenant's storm of creates would
+//! make every other's streams cold within seconds.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_host::Instant;
+
+/// A stream that has not been used for this long is no part of its tenant's fair share.
+const STALE_AFTER: Duration = Duration::from_secs(300);
+
+/// For each tenant, the time of last use at or before which its streams are evicted.
+#[derive(Default)]
+pub(crate) struct Cutoffs(BTreeMap<Tenant, Instant>);
+
+impl Cutoffs {
+    /// Those that evict `count` of the streams, which are given by their tenants and last uses.
+    pub fn new(mut streams: Vec<(Tenant, Instant)>, count: usize, now: Instant) -> Self {
+        streams.sort_unstable();
+        let mut candidates = Vec::with_capacity(streams.len());
+        for own in streams.chunk_by(|a, b| a.0 == b.0) {
+            for (newer_streams, &(tenant, used)) in own.iter().rev().enumerate() {
+                let rank = if now - used >= STALE_AFTER { usize::MAX } else { newer_streams };
+                candidates.push((Reverse(rank), used, tenant));
+            }
+        }
+        if count < candidates.len() {
+            candidates.select_nth_unstable(count);
+        }
+        let mut cutoffs = BTreeMap::new();
+        for (_, used, tenant) in candidates.into_iter().take(count) {
+            let cutoff = cutoffs.entry(tenant).or_insert(used);
+            *cutoff = used.max(*cutoff);
+        }
+        Self(cutoffs)
+    }
+
+    pub fn of(&self, tenant: Tenant) -> Option<Instant> {
+        self.0.get(&tenant).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stale_streams_go_first_and_then_the_oldest_of_the_tenant_that_has_the_most() {
+        let ([small, large], at) =
+            ([1, 2].map(Tenant::from_hash), |s| Instant(Duration::from_secs(s)));
+        let streams = [(small, 1), (small, 900), (large, 996), (large, 997), (large, 998)];
+        let cutoffs = Cutoffs::new(streams.map(|(it, s)| (it, at(s))).into(), 3, at(1000));
+        assert_eq!([cutoffs.of(small), cutoffs.of(large)], [Some(at(1)), Some(at(997))]);
+    }
+}

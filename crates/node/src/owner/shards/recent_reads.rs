@@ -1,0 +1,74 @@
+//! Cache warming: a compaction fetches what readers keep asking for before its output takes over.
+//!
+//! Blocks are cached by their place in an object, so a compaction would otherwise take the records
+//! that are read most out of memory. The GETs are those that the readers would make next anyway.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::{NameHash, Seq, StreamId, StreamName, Timestamp};
+use freshet_host::Instant;
+use freshet_storage::lsm::{Manifest, RecordReader, RunReader};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+/// For each shard. With [`BYTES_PER_STREAM`], it bounds what one compaction fetches.
+const MOST_STREAMS: usize = 64;
+const BYTES_PER_STREAM: usize = 256 << 10;
+/// Records are hot for this long after they were read again.
+const HOT_FOR: Duration = Duration::from_secs(30);
+
+/// The latest read from the runs, for a few of a shard's streams.
+#[derive(Default)]
+pub(crate) struct RecentReads(Mutex<BTreeMap<StreamName, Read>>);
+
+#[derive(Clone)]
+struct Read {
+    tenant: Tenant,
+    hash: NameHash,
+    stream: StreamId,
+    records: Range<Seq>,
+    since: Timestamp,
+    at: Instant,
+    /// The read before it began at the same record. One that works through a stream never does.
+    is_repeat: bool,
+}
+
+impl Read {
+    fn is_hot(&self, now: Instant) -> bool {
+        self.is_repeat && now - self.at < HOT_FOR
+    }
+}
+
+impl RecentReads {
+    pub fn note(&self, replay: &RecordReader, now: Instant) {
+        let &RecordReader { tenant, name, hash, stream, since, .. } = replay;
+        let (mut reads, records) = (self.0.lock(), replay.records.clone());
+        let is_repeat = reads.get(name).is_some_and(|last| last.records.start == records.start);
+        reads.insert(
+            name.clone(),
+            Read { tenant, hash, stream, records, since, at: now, is_repeat },
+        );
+        if reads.len() > MOST_STREAMS {
+            let coldest = reads.iter().min_by_key(|(_, read)| (read.is_hot(now), read.at));
+            let coldest = coldest.expect("there are many").0.clone();
+            reads.remove(&coldest);
+        }
+    }
+
+    /// Repeats the hot reads on a manifest that is about to be committed. A read that fails here
+    /// is left for its reader to meet.
+    pub async fn warm(&self, run_reader: &RunReader, manifest: &Manifest) {
+        let (reads, now) = (self.0.lock().clone(), run_reader.bucket().host().now());
+        let hot = reads.into_iter().filter(|(_, read)| read.is_hot(now));
+        join_all(hot.map(|(name, Read { tenant, hash, stream, records, since, .. })| async move {
+            let (name, bytes) = (&name, BYTES_PER_STREAM);
+            let replay =
+                RecordReader { tenant, manifest, name, hash, stream, records, since, bytes };
+            let _ = replay.read(run_reader).await;
+        }))
+        .await;
+    }
+}
