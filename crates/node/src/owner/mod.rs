@@ -26,7 +26,7 @@ use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::shards::owned::OwnedShards;
+use self::shards::owned::ShardSet;
 use crate::admission::TrafficClass;
 use crate::context::NodeContext;
 use crate::metadata::bucket_check::keep_checking_bucket;
@@ -43,25 +43,25 @@ const BEHIND_LOADS: usize = 256;
 pub(crate) struct Owner {
     pub context: Arc<NodeContext>,
     pub epoch: NodeEpoch,
-    streams: Stripes<serve::stream::Stripe>,
+    streams: Stripes<serve::stream::StreamStripe>,
     /// For calls that wait for their shard, their stream, their predecessor or the store.
     waiting: Arc<MemoryPool>,
     /// For what the links from other nodes have yet to send.
     pub outboxes: Arc<MemoryPool>,
-    early: serve::reorder::Deadlines,
+    early: serve::reorder::ReorderDeadlines,
     presence_timers: serve::presence::PresenceTimers,
-    log: wal::buffer::WriteAhead,
-    unconfirmed: serve::read_barrier::Unconfirmed,
-    holdings: watch::Sender<Arc<OwnedShards>>,
-    commit_state: shards::committer::CommitState,
+    log: wal::buffer::WalBuffer,
+    unconfirmed: serve::read_barrier::ReadBarrier,
+    holdings: watch::Sender<Arc<ShardSet>>,
+    commit_state: shards::committer::Committer,
     object_ids: Arc<ObjectIdAllocator>,
-    marks: shards::markers::Marks,
-    litter: jobs::gc::Litter,
+    marks: shards::markers::Markers,
+    litter: jobs::gc::GarbageCollector,
     listings: FairQueue,
     pub arrivals: jobs::arrivals::Arrivals,
     /// The cold streams whose heads are being loaded.
     loads_under_way: AtomicUsize,
-    barriers: Mutex<shards::damage::Barriers>,
+    barriers: Mutex<shards::damage::DamageTracker>,
     merges_due: AtomicUsize,
     /// Every shard is to be released.
     draining: AtomicBool,
@@ -109,19 +109,19 @@ impl Owner {
             streams: Stripes::default(),
             waiting: MemoryPool::new(context.config.waiting_bytes()),
             outboxes: MemoryPool::new(context.config.outbox_bytes()),
-            early: serve::reorder::Deadlines::default(),
+            early: serve::reorder::ReorderDeadlines::default(),
             presence_timers: serve::presence::PresenceTimers::default(),
-            log: wal::buffer::WriteAhead::new(context.config.log_bytes()),
-            unconfirmed: serve::read_barrier::Unconfirmed::default(),
+            log: wal::buffer::WalBuffer::new(context.config.log_bytes()),
+            unconfirmed: serve::read_barrier::ReadBarrier::default(),
             holdings: watch::Sender::default(),
-            commit_state: shards::committer::CommitState::default(),
+            commit_state: shards::committer::Committer::default(),
             object_ids: ObjectIdAllocator::new(epoch),
-            marks: shards::markers::Marks::default(),
-            litter: jobs::gc::Litter::default(),
+            marks: shards::markers::Markers::default(),
+            litter: jobs::gc::GarbageCollector::default(),
             listings: FairQueue::new(serve::lister::PARALLEL_LISTINGS),
             loads_under_way: AtomicUsize::new(0),
             arrivals: jobs::arrivals::Arrivals::default(),
-            barriers: shards::damage::Barriers::new(context.config.reclaim_within).into(),
+            barriers: shards::damage::DamageTracker::new(context.config.reclaim_within).into(),
             merges_due: AtomicUsize::new(0),
             draining: AtomicBool::new(false),
             ended: Notify::new(),

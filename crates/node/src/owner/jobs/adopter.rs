@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt};
 
 use crate::owner::Owner;
 use crate::owner::serve::presence::RECONNECT_GRACE;
-use crate::owner::shards::owned::{OwnedShard, OwnedShards};
+use crate::owner::shards::owned::{OwnedShard, ShardSet};
 
 impl Owner {
     /// Fills the caches for the shards that are planned to come here, and then says so.
@@ -127,13 +127,13 @@ impl Owner {
                     self.context.host.note(Event::ShardAdopted);
                     let (host, mut manifest) = (&self.context.host, Arc::unwrap_or_clone(manifest));
                     let had_readers = manifest.await_readers(host.wall() + RECONNECT_GRACE);
-                    let mut holding = OwnedShard::new(manifest, shard.epoch, host);
-                    holding.uncommitted_grace = had_readers.then(|| host.now());
-                    holding.read_only = shard.loss_accepted_in().is_some();
+                    let mut owned = OwnedShard::new(manifest, shard.epoch, host);
+                    owned.uncommitted_grace = had_readers.then(|| host.now());
+                    owned.read_only = shard.loss_accepted_in().is_some();
                     if let Some(ops_per_s) = self.arrivals.take_load(shard.id()) {
-                        holding.meter.start_from(ops_per_s);
+                        owned.meter.start_from(ops_per_s);
                     }
-                    holdings.shards.push(holding);
+                    holdings.shards.push(owned);
                 }
                 holdings.shards.sort_by_key(OwnedShard::id);
             }
@@ -164,7 +164,7 @@ impl Owner {
     pub(crate) fn fetch_ahead(
         &self,
         tenant: Tenant,
-        holdings: &OwnedShards,
+        holdings: &ShardSet,
         name: &StreamName,
         hash: NameHash,
     ) {

@@ -13,8 +13,8 @@ use freshet_storage::lsm::Run;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 
 use crate::owner::Owner;
-use crate::owner::jobs::new_owner_wait::Departures;
-use crate::owner::wal::buffer::Stretch;
+use crate::owner::jobs::new_owner_wait::NewOwnerWait;
+use crate::owner::wal::buffer::CheckpointInput;
 use crate::table_hash::StreamKey;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -25,7 +25,7 @@ impl Owner {
         // Each interval is drawn afresh, so that nodes which start together drift apart.
         let draw = || config.checkpoint_every * 3 / 4 + host.part_of(config.checkpoint_every / 2);
         let mut interval = draw();
-        let (mut maps, mut departures) = (self.context.map_watcher.maps(), Departures::default());
+        let (mut maps, mut departures) = (self.context.map_watcher.maps(), NewOwnerWait::default());
         loop {
             self.commit_graces(&[]).await;
             self.split_as_planned().await;
@@ -44,12 +44,12 @@ impl Owner {
     }
 
     /// After an outage of the database, the backlog is worked off in parts.
-    fn next_range(&self) -> Stretch {
+    fn next_range(&self) -> CheckpointInput {
         self.log.take_stretch(self.context.config.largest_checkpoint_bytes())
     }
 
     /// Returns the stretch that reaches `end`, having committed any that come before it.
-    pub(crate) async fn work_up_to(self: &Arc<Self>, end: BatchNo) -> Stretch {
+    pub(crate) async fn work_up_to(self: &Arc<Self>, end: BatchNo) -> CheckpointInput {
         let mut stretch = self.next_range();
         while stretch.end < end {
             self.checkpoint(stretch, None).await;
@@ -61,7 +61,7 @@ impl Owner {
     /// Commits the stretch, together with `command`.
     pub(crate) async fn checkpoint(
         self: &Arc<Self>,
-        mut stretch: Stretch,
+        mut stretch: CheckpointInput,
         command: Option<Command>,
     ) -> LogPosition {
         let context = &self.context;

@@ -18,18 +18,18 @@ use freshet_storage::lsm::{Run, Table};
 
 use crate::admission::BACKGROUND;
 use crate::owner::Owner;
-use crate::owner::shards::damage::Strategy;
+use crate::owner::shards::damage::CompactionStrategy;
 use crate::owner::shards::owned::OwnedShard;
 use crate::quarantine::Attempt;
 
 pub(crate) struct CompactionJob {
     pub owner: Arc<Owner>,
-    pub holding: OwnedShard,
+    pub owned: OwnedShard,
     pub runs: Range<usize>,
-    pub strategy: Strategy,
+    pub strategy: CompactionStrategy,
 }
 
-pub(crate) enum Outcome {
+pub(crate) enum CompactionResult {
     /// It met no damage, and says nothing of the rest of the shard.
     Done,
     /// It has shown that no damage is in the way of the shard's compaction any more.
@@ -39,7 +39,7 @@ pub(crate) enum Outcome {
 }
 
 /// How the inputs of one merge are read.
-enum Mode {
+enum CompactionMode {
     Plain,
     /// With the sound runs that are newer than the damage.
     BesideDamage(Vec<Run>),
@@ -47,39 +47,45 @@ enum Mode {
 }
 
 impl CompactionJob {
-    pub async fn run(self) -> Outcome {
+    pub async fn run(self) -> CompactionResult {
         let Some(attempt) = self.declare().await else {
             // The map shows why, so the next round of planning will not come here again.
-            return Outcome::Done;
+            return CompactionResult::Done;
         };
-        let mode = if self.strategy == Strategy::Salvage { Mode::Salvage } else { Mode::Plain };
+        let mode = if self.strategy == CompactionStrategy::Salvage {
+            CompactionMode::Salvage
+        } else {
+            CompactionMode::Plain
+        };
         let (damage, through) = match self.merge(self.runs.clone(), mode).await {
             Ok(damage) => (damage, None),
             // The shard takes no changes until its salvage ends, so one that fails is given up.
-            Err(error) if self.strategy == Strategy::Salvage && self.is_held() => {
-                self.owner.context.enact(&Command::Salvaged(self.holding.id())).await;
+            Err(error) if self.strategy == CompactionStrategy::Salvage && self.is_held() => {
+                self.owner.context.enact(&Command::Salvaged(self.owned.id())).await;
                 (Some(error), Some(self.inputs()[self.runs.len() - 1].rank()))
             }
-            Err(error) if !self.is_damage(&error) => return Outcome::Done,
+            Err(error) if !self.is_damage(&error) => return CompactionResult::Done,
             Err(error) => match self.work_around().await {
                 Ok(through) => (Some(error), through),
-                Err(further) if !self.is_damage(&further) => return Outcome::Done,
+                Err(further) if !self.is_damage(&further) => return CompactionResult::Done,
                 // Damage that cannot be pinned on one run holds up all of these.
                 Err(_) => (Some(error), Some(self.inputs()[self.runs.len() - 1].rank())),
             },
         };
         attempt.complete();
         let outcome = match (&damage, self.strategy) {
-            (Some(_), _) => Outcome::Damaged { through },
-            (None, Strategy::Tiered { .. }) => return Outcome::Done,
-            (None, Strategy::Retry | Strategy::Salvage) => Outcome::Sound,
+            (Some(_), _) => CompactionResult::Damaged { through },
+            (None, CompactionStrategy::Tiered { .. }) => return CompactionResult::Done,
+            (None, CompactionStrategy::Retry | CompactionStrategy::Salvage) => {
+                CompactionResult::Sound
+            }
         };
-        let (node, shard) = (self.owner.epoch, self.holding.id());
+        let (node, shard) = (self.owner.epoch, self.owned.id());
         if let Some(error) = &damage {
             tracing::error!(%error, %shard, "compacting around damage; see `freshet cluster status`");
         }
         let damage = damage.map(|error| match self.strategy {
-            Strategy::Salvage => format!("its salvage has failed: {error}"),
+            CompactionStrategy::Salvage => format!("its salvage has failed: {error}"),
             _ => error.to_string(),
         });
         self.owner.context.enact(&Command::ReportDamage { node, shard, damage }).await;
@@ -87,7 +93,7 @@ impl CompactionJob {
     }
 
     fn inputs(&self) -> &[Run] {
-        &self.holding.manifest.runs[self.runs.clone()]
+        &self.owned.manifest.runs[self.runs.clone()]
     }
 
     /// Objects also go missing because the shard has split or moved.
@@ -96,16 +102,16 @@ impl CompactionJob {
     }
 
     fn is_held(&self) -> bool {
-        self.owner.holdings().still(&self.holding).is_some()
+        self.owner.holdings().still(&self.owned).is_some()
     }
 
     /// Declaring every compaction would flood the command log. One that has crashed a node is due
     /// again at the shard's next owner, so it is enough to declare those of inherited runs.
     async fn declare(&self) -> Option<Attempt> {
         let (context, from) = (&self.owner.context, self.inputs()[0].rank());
-        let (map, shard) = (context.map(), self.holding.id());
+        let (map, shard) = (context.map(), self.owned.id());
         let job = Job::Compaction { shard, from };
-        let is_inherited = map.shard_of(shard).inherited && from.epoch < self.holding.epoch;
+        let is_inherited = map.shard_of(shard).inherited && from.epoch < self.owned.epoch;
         let is_risky = is_inherited || map.crashes(job) > 0;
         context.quarantine.declare(context, Vec::from_iter(is_risky.then_some(job))).await
     }
@@ -116,14 +122,14 @@ impl CompactionJob {
         let damaged = host
             .spawn(ThreadPool::Background, async move { merge.find_damaged_inputs().await })
             .await?;
-        let runs = &self.holding.manifest.runs;
+        let runs = &self.owned.manifest.runs;
         let sound = self.runs.clone().filter(|&at| !damaged.contains(&runs[at].rank()));
         let sound = Vec::from_iter(sound);
         // Oldest first, so that the newer runs are still there to be consulted.
         for stretch in sound.chunk_by(|older, newer| older + 1 == *newer) {
             let stretch = stretch[0]..stretch[stretch.len() - 1] + 1;
             let newer = sound.iter().filter(|&&at| at >= stretch.end).map(|&at| runs[at].clone());
-            let mode = Mode::BesideDamage(newer.collect());
+            let mode = CompactionMode::BesideDamage(newer.collect());
             self.merge(stretch, mode).await?;
         }
         Ok(damaged.last().copied())
@@ -137,27 +143,31 @@ impl CompactionJob {
             seed: context.identity.seed,
             sizes: context.config.sizes(),
             stream_object_bytes: context.config.stream_object_bytes,
-            range: self.holding.range(),
+            range: self.owned.range(),
             from_oldest: runs.start == 0,
-            inputs: self.holding.manifest.runs[runs].to_vec(),
+            inputs: self.owned.manifest.runs[runs].to_vec(),
         }
     }
 
     /// Returns the damage of a stream object that the merge has left as it is, if any.
-    async fn merge(&self, runs: Range<usize>, mode: Mode) -> Result<Option<ReadError>, ReadError> {
-        let (owner, context, shard) = (&self.owner, &self.owner.context, self.holding.id());
+    async fn merge(
+        &self,
+        runs: Range<usize>,
+        mode: CompactionMode,
+    ) -> Result<Option<ReadError>, ReadError> {
+        let (owner, context, shard) = (&self.owner, &self.owner.context, self.owned.id());
         let merge = self.plan(runs);
         let (lease, inputs) = (merge.lease.clone(), merge.inputs.clone());
-        let command = matches!(mode, Mode::Salvage).then_some(Command::Salvaged(shard));
+        let command = matches!(mode, CompactionMode::Salvage).then_some(Command::Salvaged(shard));
         if command.is_some() {
             // In a wrong bucket, everything would seem lost.
             context.check_bucket().await;
         }
         let merged = context.host.spawn(ThreadPool::Background, async move {
             match mode {
-                Mode::Plain => merge.run().await,
-                Mode::BesideDamage(newer) => merge.run_beside_damage(&newer).await,
-                Mode::Salvage => {
+                CompactionMode::Plain => merge.run().await,
+                CompactionMode::BesideDamage(newer) => merge.run_beside_damage(&newer).await,
+                CompactionMode::Salvage => {
                     merge.salvage(|loss| tracing::warn!(%shard, "salvage: {loss}")).await
                 }
             }
@@ -165,7 +175,7 @@ impl CompactionJob {
         let CompactionOutput { tables, created, retired, expired, ref_checks, damage } =
             merged.await?;
         let output = Run::new(tables);
-        if let Some(held) = owner.holdings().still(&self.holding) {
+        if let Some(held) = owner.holdings().still(&self.owned) {
             let manifest = held.manifest.with(&inputs, output.clone());
             held.recent_reads.warm(&context.run_reader, &manifest).await;
         }
@@ -184,13 +194,13 @@ impl CompactionJob {
     }
 
     async fn commit(&self, inputs: &[Run], output: Run, command: Option<Command>) -> bool {
-        let Self { owner, holding, .. } = self;
+        let Self { owner, owned, .. } = self;
         let mut turn = owner.take_turn().await;
-        if owner.holdings().still(holding).is_none() {
+        if owner.holdings().still(owned).is_none() {
             owner.context.run_reader.forget(output.tables(), |_| false);
             return false;
         }
-        let (shard, old) = (holding.id(), inputs.iter().flat_map(Run::tables));
+        let (shard, old) = (owned.id(), inputs.iter().flat_map(Run::tables));
         let remove = old.clone().map(|table| table.key(shard)).collect();
         let add = output.tables().iter().map(|table| table.row(shard)).collect();
         let command = command.as_ref().map(Command::to_bytes);
@@ -201,12 +211,12 @@ impl CompactionJob {
         });
 
         let holdings = owner.holdings();
-        let open = holdings.shards.iter().filter(|holding| holding.open);
+        let open = holdings.shards.iter().filter(|owned| owned.open);
         let in_use: BTreeSet<_> =
             open.flat_map(|h| h.manifest.tables()).map(|table| table.object).collect();
         let is_in_use = |object| in_use.contains(&object);
         // The other half of a split shard may still need a table.
-        let is_dead = |table: &&Table| table.hashes == holding.range() || !is_in_use(table.object);
+        let is_dead = |table: &&Table| table.hashes == owned.range() || !is_in_use(table.object);
         owner.context.run_reader.forget(old.clone().filter(is_dead), is_in_use);
         owner.litter.add_run_objects(old.map(|table| table.object).filter(|&it| !is_in_use(it)));
         true
@@ -229,7 +239,7 @@ impl CompactionJob {
             while !owner.waiting.admits(Tenant::DEFAULT, BACKGROUND) {
                 host.sleep(Duration::from_millis(20)).await;
             }
-            names.iter().for_each(|name| owner.expire(name.clone(), self.holding.epoch));
+            names.iter().for_each(|name| owner.expire(name.clone(), self.owned.epoch));
             host.sleep(Duration::from_millis(2)).await;
         }
     }

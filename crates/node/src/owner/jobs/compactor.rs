@@ -13,9 +13,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use crate::owner::Owner;
-use crate::owner::jobs::compaction::{CompactionJob, Outcome};
+use crate::owner::jobs::compaction::{CompactionJob, CompactionResult};
 use crate::owner::jobs::stagger::Stagger;
-use crate::owner::shards::damage::Strategy;
+use crate::owner::shards::damage::CompactionStrategy;
 use crate::owner::shards::owned::OwnedShard;
 
 /// How soon deleted records are dropped while the store is too full to take appends.
@@ -26,13 +26,13 @@ const PARALLEL_LARGE_MERGES: usize = 2;
 
 /// A shard's runs up to a rank, which no other merge may touch.
 #[derive(Clone, Copy, PartialEq)]
-struct Claim {
+struct RunReservation {
     range: HashRange,
     through: LogicalTime,
     large: bool,
 }
 
-impl Claim {
+impl RunReservation {
     /// Shards that were last rewritten together fall due together. While there is time they go one
     /// by one, which keeps the node's memory level.
     fn fits_beside(&self, running: &[Self], can_wait: bool) -> bool {
@@ -47,7 +47,7 @@ impl Owner {
         let host = &self.context.host;
         let mut changes = self.holdings.subscribe();
         let mut running = FuturesUnordered::new();
-        let mut claims = Vec::<Claim>::new();
+        let mut claims = Vec::<RunReservation>::new();
         let mut stagger = Stagger::default();
         loop {
             let holdings = changes.borrow_and_update().clone();
@@ -55,17 +55,16 @@ impl Owner {
                 .lock()
                 .retain(|shard, epoch| holdings.find(shard).is_some_and(|it| it.epoch == epoch));
             self.end_futile_salvages(&holdings.shards);
-            let open = holdings.shards.iter().filter(|holding| holding.open);
-            let mut due: Vec<_> =
-                open.map(|holding| (holding, self.choices(holding, &claims))).collect();
+            let open = holdings.shards.iter().filter(|owned| owned.open);
+            let mut due: Vec<_> = open.map(|owned| (owned, self.choices(owned, &claims))).collect();
             due.retain(|(_, choices)| !choices.is_empty());
             self.merges_due.store(due.len() + claims.len(), Relaxed);
 
             stagger.retain(|shard| holdings.find(shard).is_some());
             let spread = holdings.checkpoint_lag.max(self.context.config.checkpoint_every);
             let mut pause = (self.tiers().reclaim_within / 24).min(Duration::from_secs(10));
-            due.retain(|(holding, _)| {
-                let wait = stagger.start_of(holding.id(), spread, host) - host.now();
+            due.retain(|(owned, _)| {
+                let wait = stagger.start_of(owned.id(), spread, host) - host.now();
                 if !wait.is_zero() {
                     pause = pause.min(wait);
                 }
@@ -74,16 +73,15 @@ impl Owner {
 
             // Salvages come first, since their shards take no changes until they end.
             due.sort_by_key(|(it, _)| std::cmp::Reverse((it.read_only, it.manifest.runs.len())));
-            for (holding, choices) in due {
+            for (owned, choices) in due {
                 let chosen = choices.into_iter().find_map(|(Due { runs, can_wait }, strategy)| {
-                    let claim = self.claim(holding, runs.clone());
+                    let claim = self.claim(owned, runs.clone());
                     claim.fits_beside(&claims, can_wait).then_some((claim, runs, strategy))
                 });
                 if let Some((claim, runs, strategy)) = chosen {
                     claims.push(claim);
-                    let (owner, tenure) = (self.clone(), (holding.id(), holding.epoch));
-                    let compaction =
-                        CompactionJob { owner, holding: holding.clone(), runs, strategy };
+                    let (owner, tenure) = (self.clone(), (owned.id(), owned.epoch));
+                    let compaction = CompactionJob { owner, owned: owned.clone(), runs, strategy };
                     running.push(async move { (claim, tenure, compaction.run().await) });
                 }
             }
@@ -93,9 +91,9 @@ impl Owner {
                     claims.retain(|other| *other != claim);
                     stagger.note_compacted(tenure.0, host.now());
                     match outcome {
-                        Outcome::Done => {}
-                        Outcome::Sound => self.barriers.lock().retain(|shard, _| shard != tenure.0),
-                        Outcome::Damaged { through } => {
+                        CompactionResult::Done => {}
+                        CompactionResult::Sound => self.barriers.lock().retain(|shard, _| shard != tenure.0),
+                        CompactionResult::Damaged { through } => {
                             self.barriers.lock().raise(tenure, through, host.now());
                         }
                     }
@@ -115,17 +113,21 @@ impl Owner {
     }
 
     /// The compactions that are due in a shard, of which the first that there is room for should start.
-    fn choices(&self, holding: &OwnedShard, claims: &[Claim]) -> Vec<(Due, Strategy)> {
-        let (context, manifest, map) = (&self.context, &holding.manifest, self.context.map());
+    fn choices(
+        &self,
+        owned: &OwnedShard,
+        claims: &[RunReservation],
+    ) -> Vec<(Due, CompactionStrategy)> {
+        let (context, manifest, map) = (&self.context, &owned.manifest, self.context.map());
         // Whatever has crashed nodes was written before this owner's time.
-        let tenure = LogicalTime { epoch: holding.epoch, batch: BatchNo(0) };
-        let suspended = map.has_suspended_compaction(holding.id()).then_some(tenure);
-        let claimed = claims.iter().filter(|claim| claim.range == holding.range());
+        let tenure = LogicalTime { epoch: owned.epoch, batch: BatchNo(0) };
+        let suspended = map.has_suspended_compaction(owned.id()).then_some(tenure);
+        let claimed = claims.iter().filter(|claim| claim.range == owned.range());
         let busy = claimed.map(|claim| claim.through).chain(suspended).max();
-        let shard = map.shard_of(holding.id());
-        let strategy = self.barriers.lock().strategy(shard, holding.epoch, context.host.now());
+        let shard = map.shard_of(owned.id());
+        let strategy = self.barriers.lock().strategy(shard, owned.epoch, context.host.now());
         let after = match strategy {
-            Strategy::Tiered { after } => after.max(busy),
+            CompactionStrategy::Tiered { after } => after.max(busy),
             whole if busy.is_none() && !manifest.runs.is_empty() => {
                 return vec![(Due { runs: 0..manifest.runs.len(), can_wait: false }, whole)];
             }
@@ -135,7 +137,7 @@ impl Owner {
         let first_idle = manifest.runs.partition_point(|run| Some(run.rank()) <= after);
         let mut due = self.tiers().due(manifest, first_idle, context.host.wall());
         due.retain(|due| due.fits_in(manifest, context.bucket.space().free_bytes));
-        due.into_iter().map(|due| (due, Strategy::Tiered { after })).collect()
+        due.into_iter().map(|due| (due, CompactionStrategy::Tiered { after })).collect()
     }
 
     /// Ends the salvages that no compaction will carry out, so that their shards take changes again.
@@ -156,11 +158,11 @@ impl Owner {
         }
     }
 
-    fn claim(&self, holding: &OwnedShard, runs: Range<usize>) -> Claim {
-        let inputs = &holding.manifest.runs[runs];
+    fn claim(&self, owned: &OwnedShard, runs: Range<usize>) -> RunReservation {
+        let inputs = &owned.manifest.runs[runs];
         let merged = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
         let bytes: u64 = merged.map(Table::bytes).sum();
         let large = bytes > self.context.config.sizes().object_bytes as u64 / 8;
-        Claim { range: holding.range(), through: inputs[inputs.len() - 1].rank(), large }
+        RunReservation { range: owned.range(), through: inputs[inputs.len() - 1].rank(), large }
     }
 }

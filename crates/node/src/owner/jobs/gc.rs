@@ -18,22 +18,22 @@ use crate::owner::Owner;
 use crate::owner::shards::owned::OwnedShard;
 
 #[derive(Default)]
-pub(crate) struct Litter {
-    pile: Mutex<Pile>,
+pub(crate) struct GarbageCollector {
+    pile: Mutex<Garbage>,
     added: Notify,
     /// This owner's objects with lower serials may have gone to other nodes, in released shards.
     shared_below: AtomicU64,
 }
 
 #[derive(Default)]
-struct Pile {
+struct Garbage {
     /// Nothing can refer to these.
     keys: Vec<String>,
     /// Other shards still may.
     objects: BTreeSet<ObjectId>,
 }
 
-impl Litter {
+impl GarbageCollector {
     pub fn add_keys(&self, keys: impl IntoIterator<Item = String>) {
         self.pile.lock().keys.extend(keys);
         self.added.notify_one();
@@ -62,7 +62,7 @@ impl Owner {
 
     async fn tidy(&self) {
         let context = &self.context;
-        let Pile { mut keys, objects } = std::mem::take(&mut *self.litter.pile.lock());
+        let Garbage { mut keys, objects } = std::mem::take(&mut *self.litter.pile.lock());
         if keys.is_empty() && objects.is_empty() {
             return;
         }
@@ -103,22 +103,20 @@ impl Owner {
         let mut schedule = SweepSchedule::new(&self.context);
         loop {
             let passed = schedule.tick().await;
-            for holding in
-                self.holdings().shards.iter().filter(|holding| passed.includes(holding.id()))
-            {
-                self.sweep(holding).await;
+            for owned in self.holdings().shards.iter().filter(|owned| passed.includes(owned.id())) {
+                self.sweep(owned).await;
             }
         }
     }
 
-    async fn sweep(&self, holding: &OwnedShard) {
+    async fn sweep(&self, owned: &OwnedShard) {
         let (context, floor) = (&self.context, self.object_ids.floor());
-        let listed = list_stream_objects(&context.bucket, holding.range()).await;
+        let listed = list_stream_objects(&context.bucket, owned.range()).await;
         if listed.is_empty() {
             return;
         }
         self.own_ledger(Wanted::Objects(self.epoch, Vec::new())).await;
-        let Some(manifest) = self.holdings().still(holding).map(|now| now.manifest.clone()) else {
+        let Some(manifest) = self.holdings().still(owned).map(|now| now.manifest.clone()) else {
             return;
         };
         let seed = context.identity.seed;

@@ -11,8 +11,8 @@ use freshet_meta::Commit;
 use freshet_storage::lsm::Manifest;
 
 use crate::owner::Owner;
-use crate::owner::jobs::new_owner_wait::Departures;
-use crate::owner::serve::append::Job;
+use crate::owner::jobs::new_owner_wait::NewOwnerWait;
+use crate::owner::serve::append::PendingCall;
 use crate::owner::shards::damage::needs_new_epoch;
 use crate::owner::shards::owned::OwnedShard;
 use crate::peer::wire::Update;
@@ -21,9 +21,9 @@ impl Owner {
     /// The shards that are held as the map has them.
     fn held_shards(&self) -> Vec<Shard> {
         let (holdings, map) = (self.holdings(), self.context.map());
-        let shards = holdings.shards.iter().map(|holding| (holding, map.shard_of(holding.id())));
+        let shards = holdings.shards.iter().map(|owned| (owned, map.shard_of(owned.id())));
         shards
-            .filter(|(holding, shard)| holding.epoch == shard.epoch)
+            .filter(|(owned, shard)| owned.epoch == shard.epoch)
             .map(|(_, shard)| shard.clone())
             .collect()
     }
@@ -77,7 +77,7 @@ impl Owner {
         self.draining.store(true, Relaxed);
     }
 
-    pub(crate) async fn release_as_planned(self: &Arc<Self>, departures: &mut Departures) {
+    pub(crate) async fn release_as_planned(self: &Arc<Self>, departures: &mut NewOwnerWait) {
         let (held, holdings) = (self.held_shards(), self.holdings());
         let is_draining = self.draining.load(Relaxed) && !held.is_empty();
         let mut heirs = Vec::from_iter(held.iter().filter_map(|shard| match shard.plan {
@@ -115,8 +115,8 @@ impl Owner {
         }
         self.change_holdings(|holdings| {
             for &id in &shards {
-                let holding = holdings.get_mut(id);
-                (holding.open, holding.is_closing) = (false, true);
+                let owned = holdings.get_mut(id);
+                (owned.open, owned.is_closing) = (false, true);
             }
         });
         self.log_departures();
@@ -130,7 +130,7 @@ impl Owner {
         self.context.map_watcher.reach(position).await;
 
         self.change_holdings(|holdings| {
-            for gone in holdings.shards.extract_if(.., |holding| !holding.open) {
+            for gone in holdings.shards.extract_if(.., |owned| !owned.open) {
                 self.context.host.note(Event::ShardReleased);
                 self.context.run_reader.forget(gone.manifest.tables(), |_| true);
             }
@@ -153,7 +153,7 @@ impl Owner {
                     .into_iter()
                     .flat_map(|jobs| *jobs)
                     .chain(early)
-                    .for_each(Job::turn_back);
+                    .for_each(PendingCall::turn_back);
             }
         }
     }

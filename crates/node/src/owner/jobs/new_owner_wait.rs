@@ -12,11 +12,11 @@ use crate::context::NodeContext;
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Departures {
+pub(crate) struct NewOwnerWait {
     waiting_since: Option<Instant>,
 }
 
-impl Departures {
+impl NewOwnerWait {
     /// Whether the shards should now be released to these `heirs`, which is done for all at once.
     pub async fn may_leave(
         &mut self,

@@ -13,11 +13,11 @@ const LONGEST_SPREAD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Stagger {
-    shards: BTreeMap<NameHash, Stage>,
+    shards: BTreeMap<NameHash, StaggerState>,
 }
 
 #[derive(Clone, Copy)]
-enum Stage {
+enum StaggerState {
     /// Its last compaction ended at this time.
     Resting(Instant),
     /// It is due, and may begin at this time.
@@ -29,17 +29,17 @@ impl Stagger {
     /// the length of the shard's rest if that is shorter, so that a busy shard keeps up.
     pub fn start_of(&mut self, shard: NameHash, spread: Duration, host: &Host) -> Instant {
         let rest = match self.shards.get(&shard) {
-            Some(&Stage::Due(start)) => return start,
-            Some(&Stage::Resting(since)) => host.now() - since,
+            Some(&StaggerState::Due(start)) => return start,
+            Some(&StaggerState::Resting(since)) => host.now() - since,
             None => Duration::MAX,
         };
         let start = host.now() + host.part_of(spread.min(rest).min(LONGEST_SPREAD));
-        self.shards.insert(shard, Stage::Due(start));
+        self.shards.insert(shard, StaggerState::Due(start));
         start
     }
 
     pub fn note_compacted(&mut self, shard: NameHash, now: Instant) {
-        self.shards.insert(shard, Stage::Resting(now));
+        self.shards.insert(shard, StaggerState::Resting(now));
     }
 
     pub fn retain(&mut self, stays: impl Fn(NameHash) -> bool) {

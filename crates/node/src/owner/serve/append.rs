@@ -13,21 +13,21 @@ use freshet_storage::lsm::StreamRef;
 use hashbrown::hash_table::Entry::{Occupied, Vacant};
 
 use crate::owner::serve::presence::usage;
-use crate::owner::serve::stream::{Resident, Stream, Stripe};
+use crate::owner::serve::stream::{ResidentStream, StreamStripe, StripeEntry};
 use crate::owner::shards::owned::OwnedShard;
 use crate::owner::wal::buffer::{CREATE_COST, OpenBatch};
 use crate::owner::{Owner, Responder};
 use crate::peer::Caller;
 use crate::peer::wire::{Call, CallKey, CallKind};
 
-pub(crate) struct Job {
+pub(crate) struct PendingCall {
     pub call: Call,
     pub reply: Responder,
     /// It may still wait for a predecessor that it has overtaken.
     pub patient: bool,
 }
 
-impl Job {
+impl PendingCall {
     /// The producer that the call names, if it is an append with a stamp.
     pub fn producer(&self) -> Option<&ProducerId> {
         match &self.call.kind {
@@ -48,7 +48,7 @@ impl Owner {
         let ticket = CallKey { hash: self.context.hash(&call.name), serial: call.id.serial };
         let (class, is_tail) = (call.class, matches!(call.kind, CallKind::Follow(_)));
         let reply = Responder { caller: caller.clone(), ticket, class, is_tail, share: None };
-        let job = Job { call, reply, patient: true };
+        let job = PendingCall { call, reply, patient: true };
         self.take_up(&mut self.streams.lock(ticket.hash), job);
     }
 
@@ -57,20 +57,22 @@ impl Owner {
         self.submit(Call::internal(name, epoch, CallKind::Do(Op::Inspect)), &Caller::Nobody);
     }
 
-    pub(crate) fn take_up(self: &Arc<Self>, stripe: &mut Stripe, job: Job) {
+    pub(crate) fn take_up(self: &Arc<Self>, stripe: &mut StreamStripe, job: PendingCall) {
         let (hash, name) = (job.reply.ticket.hash, &job.call.name);
-        let Stripe { holdings, table, bytes, parked } = stripe;
+        let StreamStripe { holdings, table, bytes, parked } = stripe;
         let key = self.context.hasher.key(name, hash);
-        let is_named = |resident: &Resident| resident.key == key && resident.stream.name == *name;
-        let takes = |holding: &OwnedShard| {
-            let is_plain_read = |it: &Resident| it.stream.answers_without_logging(&job.call.kind);
-            holding.takes(&job.call.kind)
-                || holding.is_closing
+        let is_named =
+            |resident: &StripeEntry| resident.key == key && resident.stream.name == *name;
+        let takes = |owned: &OwnedShard| {
+            let is_plain_read =
+                |it: &StripeEntry| it.stream.answers_without_logging(&job.call.kind);
+            owned.takes(&job.call.kind)
+                || owned.is_closing
                     && table.find(key.table_hash, is_named).is_some_and(is_plain_read)
         };
-        let holding = match holdings.find(hash) {
-            Some(holding) if holding.epoch == job.call.epoch && takes(holding) => holding,
-            Some(holding) if holding.epoch >= job.call.epoch => return job.turn_back(),
+        let owned = match holdings.find(hash) {
+            Some(owned) if owned.epoch == job.call.epoch && takes(owned) => owned,
+            Some(owned) if owned.epoch >= job.call.epoch => return job.turn_back(),
             _ if self.is_over(hash, job.call.epoch) => return job.turn_back(),
             _ => {
                 self.context.map_watcher.hurry();
@@ -85,35 +87,35 @@ impl Owner {
         let mut entry = match table.entry(key.table_hash, is_named, |r| r.key.table_hash) {
             Occupied(entry) => entry,
             Vacant(_) if matches!(job.call.kind, CallKind::Unfollow) => return,
-            Vacant(entry) if self.context.run_reader.rules_out(&holding.manifest, name, hash) => {
-                let stream = Stream::new(name.clone(), key);
+            Vacant(entry) if self.context.run_reader.rules_out(&owned.manifest, name, hash) => {
+                let stream = ResidentStream::new(name.clone(), key);
                 *bytes += stream.bytes();
-                entry.insert(Resident { key, used: now, tenant, stream })
+                entry.insert(StripeEntry { key, used: now, tenant, stream })
             }
             Vacant(entry) => {
                 // The room that their first calls take is all that bounds the number of loads.
                 let Some(job) = self.let_wait(job) else { return };
-                let mut stream = Stream::new(job.call.name.clone(), key);
+                let mut stream = ResidentStream::new(job.call.name.clone(), key);
                 self.context.host.detach(self.clone().load(
                     tenant,
-                    holding.clone(),
+                    owned.clone(),
                     stream.name.clone(),
                     hash,
                 ));
                 stream.loading = Some(Box::new([job].into()));
                 *bytes += stream.bytes();
-                entry.insert(Resident { key, used: now, tenant, stream });
+                entry.insert(StripeEntry { key, used: now, tenant, stream });
                 return;
             }
         };
-        let Resident { used, stream, .. } = entry.get_mut();
+        let StripeEntry { used, stream, .. } = entry.get_mut();
         *used = now;
         if let Some(waiting) = &mut stream.loading {
             return waiting.extend(self.let_wait(job));
         }
         *bytes -= stream.bytes();
-        self.decide_in_turn(holding, stream, job);
-        self.load_producers(holding, stream, hash);
+        self.decide_in_turn(owned, stream, job);
+        self.load_producers(owned, stream, hash);
         if stream.head.is_fresh_start() || !stream.early.is_empty() {
             *bytes += stream.bytes();
         } else {
@@ -130,7 +132,7 @@ impl Owner {
     }
 
     /// Gives the job back if there is room for it to wait, and refuses it otherwise.
-    pub(crate) fn let_wait(&self, mut job: Job) -> Option<Job> {
+    pub(crate) fn let_wait(&self, mut job: PendingCall) -> Option<PendingCall> {
         let (bytes, class) = (job.call.kind.bytes(), job.reply.class);
         job.reply.share = job.reply.share.or_else(|| class.try_take(&self.waiting, bytes));
         if job.reply.share.is_some() || matches!(job.call.kind, CallKind::Unfollow) {
@@ -150,9 +152,9 @@ impl Owner {
     /// producer from the runs, that one is left as the first of the calls that wait on the stream.
     pub(crate) fn decide_in_turn(
         self: &Arc<Self>,
-        holding: &OwnedShard,
-        stream: &mut Stream,
-        job: Job,
+        owned: &OwnedShard,
+        stream: &mut ResidentStream,
+        job: PendingCall,
     ) {
         let mut next = Some(job);
         while let Some(job) = next {
@@ -160,10 +162,10 @@ impl Owner {
             let (run_reader, stored) = (&self.context.run_reader, StreamRef { name, hash, id });
             let is_in_runs = |producer: &ProducerId| {
                 stream.lacks_producer(producer)
-                    && !run_reader.rules_out_producer(&holding.manifest, stored, producer)
+                    && !run_reader.rules_out_producer(&owned.manifest, stored, producer)
             };
             if !job.producer().is_some_and(is_in_runs) {
-                self.decide(holding, stream, job);
+                self.decide(owned, stream, job);
             } else if let Some(job) = self.let_wait(job) {
                 stream.loading = Some(Box::new([job].into()));
                 return;
@@ -172,13 +174,16 @@ impl Owner {
         }
     }
 
-    fn decide(self: &Arc<Self>, holding: &OwnedShard, stream: &mut Stream, job: Job) {
-        let Job { call: Call { id, name, epoch, first_sent, class, kind }, mut reply, patient } =
-            job;
+    fn decide(self: &Arc<Self>, owned: &OwnedShard, stream: &mut ResidentStream, job: PendingCall) {
+        let PendingCall {
+            call: Call { id, name, epoch, first_sent, class, kind },
+            mut reply,
+            patient,
+        } = job;
         if matches!(kind, CallKind::Unfollow) {
             return stream.unfollow(&reply.caller, self.context.host.wall());
         }
-        holding.meter.count(kind.record_bytes());
+        owned.meter.count(kind.record_bytes());
         let now = self.context.host.wall();
         let mut batch = self.log.open();
         if kind.is_change() && batch.refuses(class.tenant) {
@@ -188,7 +193,7 @@ impl Owner {
         let context = Context {
             now,
             after,
-            forgotten: holding.manifest.forgotten(),
+            forgotten: owned.manifest.forgotten(),
             call: id,
             first_sent,
             inline_producers: self.context.config.tuning.inline_producers,
@@ -241,7 +246,7 @@ impl Owner {
                     stream.followers.push(reply.caller.clone());
                 }
                 let again = source_range.map_or(CallKind::Do(Op::Read(read)), CallKind::Fork);
-                self.read(holding, stream, read.from, info, again, reply);
+                self.read(owned, stream, read.from, info, again, reply);
             }
             Decision::OutOfOrder(_, refusal) if !patient => {
                 self.answer(stream, &mut batch, reply, Err(refusal))
@@ -256,14 +261,14 @@ impl Owner {
                 let stamp = append.stamp.clone().expect("only a stamped append can be early");
                 let kind = CallKind::Do(Op::Append(append));
                 let call = Call { id, name, epoch, first_sent, class, kind };
-                self.set_aside(stream, stamp, Job { call, reply, patient });
+                self.set_aside(stream, stamp, PendingCall { call, reply, patient });
             }
         }
     }
 
     fn let_time_pass(
         &self,
-        stream: &mut Stream,
+        stream: &mut ResidentStream,
         batch: &mut OpenBatch,
         kind: &CallKind,
         context: &Context,
@@ -286,7 +291,13 @@ impl Owner {
     }
 
     /// Sends an answer that logs nothing, once all that it rests on is certain.
-    fn answer(&self, stream: &Stream, batch: &mut OpenBatch, reply: Responder, outcome: Outcome) {
+    fn answer(
+        &self,
+        stream: &ResidentStream,
+        batch: &mut OpenBatch,
+        reply: Responder,
+        outcome: Outcome,
+    ) {
         if stream.changed > self.durable() {
             // A batch that is cut after the call came also proves that this is still the owner.
             self.answer_after(batch, reply, outcome);
@@ -305,7 +316,7 @@ impl Owner {
 
     pub(crate) fn log_change(
         &self,
-        stream: &mut Stream,
+        stream: &mut ResidentStream,
         batch: &mut OpenBatch,
         id: StreamId,
         change: Change,

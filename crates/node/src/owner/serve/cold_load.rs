@@ -14,9 +14,9 @@ use freshet_storage::lsm::StreamRef;
 use futures::future::join_all;
 
 use crate::owner::Owner;
-use crate::owner::serve::append::Job;
+use crate::owner::serve::append::PendingCall;
 use crate::owner::serve::producer_cache::ProducerCache;
-use crate::owner::serve::stream::{Resident, Stream};
+use crate::owner::serve::stream::{ResidentStream, StripeEntry};
 use crate::owner::shards::owned::OwnedShard;
 
 /// The number of waiting calls that are decided in one round, with their producers fetched in
@@ -38,7 +38,7 @@ impl Owner {
     pub(crate) async fn load(
         self: Arc<Self>,
         tenant: Tenant,
-        mut holding: OwnedShard,
+        mut owned: OwnedShard,
         name: StreamName,
         hash: NameHash,
     ) {
@@ -46,17 +46,17 @@ impl Owner {
         self.loads_under_way.fetch_add(1, Relaxed);
         loop {
             let loaded =
-                match self.context.run_reader.head(tenant, &holding.manifest, &name, hash).await {
+                match self.context.run_reader.head(tenant, &owned.manifest, &name, hash).await {
                     Ok(head) => Some(Loaded::Head(Box::new(head))),
-                    Err(error) => self.diagnose(&holding, hash, error).await.map(Loaded::Failed),
+                    Err(error) => self.diagnose(&owned, hash, error).await.map(Loaded::Failed),
                 };
             if let Some(loaded) = loaded {
-                self.wake(&holding, &name, hash, loaded);
+                self.wake(&owned, &name, hash, loaded);
                 break;
             }
             // A shard that is leaving turns back the calls that wait here as it goes.
             match self.holdings().find(hash) {
-                Some(now) if now.open && now.epoch == holding.epoch => holding = now.clone(),
+                Some(now) if now.open && now.epoch == owned.epoch => owned = now.clone(),
                 _ => break,
             }
         }
@@ -67,21 +67,21 @@ impl Owner {
     /// way.
     pub(crate) fn load_producers(
         self: &Arc<Self>,
-        holding: &OwnedShard,
-        stream: &Stream,
+        owned: &OwnedShard,
+        stream: &ResidentStream,
         hash: NameHash,
     ) {
         let Some(waiting) = &stream.loading else { return };
         let tenant = waiting.front().map_or(Tenant::DEFAULT, |job| job.reply.class.tenant);
-        let wanted = waiting.iter().take(CALLS_PER_ROUND).filter_map(Job::producer);
+        let wanted = waiting.iter().take(CALLS_PER_ROUND).filter_map(PendingCall::producer);
         let wanted = BTreeSet::from_iter(wanted.filter(|it| stream.lacks_producer(it)).cloned());
-        let (this, holding) = (self.clone(), holding.clone());
+        let (this, owned) = (self.clone(), owned.clone());
         let (name, id) = (stream.name.clone(), stream.head.id);
         self.context.host.detach(async move {
             let (run_reader, stream) =
                 (&this.context.run_reader, StreamRef { name: &name, hash, id });
             let results =
-                wanted.iter().map(|it| run_reader.producer(tenant, &holding.manifest, stream, it));
+                wanted.iter().map(|it| run_reader.producer(tenant, &owned.manifest, stream, it));
             let results = join_all(results).await;
             let (mut rows, mut failed) = (BTreeMap::new(), BTreeMap::new());
             for (producer, result) in wanted.into_iter().zip(results) {
@@ -92,12 +92,12 @@ impl Owner {
                     }
                     // If the runs were merely out of date, the next round asks again.
                     Err(error) => {
-                        let refusal = this.diagnose(&holding, hash, error).await;
+                        let refusal = this.diagnose(&owned, hash, error).await;
                         failed.extend(refusal.map(|refusal| (producer, refusal)));
                     }
                 }
             }
-            this.wake(&holding, &name, hash, Loaded::Producers { rows, failed });
+            this.wake(&owned, &name, hash, Loaded::Producers { rows, failed });
         });
     }
 
@@ -105,12 +105,12 @@ impl Owner {
     /// of date. The answer still needs confirming: a sealed owner's runs vanish too.
     pub(crate) async fn diagnose(
         &self,
-        holding: &OwnedShard,
+        owned: &OwnedShard,
         hash: NameHash,
         error: ReadError,
     ) -> Option<Refusal> {
         let is_current = || {
-            let same = |now: &OwnedShard| now.open && Arc::ptr_eq(&now.manifest, &holding.manifest);
+            let same = |now: &OwnedShard| now.open && Arc::ptr_eq(&now.manifest, &owned.manifest);
             self.holdings().find(hash).is_some_and(same)
         };
         if matches!(error, ReadError::Gone(_)) && is_current() {
@@ -126,7 +126,7 @@ impl Owner {
                 None
             }
             ReadError::Gone(_) | ReadError::Damaged(_) | ReadError::Unreadable(_) => {
-                self.report_failed_read(holding, &error);
+                self.report_failed_read(owned, &error);
                 Some(Refusal::Damaged(error.to_string()))
             }
         }
@@ -141,13 +141,14 @@ impl Owner {
     ) {
         let stripe = &mut *self.streams.lock(hash);
         // If the shard has been away meanwhile, a stream that is loading now is not this one.
-        let Some(holding) =
+        let Some(owned) =
             stripe.holdings.find(hash).filter(|now| now.open && now.epoch == loaded_from.epoch)
         else {
             return;
         };
         let key = self.context.hasher.key(name, hash);
-        let is_named = |resident: &Resident| resident.key == key && resident.stream.name == *name;
+        let is_named =
+            |resident: &StripeEntry| resident.key == key && resident.stream.name == *name;
         let Ok(mut entry) = stripe.table.find_entry(key.table_hash, is_named) else {
             unreachable!("a stream that is loading leaves only with its shard");
         };
@@ -159,7 +160,8 @@ impl Owner {
             Loaded::Head(head) => stream.head = *head,
             Loaded::Failed(refusal) => {
                 entry.remove();
-                let refuse = |job: Job| self.unconfirmed.push(job.reply, Err(refusal.clone()));
+                let refuse =
+                    |job: PendingCall| self.unconfirmed.push(job.reply, Err(refusal.clone()));
                 return jobs.into_iter().for_each(refuse);
             }
             Loaded::Producers { rows, failed } => {
@@ -178,7 +180,7 @@ impl Owner {
             let lacking = job.producer().filter(|producer| stream.lacks_producer(producer));
             match lacking.and_then(|producer| unreadable.get(producer)) {
                 Some(refusal) => self.unconfirmed.push(job.reply, Err(refusal.clone())),
-                None => self.decide_in_turn(holding, stream, job),
+                None => self.decide_in_turn(owned, stream, job),
             }
             if let Some(stuck) = stream.loading.take() {
                 stuck.into_iter().rev().for_each(|job| jobs.push_front(job));
@@ -190,6 +192,6 @@ impl Owner {
         }
         stream.loading = Some(jobs).filter(|jobs| !jobs.is_empty());
         stripe.bytes += stream.bytes();
-        self.load_producers(holding, stream, hash);
+        self.load_producers(owned, stream, hash);
     }
 }

@@ -16,9 +16,9 @@ const STALE_AFTER: Duration = Duration::from_secs(300);
 
 /// For each tenant, the time of last use at or before which its streams are evicted.
 #[derive(Default)]
-pub(crate) struct Cutoffs(BTreeMap<Tenant, Instant>);
+pub(crate) struct EvictionCutoffs(BTreeMap<Tenant, Instant>);
 
-impl Cutoffs {
+impl EvictionCutoffs {
     /// Those that evict `count` of the streams, which are given by their tenants and last uses.
     pub fn new(mut streams: Vec<(Tenant, Instant)>, count: usize, now: Instant) -> Self {
         streams.sort_unstable();
@@ -54,7 +54,7 @@ mod tests {
         let ([small, large], at) =
             ([1, 2].map(Tenant::from_hash), |s| Instant(Duration::from_secs(s)));
         let streams = [(small, 1), (small, 900), (large, 996), (large, 997), (large, 998)];
-        let cutoffs = Cutoffs::new(streams.map(|(it, s)| (it, at(s))).into(), 3, at(1000));
+        let cutoffs = EvictionCutoffs::new(streams.map(|(it, s)| (it, at(s))).into(), 3, at(1000));
         assert_eq!([cutoffs.of(small), cutoffs.of(large)], [Some(at(1)), Some(at(997))]);
     }
 }

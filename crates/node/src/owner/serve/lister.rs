@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 
 use crate::admission::NORMAL;
 use crate::owner::Owner;
-use crate::owner::shards::owned::{OwnedShard, OwnedShards};
+use crate::owner::shards::owned::{OwnedShard, ShardSet};
 use crate::peer::Caller;
 use crate::peer::wire::{ListRequest, ListResponse, PeerResponse};
 
@@ -66,9 +66,9 @@ impl Owner {
 
         let mut list_scan = ListScan::default();
         for parts in parts.chunks(PARALLEL_SHARDS) {
-            let counts = parts.iter().map(|&(hashes, holding)| {
+            let counts = parts.iter().map(|&(hashes, owned)| {
                 let seed = self.context.identity.seed;
-                self.count(Count { tenant: inquiry.tenant, seed, hashes, names, limit }, holding)
+                self.count(Count { tenant: inquiry.tenant, seed, hashes, names, limit }, owned)
             });
             try_join_all(counts).await?.into_iter().for_each(|shard| list_scan.absorb(shard));
         }
@@ -78,11 +78,11 @@ impl Owner {
     }
 
     /// If the runs are merely out of date, the relay asks again.
-    async fn count(&self, count: Count<'_>, holding: &OwnedShard) -> Result<ListScan, Refusal> {
-        match count.take(&self.context.run_reader, &holding.manifest).await {
+    async fn count(&self, count: Count<'_>, owned: &OwnedShard) -> Result<ListScan, Refusal> {
+        match count.take(&self.context.run_reader, &owned.manifest).await {
             Ok(list_scan) => Ok(list_scan),
             Err(error) => {
-                let refusal = self.diagnose(holding, count.hashes.start, error).await;
+                let refusal = self.diagnose(owned, count.hashes.start, error).await;
                 Err(refusal.unwrap_or(Refusal::Unavailable))
             }
         }
@@ -105,7 +105,7 @@ impl Owner {
 
 /// The ranges, cut where their shards have split, if they are in order and all are served here.
 fn parts<'a>(
-    holdings: &'a OwnedShards,
+    holdings: &'a ShardSet,
     ranges: &[HashRange],
 ) -> Option<Vec<(HashRange, &'a OwnedShard)>> {
     if !ranges.is_sorted_by(|a, b| a.start <= a.last && a.last < b.start) {
@@ -115,10 +115,10 @@ fn parts<'a>(
     for &range in ranges {
         let mut rest = Some(range);
         while let Some(range) = rest {
-            let holding = holdings.find(range.start).filter(|holding| holding.open)?;
+            let owned = holdings.find(range.start).filter(|owned| owned.open)?;
             let part;
-            (part, rest) = range.cut_after(holding.range().last);
-            parts.push((part, holding));
+            (part, rest) = range.cut_after(owned.range().last);
+            parts.push((part, owned));
         }
     }
     Some(parts)

@@ -18,7 +18,7 @@ use freshet_meta::Commit;
 use parking_lot::Mutex;
 
 use crate::owner::Owner;
-use crate::owner::serve::stream::Stream;
+use crate::owner::serve::stream::ResidentStream;
 use crate::owner::shards::owned::OwnedShard;
 use crate::peer::Caller;
 use crate::peer::wire::CallKind;
@@ -32,7 +32,7 @@ const COMMIT_GRACE_AFTER: Duration = Duration::from_secs(2);
 const TICK: Duration = Duration::from_millis(250);
 
 /// What a stream keeps in memory for as long as its log says that it is tailed.
-pub(crate) struct Presence {
+pub(crate) struct TailPresence {
     /// When a reader last left, or when the grace for those that were cut off ends.
     until: Timestamp,
     /// The stream's entry in [`PresenceTimers`].
@@ -40,7 +40,7 @@ pub(crate) struct Presence {
 }
 
 /// How the stream is being used, given that `errand` has just come for it.
-pub(crate) fn usage(stream: &mut Stream, kind: &CallKind, now: Timestamp) -> StreamUsage {
+pub(crate) fn usage(stream: &mut ResidentStream, kind: &CallKind, now: Timestamp) -> StreamUsage {
     let call = match kind {
         // This reader has been connected to its relay all along, however long it was cut off.
         CallKind::Follow(read) if read.stream == Some(stream.head.id) => {
@@ -53,7 +53,7 @@ pub(crate) fn usage(stream: &mut Stream, kind: &CallKind, now: Timestamp) -> Str
     StreamUsage { call, tailed: stream.tailed(now) }
 }
 
-impl Stream {
+impl ResidentStream {
     /// Takes a relay off the followers, now that its last reader has left.
     pub fn unfollow(&mut self, relay: &Caller, now: Timestamp) {
         self.followers.retain(|other| other != relay);
@@ -79,19 +79,19 @@ impl Stream {
     }
 }
 
-/// When to look again at each stream that has a [`Presence`].
+/// When to look again at each stream that has a [`TailPresence`].
 #[derive(Default)]
 pub(crate) struct PresenceTimers(Mutex<BTreeSet<(Instant, StreamName)>>);
 
 impl PresenceTimers {
     /// Starts or stops tracking the stream, as its head now says. It counts as tailed `until` then.
-    pub fn track(&self, stream: &mut Stream, until: Timestamp, host: &Host) {
+    pub fn track(&self, stream: &mut ResidentStream, until: Timestamp, host: &Host) {
         match stream.head.ttl().filter(|_| stream.head.is_tailed()) {
             None => stream.presence = None,
             Some(_) if stream.presence.is_some() => {}
             Some(ttl) => {
                 let next_check = host.now() + ttl.linger();
-                stream.presence = Some(Box::new(Presence { until, next_check }));
+                stream.presence = Some(Box::new(TailPresence { until, next_check }));
                 self.0.lock().insert((next_check, stream.name.clone()));
             }
         }
@@ -137,9 +137,9 @@ impl Owner {
     /// Commits the graces that have begun here: those that are due, and those of `leaving` shards.
     pub(crate) async fn commit_graces(self: &Arc<Self>, leaving: &[NameHash]) {
         let now = self.context.host.now();
-        let is_due = |holding: &&OwnedShard| {
-            let is_leaving = leaving.contains(&holding.id());
-            holding.uncommitted_grace.is_some_and(|at| is_leaving || now - at >= COMMIT_GRACE_AFTER)
+        let is_due = |owned: &&OwnedShard| {
+            let is_leaving = leaving.contains(&owned.id());
+            owned.uncommitted_grace.is_some_and(|at| is_leaving || now - at >= COMMIT_GRACE_AFTER)
         };
         let due = Vec::from_iter(self.holdings().shards.iter().filter(is_due).map(OwnedShard::id));
         if due.is_empty() {
@@ -149,10 +149,9 @@ impl Owner {
         self.log.flush().await;
         let mut turn = self.take_turn().await;
         let mut add = Vec::new();
-        for holding in self.holdings().shards.iter().filter(|it| due.contains(&it.id())) {
-            let tables =
-                holding.manifest.tables().filter(|it| matches!(it.tailed, Tailed::Until(_)));
-            add.extend(tables.map(|table| table.row(holding.id())));
+        for owned in self.holdings().shards.iter().filter(|it| due.contains(&it.id())) {
+            let tables = owned.manifest.tables().filter(|it| matches!(it.tailed, Tailed::Until(_)));
+            add.extend(tables.map(|table| table.row(owned.id())));
         }
         turn.commit(Commit { add, ..Commit::default() }).await;
         self.change_holdings(|holdings| {
@@ -169,7 +168,7 @@ impl Owner {
         for name in names {
             let (hash, now) = (self.context.hash(&name), self.context.host.wall());
             let mut stripe = self.streams.lock(hash);
-            if stripe.holdings.find(hash).is_some_and(|holding| !holding.open)
+            if stripe.holdings.find(hash).is_some_and(|owned| !owned.open)
                 && let Some(stream) = stripe.find(&name, self.context.hasher.key(&name, hash))
                 && stream.head.ttl().is_some()
                 && stream.head.is_tailed()

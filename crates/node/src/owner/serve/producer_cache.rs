@@ -18,9 +18,9 @@ const ROW_BYTES: usize = 400;
 /// Only a stream whose producers have overflowed its head has one of these.
 pub(crate) struct ProducerCache {
     hasher: TableHasher,
-    young: Generation,
+    young: RowGeneration,
     /// A row here is out of date if the young generation has it too.
-    old: Generation,
+    old: RowGeneration,
     /// What was read from the runs for the calls that are being decided. `None` is a producer that
     /// has no row.
     fetched: BTreeMap<ProducerId, Option<ProducerState>>,
@@ -29,14 +29,14 @@ pub(crate) struct ProducerCache {
 }
 
 #[derive(Default)]
-pub(crate) struct Generation {
+pub(crate) struct RowGeneration {
     /// Each with the hash of its ID, so that growing the table reads no ID.
     rows: HashTable<(u64, ProducerId, ProducerState)>,
     /// The batch after that of the last change to any of them.
     changed: BatchNo,
 }
 
-impl Generation {
+impl RowGeneration {
     fn get(&self, hash: u64, id: &ProducerId) -> Option<&ProducerState> {
         self.rows.find(hash, |(_, own, _)| own == id).map(|(.., row)| row)
     }
@@ -82,7 +82,7 @@ impl ProducerCache {
 
     /// Takes out the generations that the runs hold, which have the batches before `checkpointed`,
     /// but leaves a young one of up to `capacity` rows. Free them outside the lock.
-    pub fn evict(&mut self, checkpointed: BatchNo, capacity: usize) -> Vec<Generation> {
+    pub fn evict(&mut self, checkpointed: BatchNo, capacity: usize) -> Vec<RowGeneration> {
         let mut evicted = Vec::new();
         while self.old.changed <= checkpointed {
             if !self.old.rows.is_empty() {

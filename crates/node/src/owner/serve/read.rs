@@ -7,8 +7,8 @@ use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal, Shortage, Star
 use freshet_core::{Seq, Span, Timestamp, portion};
 use freshet_storage::lsm::RecordReader;
 
-use crate::owner::serve::append::Job;
-use crate::owner::serve::stream::Stream;
+use crate::owner::serve::append::PendingCall;
+use crate::owner::serve::stream::ResidentStream;
 use crate::owner::shards::owned::OwnedShard;
 use crate::owner::{Owner, Responder};
 use crate::peer::wire::{Call, CallKind};
@@ -19,7 +19,7 @@ const TOP_UP_BYTES: usize = 256 << 10;
 impl Owner {
     /// Records that are not durable are simply left out, and any other change is waited for. Returns
     /// whether there is such a change, and how many of the recent spans may be shown.
-    fn hide_undurable(&self, stream: &Stream, info: &mut Info) -> (bool, usize) {
+    fn hide_undurable(&self, stream: &ResidentStream, info: &mut Info) -> (bool, usize) {
         let durable = self.durable();
         let unsettled = stream.reshaped > durable;
         let shown = stream.recent.partition_point(|(batch, span)| {
@@ -30,7 +30,7 @@ impl Owner {
         (unsettled, shown)
     }
 
-    pub(crate) fn inspect(&self, stream: &Stream, mut info: Info, reply: Responder) {
+    pub(crate) fn inspect(&self, stream: &ResidentStream, mut info: Info, reply: Responder) {
         let (unsettled, _) = self.hide_undurable(stream, &mut info);
         self.answer_read(unsettled, reply, Ok(Answer::Found(info)));
     }
@@ -38,8 +38,8 @@ impl Owner {
     /// `again` is what to take up anew if the runs change under the read.
     pub(crate) fn read(
         self: &Arc<Self>,
-        holding: &OwnedShard,
-        stream: &Stream,
+        owned: &OwnedShard,
+        stream: &ResidentStream,
         start: Start,
         mut info: Info,
         again: CallKind,
@@ -73,11 +73,11 @@ impl Owner {
             return self.answer_with(unsettled, reply, info, recent);
         }
 
-        let call = Call::internal(stream.name.clone(), holding.epoch, again);
-        let Some(job) = self.let_wait(Job { call, reply, patient: false }) else { return };
-        let (this, holding) = (self.clone(), holding.clone());
+        let call = Call::internal(stream.name.clone(), owned.epoch, again);
+        let Some(job) = self.let_wait(PendingCall { call, reply, patient: false }) else { return };
+        let (this, owned) = (self.clone(), owned.clone());
         self.context.host.detach(async move {
-            let (manifest, name, hash) = (&holding.manifest, &job.call.name, job.reply.ticket.hash);
+            let (manifest, name, hash) = (&owned.manifest, &job.call.name, job.reply.ticket.hash);
             let replay = RecordReader {
                 tenant: job.reply.class.tenant,
                 manifest,
@@ -88,7 +88,7 @@ impl Owner {
                 since,
                 bytes: limit,
             };
-            holding.recent_reads.note(&replay, this.context.host.now());
+            owned.recent_reads.note(&replay, this.context.host.now());
             match replay.read(&this.context.run_reader).await {
                 Ok(mut spans) => {
                     if spans.last().is_none_or(|last| last.end() == in_memory) {
@@ -96,7 +96,7 @@ impl Owner {
                     }
                     this.answer_with(unsettled, job.reply, info, spans);
                 }
-                Err(error) => match this.diagnose(&holding, hash, error).await {
+                Err(error) => match this.diagnose(&owned, hash, error).await {
                     Some(refusal) => this.unconfirmed.push(job.reply, Err(refusal)),
                     None => this.take_up(&mut this.streams.lock(hash), job),
                 },

@@ -15,12 +15,12 @@ use crate::peer::Caller;
 use crate::peer::wire::PeerResponse;
 
 #[derive(Default)]
-pub(crate) struct Unconfirmed {
+pub(crate) struct ReadBarrier {
     answers: Mutex<Vec<(Responder, Outcome)>>,
     added: Notify,
 }
 
-impl Unconfirmed {
+impl ReadBarrier {
     pub fn push(&self, reply: Responder, outcome: Outcome) {
         let mut answers = self.answers.lock();
         answers.push((reply, outcome));

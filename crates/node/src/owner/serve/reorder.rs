@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::admission::SPECULATIVE;
-use crate::owner::serve::append::Job;
+use crate::owner::serve::append::PendingCall;
 use crate::owner::serve::producer_cache::ProducerCache;
-use crate::owner::serve::stream::Stream;
+use crate::owner::serve::stream::ResidentStream;
 use crate::owner::{Owner, Responder};
 
 /// Long enough for a predecessor that was refused to be sent again, a second later.
@@ -24,21 +24,21 @@ const MOST_PER_STREAM: usize = 4096;
 
 /// One stream's, in each producer's order. A busy stream may have hundreds behind one slow request.
 #[derive(Default)]
-pub(crate) struct EarlyAppends(BTreeMap<Place, Box<EarlyAppend>>);
+pub(crate) struct ReorderBuffer(BTreeMap<ReorderKey, Box<BufferedAppend>>);
 
 /// A stamp, and a number that tells its copies apart.
-type Place = (Stamp, u64);
+type ReorderKey = (Stamp, u64);
 
-struct EarlyAppend {
-    job: Job,
+struct BufferedAppend {
+    job: PendingCall,
     /// The stream that it waits on. If that goes, so does the reason to wait.
     stream: Option<StreamId>,
 }
 
 /// Every append that has been early, in the order in which they fall due.
 #[derive(Default)]
-pub(crate) struct Deadlines {
-    due: Mutex<VecDeque<(Instant, StreamName, Place)>>,
+pub(crate) struct ReorderDeadlines {
+    due: Mutex<VecDeque<(Instant, StreamName, ReorderKey)>>,
     count: AtomicU64,
     added: Notify,
 }
@@ -47,12 +47,12 @@ fn existing(head: &StreamHead) -> Option<StreamId> {
     head.settings().map(|_| head.id)
 }
 
-impl EarlyAppends {
+impl ReorderBuffer {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn into_jobs(self) -> impl Iterator<Item = Job> {
+    pub fn into_jobs(self) -> impl Iterator<Item = PendingCall> {
         self.0.into_values().map(|early| early.job)
     }
 
@@ -60,7 +60,11 @@ impl EarlyAppends {
     ///
     /// A producer whose row has been evicted counts as unknown, so its appends go on waiting. That is
     /// right, since the append that ends their wait brings the row back.
-    pub fn take_ready(&mut self, head: &StreamHead, rows: Option<&ProducerCache>) -> Option<Job> {
+    pub fn take_ready(
+        &mut self,
+        head: &StreamHead,
+        rows: Option<&ProducerCache>,
+    ) -> Option<PendingCall> {
         let waits = |stamp: &Stamp| {
             head.awaits_predecessor_of(stamp, rows.and_then(|rows| rows.get(&stamp.producer)))
         };
@@ -72,7 +76,7 @@ impl EarlyAppends {
         self.take(&place.clone())
     }
 
-    fn take(&mut self, place: &Place) -> Option<Job> {
+    fn take(&mut self, place: &ReorderKey) -> Option<PendingCall> {
         let early = self.0.remove(place)?;
         if self.0.is_empty() {
             // An emptied tree would keep its last node.
@@ -86,7 +90,7 @@ impl Owner {
     /// Whether an early append of `bytes` may wait. If not, its producer is told of the gap.
     pub(crate) fn make_room_to_wait(
         &self,
-        stream: &Stream,
+        stream: &ResidentStream,
         reply: &mut Responder,
         bytes: usize,
     ) -> bool {
@@ -95,10 +99,10 @@ impl Owner {
         reply.share.is_some() && stream.early.0.len() < MOST_PER_STREAM
     }
 
-    pub(crate) fn set_aside(&self, stream: &mut Stream, stamp: Stamp, job: Job) {
+    pub(crate) fn set_aside(&self, stream: &mut ResidentStream, stamp: Stamp, job: PendingCall) {
         self.context.host.note(Event::AppendWaited);
         let place = (stamp, self.early.count.fetch_add(1, Relaxed));
-        let early = EarlyAppend { job, stream: existing(&stream.head) };
+        let early = BufferedAppend { job, stream: existing(&stream.head) };
         stream.early.0.insert(place.clone(), Box::new(early));
         let deadline = self.context.host.now() + PATIENCE;
         self.early.due.lock().push_back((deadline, stream.name.clone(), place));
@@ -121,7 +125,7 @@ impl Owner {
             let key = self.context.hasher.key(&name, hash);
             if let Some(job) = stripe.find(&name, key).and_then(|stream| stream.early.take(&place))
             {
-                self.take_up(stripe, Job { patient: false, ..job });
+                self.take_up(stripe, PendingCall { patient: false, ..job });
             }
         }
     }

@@ -12,12 +12,12 @@ use hashbrown::HashTable;
 use smallvec::SmallVec;
 
 use crate::owner::Owner;
-use crate::owner::serve::append::Job;
-use crate::owner::serve::eviction::Cutoffs;
-use crate::owner::serve::presence::Presence;
-use crate::owner::serve::producer_cache::{Generation, ProducerCache};
-use crate::owner::serve::reorder::EarlyAppends;
-use crate::owner::shards::owned::OwnedShards;
+use crate::owner::serve::append::PendingCall;
+use crate::owner::serve::eviction::EvictionCutoffs;
+use crate::owner::serve::presence::TailPresence;
+use crate::owner::serve::producer_cache::{ProducerCache, RowGeneration};
+use crate::owner::serve::reorder::ReorderBuffer;
+use crate::owner::shards::owned::ShardSet;
 use crate::peer::Caller;
 use crate::peer::wire::{CallKind, PeerResponse, Update};
 use crate::stripes::Stripes;
@@ -26,25 +26,25 @@ use crate::table_hash::{StreamKey, TableHasher};
 const EVICT_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(crate) struct Stripe {
+pub(crate) struct StreamStripe {
     /// A copy, so that one lock covers both a stream and the right to serve it.
-    pub holdings: Arc<OwnedShards>,
+    pub holdings: Arc<ShardSet>,
     /// Calls for shards that are on their way here.
-    pub parked: Vec<Job>,
-    pub table: HashTable<Resident>,
+    pub parked: Vec<PendingCall>,
+    pub table: HashTable<StripeEntry>,
     pub bytes: usize,
 }
 
 /// What eviction looks at lies in the table itself, so that a pass over it is quick.
-pub(crate) struct Resident {
+pub(crate) struct StripeEntry {
     pub key: StreamKey,
     pub used: Instant,
     /// The tenant whose call brought it into memory.
     pub tenant: Tenant,
-    pub stream: Box<Stream>,
+    pub stream: Box<ResidentStream>,
 }
 
-pub(crate) struct Stream {
+pub(crate) struct ResidentStream {
     pub name: StreamName,
     pub key: StreamKey,
     /// Includes changes that are not durable yet.
@@ -57,16 +57,16 @@ pub(crate) struct Stream {
     pub reshaped: BatchNo,
     pub followers: SmallVec<[Caller; 1]>,
     /// Only while the stream has a TTL, and its log says that it is tailed.
-    pub presence: Option<Box<Presence>>,
+    pub presence: Option<Box<TailPresence>>,
     /// The producers that are not in the head, as far as they are in memory.
     pub producers: Option<Box<ProducerCache>>,
     /// The calls that wait, in order, while the head or some producers are being loaded.
     #[expect(clippy::box_collection, reason = "few streams have one, and there are millions")]
-    pub loading: Option<Box<VecDeque<Job>>>,
-    pub early: EarlyAppends,
+    pub loading: Option<Box<VecDeque<PendingCall>>>,
+    pub early: ReorderBuffer,
 }
 
-impl Stream {
+impl ResidentStream {
     pub fn new(name: StreamName, key: StreamKey) -> Box<Self> {
         let (head, recent, changed, reshaped, followers, early) = Default::default();
         let (presence, producers, loading) = (None, None, None);
@@ -87,7 +87,7 @@ impl Stream {
 
     /// Roughly its memory, but for the records, which the log counts.
     pub fn bytes(&self) -> usize {
-        let fixed = size_of::<Self>() + 2 * size_of::<Resident>() + 64;
+        let fixed = size_of::<Self>() + 2 * size_of::<StripeEntry>() + 64;
         let fork_links = self.head.fork_links.as_ref().map_or(0, |fork_links| fork_links.bytes());
         let cohorts =
             512 * usize::from(self.head.settings().is_some_and(|it| it.retention.is_some()));
@@ -118,7 +118,7 @@ impl Stream {
     }
 
     /// An early append that has nothing to wait for any more.
-    pub fn take_ready_append(&mut self) -> Option<Job> {
+    pub fn take_ready_append(&mut self) -> Option<PendingCall> {
         self.early.take_ready(&self.head, self.producers.as_deref())
     }
 
@@ -169,15 +169,15 @@ impl Stream {
     }
 }
 
-impl Stripe {
-    pub fn find(&mut self, name: &StreamName, key: StreamKey) -> Option<&mut Stream> {
+impl StreamStripe {
+    pub fn find(&mut self, name: &StreamName, key: StreamKey) -> Option<&mut ResidentStream> {
         let resident =
             self.table.find_mut(key.table_hash, |r| r.key == key && r.stream.name == *name);
         Some(&mut resident?.stream)
     }
 
     /// Hardly ever more than one. Finding them reads no name.
-    pub fn with_key(&mut self, key: StreamKey) -> impl Iterator<Item = &mut Stream> {
+    pub fn with_key(&mut self, key: StreamKey) -> impl Iterator<Item = &mut ResidentStream> {
         let near = self.table.iter_hash_mut(key.table_hash);
         near.filter(move |resident| resident.key == key).map(|resident| &mut *resident.stream)
     }
@@ -189,7 +189,7 @@ impl Stripe {
         key: StreamKey,
         end: BatchNo,
         cached_producers: usize,
-    ) -> Vec<Generation> {
+    ) -> Vec<RowGeneration> {
         let (mut evicted, mut bytes) = (Vec::new(), self.bytes);
         for stream in self.with_key(key) {
             stream.forget_before(end);
@@ -204,7 +204,7 @@ impl Stripe {
     }
 
     /// Takes out the streams that `leaves` picks.
-    pub fn remove(&mut self, leaves: impl FnMut(&mut Resident) -> bool) -> Vec<Resident> {
+    pub fn remove(&mut self, leaves: impl FnMut(&mut StripeEntry) -> bool) -> Vec<StripeEntry> {
         let removed: Vec<_> = self.table.extract_if(leaves).collect();
         self.bytes -= removed.iter().map(|resident| resident.stream.bytes()).sum::<usize>();
         if self.table.len() < self.table.capacity() / 4 {
@@ -214,17 +214,17 @@ impl Stripe {
     }
 
     /// What must be evicted to bring the stripe well under `limit`, if it is over.
-    fn pressure(&self, limit: usize, now: Instant) -> Option<Cutoffs> {
+    fn pressure(&self, limit: usize, now: Instant) -> Option<EvictionCutoffs> {
         let excess = self.bytes.checked_sub(limit).filter(|&excess| excess > 0)? + limit / 8;
         let uses = self.table.iter().map(|resident| (resident.tenant, resident.used)).collect();
-        Some(Cutoffs::new(uses, self.table.len() * excess / self.bytes + 1, now))
+        Some(EvictionCutoffs::new(uses, self.table.len() * excess / self.bytes + 1, now))
     }
 }
 
 impl Owner {
     pub(crate) async fn evict_streams(self: Arc<Self>) {
         let (host, config) = (&self.context.host, &self.context.config);
-        let limit = config.head_bytes() / Stripes::<Stripe>::COUNT;
+        let limit = config.head_bytes() / Stripes::<StreamStripe>::COUNT;
         let mut last_pass = host.now();
         loop {
             host.sleep(EVICT_EVERY).await;
@@ -240,7 +240,7 @@ impl Owner {
                     None if idle.is_none() => continue,
                     pressure => pressure.unwrap_or_default(),
                 };
-                let is_due = |r: &Resident| Some(r.used) <= cutoffs.of(r.tenant).max(idle);
+                let is_due = |r: &StripeEntry| Some(r.used) <= cutoffs.of(r.tenant).max(idle);
                 let checkpointed = stripe.holdings.checkpointed;
                 let evicted = stripe.remove(|r| is_due(r) && r.stream.can_leave(checkpointed));
                 // They are freed outside the lock.
@@ -266,15 +266,15 @@ mod tests {
     #[test]
     fn names_that_share_a_hash_do_not_share_a_place_in_the_table() {
         let (seed, names) = colliding_keys();
-        let (mut stripe, mut keys) = (Stripe::default(), Vec::new());
+        let (mut stripe, mut keys) = (StreamStripe::default(), Vec::new());
         for name in names {
             let name = StreamName::new(&name).unwrap();
             let key = HASHER.key(&name, seed.hash(&name));
-            let resident = Resident {
+            let resident = StripeEntry {
                 key,
                 used: Instant::default(),
                 tenant: Tenant::DEFAULT,
-                stream: Stream::new(name, key),
+                stream: ResidentStream::new(name, key),
             };
             stripe.table.insert_unique(key.table_hash, resident, |it| it.key.table_hash);
             keys.push(key);

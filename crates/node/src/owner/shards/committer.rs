@@ -11,20 +11,20 @@ use tokio::sync::{Mutex, MutexGuard};
 use crate::owner::Owner;
 
 #[derive(Default)]
-pub(crate) struct CommitState {
+pub(crate) struct Committer {
     trim: Mutex<BatchNo>,
     commits: AtomicU64,
 }
 
 /// The right to commit. Keep it until the holdings show what was committed.
-pub(crate) struct Turn<'a> {
+pub(crate) struct CommitGuard<'a> {
     owner: &'a Owner,
     pub trim: MutexGuard<'a, BatchNo>,
 }
 
 impl Owner {
-    pub(crate) async fn take_turn(&self) -> Turn<'_> {
-        Turn { owner: self, trim: self.commit_state.trim.lock().await }
+    pub(crate) async fn take_turn(&self) -> CommitGuard<'_> {
+        CommitGuard { owner: self, trim: self.commit_state.trim.lock().await }
     }
 
     pub(crate) fn commits(&self) -> u64 {
@@ -32,7 +32,7 @@ impl Owner {
     }
 }
 
-impl Turn<'_> {
+impl CommitGuard<'_> {
     /// Commits the tables and the command of `change`, with the trim point as it now is.
     pub async fn commit(&mut self, change: Commit) -> LogPosition {
         let Self { owner, trim } = self;

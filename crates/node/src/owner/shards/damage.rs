@@ -22,13 +22,13 @@ const FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
 const RETRY_BACKOFF: u32 = 4;
 
 /// The damage that one owner has met, by shard and stream epoch.
-pub(crate) struct Barriers {
-    shards: BTreeMap<(NameHash, StreamEpoch), Barrier>,
+pub(crate) struct DamageTracker {
+    shards: BTreeMap<(NameHash, StreamEpoch), KnownDamage>,
     /// Retries are also what reclaims deleted data, so they are never further apart than this.
     longest_wait: Duration,
 }
 
-struct Barrier {
+struct KnownDamage {
     /// The rank of the newest damaged run, if a compaction has found one.
     through: Option<LogicalTime>,
     wait: Duration,
@@ -37,7 +37,7 @@ struct Barrier {
 
 /// How a shard is to be compacted.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Strategy {
+pub(crate) enum CompactionStrategy {
     /// By size tiers, leaving out the runs up to this rank.
     Tiered { after: Option<LogicalTime> },
     /// All of its runs at once, to see whether the damage is still in the way.
@@ -50,25 +50,29 @@ pub(crate) enum Strategy {
 ///
 /// A salvage has a read-only epoch of its own. The handoff before it puts every change into its
 /// inputs, and the one after it drops every head that was loaded from those.
-pub(crate) fn needs_new_epoch(shard: &Shard, holding: &OwnedShard) -> bool {
+pub(crate) fn needs_new_epoch(shard: &Shard, owned: &OwnedShard) -> bool {
     match shard.loss_accepted_in() {
-        Some(then) => then == holding.epoch,
-        None => holding.read_only,
+        Some(then) => then == owned.epoch,
+        None => owned.read_only,
     }
 }
 
-impl Barriers {
+impl DamageTracker {
     pub fn new(reclaim_within: Duration) -> Self {
         Self { shards: BTreeMap::new(), longest_wait: reclaim_within / 3 }
     }
 
     /// For a shard that is held in `epoch`. Damage that an earlier owner found is retried at once.
-    pub fn strategy(&self, shard: &Shard, epoch: StreamEpoch, now: Instant) -> Strategy {
+    pub fn strategy(&self, shard: &Shard, epoch: StreamEpoch, now: Instant) -> CompactionStrategy {
         match self.shards.get(&(shard.id(), epoch)) {
-            Some(barrier) if now < barrier.retry_at => Strategy::Tiered { after: barrier.through },
-            _ if shard.loss_accepted_in().is_some_and(|then| then < epoch) => Strategy::Salvage,
-            None if shard.damage.is_none() => Strategy::Tiered { after: None },
-            _ => Strategy::Retry,
+            Some(barrier) if now < barrier.retry_at => {
+                CompactionStrategy::Tiered { after: barrier.through }
+            }
+            _ if shard.loss_accepted_in().is_some_and(|then| then < epoch) => {
+                CompactionStrategy::Salvage
+            }
+            None if shard.damage.is_none() => CompactionStrategy::Tiered { after: None },
+            _ => CompactionStrategy::Retry,
         }
     }
 
@@ -79,7 +83,7 @@ impl Barriers {
         through: Option<LogicalTime>,
         now: Instant,
     ) {
-        let first = Barrier { through, wait: FIRST_RETRY_AFTER / RETRY_BACKOFF, retry_at: now };
+        let first = KnownDamage { through, wait: FIRST_RETRY_AFTER / RETRY_BACKOFF, retry_at: now };
         let barrier = self.shards.entry(shard).or_insert(first);
         barrier.through = barrier.through.max(through);
         if barrier.retry_at <= now {
@@ -103,13 +107,13 @@ impl Barriers {
 
 impl Owner {
     /// Has the damage that a read has met shown in the map. The next retry confirms or clears that.
-    pub(crate) fn report_failed_read(&self, holding: &OwnedShard, error: &ReadError) {
-        if holding.read_only || self.holdings().still(holding).is_none() {
+    pub(crate) fn report_failed_read(&self, owned: &OwnedShard, error: &ReadError) {
+        if owned.read_only || self.holdings().still(owned).is_none() {
             return;
         }
-        let (node, shard, now) = (self.epoch, holding.id(), self.context.host.now());
+        let (node, shard, now) = (self.epoch, owned.id(), self.context.host.now());
         let is_reported = self.context.map_watcher.peek(|map| map.shard_of(shard).damage.is_some());
-        let (mut barriers, tenure) = (self.barriers.lock(), (shard, holding.epoch));
+        let (mut barriers, tenure) = (self.barriers.lock(), (shard, owned.epoch));
         if is_reported || barriers.shards.contains_key(&tenure) {
             return barriers.note_failed_read(tenure, now);
         }

@@ -9,7 +9,7 @@ use crate::fatal::Fatal;
 use crate::owner::Owner;
 
 #[derive(Default)]
-pub(crate) struct Marks {
+pub(crate) struct Markers {
     latest: Mutex<Option<ProgressMarker>>,
 }
 

@@ -20,7 +20,7 @@ const FIRST_REPORT: Duration = Duration::from_millis(500);
 const AVERAGE_OVER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Default)]
-pub(crate) struct OwnedShards {
+pub(crate) struct ShardSet {
     /// In order.
     pub shards: Vec<OwnedShard>,
     /// Of shards that are being adopted. Nothing may be decided by them yet.
@@ -46,20 +46,20 @@ pub(crate) struct OwnedShard {
     pub read_only: bool,
     /// When its last owner's readers were given their grace, until the database knows of that.
     pub uncommitted_grace: Option<Instant>,
-    pub meter: Arc<Meter>,
+    pub meter: Arc<LoadMeter>,
     pub recent_reads: Arc<RecentReads>,
 }
 
 impl OwnedShard {
     pub fn new(manifest: Manifest, epoch: StreamEpoch, host: &Host) -> Self {
         let now = host.now();
-        let average = Mutex::new(Average {
+        let average = Mutex::new(MovingAverage {
             begun: now,
             inherited_age: Duration::ZERO,
             read: now,
             ops_per_s: 0.0,
         });
-        let meter = Arc::new(Meter { ops: AtomicU64::new(0), average });
+        let meter = Arc::new(LoadMeter { ops: AtomicU64::new(0), average });
         let manifest = Arc::new(manifest);
         Self {
             manifest,
@@ -90,9 +90,9 @@ impl OwnedShard {
     }
 }
 
-impl OwnedShards {
+impl ShardSet {
     fn index_of(&self, hash: NameHash) -> Option<usize> {
-        let at = self.shards.partition_point(|holding| holding.range().last < hash);
+        let at = self.shards.partition_point(|owned| owned.range().last < hash);
         self.shards.get(at)?.range().contains(hash).then_some(at)
     }
 
@@ -112,12 +112,12 @@ impl OwnedShards {
     }
 }
 
-pub(crate) struct Meter {
+pub(crate) struct LoadMeter {
     ops: AtomicU64,
-    average: Mutex<Average>,
+    average: Mutex<MovingAverage>,
 }
 
-struct Average {
+struct MovingAverage {
     begun: Instant,
     /// For how long earlier owners had measured it.
     inherited_age: Duration,
@@ -125,7 +125,7 @@ struct Average {
     ops_per_s: f64,
 }
 
-impl Meter {
+impl LoadMeter {
     pub fn count(&self, bytes: usize) {
         self.ops.fetch_add(1 + bytes as u64 / 4096, Relaxed);
     }
@@ -150,12 +150,12 @@ impl Meter {
 }
 
 impl Owner {
-    pub(crate) fn holdings(&self) -> Arc<OwnedShards> {
+    pub(crate) fn holdings(&self) -> Arc<ShardSet> {
         self.holdings.borrow().clone()
     }
 
     /// When this returns, no call is being decided under the holdings as they were.
-    pub(crate) fn change_holdings(self: &Arc<Self>, change: impl FnOnce(&mut OwnedShards)) {
+    pub(crate) fn change_holdings(self: &Arc<Self>, change: impl FnOnce(&mut ShardSet)) {
         self.holdings.send_modify(|holdings| {
             change(Arc::make_mut(holdings));
             for mut stripe in self.streams.each() {
@@ -169,9 +169,9 @@ impl Owner {
 
     pub fn loads(&self) -> Vec<ShardLoad> {
         let now = self.context.host.now();
-        let load = |holding: &OwnedShard| {
-            let ops_per_s = holding.meter.ops_per_s(now)?;
-            Some(ShardLoad { shard: holding.id(), ops_per_s, run_bytes: holding.manifest.bytes() })
+        let load = |owned: &OwnedShard| {
+            let ops_per_s = owned.meter.ops_per_s(now)?;
+            Some(ShardLoad { shard: owned.id(), ops_per_s, run_bytes: owned.manifest.bytes() })
         };
         self.holdings().shards.iter().filter_map(load).collect()
     }
@@ -179,6 +179,6 @@ impl Owner {
     /// The numbers of shards and of their runs.
     pub fn count_holdings(&self) -> (usize, usize) {
         let shards = &self.holdings().shards;
-        (shards.len(), shards.iter().map(|holding| holding.manifest.runs.len()).sum())
+        (shards.len(), shards.iter().map(|owned| owned.manifest.runs.len()).sum())
     }
 }

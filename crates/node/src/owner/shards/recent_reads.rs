@@ -22,10 +22,10 @@ const HOT_FOR: Duration = Duration::from_secs(30);
 
 /// The latest read from the runs, for a few of a shard's streams.
 #[derive(Default)]
-pub(crate) struct RecentReads(Mutex<BTreeMap<StreamName, Read>>);
+pub(crate) struct RecentReads(Mutex<BTreeMap<StreamName, RecentRead>>);
 
 #[derive(Clone)]
-struct Read {
+struct RecentRead {
     tenant: Tenant,
     hash: NameHash,
     stream: StreamId,
@@ -36,7 +36,7 @@ struct Read {
     is_repeat: bool,
 }
 
-impl Read {
+impl RecentRead {
     fn is_hot(&self, now: Instant) -> bool {
         self.is_repeat && now - self.at < HOT_FOR
     }
@@ -49,7 +49,7 @@ impl RecentReads {
         let is_repeat = reads.get(name).is_some_and(|last| last.records.start == records.start);
         reads.insert(
             name.clone(),
-            Read { tenant, hash, stream, records, since, at: now, is_repeat },
+            RecentRead { tenant, hash, stream, records, since, at: now, is_repeat },
         );
         if reads.len() > MOST_STREAMS {
             let coldest = reads.iter().min_by_key(|(_, read)| (read.is_hot(now), read.at));
@@ -63,12 +63,14 @@ impl RecentReads {
     pub async fn warm(&self, run_reader: &RunReader, manifest: &Manifest) {
         let (reads, now) = (self.0.lock().clone(), run_reader.bucket().host().now());
         let hot = reads.into_iter().filter(|(_, read)| read.is_hot(now));
-        join_all(hot.map(|(name, Read { tenant, hash, stream, records, since, .. })| async move {
-            let (name, bytes) = (&name, BYTES_PER_STREAM);
-            let replay =
-                RecordReader { tenant, manifest, name, hash, stream, records, since, bytes };
-            let _ = replay.read(run_reader).await;
-        }))
+        join_all(hot.map(
+            |(name, RecentRead { tenant, hash, stream, records, since, .. })| async move {
+                let (name, bytes) = (&name, BYTES_PER_STREAM);
+                let replay =
+                    RecordReader { tenant, manifest, name, hash, stream, records, since, bytes };
+                let _ = replay.read(run_reader).await;
+            },
+        ))
         .await;
     }
 }

@@ -29,8 +29,8 @@ const DOMINANCE: usize = 3;
 /// memory from other streams, and processor time in the checkpoint.
 pub(crate) const CREATE_COST: usize = 3 << 10;
 
-pub(crate) struct WriteAhead {
-    open: Mutex<Batch>,
+pub(crate) struct WalBuffer {
+    open: Mutex<WalBatch>,
     /// Whose the entries are that no checkpoint holds. Its limit is the hard one.
     usage: Arc<MemoryPool>,
     /// The cost of each tenant's changes that are not durable. Its own limit is not used.
@@ -40,7 +40,7 @@ pub(crate) struct WriteAhead {
     durable: AtomicU64,
     /// When the oldest batch that is not durable was cut.
     pub waiting_since: Mutex<Option<Instant>>,
-    backlog: watch::Sender<Backlog>,
+    backlog: watch::Sender<CheckpointBacklog>,
     /// Of the entries that no checkpoint holds, durable or not.
     bytes: AtomicUsize,
     limit: usize,
@@ -51,7 +51,7 @@ pub(crate) struct WriteAhead {
 }
 
 #[derive(Default)]
-pub(crate) struct Batch {
+pub(crate) struct WalBatch {
     pub number: BatchNo,
     pub entries: Vec<Entry>,
     /// Of the entries' names. With these, most who pass over a batch need not read its entries.
@@ -59,34 +59,34 @@ pub(crate) struct Batch {
     pub entry_bytes: usize,
     pub largest_entry_bytes: usize,
     /// Each tenant's part of the entries.
-    charges: BTreeMap<Tenant, Charge>,
+    charges: BTreeMap<Tenant, TenantCharge>,
     /// To be sent once the batch is durable.
     pub answers: Vec<(Responder, Outcome)>,
 }
 
-struct Charge {
+struct TenantCharge {
     /// Held until the entries are in a checkpoint.
     usage: MemoryPermit,
     /// Held until they are durable.
     cost: MemoryPermit,
 }
 
-impl Batch {
+impl WalBatch {
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty() && self.answers.is_empty()
     }
 }
 
 #[derive(Default)]
-struct Backlog {
-    batches: VecDeque<Durable>,
+struct CheckpointBacklog {
+    batches: VecDeque<DurableBatch>,
     bytes: usize,
     end: BatchNo,
     /// These batches, and before them those of a checkpoint that is being written.
     unretired: VecDeque<(BatchNo, Arc<Vec<Entry>>)>,
 }
 
-struct Durable {
+struct DurableBatch {
     since: Instant,
     entries: Arc<Vec<Entry>>,
     keys: Vec<StreamKey>,
@@ -96,7 +96,7 @@ struct Durable {
 
 /// Durable batches on their way into a checkpoint.
 #[derive(Default)]
-pub(crate) struct Stretch {
+pub(crate) struct CheckpointInput {
     pub batches: Vec<Arc<Vec<Entry>>>,
     pub keys: Vec<StreamKey>,
     pub end: BatchNo,
@@ -107,8 +107,8 @@ pub(crate) struct Stretch {
 }
 
 pub(crate) struct OpenBatch<'a> {
-    log: &'a WriteAhead,
-    batch: MutexGuard<'a, Batch>,
+    log: &'a WalBuffer,
+    batch: MutexGuard<'a, WalBatch>,
 }
 
 impl OpenBatch<'_> {
@@ -136,7 +136,7 @@ impl OpenBatch<'_> {
 
     /// Whether more of this tenant's changes would slow down those of other tenants.
     fn is_crowded_by(&self, tenant: Tenant) -> bool {
-        let WriteAhead { usage, costs, .. } = self.log;
+        let WalBuffer { usage, costs, .. } = self.log;
         let cost = costs.held_by(tenant);
         cost >= TENANT_COST_LIMIT
             && cost > DOMINANCE * costs.used().saturating_sub(cost)
@@ -159,8 +159,9 @@ impl OpenBatch<'_> {
     /// Charges the tenant for `bytes` of entries. Their `cost` is their records' bytes, and any
     /// [`CREATE_COST`].
     pub fn attribute(&mut self, tenant: Tenant, bytes: usize, cost: usize) {
-        let WriteAhead { usage, costs, .. } = self.log;
-        let nothing = || Charge { usage: usage.charge(tenant, 0), cost: costs.charge(tenant, 0) };
+        let WalBuffer { usage, costs, .. } = self.log;
+        let nothing =
+            || TenantCharge { usage: usage.charge(tenant, 0), cost: costs.charge(tenant, 0) };
         let charge = self.batch.charges.entry(tenant).or_insert_with(nothing);
         charge.usage.resize(charge.usage.bytes() + bytes);
         charge.cost.resize(charge.cost.bytes() + cost);
@@ -187,7 +188,7 @@ impl OpenBatch<'_> {
     }
 }
 
-impl WriteAhead {
+impl WalBuffer {
     /// The last eighth of `hard_limit` is kept for tenants that write little.
     pub fn new(hard_limit: usize) -> Self {
         let (usage, limit) = (MemoryPool::new(hard_limit), hard_limit - hard_limit / 8);
@@ -217,7 +218,7 @@ impl WriteAhead {
     pub fn limit_lag<'a>(
         &self,
         allowed: Option<usize>,
-        in_flight: impl Iterator<Item = &'a Batch>,
+        in_flight: impl Iterator<Item = &'a WalBatch>,
     ) {
         let (total, largest) = in_flight.fold((0, 0), |(total, largest), batch| {
             (total + batch.entry_bytes, batch.largest_entry_bytes.max(largest))
@@ -247,10 +248,10 @@ impl WriteAhead {
         !self.open.lock().is_empty()
     }
 
-    pub fn cut(&self) -> Batch {
+    pub fn cut(&self) -> WalBatch {
         let mut open = self.open.lock();
         self.bytes.fetch_add(open.entry_bytes, Ordering::Relaxed);
-        let next = Batch {
+        let next = WalBatch {
             number: open.number + 1,
             entries: Vec::with_capacity(open.entries.len() * 9 / 8),
             keys: Vec::with_capacity(open.keys.len() * 9 / 8),
@@ -268,13 +269,13 @@ impl WriteAhead {
     }
 
     /// Takes the next batch, which is durable and has been answered.
-    pub fn shelve(&self, batch: Batch, now: Instant) {
-        let Batch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
+    pub fn shelve(&self, batch: WalBatch, now: Instant) {
+        let WalBatch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
         let usage = charges.into_values().map(|charge| charge.usage).collect();
         let entries = Arc::new(entries);
         self.backlog.send_modify(|backlog| {
             backlog.unretired.push_back((backlog.end, entries.clone()));
-            backlog.batches.push_back(Durable { since: now, entries, keys, bytes, usage });
+            backlog.batches.push_back(DurableBatch { since: now, entries, keys, bytes, usage });
             (backlog.bytes, backlog.end) = (backlog.bytes + bytes, backlog.end + 1);
         });
     }
@@ -306,8 +307,8 @@ impl WriteAhead {
     }
 
     /// The oldest shelved batches, up to about `limit`.
-    pub fn take_stretch(&self, limit: usize) -> Stretch {
-        let mut stretch = Stretch::default();
+    pub fn take_stretch(&self, limit: usize) -> CheckpointInput {
+        let mut stretch = CheckpointInput::default();
         self.backlog.send_modify(|backlog| {
             while let Some(batch) = backlog.batches.pop_front_if(|_| stretch.bytes < limit) {
                 stretch.since.get_or_insert(batch.since);
@@ -323,7 +324,7 @@ impl WriteAhead {
     }
 
     /// Lets go of a stretch that a committed checkpoint holds.
-    pub fn retire(&self, stretch: Stretch) {
+    pub fn retire(&self, stretch: CheckpointInput) {
         self.backlog.send_modify(|backlog| drop(backlog.unretired.drain(..stretch.batches.len())));
         self.bytes.fetch_sub(stretch.bytes, Ordering::Relaxed);
     }

@@ -13,7 +13,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
 use crate::owner::Owner;
-use crate::owner::wal::buffer::Batch;
+use crate::owner::wal::buffer::WalBatch;
 use crate::owner::wal::carry_budget::CarryBudget;
 use crate::owner::wal::lag_limit::{LagLimit, TARGET_LAG, UPDATE_EVERY};
 use crate::peer::wire::Update;
@@ -34,7 +34,7 @@ impl Owner {
     pub(crate) async fn write_log(self: Arc<Self>) {
         let (host, config, log) = (&self.context.host, &self.context.config, self.log_id());
         let mut window = WalWindow::new(log, config.tuning.carry_bytes);
-        let mut pending = VecDeque::<(Instant, Batch)>::new();
+        let mut pending = VecDeque::<(Instant, WalBatch)>::new();
         let mut writes = FuturesUnordered::new();
         let (mut next_cut, mut rescued) = (host.now(), host.now());
         let mut lag_limit = LagLimit::default();
@@ -154,7 +154,7 @@ impl Owner {
         own.max((Duration::from_secs(writers as u64) / cap.max(1)).min(LONGEST_INTERVAL))
     }
 
-    fn announce(&self, mut batch: Batch) {
+    fn announce(&self, mut batch: WalBatch) {
         for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
             self.tell_followers(key, entry);
         }
