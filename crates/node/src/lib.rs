@@ -24,8 +24,11 @@ mod relay;
 mod streams;
 mod stripes;
 mod supervisor;
+mod sweep_schedule;
 mod table_hash;
+mod timing;
 mod verify;
+mod wal_replay;
 
 pub use admission::Requester;
 pub use adopt_copy::adopt_copy;

@@ -13,7 +13,8 @@ use freshet_host::{Event, Instant};
 use freshet_meta::Wanted;
 use freshet_storage::gc::Inventory;
 
-use super::{Controller, ELDERS, SweepSchedule};
+use super::{Controller, ELDERS};
+use crate::sweep_schedule::SweepSchedule;
 
 /// Every node reads every order, and what comes of it, from the one database. A cluster that starts
 /// large has many times this to do, which at once would crowd out the heartbeats.

@@ -8,7 +8,6 @@ mod heartbeat;
 mod recoveries;
 mod recovery;
 mod store_probe;
-mod sweep_schedule;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,9 +22,8 @@ use parking_lot::Mutex;
 
 use self::headcount::Headcount;
 use self::recoveries::Recoveries;
-pub(crate) use self::recovery::{Scope, WalReplay, recover};
+pub(crate) use self::recovery::recover;
 use self::store_probe::StoreProbe;
-pub(crate) use self::sweep_schedule::SweepSchedule;
 use crate::context::NodeContext;
 use crate::owner::Owner;
 use crate::relay::Relay;

@@ -13,8 +13,8 @@ use freshet_meta::Commit;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::SealedLog;
 
-use crate::control::{Scope, WalReplay};
 use crate::owner::Owner;
+use crate::wal_replay::{Scope, WalReplay};
 
 impl Owner {
     /// Commits the shard's entries to its runs. Returns `false` if the log has turned out to have a

@@ -13,9 +13,9 @@ use freshet_storage::markers::ProgressMarker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::control::SweepSchedule;
 use crate::owner::Owner;
 use crate::owner::shards::owned::OwnedShard;
+use crate::sweep_schedule::SweepSchedule;
 
 #[derive(Default)]
 pub(crate) struct GarbageCollector {

@@ -1,0 +1,1 @@
+//! The timers of the controller, the metadata client and the supervisor.

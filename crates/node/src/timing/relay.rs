@@ -1,0 +1,1 @@
+//! The timers of the relay and of the links between peers.
