@@ -124,7 +124,7 @@ impl Scheduler {
     }
 
     /// Waits until a request may have this much processor time.
-    pub async fn take_turn(&self, tenant: Tenant, patience: Patience, cost: u32) {
+    pub async fn acquire_cpu(&self, tenant: Tenant, patience: Patience, cost: u32) {
         self.shared.spend(requests_of(tenant, patience), cost).await;
     }
 
@@ -133,7 +133,7 @@ impl Scheduler {
     /// Such connections take turns, a few at a time, each behind the requests that its tenant has queued.
     /// So the backlog stays in their sockets, where it costs nothing, and the queue stays short for
     /// the connections that have little to say.
-    pub async fn take_turn_to_read(&self, tenant: Tenant, patience: Patience, cost: u32) {
+    pub async fn acquire_cpu_to_read(&self, tenant: Tenant, patience: Patience, cost: u32) {
         let flow = requests_of(tenant, patience);
         let readers_per_thread = match patience {
             // Enough that the threads are not idle while a client refills its socket.
@@ -149,7 +149,7 @@ impl Scheduler {
 
     /// Takes a turn at once, if nobody is waiting.
     #[must_use]
-    pub fn try_take_turn(&self, cost: u32) -> bool {
+    pub fn try_acquire_cpu(&self, cost: u32) -> bool {
         self.shared.try_spend(cost)
     }
 
@@ -166,7 +166,7 @@ pub struct Schedule<'a> {
 }
 
 impl Schedule<'_> {
-    pub async fn take_turn(&mut self, cost: u32) {
+    pub async fn acquire_cpu(&mut self, cost: u32) {
         self.place.acquire(cost).await.spend();
         self.shared.refill_if_low();
     }

@@ -41,7 +41,7 @@ async fn offer(
             }
             let (node, arrived) = (node.clone(), Instant::now());
             requests.spawn(async move {
-                node.scheduler.take_turn(tenant, patience, COST).await;
+                node.scheduler.acquire_cpu(tenant, patience, COST).await;
                 arrived.elapsed()
             });
         }

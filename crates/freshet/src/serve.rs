@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use freshet_host::{Host, Network, RealMachine, ThreadPool};
-use freshet_http::Admin;
+use freshet_http::AdminServer;
 use freshet_node::{Environment, Node, NodeConfig};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -47,7 +47,7 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
     let operators = locks.port(Side::Admin, operators, &config);
     let peers = locks.network(peers, &config.peer_address)?;
 
-    let admin = Admin::default();
+    let admin = AdminServer::default();
     tokio::spawn(admin.clone().serve(operators));
     info!(%url, %admin_url, "joining");
     let node = tokio::select! {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use clap::{ArgGroup, Args, Subcommand};
-use freshet_http::{Claims, Grant, Scope};
+use freshet_http::{Grant, Scope, TokenClaims};
 use jsonwebtoken::jwk::{Jwk, JwkSet, ThumbprintHash};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 
@@ -103,7 +103,7 @@ impl Token {
         let Self { read, write, admin, metrics, subject, expires_in, signing } = self;
         let key = signing.read()?;
         let kid = public_half(&key)?.common.key_id;
-        let claims = Claims {
+        let claims = TokenClaims {
             expires_unix_s: jsonwebtoken::get_current_timestamp()
                 .saturating_add(expires_in.as_secs()),
             subject,

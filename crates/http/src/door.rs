@@ -14,13 +14,14 @@ use crate::origins::preflight;
 use crate::problem::Problem;
 use crate::reply::Reply;
 use crate::transport::{self, Content, Exchange, Handler, Session, Upload};
-use crate::{Hosts, Origins, Port, batch, listing, openapi, streams};
+use crate::{AllowedHosts, AllowedOrigins, Port, batch, listing, openapi, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
-    let Port { listener, tls, gate, origins, hosts } = port;
+    let Port { listener, tls, keyring, origins, hosts } = port;
     let cache_bytes = node.config().token_cache_bytes();
-    let wicket = Wicket::new(gate.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)));
+    let wicket =
+        Wicket::new(keyring.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)));
     let admission = node.admission().clone();
     let door = Door { node, wicket, origins, hosts, is_encrypted: tls.is_some() };
     transport::serve(listener, tls, door, admission, closing).await;
@@ -32,8 +33,8 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     let door = Door {
         node,
         wicket: Wicket::new(None),
-        origins: Origins::Any,
-        hosts: Hosts::Any,
+        origins: AllowedOrigins::Any,
+        hosts: AllowedHosts::Any,
         is_encrypted: false,
     };
     transport::serve_one(connection, door, admission).await;
@@ -43,8 +44,8 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
 struct Door {
     node: Node,
     wicket: Wicket,
-    origins: Origins,
-    hosts: Hosts,
+    origins: AllowedOrigins,
+    hosts: AllowedHosts,
     is_encrypted: bool,
 }
 

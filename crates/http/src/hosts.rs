@@ -15,7 +15,7 @@ use crate::problem::Problem;
 
 /// Written as `*`, or as names with commas between them.
 #[derive(Clone, Debug)]
-pub enum Hosts {
+pub enum AllowedHosts {
     Any,
     /// These, and those that no site can own: `localhost` and IP addresses.
     Only(Arc<[String]>),
@@ -25,7 +25,7 @@ pub enum Hosts {
 #[error("give `*`, or host names with no scheme or port, such as freshet.internal")]
 pub struct BadHost;
 
-impl FromStr for Hosts {
+impl FromStr for AllowedHosts {
     type Err = BadHost;
 
     fn from_str(text: &str) -> Result<Self, BadHost> {
@@ -41,7 +41,7 @@ impl FromStr for Hosts {
     }
 }
 
-impl Hosts {
+impl AllowedHosts {
     /// Adds the host of a URL or of a `host:port`.
     pub fn with(self, address: &str) -> Self {
         match (self, address.parse::<Uri>().as_ref().map(Uri::host)) {
@@ -98,7 +98,8 @@ mod tests {
 
     #[test]
     fn only_listed_names_and_those_that_no_site_can_own_are_admitted() {
-        let hosts = "listed".parse::<Hosts>().unwrap().with("http://own:4437").with("peer:4439");
+        let hosts =
+            "listed".parse::<AllowedHosts>().unwrap().with("http://own:4437").with("peer:4439");
         let admits = |host: &str| {
             let (head, ()) =
                 Request::get("/").header(HOST, host.as_bytes()).body(()).unwrap().into_parts();

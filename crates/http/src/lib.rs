@@ -22,10 +22,10 @@ mod reply;
 mod streams;
 mod transport;
 
-pub use admin::Admin;
-pub use auth::{BadKeys, BadScope, Claims, Gate, Grant, Scope};
+pub use admin::AdminServer;
+pub use auth::{BadKeys, BadScope, Grant, Keyring, Scope, TokenClaims};
 pub use door::{serve, serve_one};
-pub use hosts::{BadHost, Hosts};
-pub use origins::{BadOrigin, Origins};
+pub use hosts::{AllowedHosts, BadHost};
+pub use origins::{AllowedOrigins, BadOrigin};
 pub use port::Port;
-pub use transport::Turns;
+pub use transport::ConnectionExecutor;

@@ -18,7 +18,7 @@ use crate::streams;
 
 /// Written as `*`, as `loopback`, as `none`, or as origins with commas between them.
 #[derive(Clone, Debug)]
-pub enum Origins {
+pub enum AllowedOrigins {
     Any,
     /// Pages that are served from the browser's own machine, on any port.
     Loopback,
@@ -29,7 +29,7 @@ pub enum Origins {
 #[error("give `*`, `loopback`, `none`, or origins with no path, such as https://app.example.com")]
 pub struct BadOrigin;
 
-impl FromStr for Origins {
+impl FromStr for AllowedOrigins {
     type Err = BadOrigin;
 
     fn from_str(text: &str) -> Result<Self, BadOrigin> {
@@ -56,7 +56,7 @@ pub(crate) enum Audience {
     Listed(Option<Box<HeaderValue>>),
 }
 
-impl Origins {
+impl AllowedOrigins {
     pub(crate) fn audience(&self, head: &Parts) -> Audience {
         match self {
             // A cached read may be handed to a browser, whoever fetched it first.

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use tokio::net::TcpListener;
 use tokio_rustls::rustls::ServerConfig;
 
-use crate::{Gate, Hosts, Origins};
+use crate::{AllowedHosts, AllowedOrigins, Keyring};
 
 pub struct Port {
     pub listener: TcpListener,
     /// Without this, the port speaks plain text.
     pub tls: Option<Arc<ServerConfig>>,
     /// Without this, anybody may do anything.
-    pub gate: Option<Arc<Gate>>,
-    pub origins: Origins,
-    pub hosts: Hosts,
+    pub keyring: Option<Arc<Keyring>>,
+    pub origins: AllowedOrigins,
+    pub hosts: AllowedHosts,
 }

@@ -57,7 +57,7 @@ impl Server {
             host.detach(async { cpu::charge(cpu::cost::REFUSAL) });
             return Err(Refusal::Overloaded(Shortage::Cpu));
         }
-        scheduler.take_turn(requester.tenant, patience, cost::REQUEST).await;
+        scheduler.acquire_cpu(requester.tenant, patience, cost::REQUEST).await;
         let node = self.node.clone();
         let handler = async move {
             cpu::charge(cpu::cost::REQUEST);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
 use freshet_host::{Network, Tcp};
-use freshet_http::{Gate, Hosts, Origins, Port};
+use freshet_http::{AllowedHosts, AllowedOrigins, Keyring, Port};
 use freshet_node::NodeConfig;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpListener;
@@ -32,11 +32,11 @@ pub struct Security {
     /// The web pages that may call the API: `*`, `loopback`, `none`, or origins with commas between
     /// them [default: `*` with --auth-keys, and otherwise `loopback`]
     #[arg(long, env = "FRESHET_ALLOW_ORIGINS", value_name = "ORIGINS")]
-    allow_origins: Option<Origins>,
+    allow_origins: Option<AllowedOrigins>,
     /// The host names that requests may be sent to, besides localhost, IP addresses and those in
     /// --url and --advertise: `*`, or names with commas between them [default: `*` with --auth-keys]
     #[arg(long, env = "FRESHET_ALLOW_HOSTS", value_name = "NAMES")]
-    allow_hosts: Option<Hosts>,
+    allow_hosts: Option<AllowedHosts>,
 
     /// Speak TLS with this chain of certificates, in PEM. It is read again when it changes
     #[arg(long, env = "FRESHET_TLS_CERT", value_name = "FILE", requires = "tls_key")]
@@ -86,21 +86,25 @@ impl Security {
 
     /// Reads the files, and goes on watching them.
     pub fn load(&self) -> anyhow::Result<Locks<'_>> {
-        let gate = self.auth_keys.clone().map(|keys| {
-            let gate = Arc::<Gate>::default();
-            let watched = gate.clone();
-            watch([keys], move |[keys]| Ok(watched.trust(keys)?)).map(|()| gate)
+        let keyring = self.auth_keys.clone().map(|keys| {
+            let keyring = Arc::<Keyring>::default();
+            let watched = keyring.clone();
+            watch([keys], move |[keys]| Ok(watched.trust(keys)?)).map(|()| keyring)
         });
         let pair = self.tls_cert.clone().zip(self.tls_key.clone());
         let certificate = pair.map(|(chain, key)| Certificate::watch(chain, key));
-        Ok(Locks { flags: self, gate: gate.transpose()?, certificate: certificate.transpose()? })
+        Ok(Locks {
+            flags: self,
+            keyring: keyring.transpose()?,
+            certificate: certificate.transpose()?,
+        })
     }
 }
 
 /// The keys and the certificate, ready to be put on ports.
 pub struct Locks<'a> {
     flags: &'a Security,
-    gate: Option<Arc<Gate>>,
+    keyring: Option<Arc<Keyring>>,
     certificate: Option<Arc<Certificate>>,
 }
 
@@ -108,14 +112,14 @@ impl Locks<'_> {
     pub fn port(&self, side: Side, listener: TcpListener, config: &NodeConfig) -> Port {
         let tls = self.certificate(side).map(|it| it.settings(&["h2", "http/1.1"]));
         // Without tokens, these two are all that keeps a web page out of its visitor's node.
-        let (origins, hosts) = match self.gate {
-            Some(_) => (Origins::Any, Hosts::Any),
-            None => (Origins::Loopback, Hosts::Only([].into())),
+        let (origins, hosts) = match self.keyring {
+            Some(_) => (AllowedOrigins::Any, AllowedHosts::Any),
+            None => (AllowedOrigins::Loopback, AllowedHosts::Only([].into())),
         };
         let origins = self.flags.allow_origins.clone().unwrap_or(origins);
         let hosts = self.flags.allow_hosts.clone().unwrap_or(hosts);
         let hosts = hosts.with(&config.url).with(&config.peer_address);
-        Port { listener, tls, gate: self.gate.clone(), origins, hosts }
+        Port { listener, tls, keyring: self.keyring.clone(), origins, hosts }
     }
 
     /// `advertised` is what the other nodes will dial.

@@ -11,11 +11,11 @@ use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
 
-use super::{Admin, unavailable};
+use super::{AdminServer, unavailable};
 use crate::problem::Problem;
 
 pub async fn owner(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, Problem> {
     let name = StreamName::new(&name).map_err(Problem::bad)?;
@@ -33,7 +33,7 @@ pub async fn owner(
     })))
 }
 
-pub async fn cluster(State(admin): State<Admin>) -> Result<Json<Value>, Problem> {
+pub async fn cluster(State(admin): State<AdminServer>) -> Result<Json<Value>, Problem> {
     let node = admin.node()?;
     let map = node.map();
     let mut shares = BTreeMap::<_, usize>::new();
@@ -89,7 +89,7 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
     described
 }
 
-pub async fn stats(State(admin): State<Admin>) -> Result<Json<Value>, Problem> {
+pub async fn stats(State(admin): State<AdminServer>) -> Result<Json<Value>, Problem> {
     let node = admin.node()?;
     let count = |&event: &Event| (event.name(), node.host().count(event).into());
     let mut stats = json!(node.gauges());
@@ -97,7 +97,7 @@ pub async fn stats(State(admin): State<Admin>) -> Result<Json<Value>, Problem> {
     Ok(Json(stats))
 }
 
-pub async fn metrics(State(admin): State<Admin>) -> Result<impl IntoResponse, Problem> {
+pub async fn metrics(State(admin): State<AdminServer>) -> Result<impl IntoResponse, Problem> {
     // Counting the open files of a busy node takes milliseconds.
     let scrape = tokio::task::spawn_blocking(move || freshet_metrics::scrape(admin.node.get()));
     Ok(([(CONTENT_TYPE, freshet_metrics::MEDIA_TYPE)], scrape.await.map_err(unavailable)?))

@@ -19,7 +19,7 @@ use crate::origins::{own_page, unwelcome};
 use crate::problem::Problem;
 use crate::reply::{Reply, sandbox};
 use crate::transport::{self, Content, Exchange, Handler, Session, Upload};
-use crate::{Hosts, Origins, Port};
+use crate::{AllowedHosts, AllowedOrigins, Port};
 
 /// Probes cannot carry a token.
 const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
@@ -31,11 +31,12 @@ const TOKEN_CACHE_BYTES: usize = 1 << 20;
 
 /// Serves `routes` for ever. They find the request's [`Access`] among its extensions.
 pub async fn serve(port: Port, routes: Router) {
-    let Port { listener, tls, gate, origins, hosts } = port;
+    let Port { listener, tls, keyring, origins, hosts } = port;
     // This port opens before the node knows the cluster's key, and its tenants go to no other node.
     let mut tenant_key = TenantKey([0; _]);
     aws_lc_rs::rand::fill(&mut tenant_key.0).expect("the system has random numbers");
-    let wicket = Wicket::new(gate.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)));
+    let wicket =
+        Wicket::new(keyring.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)));
     let guard = Guard { routes, wicket, origins, hosts };
     let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, MEMORY);
     transport::serve(listener, tls, guard, admission, CancellationToken::new()).await;
@@ -45,8 +46,8 @@ pub async fn serve(port: Port, routes: Router) {
 struct Guard {
     routes: Router,
     wicket: Wicket,
-    origins: Origins,
-    hosts: Hosts,
+    origins: AllowedOrigins,
+    hosts: AllowedHosts,
 }
 
 impl Handler for Guard {

@@ -23,7 +23,7 @@ use crate::transport::Content;
 
 /// The admin port, which opens before the node has joined. Cheap to clone.
 #[derive(Clone, Default)]
-pub struct Admin {
+pub struct AdminServer {
     node: Arc<OnceLock<Node>>,
     leaving: Arc<AtomicBool>,
     handoffs: Handoffs,
@@ -32,7 +32,7 @@ pub struct Admin {
 const NOT_HERE: &str =
     "the admin port has no such path; streams are on the clients' port, which is 4437 by default\n";
 
-impl Admin {
+impl AdminServer {
     pub async fn serve(self, port: Port) {
         let routes = Router::new()
             .merge(console::routes())
@@ -80,7 +80,7 @@ impl IntoResponse for Problem {
     }
 }
 
-async fn ready(State(admin): State<Admin>) -> Result<String, Problem> {
+async fn ready(State(admin): State<AdminServer>) -> Result<String, Problem> {
     if admin.leaving.load(Relaxed) {
         Err(unavailable("the node is leaving"))
     } else if admin.node()?.is_ready() {

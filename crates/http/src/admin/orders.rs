@@ -5,11 +5,11 @@ use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::{NameHash, NodeEpoch};
 use http::StatusCode;
 
-use super::{Admin, unavailable};
+use super::{AdminServer, unavailable};
 use crate::problem::Problem;
 
 pub async fn resume(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Path(epoch): Path<u64>,
 ) -> Result<StatusCode, Problem> {
     let (node, epoch) = (admin.node()?, NodeEpoch(epoch));
@@ -22,7 +22,7 @@ pub async fn resume(
 }
 
 /// Gives every quarantined or stopped job one more attempt.
-pub async fn retry(State(admin): State<Admin>) -> Result<StatusCode, Problem> {
+pub async fn retry(State(admin): State<AdminServer>) -> Result<StatusCode, Problem> {
     let node = admin.node()?;
     let jobs = Vec::from_iter(node.map().failed());
     if jobs.is_empty() {
@@ -36,7 +36,7 @@ pub async fn retry(State(admin): State<Admin>) -> Result<StatusCode, Problem> {
 
 /// Needs no report of damage: compaction does not read every stream object, and `verify` does.
 pub async fn accept_loss(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Path(shard): Path<String>,
 ) -> Result<StatusCode, Problem> {
     let command = Command::AcceptLoss(shard_at(&shard)?);
@@ -45,7 +45,7 @@ pub async fn accept_loss(
 }
 
 pub async fn weigh(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Path((epoch, weight)): Path<(NodeEpoch, u16)>,
 ) -> Result<StatusCode, Problem> {
     let node = admin.node()?;
@@ -62,7 +62,7 @@ pub async fn weigh(
 }
 
 pub async fn pin(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Path((shard, epoch)): Path<(String, NodeEpoch)>,
 ) -> Result<StatusCode, Problem> {
     let (node, shard) = (admin.node()?, shard_at(&shard)?);
@@ -75,7 +75,7 @@ pub async fn pin(
 }
 
 pub async fn unpin(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Path(shard): Path<String>,
 ) -> Result<StatusCode, Problem> {
     let command = Command::Pin { shard: shard_at(&shard)?, node: None };

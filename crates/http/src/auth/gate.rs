@@ -19,11 +19,11 @@ const MAX_TOKEN_BYTES: usize = 4 << 10;
 
 /// Lets in the holders of tokens that a trusted key has signed. At first it trusts none.
 #[derive(Default)]
-pub struct Gate {
+pub struct Keyring {
     keys: RwLock<Keys>,
 }
 
-impl Gate {
+impl Keyring {
     /// From now on trusts the keys in this JSON Web Key Set, and only those.
     pub fn trust(&self, key_set: &[u8]) -> Result<(), BadKeys> {
         self.keys.write().replace(key_set)
@@ -32,13 +32,13 @@ impl Gate {
 
 /// Verifies the tokens of one port, and remembers them.
 pub struct Authenticator {
-    gate: Arc<Gate>,
+    gate: Arc<Keyring>,
     tenant_key: TenantKey,
     cache: TokenCache,
 }
 
 impl Authenticator {
-    pub fn new(gate: Arc<Gate>, tenant_key: TenantKey, cache_bytes: usize) -> Arc<Self> {
+    pub fn new(gate: Arc<Keyring>, tenant_key: TenantKey, cache_bytes: usize) -> Arc<Self> {
         Arc::new(Self { gate, tenant_key, cache: TokenCache::new(cache_bytes) })
     }
 

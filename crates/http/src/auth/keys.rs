@@ -16,7 +16,7 @@ const AUDIENCE: &str = "freshet";
 
 /// What a token says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claims {
+pub struct TokenClaims {
     #[serde(rename = "exp")]
     pub expires_unix_s: u64,
     /// Names the tenant. Tokens with the same subject share one fair part of a busy node.
@@ -91,7 +91,7 @@ impl Keys {
     }
 
     /// The error is advice, and never quotes the token.
-    pub fn verify(&self, token: &[u8]) -> Result<(Claims, Arc<Key>), &'static str> {
+    pub fn verify(&self, token: &[u8]) -> Result<(TokenClaims, Arc<Key>), &'static str> {
         let header = jsonwebtoken::decode_header(token)
             .map_err(|_| "the token is not a signed JWT; make one with `freshet token`")?;
         let key = (header.kid.and_then(|id| self.0.get(&id)))

@@ -1,4 +1,4 @@
-//! Who may do what. The [`Gate`] turns a request's token into an [`Access`], which handlers ask.
+//! Who may do what. The [`Keyring`] turns a request's token into an [`Access`], which handlers ask.
 
 mod access;
 mod cache;
@@ -7,8 +7,8 @@ mod grant;
 mod keys;
 
 pub(crate) use access::Access;
-pub use gate::Gate;
+pub use gate::Keyring;
 pub(crate) use gate::{Authenticator, Identified, Identity, Wicket};
 pub(crate) use grant::Right;
 pub use grant::{BadScope, Grant, Scope};
-pub use keys::{BadKeys, Claims};
+pub use keys::{BadKeys, TokenClaims};

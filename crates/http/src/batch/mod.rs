@@ -108,7 +108,7 @@ impl Ask {
                 let follows = encoding.follows(&body)?;
                 each(&follows, |follow| access.may(Right::Read, &follow.name))?;
                 exchange.reserve_tails(follows.len()).await?;
-                exchange.take_turn(cost::BATCH_ITEM * follows.len() as u32).await;
+                exchange.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
                 let frames = tail::frames(follows, encoding, node, exchange);
                 let frames = frames.take_until(access.lapse()).boxed();
                 reply(encoding.media_type(json::LINES_MEDIA_TYPE)).content(Content::Live(frames))
@@ -141,7 +141,7 @@ async fn submit(
     let (mut calls, mut items) = (Vec::with_capacity(items.len()), items.into_iter());
     while items.len() > 0 {
         let count = items.len().min(ITEMS_PER_TURN);
-        schedule.take_turn(cost_of(&items.as_slice()[..count])).await;
+        schedule.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
         calls.extend(items.by_ref().take(count).map(|Item { name, op }| match op {
             Op::Read(_) => Submitted::Read(series.call(name, op)),
             _ => Submitted::Other(series.call(name, op)),

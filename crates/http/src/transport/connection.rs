@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use super::content::{Content, Outgoing};
 use super::line::Line;
 use super::socket::Socket;
-use super::{Exchange, Turns, Upload};
+use super::{ConnectionExecutor, Exchange, Upload};
 use crate::auth::{Identified, Identity, Wicket};
 use crate::header::PREFER;
 
@@ -68,8 +68,8 @@ impl<H> Session<H> {
     }
 }
 
-fn settings(turns: Turns) -> Builder<Turns> {
-    let mut builder = Builder::new(turns);
+fn settings(executor: ConnectionExecutor) -> Builder<ConnectionExecutor> {
+    let mut builder = Builder::new(executor);
     // Without `writev`, hyper would copy each parcel, and the line would count it as written.
     builder.http1().max_buf_size(64 << 10).writev(true);
     builder
@@ -91,26 +91,26 @@ pub(super) async fn serve<H: Handler>(
     handler: H,
     line: Arc<Line>,
 ) {
-    let turns = Turns::default();
-    turns.clone().run(pin!(converse(socket, handler, line, turns))).await;
+    let executor = ConnectionExecutor::default();
+    executor.clone().run(pin!(converse(socket, handler, line, executor))).await;
 }
 
 async fn converse<H: Handler>(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     handler: H,
     line: Arc<Line>,
-    turns: Turns,
+    executor: ConnectionExecutor,
 ) {
     let session = Arc::new(Session(handler));
     let is_http2 = AtomicBool::new(false);
     let service = service_fn(|request: Request<Incoming>| {
         is_http2.store(request.version() == Version::HTTP_2, Relaxed);
-        respond(&session, &line, &turns, request).never_error()
+        respond(&session, &line, &executor, request).never_error()
     });
     let read_in_poll_bytes = Arc::<AtomicUsize>::default();
     let socket = TokioIo::new(Socket::new(socket, line.clone(), read_in_poll_bytes.clone()));
     let mut connection =
-        pin!(settings(turns.clone()).serve_connection(socket, service).into_owned());
+        pin!(settings(executor.clone()).serve_connection(socket, service).into_owned());
     let account = |polled: Poll<_>| {
         read_in_poll_bytes.store(0, Relaxed);
         line.free_finished_slots();
@@ -141,7 +141,7 @@ async fn converse<H: Handler>(
 fn respond<H: Handler>(
     session: &Arc<Session<H>>,
     line: &Arc<Line>,
-    turns: &Turns,
+    executor: &ConnectionExecutor,
     request: Request<Incoming>,
 ) -> impl Future<Output = Response<Outgoing>> + use<H> {
     let (head, body) = request.into_parts();
@@ -149,7 +149,7 @@ fn respond<H: Handler>(
     let signature = if missed_cache { cost::CHECKING_A_SIGNATURE } else { 0 };
     line.cpu_debt.fetch_add(cost::PARSING_A_HEAD + signature, Relaxed);
     let (upload, is_http2) = (Upload::new(&head, body), head.version == Version::HTTP_2);
-    let reset = || is_http2.then(|| turns.abort_handle());
+    let reset = || is_http2.then(|| executor.abort_handle());
     let exchange =
         match Exchange::admit(line.open_request(tenant), tenant, preference(&head), reset) {
             Ok(exchange) => exchange,

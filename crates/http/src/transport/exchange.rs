@@ -109,8 +109,8 @@ impl Exchange {
     }
 
     /// Waits until the tenant may have this much [processor time](freshet_admission::cost).
-    pub fn take_turn(&self, cost: u32) -> impl Future<Output = ()> {
-        self.admission().scheduler.take_turn(self.requester.tenant, self.requester.patience, cost)
+    pub fn acquire_cpu(&self, cost: u32) -> impl Future<Output = ()> {
+        self.admission().scheduler.acquire_cpu(self.requester.tenant, self.requester.patience, cost)
     }
 
     /// The same for work that is done in parts. It has a queue of its own, so it is admitted anew.

@@ -22,5 +22,5 @@ pub use exchange::Exchange;
 pub use holding::Holding;
 pub use listener::{serve, serve_one};
 pub use priority::SMALL_BYTES;
-pub use turns::Turns;
+pub use turns::ConnectionExecutor;
 pub use upload::{Received, Upload};

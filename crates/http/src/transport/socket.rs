@@ -117,7 +117,7 @@ impl<S> Socket<S> {
         let lacks_memory = is_multiplexed && !line.admission.requests.admits(tenant, MORE_REQUESTS);
         let debt = line.cpu_debt.swap(0, Relaxed);
         if !is_backlogged && !lacks_memory {
-            if debt == 0 || line.admission.scheduler.try_take_turn(debt) {
+            if debt == 0 || line.admission.scheduler.try_acquire_cpu(debt) {
                 return None;
             } else if debt < CREDIT {
                 line.cpu_debt.fetch_add(debt, Relaxed);
@@ -128,8 +128,8 @@ impl<S> Socket<S> {
         let waiting = async move {
             let Admission { scheduler, requests, host, .. } = &*admission;
             match is_backlogged {
-                true => scheduler.take_turn_to_read(tenant, patience, debt).await,
-                false => scheduler.take_turn(tenant, patience, debt).await,
+                true => scheduler.acquire_cpu_to_read(tenant, patience, debt).await,
+                false => scheduler.acquire_cpu(tenant, patience, debt).await,
             }
             if is_multiplexed {
                 requests.take_eventually(tenant, REQUESTS_PER_POLL_BYTES, MORE_REQUESTS).await;

@@ -21,7 +21,7 @@ const PASSES_PER_TURN: usize = 3;
 
 /// Where hyper hands in each new request.
 #[derive(Clone, Default)]
-pub struct Turns(Arc<Mutex<Arrivals>>);
+pub struct ConnectionExecutor(Arc<Mutex<Arrivals>>);
 
 #[derive(Default)]
 struct Arrivals {
@@ -30,7 +30,7 @@ struct Arrivals {
     next_abort: Option<AbortRegistration>,
 }
 
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Turns {
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for ConnectionExecutor {
     fn execute(&self, request: F) {
         // Otherwise they would share one task's ration of work, and most be polled in vain.
         let request = unconstrained(request);
@@ -43,7 +43,7 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Turns {
     }
 }
 
-impl Turns {
+impl ConnectionExecutor {
     /// A handle that drops the request for which hyper is calling the service, and so resets it.
     pub fn abort_handle(&self) -> AbortHandle {
         let (handle, registration) = AbortHandle::new_pair();

@@ -66,13 +66,13 @@ impl Upload {
     /// Receives the body, and then waits for the request's turn.
     pub async fn read(self, limit_bytes: usize, exchange: &Exchange) -> Result<Received, Problem> {
         let body = self.receive(limit_bytes, exchange).await?;
-        exchange.take_turn(cost::REQUEST + cost::of_storing(body.len())).await;
+        exchange.acquire_cpu(cost::REQUEST + cost::of_storing(body.len())).await;
         Ok(body)
     }
 
     /// Waits for the turn of a request that has no use for a body.
     pub fn ignore(self, cost: u32, exchange: &Exchange) -> impl Future<Output = ()> {
-        exchange.take_turn(cost)
+        exchange.acquire_cpu(cost)
     }
 
     /// Receives the body of a request that waits for its turns by itself.
@@ -243,7 +243,7 @@ impl Arrived<'_> {
         exchange.stop_counting_as_request();
         let holding = Holding::new(pool, permit, exchange.line().clone(), Some(evict.clone()));
         if body_bytes > READ_IN_ONE_TURN_FROM_BYTES {
-            exchange.take_turn(cost::of_reading(body_bytes)).await;
+            exchange.acquire_cpu(cost::of_reading(body_bytes)).await;
             exchange.line().prepaid_bytes.fetch_add(body_bytes, Relaxed);
         }
         memory.insert(holding).begin_transfer();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use freshet_http::Turns;
+use freshet_http::ConnectionExecutor;
 use futures::FutureExt;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
@@ -50,11 +50,11 @@ pub async fn serve() -> anyhow::Result<()> {
         let (socket, _) = listener.accept().await?;
         socket.set_nodelay(true)?;
         tokio::spawn(async move {
-            let turns = Turns::default();
-            let mut builder = auto::Builder::new(turns.clone());
+            let executor = ConnectionExecutor::default();
+            let mut builder = auto::Builder::new(executor.clone());
             builder.http2().max_concurrent_streams(None).initial_connection_window_size(16 << 20);
             let connection = builder.serve_connection(TokioIo::new(socket), service_fn(hold));
-            turns.run(pin!(connection.map(drop))).await;
+            executor.run(pin!(connection.map(drop))).await;
         });
     }
 }

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::admin::{Admin, unavailable};
+use crate::admin::{AdminServer, unavailable};
 use crate::auth::{Access, Right};
 use crate::problem::Problem;
 
@@ -30,7 +30,7 @@ pub struct Listing {
 }
 
 pub async fn streams(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Extension(access): Extension<Access>,
     Query(ask): Query<Listing>,
 ) -> Result<Json<ListPage>, Problem> {
@@ -48,7 +48,7 @@ pub struct Tailing {
 }
 
 pub async fn records(
-    State(admin): State<Admin>,
+    State(admin): State<AdminServer>,
     Extension(access): Extension<Access>,
     Query(ask): Query<Tailing>,
 ) -> Result<Json<Value>, Problem> {

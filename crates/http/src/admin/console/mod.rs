@@ -9,7 +9,7 @@ use axum::routing::get;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 
 pub use self::handoffs::Handoffs;
-use crate::admin::Admin;
+use crate::admin::AdminServer;
 
 /// The page shows what strangers wrote, and holds an admin's token. With Trusted Types and no
 /// policy for making them, a browser refuses to turn any string into markup.
@@ -36,7 +36,7 @@ const FILES: &[(&str, &str)] = &[
     part!("view.js"),
 ];
 
-pub fn routes() -> Router<Admin> {
+pub fn routes() -> Router<AdminServer> {
     let calls = Router::new()
         .route("/console/overview", get(overview::overview))
         .route("/console/streams", get(browse::streams))
