@@ -11,7 +11,7 @@ use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_i
 
 use crate::{LATENCY_BUCKETS, SOUND};
 
-const FOLDERS: [&str; 5] = [keys::LOG, keys::RUNS, keys::STREAMS, keys::MARKS, keys::CLAIMS];
+const FOLDERS: [&str; 5] = [keys::LOG, keys::RUNS, keys::STREAMS, keys::MARKERS, keys::CLAIMS];
 
 /// A store whose every attempt is counted and timed.
 pub struct Metered<S>(pub S);

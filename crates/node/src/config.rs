@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::Bodies;
-use freshet_storage::lsm::Sizes;
+use freshet_storage::lsm::TableSizes;
 use freshet_storage::lsm::compaction::Tiers;
 
 #[derive(Clone, Debug)]
@@ -45,7 +45,7 @@ pub struct Tuning {
     pub inline_producers: usize,
     /// The most of those rows that a stream keeps in memory once a checkpoint holds them.
     pub cached_producers: usize,
-    pub sizes: Sizes,
+    pub sizes: TableSizes,
     pub merge_fan_in: usize,
     pub lowest_tier_bytes: u64,
     /// In commands.
@@ -84,7 +84,7 @@ impl Default for Tuning {
             chunk_bytes: 4 << 20,
             inline_producers: 8,
             cached_producers: 256,
-            sizes: Sizes::default(),
+            sizes: TableSizes::default(),
             merge_fan_in: 6,
             lowest_tier_bytes: 256 << 10,
             snapshot_every: 500,

@@ -1,7 +1,7 @@
 //! How `--memory` is divided. Everything whose size depends on clients, peers or data has a share here.
 
 use freshet_admission::ClientMemory;
-use freshet_storage::lsm::{CacheSizes, Sizes};
+use freshet_storage::lsm::{CacheSizes, TableSizes};
 
 use crate::NodeConfig;
 
@@ -137,8 +137,8 @@ impl NodeConfig {
         self.tuning.chunk_bytes.min(self.memory_bytes / 256)
     }
 
-    pub(crate) fn sizes(&self) -> Sizes {
+    pub(crate) fn sizes(&self) -> TableSizes {
         let most = self.share(COMPACTION) / TABLES_IN_COMPACTION;
-        Sizes { object_bytes: self.tuning.sizes.object_bytes.min(most), ..self.tuning.sizes }
+        TableSizes { object_bytes: self.tuning.sizes.object_bytes.min(most), ..self.tuning.sizes }
     }
 }

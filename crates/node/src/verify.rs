@@ -53,7 +53,7 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         (Inventory::take(&context.bucket), list_stream_objects(&context.bucket, HashRange::ALL));
     let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
     let (map, ledger) = snapshot(context).await;
-    context.check_marks(&inventory.marks, &ledger).await;
+    context.check_marks(&inventory.markers, &ledger).await;
 
     let mut findings = ShardVerification::default();
     let manifests = manifests(context, &map, &ledger, HashRange::ALL).await;

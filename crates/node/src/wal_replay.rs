@@ -93,7 +93,7 @@ async fn checkpoint_stretches(
     if tables.is_empty() {
         context.check_bucket().await;
     }
-    Ok((tables, recovery.verdict()))
+    Ok((tables, recovery.outcome()))
 }
 
 async fn write_checkpoint(

@@ -13,7 +13,7 @@ use crate::{Put, RetryingStore, StorePriority, frame, keys};
 
 /// The end of the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Last {
+pub struct LastClaim {
     pub generation: Generation,
     /// `None` if a torn upload has used up that generation.
     pub claim: Option<BucketClaim>,
@@ -37,21 +37,21 @@ pub async fn is_superseded(bucket: &RetryingStore, generation: Generation) -> bo
 }
 
 /// Follows the chain from `known` to its end.
-pub async fn last(bucket: &RetryingStore, known: BucketClaim) -> Last {
-    let mut last = Last { generation: known.generation, claim: Some(known) };
+pub async fn last(bucket: &RetryingStore, known: BucketClaim) -> LastClaim {
+    let mut last = LastClaim { generation: known.generation, claim: Some(known) };
     while let Some(next) = read(bucket, last.generation + 1).await {
         last = next;
     }
     last
 }
 
-async fn read(bucket: &RetryingStore, generation: Generation) -> Option<Last> {
+async fn read(bucket: &RetryingStore, generation: Generation) -> Option<LastClaim> {
     // A failover waits for this, so it does not queue behind the log's reads and fences.
     let (bucket, key) = (bucket.with_priority(StorePriority::Load), keys::claim(generation));
     for _ in 0..READS_BEFORE_DAMAGE {
         if let Some(payload) = frame::read(&bucket.get(&key, 0).await?) {
-            return Some(Last { generation, claim: BucketClaim::from_bytes(&payload).ok() });
+            return Some(LastClaim { generation, claim: BucketClaim::from_bytes(&payload).ok() });
         }
     }
-    Some(Last { generation, claim: None })
+    Some(LastClaim { generation, claim: None })
 }

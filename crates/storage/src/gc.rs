@@ -19,7 +19,7 @@ use crate::{ListedObject, Put, ReadError, RetryingStore, StorePriority};
 
 /// All that is in the bucket, but for stream objects.
 pub struct Inventory {
-    pub marks: Vec<ProgressMarker>,
+    pub markers: Vec<ProgressMarker>,
     slots: Vec<ListedObject>,
     runs: Vec<ListedObject>,
 }
@@ -35,8 +35,8 @@ impl Inventory {
     pub async fn take(bucket: &RetryingStore) -> Self {
         let bucket = &bucket.with_priority(StorePriority::GarbageCollection);
         let (slots, runs) = (bucket.list_all(keys::LOG), bucket.list_all(keys::RUNS));
-        let (marks, slots, runs) = join3(ProgressMarker::list(bucket), slots, runs).await;
-        Self { marks, slots, runs }
+        let (markers, slots, runs) = join3(ProgressMarker::list(bucket), slots, runs).await;
+        Self { markers, slots, runs }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -58,10 +58,10 @@ impl Inventory {
         }
 
         let outdone = |mark: &ProgressMarker| {
-            self.marks.iter().any(|other| other != mark && other.covers(mark))
+            self.markers.iter().any(|other| other != mark && other.covers(mark))
         };
         let spent =
-            self.marks.iter().filter(|mark| ledger.epoch(mark.node).is_none() || outdone(mark));
+            self.markers.iter().filter(|mark| ledger.epoch(mark.node).is_none() || outdone(mark));
         orphans.delete.extend(spent.map(ProgressMarker::to_string));
         orphans
     }

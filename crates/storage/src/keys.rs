@@ -15,7 +15,7 @@ pub const CLAIMS: &str = "claims/";
 pub const LOG: &str = "log/";
 pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
-pub const MARKS: &str = "marks/";
+pub const MARKERS: &str = "marks/";
 
 /// An empty object that is written to see whether the store works. There are many, to be drawn at
 /// random, since some stores take only one write a second for a key.

@@ -30,23 +30,23 @@ pub struct ProgressMarker {
 
 /// A mark's body: its node's tables by shard, for whoever has to rebuild a lost database.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Manifests(pub Vec<(NameHash, Bytes)>);
+pub struct MarkerBody(pub Vec<(NameHash, Bytes)>);
 
-impl Versioned for Manifests {
+impl Versioned for MarkerBody {
     const VERSION: u8 = 1;
 }
 
 impl fmt::Display for ProgressMarker {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { generation, node, commits, position, fingerprint } = *self;
-        write!(f, "{}{:012}-{node}-{commits:012}", keys::MARKS, generation.0)?;
+        write!(f, "{}{:012}-{node}-{commits:012}", keys::MARKERS, generation.0)?;
         write!(f, "-{:012}-{:08x}", position.0, fingerprint.0)
     }
 }
 
 impl ProgressMarker {
     pub fn parse(key: &str) -> Option<Self> {
-        let mut parts = key.strip_prefix(keys::MARKS)?.split('-');
+        let mut parts = key.strip_prefix(keys::MARKERS)?.split('-');
         let mut number = || parts.next()?.parse().ok();
         let generation = Generation(number()?);
         let (node, commits, position) = (NodeEpoch(number()?), number()?, LogPosition(number()?));
@@ -56,11 +56,11 @@ impl ProgressMarker {
 
     /// Take the listing before the ledger that it is checked against.
     pub async fn list(bucket: &RetryingStore) -> Vec<Self> {
-        let listed = bucket.with_priority(StorePriority::Recovery).list_all(keys::MARKS).await;
+        let listed = bucket.with_priority(StorePriority::Recovery).list_all(keys::MARKERS).await;
         listed.iter().filter_map(|mark| Self::parse(&mark.key)).collect()
     }
 
-    pub async fn save(&self, bucket: &RetryingStore, manifests: &Manifests) {
+    pub async fn save(&self, bucket: &RetryingStore, manifests: &MarkerBody) {
         bucket
             .with_priority(StorePriority::Recovery)
             .put(&self.to_string(), &[manifests.to_bytes()], Put::Overwrite)
@@ -69,7 +69,7 @@ impl ProgressMarker {
 
     /// Whether the store refuses to replace this mark, which has been saved, when asked not to.
     pub async fn is_safe_from_overwriting(&self, bucket: &RetryingStore) -> bool {
-        !bucket.put(&self.to_string(), &[Manifests::default().to_bytes()], Put::IfAbsent).await
+        !bucket.put(&self.to_string(), &[MarkerBody::default().to_bytes()], Put::IfAbsent).await
     }
 
     /// Whether any database that passes this mark also passes `other`, which is of the same node.

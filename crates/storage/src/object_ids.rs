@@ -59,7 +59,7 @@ impl ObjectIdAllocator {
 }
 
 impl ObjectIdLease {
-    pub(crate) fn object_ids(&self) -> ObjectId {
+    pub(crate) fn allocate(&self) -> ObjectId {
         let mut state = self.object_ids.state.lock();
         state.next += 1;
         ObjectId { node: self.object_ids.node, serial: state.next - 1 }

@@ -14,7 +14,7 @@ use freshet_meta::{EpochRow, MetadataSnapshot, TableKey, TableRow};
 use freshet_storage::gc::{self, Inventory, Orphans};
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::lsm::{CacheSizes, Manifest, RunReader, Sizes};
+use freshet_storage::lsm::{CacheSizes, Manifest, RunReader, TableSizes};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store};
 
 const NODE: NodeEpoch = NodeEpoch(7);
@@ -84,7 +84,7 @@ async fn the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished() {
     let (bucket, map) = (bucket_with(&[]).await, ClusterMap::default());
     let (name, change) = (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(0) });
     let batches = [vec![Entry { name, stream: StreamId::default(), change }]];
-    let (seed, sizes, end) = (HashSeed(0), Sizes::default(), BatchNo(4));
+    let (seed, sizes, end) = (HashSeed(0), TableSizes::default(), BatchNo(4));
     let checkpoint = Checkpoint { seed, sizes, shards: map.shards(), end };
     checkpoint
         .write(&bucket, &ObjectIdAllocator::on_behalf_of(NODE, 0).lease(), &batches)

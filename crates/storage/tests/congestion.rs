@@ -12,7 +12,7 @@ use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, StreamEpoch, StreamI
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::compaction::Compaction;
-use freshet_storage::lsm::{CacheSizes, Run, RunReader, Sizes};
+use freshet_storage::lsm::{CacheSizes, Run, RunReader, TableSizes};
 use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
@@ -99,7 +99,7 @@ async fn a_store_that_is_down_gets_few_attempts_and_is_used_again_at_once() {
 #[tokio::test(start_paused = true)]
 async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let (store, bucket) = Slow::open(Duration::from_millis(10));
-    let (seed, sizes, range) = (HashSeed(1), Sizes::default(), HashRange::ALL);
+    let (seed, sizes, range) = (HashSeed(1), TableSizes::default(), HashRange::ALL);
     let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
     let name = StreamName::new("s").unwrap();
     let change = Change::Trim { before: Default::default(), at: Default::default() };

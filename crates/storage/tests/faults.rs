@@ -11,7 +11,7 @@ use freshet_core::cluster::failure_detector::STALL;
 use freshet_core::{BatchNo, Generation, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::keys::WalKeys;
-use freshet_storage::markers::{Manifests, ProgressMarker};
+use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use freshet_storage::wal::{
     Landing, RecoveryBudget, SealedLog, WalRecovery, WalWindow, encode_batch, write_slot,
 };
@@ -81,14 +81,14 @@ fn bucket(quirk: impl Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static
 #[tokio::test(start_paused = true)]
 async fn a_mark_is_saved_although_its_first_write_meets_a_conflict() {
     let bucket = bucket_with_conflicts(1);
-    MARK.save(&bucket, &Manifests::default()).await;
+    MARK.save(&bucket, &MarkerBody::default()).await;
     assert_eq!(ProgressMarker::list(&bucket).await, [MARK]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_ignores_conditions_is_found_out() {
     let bucket = bucket(|_| Ok(Put::Overwrite));
-    MARK.save(&bucket, &Manifests::default()).await;
+    MARK.save(&bucket, &MarkerBody::default()).await;
     assert!(!MARK.is_safe_from_overwriting(&bucket).await);
 }
 
@@ -106,7 +106,7 @@ async fn seal(bucket: &RetryingStore) -> Result<BatchNo, String> {
     let sealed = SealedLog { log: LOG, trim, reported, report_age };
     let mut recovery = WalRecovery::open(bucket, &RecoveryBudget::new(1 << 20), sealed).await;
     assert_eq!(recovery.next_range(usize::MAX).await, Ok(None));
-    recovery.verdict().map_err(|gap| gap.reason)
+    recovery.outcome().map_err(|gap| gap.reason)
 }
 
 /// A bucket whose first writes are told "already exists", although nothing does.
@@ -153,7 +153,7 @@ async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
     let recovery = async {
         ProgressMarker::list(&bucket).await;
         seal(&bucket).await.unwrap();
-        MARK.save(&bucket, &Manifests::default()).await;
+        MARK.save(&bucket, &MarkerBody::default()).await;
     };
     assert_eq!(bucket.host().timeout(Duration::from_secs(10), recovery).await, Some(()));
 }

@@ -16,7 +16,7 @@ use freshet_core::{
 use freshet_host::{Host, RealMachine};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::compaction::Compaction;
-use freshet_storage::lsm::{CacheSizes, Manifest, Run, RunReader, Sizes, Table};
+use freshet_storage::lsm::{CacheSizes, Manifest, Run, RunReader, Table, TableSizes};
 use freshet_storage::{
     ListedObject, ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, StoreError,
     verify,
@@ -27,7 +27,7 @@ const SEED: HashSeed = HashSeed(1);
 const STREAMS: u64 = 1000;
 const RECORD_BYTES: usize = 1000;
 const WINDOW_BYTES: usize = 10_000;
-const SIZES: Sizes = Sizes {
+const SIZES: TableSizes = TableSizes {
     directory_block_bytes: 1 << 10,
     record_block_bytes: 4 << 10,
     stream_block_bytes: 4 << 10,

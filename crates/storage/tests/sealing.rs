@@ -94,7 +94,7 @@ async fn finish(mut recovery: WalRecovery) -> (Vec<u64>, bool) {
         numbers.extend(stretch.batches.iter().flatten().map(number));
         assert_eq!(numbers.last(), Some(&(stretch.end.0 - 1)));
     }
-    (numbers, recovery.verdict().is_err())
+    (numbers, recovery.outcome().is_err())
 }
 
 fn number(entry: &Entry) -> u64 {

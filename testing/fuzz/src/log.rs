@@ -101,5 +101,5 @@ async fn seal(shelf: &Shelf, trim: BatchNo) -> Option<(Vec<Vec<Entry>>, Result<B
     while let Some(stretch) = recovery.next_range(usize::MAX).await.ok()? {
         batches.extend(stretch.batches);
     }
-    Some((batches, recovery.verdict().map_err(|gap| gap.reason)))
+    Some((batches, recovery.outcome().map_err(|gap| gap.reason)))
 }

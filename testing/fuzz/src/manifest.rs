@@ -5,9 +5,9 @@ use std::time::Duration;
 use freshet_core::codec::Versioned;
 use freshet_core::{HashRange, StreamName, Timestamp};
 use freshet_storage::keys::{self, WalKeys};
-use freshet_storage::lsm::compaction::{Due, Tiers};
+use freshet_storage::lsm::compaction::{DueCompaction, Tiers};
 use freshet_storage::lsm::{Manifest, Table};
-use freshet_storage::markers::{Manifests, ProgressMarker};
+use freshet_storage::markers::{MarkerBody, ProgressMarker};
 
 use crate::sequence;
 use crate::shelf::{Shelf, runtime};
@@ -16,7 +16,7 @@ pub fn run(input: &[u8]) -> Option<()> {
     if let Ok(key) = str::from_utf8(input) {
         parse_key(key);
     }
-    let _ = (Manifests::from_bytes(input), Table::from_bytes(input));
+    let _ = (MarkerBody::from_bytes(input), Table::from_bytes(input));
     let range = HashRange::ALL;
     let rows: Vec<_> = sequence::<Table>(input).map(|table| table.row(range.start)).collect();
     let manifest = Manifest::from_rows(range, &rows).ok().filter(|_| !rows.is_empty())?;
@@ -24,7 +24,7 @@ pub fn run(input: &[u8]) -> Option<()> {
 
     let tiers = Tiers { fan_in: 2, lowest_bytes: 64, reclaim_within: Duration::from_secs(3) };
     for first_idle in 0..=manifest.runs.len() {
-        for Due { runs, .. } in tiers.due(&manifest, first_idle, Timestamp(1050)) {
+        for DueCompaction { runs, .. } in tiers.due(&manifest, first_idle, Timestamp(1050)) {
             assert!(runs.start >= first_idle && !manifest.runs[runs].is_empty());
         }
     }

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use freshet_core::{HashSeed, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
 use freshet_storage::lsm::compaction::Compaction;
-use freshet_storage::lsm::{CacheSizes, Manifest, RecordReader, Run, RunReader, Sizes};
+use freshet_storage::lsm::{CacheSizes, Manifest, RecordReader, Run, RunReader, TableSizes};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store, verify};
 use tokio::runtime::{Builder, Runtime};
 
 pub const SEED: HashSeed = HashSeed(1);
 /// So small that a few records fill several of each.
-pub const SIZES: Sizes = Sizes {
+pub const SIZES: TableSizes = TableSizes {
     directory_block_bytes: 64,
     record_block_bytes: 32,
     stream_block_bytes: 32,

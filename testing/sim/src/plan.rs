@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use freshet_node::{NodeConfig, Tuning};
-use freshet_storage::lsm::Sizes;
+use freshet_storage::lsm::TableSizes;
 
 use crate::peak::{MassFailure, Trouble};
 use crate::world::{Mishaps, dice};
@@ -183,7 +183,7 @@ fn config() -> NodeConfig {
             chunk_bytes: dice::pick(&[256, 4096, 4 << 20]),
             inline_producers: dice::pick(&[0, 1, 8]),
             cached_producers: dice::pick(&[0, 0, 2, 256]),
-            sizes: Sizes {
+            sizes: TableSizes {
                 directory_block_bytes: bytes(4096),
                 record_block_bytes: bytes(16 << 10),
                 stream_block_bytes: bytes(16 << 10),

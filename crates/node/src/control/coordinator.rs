@@ -190,13 +190,13 @@ impl Controller {
         let context = &self.context;
         let inventory = context.in_own_bucket(Inventory::take(&context.bucket)).await;
         let (ledger, map) = context.trusted_ledger(&Wanted::Everything).await;
-        context.check_marks(&inventory.marks, &ledger).await;
+        context.check_marks(&inventory.markers, &ledger).await;
         let orphans = inventory.orphans(&ledger, &map);
         // A sealed node would count its own mark among the orphans, and that may be the last one.
         if orphans.count() == 0 || ledger.epoch(self.owner.epoch).is_none_or(|own| own.sealed) {
             return;
         }
-        futures::join!(context.vouch(&inventory.marks, &ledger), self.owner.save_mark(&ledger));
+        futures::join!(context.vouch(&inventory.markers, &ledger), self.owner.save_mark(&ledger));
         context.check_bucket().await;
         if !context.confirm_claim(&ledger).await {
             return;

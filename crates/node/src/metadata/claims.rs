@@ -18,7 +18,7 @@ use freshet_core::cluster::ClusterMap;
 use freshet_core::{Generation, NodeEpoch};
 use freshet_host::Event;
 use freshet_meta::{BucketClaim, MetadataSnapshot, Pairing, Wanted};
-use freshet_storage::claim::{self, Last};
+use freshet_storage::claim::{self, LastClaim};
 use freshet_storage::keys;
 use futures::future::join;
 use parking_lot::Mutex;
@@ -192,7 +192,7 @@ impl NodeContext {
 
     /// Makes the chain end in a claim for the ledger's incarnation, and returns that. Another node's
     /// will do, even if it died before it could record it. `None` means that a race was lost.
-    async fn bid(&self, ledger: &MetadataSnapshot, last: Last) -> Option<BucketClaim> {
+    async fn bid(&self, ledger: &MetadataSnapshot, last: LastClaim) -> Option<BucketClaim> {
         let incarnation = ledger.incarnation;
         let is_own = |claim: &BucketClaim| claim.incarnation == incarnation;
         if last.generation > ledger.generation() && last.claim.as_ref().is_some_and(is_own) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use freshet_core::LogPosition;
 use freshet_core::cluster::{ClusterMap, Fingerprint};
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::markers::{Manifests, ProgressMarker};
+use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use futures::future::join_all;
 
 use crate::context::NodeContext;
@@ -53,7 +53,8 @@ impl NodeContext {
         });
         let missing = wanted.filter(|wanted| !marks.iter().any(|mark| mark.covers(wanted)));
         join_all(
-            missing.map(|mark| async move { mark.save(&self.bucket, &Manifests::default()).await }),
+            missing
+                .map(|mark| async move { mark.save(&self.bucket, &MarkerBody::default()).await }),
         )
         .await;
 

@@ -12,7 +12,7 @@ use freshet_core::{Bodies, LogPosition, Seq, StreamName};
 use freshet_meta::{Database, Wanted};
 use freshet_node::Node;
 use freshet_storage::Put;
-use freshet_storage::lsm::{Manifest, Sizes, Table};
+use freshet_storage::lsm::{Manifest, Table, TableSizes};
 use futures::future::join_all;
 
 use crate::rig::{Rig, create, name, read_all, soon};
@@ -37,8 +37,12 @@ impl Scene {
         let mut rig = Rig::new();
         let [directory_block_bytes, record_block_bytes, stream_block_bytes] = [1; 3];
         let object_bytes = 1 << 20;
-        rig.config.tuning.sizes =
-            Sizes { directory_block_bytes, record_block_bytes, stream_block_bytes, object_bytes };
+        rig.config.tuning.sizes = TableSizes {
+            directory_block_bytes,
+            record_block_bytes,
+            stream_block_bytes,
+            object_bytes,
+        };
         rig.config.reclaim_within = Duration::from_secs(60);
         rig.config.sweep_every = Duration::from_secs(20);
         configure(&mut rig.config);

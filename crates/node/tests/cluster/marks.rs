@@ -8,7 +8,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::stream::{Op, Refusal};
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
-use freshet_storage::markers::Manifests;
+use freshet_storage::markers::MarkerBody;
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, is_behind, name, name_at, order, owns, soon};
@@ -130,7 +130,7 @@ async fn a_mark_holds_the_manifests_that_a_lost_database_had() {
     let mark = rig.store.get(&rig.keys("marks/").await.pop().unwrap(), None).await.unwrap();
     let rows = rig.database.ledger(&Wanted::Everything).await.unwrap().tables;
     assert_eq!(
-        Manifests::from_bytes(&mark).unwrap().0,
+        MarkerBody::from_bytes(&mark).unwrap().0,
         [(rows[0].key.shard, rows[0].table.clone())]
     );
 }

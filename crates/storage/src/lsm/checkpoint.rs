@@ -11,7 +11,7 @@ use freshet_core::cluster::Shard;
 use freshet_core::stream::{Entry, StreamHead};
 use freshet_core::{BatchNo, HashSeed, LogicalTime, NameHash, StreamName};
 
-use crate::lsm::{Piece, Sizes, StreamRef, Table, TableWriter, WrittenTable};
+use crate::lsm::{Piece, StreamRef, Table, TableSizes, TableWriter, WrittenTable};
 use crate::{ObjectIdLease, RetryingStore, StorePriority, keys};
 
 #[derive(Debug, thiserror::Error)]
@@ -20,7 +20,7 @@ pub struct ForeignEntry(pub StreamName);
 
 pub struct Checkpoint<'a> {
     pub seed: HashSeed,
-    pub sizes: Sizes,
+    pub sizes: TableSizes,
     /// The node's shards, in order.
     pub shards: &'a [Shard],
     /// The first batch that is not included.

@@ -68,7 +68,7 @@ impl ListScan {
 }
 
 /// A question to a shard's runs.
-pub struct Count<'a> {
+pub struct ListQuery<'a> {
     pub tenant: Tenant,
     pub seed: HashSeed,
     pub hashes: HashRange,
@@ -77,7 +77,7 @@ pub struct Count<'a> {
     pub limit: usize,
 }
 
-impl Count<'_> {
+impl ListQuery<'_> {
     pub async fn take(
         &self,
         run_reader: &RunReader,

@@ -14,7 +14,7 @@ use super::{BlockRef, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Tabl
 
 /// The sizes that blocks and objects are filled to.
 #[derive(Clone, Copy, Debug)]
-pub struct Sizes {
+pub struct TableSizes {
     /// Waking a cold stream fetches one of these from each run that knows it.
     pub directory_block_bytes: usize,
     /// Small streams share these, and a read of one pays for its neighbours.
@@ -24,7 +24,7 @@ pub struct Sizes {
     pub object_bytes: usize,
 }
 
-impl Default for Sizes {
+impl Default for TableSizes {
     fn default() -> Self {
         Self {
             directory_block_bytes: 16 << 10,
@@ -35,7 +35,7 @@ impl Default for Sizes {
     }
 }
 
-impl Sizes {
+impl TableSizes {
     /// A page of extents is at most half a directory block.
     fn extents_per_row(self) -> usize {
         (self.directory_block_bytes / 2 / Extent::MOST_BYTES).max(1)
@@ -56,7 +56,7 @@ pub struct WrittenTable {
 }
 
 pub(crate) struct TableWriter {
-    sizes: Sizes,
+    sizes: TableSizes,
     /// Add a stream's records here, and then call [`end_stream`](Self::end_stream).
     pub records: RecordBlocks,
     /// A row cannot be finished before its last record block is, so its parts wait here.
@@ -77,7 +77,7 @@ struct OpenRow {
 }
 
 impl TableWriter {
-    pub fn new(sizes: Sizes) -> Self {
+    pub fn new(sizes: TableSizes) -> Self {
         let records = RecordBlocks::new(sizes.record_block_bytes);
         let (rows, keys, states, hashes) = Default::default();
         Self { sizes, records, rows, keys, states, hashes, expires: None, tailed: Tailed::No }
@@ -188,7 +188,8 @@ mod tests {
 
     #[test]
     fn a_table_fills_up_even_if_all_its_records_are_in_stream_objects() {
-        let mut writer = TableWriter::new(Sizes { object_bytes: 10_000, ..Sizes::default() });
+        let mut writer =
+            TableWriter::new(TableSizes { object_bytes: 10_000, ..TableSizes::default() });
         let row = writer.end_stream("long", NameHash(1), &StreamHead::default());
         assert!(!writer.is_full());
         let (records, latest, block, within) = Default::default();

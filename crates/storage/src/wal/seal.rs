@@ -127,7 +127,7 @@ impl WalRecovery {
     }
 
     /// The end of the log, or else what is wrong with it. Ask when there are no more stretches.
-    pub fn verdict(&self) -> Result<BatchNo, WalGap> {
+    pub fn outcome(&self) -> Result<BatchNo, WalGap> {
         let from = self.reader.next();
         if from >= self.reader.end() {
             return Ok(from);

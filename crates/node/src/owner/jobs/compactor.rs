@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Command, Job};
 use freshet_core::{BatchNo, HashRange, LogicalTime};
-use freshet_storage::lsm::compaction::{Due, Tiers};
+use freshet_storage::lsm::compaction::{DueCompaction, Tiers};
 use freshet_storage::lsm::{Run, Table};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -74,10 +74,11 @@ impl Owner {
             // Salvages come first, since their shards take no changes until they end.
             due.sort_by_key(|(it, _)| std::cmp::Reverse((it.read_only, it.manifest.runs.len())));
             for (owned, choices) in due {
-                let chosen = choices.into_iter().find_map(|(Due { runs, can_wait }, strategy)| {
-                    let claim = self.claim(owned, runs.clone());
-                    claim.fits_beside(&claims, can_wait).then_some((claim, runs, strategy))
-                });
+                let chosen =
+                    choices.into_iter().find_map(|(DueCompaction { runs, can_wait }, strategy)| {
+                        let claim = self.claim(owned, runs.clone());
+                        claim.fits_beside(&claims, can_wait).then_some((claim, runs, strategy))
+                    });
                 if let Some((claim, runs, strategy)) = chosen {
                     claims.push(claim);
                     let (owner, tenure) = (self.clone(), (owned.id(), owned.epoch));
@@ -117,7 +118,7 @@ impl Owner {
         &self,
         owned: &OwnedShard,
         claims: &[RunReservation],
-    ) -> Vec<(Due, CompactionStrategy)> {
+    ) -> Vec<(DueCompaction, CompactionStrategy)> {
         let (context, manifest, map) = (&self.context, &owned.manifest, self.context.map());
         // Whatever has crashed nodes was written before this owner's time.
         let tenure = LogicalTime { epoch: owned.epoch, batch: BatchNo(0) };
@@ -129,7 +130,10 @@ impl Owner {
         let after = match strategy {
             CompactionStrategy::Tiered { after } => after.max(busy),
             whole if busy.is_none() && !manifest.runs.is_empty() => {
-                return vec![(Due { runs: 0..manifest.runs.len(), can_wait: false }, whole)];
+                return vec![(
+                    DueCompaction { runs: 0..manifest.runs.len(), can_wait: false },
+                    whole,
+                )];
             }
             // A compaction of all runs is running, or starts once no other is.
             _ => busy,

@@ -8,7 +8,7 @@ use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NameHash};
 use freshet_host::ThreadPool;
-use freshet_storage::lsm::{Count, ListScan};
+use freshet_storage::lsm::{ListQuery, ListScan};
 use futures::future::try_join_all;
 
 use crate::admission::NORMAL;
@@ -68,7 +68,7 @@ impl Owner {
         for parts in parts.chunks(PARALLEL_SHARDS) {
             let counts = parts.iter().map(|&(hashes, owned)| {
                 let seed = self.context.identity.seed;
-                self.count(Count { tenant: inquiry.tenant, seed, hashes, names, limit }, owned)
+                self.count(ListQuery { tenant: inquiry.tenant, seed, hashes, names, limit }, owned)
             });
             try_join_all(counts).await?.into_iter().for_each(|shard| list_scan.absorb(shard));
         }
@@ -78,7 +78,7 @@ impl Owner {
     }
 
     /// If the runs are merely out of date, the relay asks again.
-    async fn count(&self, count: Count<'_>, owned: &OwnedShard) -> Result<ListScan, Refusal> {
+    async fn count(&self, count: ListQuery<'_>, owned: &OwnedShard) -> Result<ListScan, Refusal> {
         match count.take(&self.context.run_reader, &owned.manifest).await {
             Ok(list_scan) => Ok(list_scan),
             Err(error) => {

@@ -231,7 +231,7 @@ impl Owner {
             let now = host.now();
             let idle = (now - last_pass >= config.idle_after / 4).then(|| {
                 last_pass = now;
-                self.context.run_reader.rest();
+                self.context.run_reader.release_if_idle();
                 now.0.checked_sub(config.idle_after).map(Instant)
             });
             let idle = idle.flatten();

@@ -2,7 +2,7 @@
 
 use freshet_core::codec::Versioned;
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::markers::{Manifests, ProgressMarker};
+use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use parking_lot::Mutex;
 
 use crate::fatal::Fatal;
@@ -34,7 +34,7 @@ impl Owner {
             .shards
             .iter()
             .flat_map(|h| h.manifest.tables().map(|t| (h.id(), t.to_bytes())));
-        mark.save(&self.context.bucket, &Manifests(tables.collect())).await;
+        mark.save(&self.context.bucket, &MarkerBody(tables.collect())).await;
 
         let mut latest = self.marks.latest.lock();
         let outdone = match *latest {

@@ -12,15 +12,15 @@ use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{HashRange, HashSeed, StreamName};
 
 use self::output::Output;
-pub use self::tiers::{Due, Tiers};
-use crate::lsm::{Run, RunReader, Scan, Sizes, Table};
+pub use self::tiers::{DueCompaction, Tiers};
+use crate::lsm::{Run, RunReader, Scan, Table, TableSizes};
 use crate::{ObjectIdLease, ReadError};
 
 pub struct Compaction {
     pub run_reader: Arc<RunReader>,
     pub lease: Arc<ObjectIdLease>,
     pub seed: HashSeed,
-    pub sizes: Sizes,
+    pub sizes: TableSizes,
     /// A stream with this much in the inputs' own blocks moves it to a stream object.
     pub stream_object_bytes: usize,
     pub range: HashRange,

@@ -20,7 +20,7 @@ const PARALLEL_SPILLS: usize = 64;
 const MOST_EXPIRED: usize = 1 << 20;
 
 pub(super) struct Output<'a> {
-    merge: &'a Compaction,
+    compaction: &'a Compaction,
     now: Timestamp,
     writer: TableWriter,
     /// Oldest first.
@@ -37,13 +37,13 @@ struct Spilling {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(merge: &'a Compaction) -> Self {
+    pub fn new(compaction: &'a Compaction) -> Self {
         Self {
-            merge,
-            now: merge.run_reader.bucket().host().wall(),
-            writer: TableWriter::new(merge.sizes),
+            compaction,
+            now: compaction.run_reader.bucket().host().wall(),
+            writer: TableWriter::new(compaction.sizes),
             spills: VecDeque::new(),
-            forgotten: merge.inputs[0].tables()[0].forgotten,
+            forgotten: compaction.inputs[0].tables()[0].forgotten,
             merged: CompactionOutput::default(),
         }
     }
@@ -60,7 +60,7 @@ impl<'a> Output<'a> {
 
     async fn add(&mut self, mut stream: Stream) -> Result<(), ReadError> {
         self.merged.retired.append(&mut stream.superseded);
-        if self.merge.from_oldest {
+        if self.compaction.from_oldest {
             // No older run is left for a tombstone to hide.
             if let Origin::Deleted { cleared } = stream.head.origin {
                 self.forgotten = self.forgotten.max(cleared);
@@ -71,11 +71,11 @@ impl<'a> Output<'a> {
         if self.writer.is_empty() {
             self.make_room();
         }
-        match spill::plan(self.merge, &mut stream) {
+        match spill::plan(self.compaction, &mut stream) {
             None => self.copy(stream)?,
             Some(rewritten) => {
                 let row = self.writer.end_stream(stream.name.as_str(), stream.hash, &stream.head);
-                self.start(row, Spill::new(self.merge, stream, rewritten)).await?;
+                self.start(row, Spill::new(self.compaction, stream, rewritten)).await?;
             }
         }
         if self.writer.is_full() {
@@ -121,7 +121,7 @@ impl<'a> Output<'a> {
 
     /// All at once, since growing would copy the table and leave as much again with the allocator.
     fn make_room(&mut self) {
-        let Compaction { inputs, range, sizes, .. } = self.merge;
+        let Compaction { inputs, range, sizes, .. } = self.compaction;
         let input_bytes: u64 = inputs.iter().map(|run| run.bytes_in(*range)).sum();
         let bytes = sizes.object_bytes.min(input_bytes as usize);
         self.writer.records.reserve(bytes + bytes / 16);
@@ -142,13 +142,13 @@ impl<'a> Output<'a> {
     }
 
     async fn start(&mut self, row: usize, spill: Spill) -> Result<(), ReadError> {
-        let (merge, bytes) = (self.merge, spill.bytes());
+        let (compaction, bytes) = (self.compaction, spill.bytes());
         self.await_spills(|spills| {
             let under_way: usize = spills.iter().map(|spill| spill.bytes).sum();
-            spills.len() < PARALLEL_SPILLS && under_way < merge.sizes.object_bytes
+            spills.len() < PARALLEL_SPILLS && under_way < compaction.sizes.object_bytes
         })
         .await?;
-        let task = merge.run_reader.bucket().host().spawn(ThreadPool::Background, spill.run());
+        let task = compaction.run_reader.bucket().host().spawn(ThreadPool::Background, spill.run());
         self.spills.push_back(Spilling { row, bytes, task });
         Ok(())
     }
@@ -172,8 +172,8 @@ impl<'a> Output<'a> {
 
     async fn end_table(&mut self) -> Result<(), ReadError> {
         self.await_spills(VecDeque::is_empty).await?;
-        let Compaction { run_reader, lease, range, inputs, .. } = self.merge;
-        let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.merge.sizes));
+        let Compaction { run_reader, lease, range, inputs, .. } = self.compaction;
+        let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.compaction.sizes));
         let (bytes, table, index) =
             writer.finish(*range, inputs[inputs.len() - 1].rank(), self.now);
         let object = Bytes::from(bytes.into_boxed_slice());
@@ -206,8 +206,8 @@ impl<'a> Output<'a> {
             Ok(()) => Ok(self.merged),
             Err(error) => {
                 while self.await_spills(VecDeque::is_empty).await.is_err() {}
-                self.merge.run_reader.forget(&self.merged.tables, |_| false);
-                self.merge.run_reader.bucket().delete(&self.merged.created).await;
+                self.compaction.run_reader.forget(&self.merged.tables, |_| false);
+                self.compaction.run_reader.bucket().delete(&self.merged.created).await;
                 Err(error)
             }
         }
@@ -218,10 +218,10 @@ impl<'a> Output<'a> {
         if !self.writer.is_empty() || self.merged.tables.is_empty() {
             self.end_table().await?;
         }
-        let inputs = self.merge.inputs.iter().flat_map(Run::tables);
+        let inputs = self.compaction.inputs.iter().flat_map(Run::tables);
         let obsoletes = inputs.filter_map(|table| table.obsoletes).min();
         for table in &mut self.merged.tables {
-            table.obsoletes = obsoletes.filter(|_| !self.merge.from_oldest);
+            table.obsoletes = obsoletes.filter(|_| !self.compaction.from_oldest);
             table.forgotten = self.forgotten;
         }
         Ok(())

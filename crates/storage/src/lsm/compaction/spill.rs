@@ -11,7 +11,7 @@ use freshet_host::Event;
 use futures::TryStreamExt;
 
 use super::Compaction;
-use crate::lsm::{Extent, Piece, RecordBlocks, Sizes, Source, Stream, decode_spans, load};
+use crate::lsm::{Extent, Piece, RecordBlocks, Source, Stream, TableSizes, decode_spans, load};
 use crate::{ObjectIdLease, ReadError, RetryingStore, keys};
 
 /// Small objects are joined once a stream has this many, so that a byte is rewritten about twice
@@ -21,7 +21,7 @@ const JOIN_AT: usize = 8;
 pub(super) struct Spill {
     bucket: RetryingStore,
     lease: Arc<ObjectIdLease>,
-    sizes: Sizes,
+    sizes: TableSizes,
     stream: Stream,
     /// The stream objects to be rewritten, along with all that is still in tables.
     rewritten: BTreeSet<ObjectId>,
@@ -39,7 +39,7 @@ pub(super) struct Spilled {
 
 /// Drops the extents that nobody can read. If the stream needs a new object, says which of
 /// its old ones go into that.
-pub(super) fn plan(merge: &Compaction, stream: &mut Stream) -> Option<BTreeSet<ObjectId>> {
+pub(super) fn plan(compaction: &Compaction, stream: &mut Stream) -> Option<BTreeSet<ObjectId>> {
     let kept = stream.head.kept();
     let (mut in_tables, mut objects) = (0, BTreeMap::<ObjectId, u64>::new());
     let mut rewritten = BTreeSet::new();
@@ -53,19 +53,21 @@ pub(super) fn plan(merge: &Compaction, stream: &mut Stream) -> Option<BTreeSet<O
             }
         }
     }
-    objects.retain(|_, bytes| *bytes < merge.sizes.object_bytes as u64 / 4);
+    objects.retain(|_, bytes| *bytes < compaction.sizes.object_bytes as u64 / 4);
     if objects.len() >= JOIN_AT {
-        merge.run_reader.bucket().host().note(Event::StreamObjectsJoined);
+        compaction.run_reader.bucket().host().note(Event::StreamObjectsJoined);
         rewritten.extend(objects.into_keys());
     }
     stream.sources.retain(|source| kept.has_any(&source.extent.records));
-    (!rewritten.is_empty() || in_tables >= merge.stream_object_bytes.max(1)).then_some(rewritten)
+    (!rewritten.is_empty() || in_tables >= compaction.stream_object_bytes.max(1))
+        .then_some(rewritten)
 }
 
 impl Spill {
-    pub fn new(merge: &Compaction, stream: Stream, rewritten: BTreeSet<ObjectId>) -> Self {
-        let (bucket, lease) = (merge.run_reader.bucket_for_compaction(), merge.lease.clone());
-        Self { bucket, lease, sizes: merge.sizes, stream, rewritten }
+    pub fn new(compaction: &Compaction, stream: Stream, rewritten: BTreeSet<ObjectId>) -> Self {
+        let (bucket, lease) =
+            (compaction.run_reader.bucket_for_compaction(), compaction.lease.clone());
+        Self { bucket, lease, sizes: compaction.sizes, stream, rewritten }
     }
 
     fn moves(&self, source: &Source) -> bool {

@@ -19,13 +19,13 @@ pub struct Tiers {
 
 /// Some neighbouring runs that should be merged.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Due {
+pub struct DueCompaction {
     pub runs: Range<usize>,
     /// It only gives space back, and there is time for that yet.
     pub can_wait: bool,
 }
 
-impl Due {
+impl DueCompaction {
     /// Whether to start the merge with so much free space. Its output is written before its inputs
     /// are deleted, and one that runs out of room keeps it from the log too. So it may take only a
     /// part, unless it drops deleted records, which is how room is made.
@@ -44,14 +44,22 @@ impl Tiers {
     ///
     /// An expired stream takes two merges, one to find it and one to drop it, so each is due after
     /// a third of the time and a third is left for the work.
-    pub fn due(&self, manifest: &Manifest, first_idle: usize, now: Timestamp) -> Vec<Due> {
+    pub fn due(
+        &self,
+        manifest: &Manifest,
+        first_idle: usize,
+        now: Timestamp,
+    ) -> Vec<DueCompaction> {
         let start = reclaim_from(manifest, self.reclaim_within / 3, now);
-        let reclaim = start.filter(|&start| start >= first_idle).map(|start| Due {
+        let reclaim = start.filter(|&start| start >= first_idle).map(|start| DueCompaction {
             runs: start..manifest.runs.len(),
             can_wait: reclaim_from(manifest, self.reclaim_within * 5 / 12, now).is_none(),
         });
         let tier = self.crowded_tier(manifest, first_idle);
-        reclaim.into_iter().chain(tier.map(|runs| Due { runs, can_wait: false })).collect()
+        reclaim
+            .into_iter()
+            .chain(tier.map(|runs| DueCompaction { runs, can_wait: false }))
+            .collect()
     }
 
     /// The newest tier that has too many runs. A run counts as no smaller than any newer one, which
@@ -94,13 +102,13 @@ mod tests {
     use freshet_core::{HashRange, LogicalTime};
 
     use super::*;
-    use crate::lsm::{Sizes, Table, TableWriter};
+    use crate::lsm::{Table, TableSizes, TableWriter};
 
     #[test]
     fn a_rewrite_can_wait_only_for_a_while_and_holds_up_no_other_merge() {
         let (range, start) = (HashRange::ALL, Timestamp(0));
         let table =
-            TableWriter::new(Sizes::default()).finish(range, LogicalTime::default(), start).1;
+            TableWriter::new(TableSizes::default()).finish(range, LogicalTime::default(), start).1;
         let run = Run::new(vec![Table { obsoletes: Some(start), ..table }]);
         let manifest = Manifest { range, runs: vec![run; 3] };
         let tiers =

@@ -73,7 +73,7 @@ impl RunReader {
     }
 
     /// Lets go of all but the filters, if nothing has been used since the last call.
-    pub fn rest(&self) {
+    pub fn release_if_idle(&self) {
         if !self.in_use.swap(false, Relaxed) {
             self.blocks.clear();
             *self.fresh.lock() = Fresh::default();

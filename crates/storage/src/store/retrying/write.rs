@@ -39,7 +39,7 @@ impl RetryingStore {
     ) -> ObjectId {
         let mut tried = Vec::new();
         let call = |store: Arc<dyn Store>| {
-            let object = lease.object_ids();
+            let object = lease.allocate();
             tried.push(object);
             let (key, body) = (key_of(object), body.to_vec());
             async move { store.put(&key, body, Put::Overwrite).await.map(|()| object) }

@@ -127,6 +127,6 @@ impl Class {
         });
         self.pacer.end_round(now);
         self.window.end_round(rounds, self.in_flight_bytes, self.signal.is_mostly_prompt());
-        self.signal.take_verdict()
+        self.signal.take_is_congested()
     }
 }

@@ -30,7 +30,7 @@ impl DelaySignal {
 
     /// Whether the samples show congestion. Half a verdict's worth is kept for the next, which
     /// smooths it and brings it sooner.
-    pub fn take_verdict(&mut self) -> bool {
+    pub fn take_is_congested(&mut self) -> bool {
         if self.samples < SAMPLES {
             return false;
         }
