@@ -88,7 +88,7 @@ async fn join(
     threads: usize,
     config: NodeConfig,
 ) -> anyhow::Result<Node> {
-    let host = Host::new(RealMachine::with_lanes(threads)?);
+    let host = Host::new(RealMachine::with_thread_pools(threads)?);
     // The store's connections belong to the lane on which it is opened.
     let sql = locations.sql.clone();
     let store = async move { store::open(&locations, Access::Node).await };

@@ -26,7 +26,8 @@ pub async fn run(flags: Verify) -> anyhow::Result<()> {
     let locations = flags.homes.resolve()?;
     let (store, name) = store::open(&locations, Access::Brief).await?;
     let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
-    let host = Host::new(RealMachine::with_lanes(std::thread::available_parallelism()?.get())?);
+    let host =
+        Host::new(RealMachine::with_thread_pools(std::thread::available_parallelism()?.get())?);
 
     let style = ProgressStyle::with_template("{wide_bar} {percent}%, {eta} left")?;
     let bar = ProgressBar::new(STEPS).with_style(style);

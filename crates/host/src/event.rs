@@ -17,9 +17,15 @@ macro_rules! events {
 }
 
 impl Event {
-    /// As operators see it.
+    /// The event's label in metrics. A label never changes, even if its variant is renamed.
     pub fn name(self) -> String {
-        format!("{self:?}").to_snake_case()
+        match self {
+            Self::Compacted => "merged".into(),
+            Self::CompactionAbandoned => "merge_abandoned".into(),
+            Self::ForkRefDropped => "anchor_dropped".into(),
+            Self::ReadBarrierPassedByBatch => "confirmed_by_batch".into(),
+            _ => format!("{self:?}").to_snake_case(),
+        }
     }
 }
 
@@ -52,9 +58,9 @@ events! {
     BucketClaimed,
     CommitSentAgain,
     Checkpointed,
-    Merged,
+    Compacted,
     /// The shard moved or split while its runs were being merged.
-    MergeAbandoned,
+    CompactionAbandoned,
     StreamObjectWritten,
     StreamObjectsJoined,
     ShardAdopted,
@@ -73,7 +79,7 @@ events! {
     /// A read began before a fork point.
     InheritedRead,
     /// A source was told that a fork of it is gone, or will never be born.
-    AnchorDropped,
+    ForkRefDropped,
     /// An object was merged away under a reader.
     ReadReloaded,
     GetHedged,
@@ -89,7 +95,7 @@ events! {
     ChangeAbsentFromLog,
     OutcomeUnknown,
     /// The database was slow, so ownership was confirmed through the write-ahead log.
-    ConfirmedByBatch,
+    ReadBarrierPassedByBatch,
     /// The database could not be reached, so the cluster map came from a peer.
     MapFromPeer,
     ReaderLagged,

@@ -47,7 +47,7 @@ impl RealMachine {
     }
 
     /// Runs the live lane on the current runtime, and each other lane on threads of its own.
-    pub fn with_lanes(threads: usize) -> io::Result<Self> {
+    pub fn with_thread_pools(threads: usize) -> io::Result<Self> {
         let (bulk, spare) = (pool("bulk", threads, 0)?, pool("spare", threads, 10)?);
         let vital = Builder::new_multi_thread()
             .worker_threads(1)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_host::{Duplex, Event};
-use freshet_metrics::{Call, Stopwatch};
+use freshet_metrics::{RequestKind, Stopwatch};
 use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
@@ -94,17 +94,17 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Route, Pro
 }
 
 /// What a request counts as in the metrics, even if it is refused before it is parsed.
-fn call(head: &Parts) -> Call {
+fn call(head: &Parts) -> RequestKind {
     let is_live = || head.uri.query().is_some_and(|query| query.contains("live="));
     match (&head.method, head.uri.path()) {
-        (&Method::POST, "/v1/batch") => Call::Batch,
-        (&Method::POST, "/v1/tail") => Call::Live,
-        (_, path) if !path.starts_with("/v1/stream/") => Call::Other,
-        (&Method::POST, _) => Call::Append,
-        (&Method::PUT, _) => Call::Create,
-        (&Method::GET, _) if is_live() => Call::Live,
-        (&Method::GET, _) => Call::Read,
-        _ => Call::Other,
+        (&Method::POST, "/v1/batch") => RequestKind::Batch,
+        (&Method::POST, "/v1/tail") => RequestKind::Live,
+        (_, path) if !path.starts_with("/v1/stream/") => RequestKind::Other,
+        (&Method::POST, _) => RequestKind::Append,
+        (&Method::PUT, _) => RequestKind::Create,
+        (&Method::GET, _) if is_live() => RequestKind::Live,
+        (&Method::GET, _) => RequestKind::Read,
+        _ => RequestKind::Other,
     }
 }
 

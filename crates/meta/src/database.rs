@@ -84,13 +84,13 @@ pub trait Database: Send + Sync + 'static {
     ) -> Answered<WriteOutcome>;
 
     /// Every unfinished epoch, and the tables that `wanted` selects.
-    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot>;
+    async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot>;
 
     /// Does nothing for an epoch that is finished. It need not survive a crash of the database.
-    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()>;
 
     /// The latest heartbeat of every unfinished epoch.
-    async fn survey(&self) -> Answered<Vec<Beat>>;
+    async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,7 +193,7 @@ pub struct MapSnapshot {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Beat {
+pub struct HeartbeatRow {
     pub node: NodeEpoch,
     /// By the database's clock. If that has gone back, a beat from the future counts as that old, or
     /// a node that died before would pass for alive until the clock had caught up.

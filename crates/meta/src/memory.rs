@@ -214,7 +214,7 @@ impl Database for MemoryDatabase {
         }))
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
+    async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let state = self.state.lock();
         let only = |node: &NodeEpoch| state.row(*node).into_iter().copied().collect();
         let all = || state.epochs.values().map(|epoch| epoch.row).collect();
@@ -233,7 +233,7 @@ impl Database for MemoryDatabase {
         Ok(MetadataSnapshot { incarnation, pairing, end, fingerprint, epochs, tables })
     }
 
-    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let now = (self.clock)();
         if let Some(epoch) = self.state.lock().epochs.get_mut(&node) {
             (epoch.beat_at, epoch.report) = (now, report);
@@ -241,9 +241,9 @@ impl Database for MemoryDatabase {
         Ok(())
     }
 
-    async fn survey(&self) -> Answered<Vec<Beat>> {
+    async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
         let now = (self.clock)();
-        let beat = |epoch: &Epoch| Beat {
+        let beat = |epoch: &Epoch| HeartbeatRow {
             node: epoch.row.node,
             age: now.saturating_sub(epoch.beat_at),
             report: epoch.report.clone(),

@@ -13,7 +13,7 @@ use prometheus::TextEncoder;
 
 pub use port::{count_eviction, count_token_cache_miss};
 pub use prometheus::TEXT_FORMAT as MEDIA_TYPE;
-pub use requests::{Call, Stopwatch, count_batch, count_refusal, count_response};
+pub use requests::{RequestKind, Stopwatch, count_batch, count_refusal, count_response};
 pub use store::Metered;
 
 /// In seconds. They are closest where a store's answers fall, and end at the promised 2 and 10.

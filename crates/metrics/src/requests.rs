@@ -18,7 +18,7 @@ use thread_local::ThreadLocal;
 use crate::{LATENCY_BUCKETS, SOUND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Call {
+pub enum RequestKind {
     Append,
     Create,
     Read,
@@ -29,7 +29,7 @@ pub enum Call {
 }
 
 const CALLS: [&str; 6] = ["append", "create", "read", "batch", "other", "live"];
-const TIMED_CALLS: usize = Call::Live as usize;
+const TIMED_CALLS: usize = RequestKind::Live as usize;
 const REASONS: [&str; 7] = {
     let [cpu, memory, log, link] = Shortage::ALL;
     ["unavailable", "unknown", "damaged", cpu.name(), memory.name(), log.name(), link.name()]
@@ -37,13 +37,13 @@ const REASONS: [&str; 7] = {
 
 /// One request, from its head's arrival to its response's.
 pub struct Stopwatch {
-    call: Call,
+    call: RequestKind,
     started: Option<Instant>,
 }
 
 impl Stopwatch {
-    pub fn start(call: Call) -> Self {
-        Self { call, started: (call != Call::Live).then(Instant::now) }
+    pub fn start(call: RequestKind) -> Self {
+        Self { call, started: (call != RequestKind::Live).then(Instant::now) }
     }
 
     pub fn stop(self, status: u16) {
@@ -56,7 +56,7 @@ impl Stopwatch {
 }
 
 /// For a request that was answered without being timed.
-pub fn count_response(call: Call, status: u16) {
+pub fn count_response(call: RequestKind, status: u16) {
     TOTALS.own_tally().responses(call, status).inc();
 }
 
@@ -105,7 +105,7 @@ struct Padded(Mutex<Tally>);
 struct Tally {
     seconds: [LocalHistogram; TIMED_CALLS],
     /// In the order of first sight. There are a few dozen at most.
-    responses: Vec<((Call, u16), LocalIntCounter)>,
+    responses: Vec<((RequestKind, u16), LocalIntCounter)>,
     refusals: [LocalIntCounter; REASONS.len()],
     batch_items: LocalIntCounter,
 }
@@ -152,7 +152,7 @@ impl Totals {
 }
 
 impl Tally {
-    fn responses(&mut self, call: Call, status: u16) -> &LocalIntCounter {
+    fn responses(&mut self, call: RequestKind, status: u16) -> &LocalIntCounter {
         let known = self.responses.iter().position(|(key, _)| *key == (call, status));
         let at = known.unwrap_or_else(|| {
             let labels = [CALLS[call as usize], &status.to_string()];
@@ -170,7 +170,7 @@ mod tests {
 
     #[test]
     fn no_request_is_lost_or_counted_twice_while_scrapes_go_on() {
-        let serve = || (0..50_000).for_each(|_| Stopwatch::start(Call::Append).stop(204));
+        let serve = || (0..50_000).for_each(|_| Stopwatch::start(RequestKind::Append).stop(204));
         let threads: Vec<_> = (0..4).map(|_| std::thread::spawn(serve)).collect();
         while !threads.iter().all(|thread| thread.is_finished()) {
             flush();

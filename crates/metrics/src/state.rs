@@ -62,8 +62,8 @@ impl Page {
         self.gauges("cluster_nodes", "Nodes in this node's map.", "state", &nodes);
         let mut shards = [("served", 0), ("ownerless", 0), ("stopped", 0), ("quarantined", 0)];
         for shard in map.shards() {
-            match shard.tenure {
-                _ if map.stop(shard).is_some() => shards[2].1 += 1,
+            match shard.ownership {
+                _ if map.stop_reason(shard).is_some() => shards[2].1 += 1,
                 Ownership::Owned(node) if map.is_live(node) => shards[0].1 += 1,
                 _ if map.outage(shard).is_some() => shards[3].1 += 1,
                 _ => shards[1].1 += 1,

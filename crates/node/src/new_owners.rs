@@ -23,8 +23,9 @@ impl NodeContext {
             }
         }
         let may_choose = map.is_live(node) || !map.is_mass_failure();
-        let shards = map.shards_of(node).filter(|shard| may_choose || shard.has_heir_among(&fit));
-        placement::heirs(&map, survey, &fit, 1, shards)
+        let shards =
+            map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
+        placement::choose_owners(&map, survey, &fit, 1, shards)
     }
 
     /// Puts that choice into the map, as planned moves.
@@ -32,11 +33,11 @@ impl NodeContext {
         let map = self.map();
         let order = |heir: NewOwner| {
             let (shard, plan) = (map.shard_of(heir.shard), Some(Plan::Move(heir.node)));
-            (shard.owner() == Some(node) && shard.plan != plan).then(|| shard.order(plan))
+            (shard.owner() == Some(node) && shard.plan != plan).then(|| shard.plan_change(plan))
         };
         let orders: Vec<_> = self.heirs_of(node, survey).into_iter().filter_map(order).collect();
         if !orders.is_empty() {
-            self.enact(&Command::Order(orders)).await;
+            self.enact(&Command::ChangePlans(orders)).await;
         }
     }
 }

@@ -208,9 +208,9 @@ impl Node {
         let context = &self.supervisor.context;
         let allowed = matches!(
             command,
-            Command::Order(_)
+            Command::ChangePlans(_)
                 | Command::Pin { .. }
-                | Command::Reweigh { .. }
+                | Command::SetWeight { .. }
                 | Command::Resume(_)
                 | Command::AcceptLoss(_)
                 | Command::Jobs(JobEvent::Retried, _)
@@ -229,7 +229,7 @@ impl Node {
         let drained = async {
             let (node, mut backoff) = (owner.epoch, Backoff::new(&context.host, "draining"));
             let position = loop {
-                match context.metadata.propose(&Command::Reweigh { node, weight: 0 }).await {
+                match context.metadata.propose(&Command::SetWeight { node, weight: 0 }).await {
                     Ok(position) => break position,
                     Err(error) => backoff.wait(error).await,
                 }

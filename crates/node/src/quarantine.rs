@@ -245,14 +245,14 @@ impl Quarantine {
                 |map: &ClusterMap| !retry_at.is_empty() || map.suspended().next().is_some();
             let map = context.map_watcher.wait_for(is_needed).await;
             let now = context.host.now();
-            let failures = |job| (map.crashes(job), map.stops(job));
+            let failures = |job| (map.crashes(job), map.gap_stops(job));
             retry_at.retain(|&(job, then), _| map.is_suspended(job) && failures(job) == then);
             for job in map.suspended() {
                 retry_at.entry((job, failures(job))).or_insert_with(|| {
                     let retry_after = retry_after(&map, job);
                     if map.is_quarantined(job) {
                         tracing::error!(?retry_after, "{}", map.explain_quarantine(job));
-                    } else if map.stops(job).is_none() {
+                    } else if map.gap_stops(job).is_none() {
                         tracing::warn!(?retry_after, "nodes have died during {job}");
                     }
                     now + retry_after
@@ -289,7 +289,7 @@ fn retry_after(map: &ClusterMap, job: Job) -> Duration {
         first.saturating_mul(2u32.saturating_pow(times)).min(longest)
     };
     let retries = map.retries(job);
-    match (map.stops(job), retries.checked_sub(RETRIES_BEFORE_QUARANTINE)) {
+    match (map.gap_stops(job), retries.checked_sub(RETRIES_BEFORE_QUARANTINE)) {
         (Some(stops), _) => doubled(STOPPED_RETRY_AFTER, stops.saturating_sub(1)),
         (None, Some(times)) => doubled(QUARANTINED_RETRY_AFTER, times),
         (None, None) => RETRY_AFTER[retries as usize],

@@ -57,7 +57,7 @@ async fn check(bucket: &RetryingStore, stream: Stream) -> Result<ShardVerificati
     let mut findings = ShardVerification { stream_objects, ..ShardVerification::default() };
     let Stream { name, hash, head, sources, .. } = stream;
     match head.origin {
-        Origin::Created { .. } => findings.streams = (!head.is_retired()).into(),
+        Origin::Created { .. } => findings.streams = (!head.is_soft_deleted()).into(),
         Origin::Deleted { .. } => return Ok(findings),
         Origin::Earlier => findings.problems.push(format!("{name} was never created")),
     }

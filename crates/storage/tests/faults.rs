@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::cluster::failure_detector::STALL;
+use freshet_core::cluster::failure_detector::STORE_STALL_TIMEOUT;
 use freshet_core::{BatchNo, Generation, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::keys::WalKeys;
@@ -162,7 +162,8 @@ async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
 async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
     let bucket = flooded_bucket().await;
     let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    let written = bucket.host().timeout(STALL, write_slot(&bucket, LOG, &object)).await;
+    let written =
+        bucket.host().timeout(STORE_STALL_TIMEOUT, write_slot(&bucket, LOG, &object)).await;
     assert_eq!(written, Some(Landing::Landed));
 }
 

@@ -44,13 +44,13 @@ fn plan(map: &mut ClusterMap, survey: &Heartbeats) {
     let (node, long) = (map.coordinator().unwrap_or_default(), Duration::from_secs(60));
     let refused = [node + 1].into();
     let observer =
-        Observer { node, in_contact: long, store_well: long, refused, ..Observer::default() };
+        Observer { node, in_contact: long, store_healthy: long, refused, ..Observer::default() };
     failure_detector::suspects(map, survey, &observer);
 
     let fit = failure_detector::fit_nodes(map, survey);
-    let free = map.shards().iter().filter(|shard| shard.tenure == Ownership::Free);
-    map.apply(Command::Assign(placement::heirs(map, survey, &fit, 1, free)));
-    map.apply(Command::Order(placement::orders(map, survey, &fit)));
+    let free = map.shards().iter().filter(|shard| shard.ownership == Ownership::Free);
+    map.apply(Command::Assign(placement::choose_owners(map, survey, &fit, 1, free)));
+    map.apply(Command::ChangePlans(placement::plan_changes(map, survey, &fit)));
 }
 
 pub(crate) fn use_map(map: &ClusterMap) {

@@ -2,7 +2,8 @@
 
 use freshet_core::stream::fork::{self, decide_step};
 use freshet_core::stream::{
-    Context, Decision, Entry, Op, StreamHead, StreamUsage, Use, age, decide, lapse,
+    Context, Decision, Entry, Op, StreamHead, StreamUsage, Use, decide, due_expiry_change,
+    due_retention_trim,
 };
 use freshet_core::{LogicalTime, StreamName, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -34,10 +35,10 @@ pub fn run(input: &[u8]) -> Option<()> {
                 let context =
                     Context { now, first_sent, inline_producers: 1, ..Context::default() };
                 let usage = StreamUsage { call: Use::Tail, ..StreamUsage::default() };
-                if let Some(change) = lapse(&head, usage, &context) {
+                if let Some(change) = due_expiry_change(&head, usage, &context) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }
-                if let Some(change) = age(&head, now) {
+                if let Some(change) = due_retention_trim(&head, now) {
                     head.apply(&Entry { name: name.clone(), stream: head.id, change });
                 }
                 if let Decision::Log(stream, change, _) = decide(&head, op, &context) {

@@ -1,6 +1,6 @@
 //! Runs whose checksums all hold, around hostile rows, heads, extents and records.
 
-use freshet_core::stream::{StreamHead, Tailed};
+use freshet_core::stream::{StreamHead, TailState};
 use freshet_core::{BatchNo, HashRange, LogicalTime, ObjectId, StreamName, Timestamp};
 use freshet_storage::keys;
 use freshet_storage::lsm::{BlockRef, Extent, Manifest, Run, Table};
@@ -69,7 +69,7 @@ impl Contents {
             obsoletes: None,
             expires: None,
             forgotten: LogicalTime::default(),
-            tailed: Tailed::Until(Timestamp(serial)),
+            tailed: TailState::Until(Timestamp(serial)),
         };
         shelf.put(&table.object_key(), bytes).await;
         table

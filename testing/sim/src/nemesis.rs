@@ -115,7 +115,7 @@ pub async fn strike(
         Fault::Reweigh => {
             let Some(node) = cluster.any_server().and_then(|s| s.node.epoch()) else { return };
             let weight = dice::within(1..5) as u16;
-            operator::propose(cluster, Command::Reweigh { node, weight });
+            operator::propose(cluster, Command::SetWeight { node, weight });
         }
         _ => unreachable!("{fault:?} is no blow"),
     }

@@ -26,7 +26,7 @@ fn give_order(Workload { cluster, streams, .. }: &Workload) {
     // Most shards hold no stream, and moving those would show little.
     let shard = map.shard_of(server.node.seed().hash(&streams[dice::below(streams.len())].name));
     let live: Vec<_> = map.live().map(|(node, _)| node).collect();
-    let order = |plan| Command::Order(vec![shard.order(Some(plan))]);
+    let order = |plan| Command::ChangePlans(vec![shard.plan_change(Some(plan))]);
     let pin = |node| Command::Pin { shard: shard.id(), node };
     let pins = dice::percent(cluster.plan.pins_percent);
     let (fault, command) = match (pins, live.is_empty() || dice::percent(30)) {

@@ -24,7 +24,7 @@ const REMEMBERED_LOGS: usize = 256;
 pub enum Command {
     /// The position of this command becomes the node's epoch.
     Join(Member),
-    Reweigh {
+    SetWeight {
         node: NodeEpoch,
         weight: u16,
     },
@@ -33,15 +33,15 @@ pub enum Command {
     /// The sealed node's last checkpoint is committed, and its shards leave it.
     Finish {
         node: NodeEpoch,
-        heirs: Vec<NewOwner>,
-        verdict: RecoveryOutcome,
+        new_owners: Vec<NewOwner>,
+        outcome: RecoveryOutcome,
         /// Rival recoveries commit different checkpoints, so their logs must differ too.
         nonce: u64,
     },
     Release {
         node: NodeEpoch,
         shards: Vec<NameHash>,
-        heirs: Vec<NewOwner>,
+        new_owners: Vec<NewOwner>,
     },
     Split {
         node: NodeEpoch,
@@ -49,7 +49,7 @@ pub enum Command {
     },
     /// Gives away shards that are free.
     Assign(Vec<NewOwner>),
-    Order(Vec<PlanChange>),
+    ChangePlans(Vec<PlanChange>),
     /// An operator accepts the loss that stopped the shards of this node. Its log is read once more,
     /// and whatever has been restored up to the first gap is kept.
     Resume(NodeEpoch),
@@ -112,7 +112,7 @@ pub struct PlanChange {
 }
 
 impl Shard {
-    pub fn order(&self, plan: Option<Plan>) -> PlanChange {
+    pub fn plan_change(&self, plan: Option<Plan>) -> PlanChange {
         PlanChange { range: self.range, epoch: self.epoch, plan }
     }
 }
@@ -126,7 +126,7 @@ impl ClusterMap {
             Command::Join(member) => {
                 drop(self.members.insert(NodeEpoch(self.position.0), member.into()))
             }
-            Command::Reweigh { node, weight } => {
+            Command::SetWeight { node, weight } => {
                 self.members.entry(node).and_modify(|member| Arc::make_mut(member).weight = weight);
                 if weight == 0 {
                     self.unpin(node);
@@ -139,19 +139,21 @@ impl ClusterMap {
                 }
                 self.unpin(node);
             }
-            Command::Finish { node, heirs, verdict, .. } => self.finish(node, verdict, &heirs),
-            Command::Release { node, shards, heirs } => {
+            Command::Finish { node, new_owners, outcome, .. } => {
+                self.finish(node, outcome, &new_owners)
+            }
+            Command::Release { node, shards, new_owners } => {
                 for id in shards {
                     if let Some(at) = self.held_by(node, id) {
-                        (self.shards[at].tenure, self.shards[at].plan) = (Ownership::Free, None);
+                        (self.shards[at].ownership, self.shards[at].plan) = (Ownership::Free, None);
                         self.shards[at].inherited = false;
                     }
                 }
-                self.assign(&heirs);
+                self.assign(&new_owners);
             }
             Command::Split { node, shards } => self.split(node, &shards),
-            Command::Assign(heirs) => self.assign(&heirs),
-            Command::Order(orders) => orders.into_iter().for_each(|order| self.order(order)),
+            Command::Assign(new_owners) => self.assign(&new_owners),
+            Command::ChangePlans(orders) => orders.into_iter().for_each(|order| self.order(order)),
             Command::Resume(node) => self.resume(node),
             Command::Pin { shard, node } => {
                 if node.is_none_or(|node| self.takes_shards(node)) {
@@ -196,14 +198,14 @@ impl ClusterMap {
         (self.is_live(node) && shard.id() == id && shard.owner() == Some(node)).then_some(at)
     }
 
-    fn finish(&mut self, node: NodeEpoch, verdict: RecoveryOutcome, heirs: &[NewOwner]) {
+    fn finish(&mut self, node: NodeEpoch, outcome: RecoveryOutcome, new_owners: &[NewOwner]) {
         if self.is_live(node) {
             return;
         }
         let Some(member) = self.members.remove(&node) else { return };
-        if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = verdict {
+        if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = outcome {
             let log = FinishedLog { node, window: member.window, end };
-            if matches!(verdict, RecoveryOutcome::Ends(_)) {
+            if matches!(outcome, RecoveryOutcome::Ends(_)) {
                 self.finished.truncate(REMEMBERED_LOGS - 1);
                 self.finished.push_front(log);
             }
@@ -218,24 +220,24 @@ impl ClusterMap {
             if self.shards[at].owner() != Some(node) {
                 continue;
             }
-            let tenure = self.vacancy(self.shards[at].id());
+            let ownership = self.vacancy(self.shards[at].id());
             let shard = &mut self.shards[at];
-            (shard.tenure, shard.plan, shard.inherited) = (tenure, None, true);
+            (shard.ownership, shard.plan, shard.inherited) = (ownership, None, true);
             // A shard that still awaits an earlier log was never served, so is not in this one.
-            if let (&RecoveryOutcome::Deferred { trim, end }, None) = (&verdict, &shard.deferred) {
+            if let (&RecoveryOutcome::Deferred { trim, end }, None) = (&outcome, &shard.deferred) {
                 let log =
                     DeferredLog { node, window: member.window, trim, end, epoch: shard.epoch };
                 shard.deferred = Some(log.into());
             }
         }
-        self.assign(heirs);
+        self.assign(new_owners);
     }
 
     fn replayed(&mut self, node: NodeEpoch, id: NameHash, gap: Option<WalGap>) {
         let Some(at) = self.held_by(node, id) else { return };
         let (shard, job) = (&mut self.shards[at], Job::Adoption(id));
         if let Some(gap) = gap {
-            (shard.tenure, shard.plan) = (Ownership::Suspended, None);
+            (shard.ownership, shard.plan) = (Ownership::Suspended, None);
             self.record(&JobEvent::Stopped(node, gap), &[job]);
         } else {
             shard.deferred = None;
@@ -243,12 +245,13 @@ impl ClusterMap {
         }
     }
 
-    fn assign(&mut self, heirs: &[NewOwner]) {
-        for heir in heirs {
-            let (at, live) = (self.index_of(heir.shard), self.is_live(heir.node));
+    fn assign(&mut self, new_owners: &[NewOwner]) {
+        for new_owner in new_owners {
+            let (at, live) = (self.index_of(new_owner.shard), self.is_live(new_owner.node));
             let shard = &mut self.shards[at];
-            if live && shard.tenure == Ownership::Free {
-                (shard.tenure, shard.epoch) = (Ownership::Owned(heir.node), shard.epoch + 1);
+            if live && shard.ownership == Ownership::Free {
+                (shard.ownership, shard.epoch) =
+                    (Ownership::Owned(new_owner.node), shard.epoch + 1);
             }
         }
     }

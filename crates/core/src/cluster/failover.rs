@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::failure_detector::beat_interval;
+use super::failure_detector::heartbeat_interval;
 use super::placement::rendezvous_score;
 use super::{ClusterMap, Job, Ownership, Shard};
 use crate::NodeEpoch;
@@ -21,7 +21,7 @@ const EXPECTED_WITHIN: Duration = Duration::from_secs(5);
 const FEW_FAILURES: usize = 4;
 /// A node's share of the recoveries is rounded up to the first, and never passes the second.
 const LEAST_RECOVERIES: usize = 2;
-pub const MOST_RECOVERIES: usize = 8;
+pub const MAX_CONCURRENT_RECOVERIES: usize = 8;
 /// A recovery that has run for this long gets a helper, and each further one after twice the wait.
 const HELP_AFTER: Duration = Duration::from_millis(1500);
 /// That wait is as long again for this many sealed nodes. When many recoveries are slow the store is
@@ -50,7 +50,7 @@ impl ClusterMap {
     }
 
     pub fn free_shards(&self) -> impl Iterator<Item = &Shard> + Clone {
-        self.shards().iter().filter(|shard| shard.tenure == Ownership::Free)
+        self.shards().iter().filter(|shard| shard.ownership == Ownership::Free)
     }
 
     /// Whether a sealed node waits for its recovery, or a shard for an owner.
@@ -67,7 +67,7 @@ impl ClusterMap {
     /// How many recoveries one node may begin together.
     pub fn share_of_recoveries(&self, expected_nodes: usize) -> usize {
         let nodes = expected_nodes.max(self.live().count());
-        self.to_recover().count().div_ceil(nodes).clamp(LEAST_RECOVERIES, MOST_RECOVERIES)
+        self.to_recover().count().div_ceil(nodes).clamp(LEAST_RECOVERIES, MAX_CONCURRENT_RECOVERIES)
     }
 
     /// Whether `node` should begin to recover `sealed`, given that the nodes which have declared that
@@ -83,7 +83,7 @@ impl ClusterMap {
     ) -> bool {
         let job = Job::Recovery(sealed);
         let turn = match self.live_attempts(job) as u32 {
-            0 => beat_interval(self) * 3,
+            0 => heartbeat_interval(self) * 3,
             running => {
                 let waits = (1 + self.to_recover().count() / SEALED_PER_EXTRA_WAIT).min(3) as u32;
                 (HELP_AFTER * waits).saturating_mul(2_u32.saturating_pow(running - 1))

@@ -13,29 +13,29 @@ use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport};
 use crate::NodeEpoch;
 
 /// A node is stalled once the store has given it nothing for this long.
-pub const STALL: Duration = Duration::from_millis(1200);
+pub const STORE_STALL_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Or once its log has not moved for this long, although the store answers it and takes the others'.
-pub const LOG_STUCK: Duration = Duration::from_secs(6);
+pub const WAL_STUCK_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a node must have been impaired, when the trouble is widespread.
 const WIDESPREAD_PATIENCE: Duration = Duration::from_millis(4800);
 /// A living node is sealed only while under a third of the cluster has been, within this time.
-pub const SEAL_WINDOW: Duration = Duration::from_secs(5);
+pub const SEAL_RATE_WINDOW: Duration = Duration::from_secs(5);
 
 /// How often a node beats: ten times a second, until the whole cluster would pass 2,000.
-pub fn beat_interval(map: &ClusterMap) -> Duration {
+pub fn heartbeat_interval(map: &ClusterMap) -> Duration {
     Duration::from_micros(500 * map.members.len() as u64).max(Duration::from_millis(100))
 }
 
 /// A node that refuses connections is dead once it has been silent for longer than this.
 pub fn dead_after(map: &ClusterMap) -> Duration {
-    beat_interval(map) * 5 / 2
+    heartbeat_interval(map) * 5 / 2
 }
 
 /// Or as soon as a beat is overdue, if it is the only one to refuse and there are others. Then it
 /// is not the observer that has been walled in, and one of the two would have to go in any case.
 pub fn dead_after_refusals(map: &ClusterMap, refusals: usize) -> Duration {
     let is_singled_out = refusals == 1 && map.live().nth(2).is_some();
-    if is_singled_out { beat_interval(map) * 5 / 4 } else { dead_after(map) }
+    if is_singled_out { heartbeat_interval(map) * 5 / 4 } else { dead_after(map) }
 }
 
 /// What one node has seen for itself.
@@ -46,12 +46,12 @@ pub struct Observer {
     /// that does not count, or the end of an outage of the database would seal everyone.
     pub in_contact: Duration,
     /// For how long the store has answered its probes while others were stalled.
-    pub store_well: Duration,
+    pub store_healthy: Duration,
     /// Peers at whose address nobody listens, or somebody else does.
     pub refused: BTreeSet<NodeEpoch>,
     /// Nodes whose heartbeats are late, but that have not failed a probe.
     pub maybe_alive: BTreeSet<NodeEpoch>,
-    /// How many nodes anybody has sealed within the [`SEAL_WINDOW`].
+    /// How many nodes anybody has sealed within the [`SEAL_RATE_WINDOW`].
     pub recent_seals: usize,
 }
 
@@ -68,27 +68,32 @@ pub enum SealCause {
 }
 
 /// The live nodes that have missed several heartbeats, for an observer that is so long `in_contact`.
-pub fn late_nodes(map: &ClusterMap, survey: &Heartbeats, in_contact: Duration) -> Vec<NodeEpoch> {
-    let limit = beat_interval(map) * 5;
-    let late = survey.iter().filter(|(_, heartbeat)| heartbeat.age.min(in_contact) > limit);
+pub fn late_nodes(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    in_contact: Duration,
+) -> Vec<NodeEpoch> {
+    let limit = heartbeat_interval(map) * 5;
+    let late = heartbeats.iter().filter(|(_, heartbeat)| heartbeat.age.min(in_contact) > limit);
     late.map(|(&node, _)| node).filter(|&node| map.is_live(node)).collect()
 }
 
 /// How many live nodes were beating at the survey, or have joined since.
-pub fn count_beating(map: &ClusterMap, survey: &Heartbeats) -> usize {
-    let Some(newest) = survey.keys().next_back() else { return 0 };
-    let is_beating = |node| survey.get(&node).is_some_and(|it| it.age < beat_interval(map) * 5);
+pub fn count_heartbeating(map: &ClusterMap, heartbeats: &Heartbeats) -> usize {
+    let Some(newest) = heartbeats.keys().next_back() else { return 0 };
+    let is_beating =
+        |node| heartbeats.get(&node).is_some_and(|it| it.age < heartbeat_interval(map) * 5);
     map.live().filter(|&(node, _)| node > *newest || is_beating(node)).count()
 }
 
 /// The nodes to seal now.
 pub fn suspects(
     map: &ClusterMap,
-    survey: &Heartbeats,
+    heartbeats: &Heartbeats,
     observer: &Observer,
 ) -> Vec<(NodeEpoch, SealCause)> {
-    let evidence = Evidence::new(map, survey, observer);
-    let nodes = || map.live().filter_map(|(node, _)| Some((node, survey.get(&node)?)));
+    let evidence = Evidence::new(map, heartbeats, observer);
+    let nodes = || map.live().filter_map(|(node, _)| Some((node, heartbeats.get(&node)?)));
     let gone = nodes().filter_map(|(node, beat)| Some((node, evidence.of_death(node, beat)?)));
     let mut suspects: BTreeMap<_, _> = gone.collect();
 
@@ -103,7 +108,7 @@ pub fn suspects(
 /// What one survey says of the whole cluster.
 struct Evidence<'a> {
     map: &'a ClusterMap,
-    survey: &'a Heartbeats,
+    heartbeats: &'a Heartbeats,
     observer: &'a Observer,
     isolated: Option<NodeEpoch>,
     /// Several nodes are in trouble, so the store or the database is the likelier cause. Recovering
@@ -112,14 +117,14 @@ struct Evidence<'a> {
 }
 
 impl<'a> Evidence<'a> {
-    fn new(map: &'a ClusterMap, survey: &'a Heartbeats, observer: &'a Observer) -> Self {
+    fn new(map: &'a ClusterMap, heartbeats: &'a Heartbeats, observer: &'a Observer) -> Self {
         let is_troubled = |node| {
             observer.maybe_alive.contains(node)
-                || survey.get(node).is_some_and(|beat| beat.report.may_be_stalled())
+                || heartbeats.get(node).is_some_and(|beat| beat.report.may_be_stalled())
         };
         let troubled = map.members.iter().filter(|(node, m)| m.sealed || is_troubled(node));
         let is_widespread = troubled.count() > (map.members.len() / 2).min(2);
-        Self { map, survey, observer, isolated: most_isolated(map, survey), is_widespread }
+        Self { map, heartbeats, observer, isolated: most_isolated(map, heartbeats), is_widespread }
     }
 
     fn silence(&self, heartbeat: &Heartbeat) -> Duration {
@@ -128,7 +133,7 @@ impl<'a> Evidence<'a> {
 
     /// A heartbeat that is lost takes a second to time out, and its successor must have a chance.
     fn silent_after(&self) -> Duration {
-        beat_interval(self.map) * 3 + Duration::from_millis(1500)
+        heartbeat_interval(self.map) * 3 + Duration::from_millis(1500)
     }
 
     /// Why the node is held to be gone: dead, paused or cut off from everything.
@@ -162,27 +167,28 @@ impl<'a> Evidence<'a> {
     fn is_cut_from_store(&self, node: NodeEpoch, report: &NodeReport, patience: Duration) -> bool {
         // After a long outage of the store, each node has a pile of requests to get through first.
         let outage = report.stalled.max(report.log_lag);
-        let grace = (outage / 4).clamp(STALL / 2, STALL * 2) + beat_interval(self.map);
+        let grace = (outage / 4).clamp(STORE_STALL_TIMEOUT / 2, STORE_STALL_TIMEOUT * 2)
+            + heartbeat_interval(self.map);
         // A store that is short of bandwidth holds up every log, and a seal would not help that.
         let others_are_prompt = || {
-            let mut others = self.survey.iter().filter(|&(&other, _)| other != node);
-            others.all(|(_, heartbeat)| heartbeat.report.log_lag < STALL)
+            let mut others = self.heartbeats.iter().filter(|&(&other, _)| other != node);
+            others.all(|(_, heartbeat)| heartbeat.report.log_lag < STORE_STALL_TIMEOUT)
         };
-        self.observer.store_well > grace.max(patience)
-            && (report.stalled > STALL.max(patience)
-                || report.log_lag > LOG_STUCK && others_are_prompt())
+        self.observer.store_healthy > grace.max(patience)
+            && (report.stalled > STORE_STALL_TIMEOUT.max(patience)
+                || report.log_lag > WAL_STUCK_TIMEOUT && others_are_prompt())
     }
 }
 
 /// Whether `node` can be given shards: it beats, reaches the store, and is in no broken pair.
-pub fn fit_nodes(map: &ClusterMap, survey: &Heartbeats) -> BTreeSet<NodeEpoch> {
-    let beat = beat_interval(map);
+pub fn fit_nodes(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoch> {
+    let beat = heartbeat_interval(map);
     // Of a broken pair, the one that is worse off is unfit. The other may be all that is left.
-    let blames = blames(map, survey);
+    let blames = blames(map, heartbeats);
     let fit = |node: &NodeEpoch| {
-        survey.get(node).is_some_and(|heartbeat| {
+        heartbeats.get(node).is_some_and(|heartbeat| {
             let report = &heartbeat.report;
-            heartbeat.age < beat * 5 && report.settled && report.stalled < STALL
+            heartbeat.age < beat * 5 && report.settled && report.stalled < STORE_STALL_TIMEOUT
         })
     };
     map.live()
@@ -192,8 +198,8 @@ pub fn fit_nodes(map: &ClusterMap, survey: &Heartbeats) -> BTreeSet<NodeEpoch> {
 }
 
 /// The owner of shards that is to blame for the most broken pairs.
-fn most_isolated(map: &ClusterMap, survey: &Heartbeats) -> Option<NodeEpoch> {
-    let mut blames = blames(map, survey);
+fn most_isolated(map: &ClusterMap, heartbeats: &Heartbeats) -> Option<NodeEpoch> {
+    let mut blames = blames(map, heartbeats);
     blames.retain(|&node, _| map.shards_of(node).next().is_some());
     blames.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
 }
@@ -203,14 +209,14 @@ type Pair = (NodeEpoch, NodeEpoch);
 /// Pairs of beating nodes of which one has a complaint about the other.
 fn pairs(
     map: &ClusterMap,
-    survey: &Heartbeats,
+    heartbeats: &Heartbeats,
     complaints: fn(&NodeReport) -> &[NodeEpoch],
 ) -> BTreeSet<Pair> {
     // A beat shows that a node is alive only if it is later than its peers' loss of it. Otherwise
     // whoever has lost several neighbours at once would be the one to blame.
-    let recent = (beat_interval(map) * 3 / 2).max(Duration::from_millis(500));
-    let beats = |node| map.is_live(node) && survey.get(&node).is_some_and(|h| h.age < recent);
-    let pairs = survey.iter().flat_map(|(&node, heartbeat)| {
+    let recent = (heartbeat_interval(map) * 3 / 2).max(Duration::from_millis(500));
+    let beats = |node| map.is_live(node) && heartbeats.get(&node).is_some_and(|h| h.age < recent);
+    let pairs = heartbeats.iter().flat_map(|(&node, heartbeat)| {
         complaints(&heartbeat.report).iter().map(move |&peer| (node.min(peer), node.max(peer)))
     });
     pairs.filter(|&(older, younger)| beats(older) && beats(younger)).collect()
@@ -221,9 +227,9 @@ fn pairs(
 /// It is the one in more pairs, or else the younger: a node that is sealed comes back as the
 /// youngest, and so cannot go on to bring the others down. Pairs that are only in doubt count too,
 /// since those of one cut are reported one by one, and each would be blamed on the wrong node.
-fn blames(map: &ClusterMap, survey: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
-    let broken = pairs(map, survey, |report| &report.unreachable);
-    let doubted = pairs(map, survey, |report| &report.doubted);
+fn blames(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
+    let broken = pairs(map, heartbeats, |report| &report.unreachable);
+    let doubted = pairs(map, heartbeats, |report| &report.doubted);
     let counts = tally(broken.union(&doubted).flat_map(|&(older, younger)| [older, younger]));
     let blame = |&(older, younger): &Pair| {
         if counts[&older] > counts[&younger] { older } else { younger }

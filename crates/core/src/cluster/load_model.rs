@@ -32,8 +32,8 @@ impl NodeLoad {
 }
 
 impl<'a> LoadModel<'a> {
-    pub fn new(map: &'a ClusterMap, survey: &Heartbeats, fit: &BTreeSet<NodeEpoch>) -> Self {
-        let reported = survey.values().flat_map(|heartbeat| &heartbeat.report.loads);
+    pub fn new(map: &'a ClusterMap, heartbeats: &Heartbeats, fit: &BTreeSet<NodeEpoch>) -> Self {
+        let reported = heartbeats.values().flat_map(|heartbeat| &heartbeat.report.loads);
         let nodes = map.live().filter(|(node, member)| member.weight > 0 && fit.contains(node));
         let mut load_model = Self {
             map,

@@ -47,7 +47,7 @@ pub struct StopReason<'a> {
 
 impl ClusterMap {
     /// The damaged log that stops the shard, if any.
-    pub fn stop(&self, shard: &Shard) -> Option<StopReason<'_>> {
+    pub fn stop_reason(&self, shard: &Shard) -> Option<StopReason<'_>> {
         let gap = |job, node| {
             Some(StopReason { node, reason: &self.unaccepted_gap(job)?.reason, is_retried: true })
         };
@@ -64,7 +64,9 @@ impl ClusterMap {
 
     /// Whether damage to the log of `node` stops any shard.
     pub fn has_stopped(&self, node: NodeEpoch) -> bool {
-        self.shards.iter().any(|shard| self.stop(shard).is_some_and(|stop| stop.node == node))
+        self.shards
+            .iter()
+            .any(|shard| self.stop_reason(shard).is_some_and(|stop| stop.node == node))
     }
 
     pub fn unaudited_logs(&self) -> impl Iterator<Item = FinishedLog> {

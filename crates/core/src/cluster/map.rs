@@ -74,7 +74,7 @@ pub struct FinishedLog {
 pub struct Shard {
     pub range: HashRange,
     pub epoch: StreamEpoch,
-    pub tenure: Ownership,
+    pub ownership: Ownership,
     /// What the owner has been asked to do with it.
     pub plan: Option<Plan>,
     /// Where an operator wants it, whatever the load. Always a live node that has weight.
@@ -111,11 +111,11 @@ pub enum Plan {
 }
 
 impl Shard {
-    pub fn new(range: HashRange, epoch: StreamEpoch, tenure: Ownership) -> Self {
+    pub fn new(range: HashRange, epoch: StreamEpoch, ownership: Ownership) -> Self {
         Self {
             range,
             epoch,
-            tenure,
+            ownership,
             plan: None,
             pin: None,
             inherited: false,
@@ -129,7 +129,7 @@ impl Shard {
     }
 
     pub fn owner(&self) -> Option<NodeEpoch> {
-        match self.tenure {
+        match self.ownership {
             Ownership::Owned(node) => Some(node),
             Ownership::Free | Ownership::Suspended => None,
         }
@@ -144,7 +144,7 @@ impl Shard {
     }
 
     /// Whether it is planned to move to one of these nodes.
-    pub fn has_heir_among(&self, nodes: &BTreeSet<NodeEpoch>) -> bool {
+    pub fn is_moving_to_one_of(&self, nodes: &BTreeSet<NodeEpoch>) -> bool {
         matches!(self.plan, Some(Plan::Move(to)) if nodes.contains(&to))
     }
 

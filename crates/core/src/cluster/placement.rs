@@ -33,14 +33,14 @@ pub fn rendezvous_score(node: NodeEpoch, occasion: u64) -> u64 {
 ///
 /// While fewer nodes are fit than [`expected`](super::failover::expected_nodes), each is filled only
 /// to its share among that many, and the lightest shards are left over.
-pub fn heirs<'a>(
+pub fn choose_owners<'a>(
     map: &ClusterMap,
-    survey: &Heartbeats,
+    heartbeats: &Heartbeats,
     fit: &BTreeSet<NodeEpoch>,
     expected: usize,
     shards: impl IntoIterator<Item = &'a Shard>,
 ) -> Vec<NewOwner> {
-    let mut load_model = LoadModel::new(map, survey, fit);
+    let mut load_model = LoadModel::new(map, heartbeats, fit);
     let mut shards: Vec<_> = shards.into_iter().collect();
     shards.sort_by_cached_key(|shard| -load_model.load_of(shard));
     // When many nodes go at once, their heirs are chosen at once, from one map. If every choice
@@ -48,7 +48,7 @@ pub fn heirs<'a>(
     let occasion = shards.first().map_or(0, |shard| shard.id().0);
     load_model.shortlist(CANDIDATES.max(2 * shards.len()), occasion);
     let full = load_model.level_among(expected);
-    let heir = |shard: &Shard| {
+    let new_owner = |shard: &Shard| {
         let node = match shard.plan {
             Some(Plan::Move(to)) if load_model.nodes.contains_key(&to) => to,
             _ if load_model.lightest(0).is_some_and(|(_, level)| level >= full) => return None,
@@ -56,19 +56,24 @@ pub fn heirs<'a>(
         };
         Some(NewOwner { shard: shard.id(), node })
     };
-    shards.into_iter().filter_map(heir).collect()
+    shards.into_iter().filter_map(new_owner).collect()
 }
 
 /// The next step: the moves that operators ask for, or else the splits that are due, or else the
 /// moves that bring balance.
-pub fn orders(map: &ClusterMap, survey: &Heartbeats, fit: &BTreeSet<NodeEpoch>) -> Vec<PlanChange> {
-    let mut load_model = LoadModel::new(map, survey, fit);
+pub fn plan_changes(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    fit: &BTreeSet<NodeEpoch>,
+) -> Vec<PlanChange> {
+    let mut load_model = LoadModel::new(map, heartbeats, fit);
     if load_model.nodes.is_empty() {
         return Vec::new();
     }
     let hopeless =
         |shard: &&Shard| matches!(shard.plan, Some(Plan::Move(to)) if !fit.contains(&to));
-    let mut orders: Vec<_> = map.shards().iter().filter(hopeless).map(|s| s.order(None)).collect();
+    let mut orders: Vec<_> =
+        map.shards().iter().filter(hopeless).map(|s| s.plan_change(None)).collect();
 
     let mut idle = BTreeMap::<NodeEpoch, Vec<&Shard>>::new();
     for shard in map.shards().iter().filter(|shard| shard.plan.is_none()) {
@@ -78,7 +83,7 @@ pub fn orders(map: &ClusterMap, survey: &Heartbeats, fit: &BTreeSet<NodeEpoch>) 
     }
     let to_its_pin = |shard: &&Shard| {
         let pin = shard.pin.filter(|pin| !shard.is_at_its_pin() && fit.contains(pin))?;
-        Some(shard.order(Some(Plan::Move(pin))))
+        Some(shard.plan_change(Some(Plan::Move(pin))))
     };
     let asked = Vec::from_iter(idle.values().flatten().filter_map(to_its_pin));
     if !asked.is_empty() {
@@ -95,7 +100,7 @@ pub fn orders(map: &ClusterMap, survey: &Heartbeats, fit: &BTreeSet<NodeEpoch>) 
     }
     for shard in idle.iter().filter(|(node, _)| map.members[node].weight == 0).flat_map(|(_, s)| s)
     {
-        orders.extend(load_model.place(shard).map(|to| shard.order(Some(Plan::Move(to)))));
+        orders.extend(load_model.place(shard).map(|to| shard.plan_change(Some(Plan::Move(to)))));
     }
     orders.extend(moves(&mut load_model, idle));
     orders
@@ -105,13 +110,13 @@ pub fn orders(map: &ClusterMap, survey: &Heartbeats, fit: &BTreeSet<NodeEpoch>) 
 /// costs both of its nodes a checkpoint or cold loads, and a backlog makes every shard look hot.
 pub fn can_wait(
     map: &ClusterMap,
-    survey: &Heartbeats,
+    heartbeats: &Heartbeats,
     order: &PlanChange,
     is_failing_over: bool,
 ) -> bool {
     let shard = map.shard_of(order.range.start);
     let (Some(plan), Some(owner)) = (order.plan, shard.owner()) else { return false };
-    let is_behind = |node| survey.get(&node).is_some_and(|heartbeat| heartbeat.report.behind);
+    let is_behind = |node| heartbeats.get(&node).is_some_and(|heartbeat| heartbeat.report.behind);
     let is_asked_for = shard.pin.is_some() || !map.takes_shards(owner);
     !is_asked_for
         && (is_failing_over || is_behind(owner) || matches!(plan, Plan::Move(to) if is_behind(to)))
@@ -119,8 +124,8 @@ pub fn can_wait(
 
 /// Leaves out the moves that must wait their turn, so that a node that joins takes its load gradually.
 /// Shards without traffic move at once, and so does one shard when no other is moving.
-pub fn pace(map: &ClusterMap, survey: &Heartbeats, orders: &mut Vec<PlanChange>) {
-    let loads = survey.values().flat_map(|heartbeat| &heartbeat.report.loads);
+pub fn pace(map: &ClusterMap, heartbeats: &Heartbeats, orders: &mut Vec<PlanChange>) {
+    let loads = heartbeats.values().flat_map(|heartbeat| &heartbeat.report.loads);
     let loads: BTreeMap<_, _> = loads.map(|load| (load.shard, u64::from(load.ops_per_s))).collect();
     let traffic = |shard, plan| match plan {
         Some(Plan::Move(_)) => loads.get(&shard).copied().unwrap_or_default(),
@@ -158,7 +163,7 @@ fn splits<'a>(load_model: &LoadModel, shards: impl Iterator<Item = &'a Shard>) -
         hot && divisible && load_model.nodes.len() > 1
             || load_model.reported(shard).run_bytes > LARGEST_RUN_BYTES
     };
-    shards.filter(due).map(|shard| shard.order(Some(Plan::Split))).collect()
+    shards.filter(due).map(|shard| shard.plan_change(Some(Plan::Split))).collect()
 }
 
 fn moves(
@@ -192,7 +197,7 @@ fn moves(
         let shards = idle.entry(from).or_default();
         let Some(largest) = shards.partition_point(fits).checked_sub(1) else { continue };
         let shard = shards.remove(largest);
-        orders.extend(load_model.place(shard).map(|to| shard.order(Some(Plan::Move(to)))));
+        orders.extend(load_model.place(shard).map(|to| shard.plan_change(Some(Plan::Move(to)))));
         load_model.add(from, -load_model.load_of(shard));
         heaviest.push(queued(load_model, from));
     }

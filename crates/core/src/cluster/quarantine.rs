@@ -151,7 +151,7 @@ impl ClusterMap {
     }
 
     /// How often the job has been stopped by a gap, if that is what it is suspended for.
-    pub fn stops(&self, job: Job) -> Option<u32> {
+    pub fn gap_stops(&self, job: Job) -> Option<u32> {
         let attempts = self.attempts.get(&job)?;
         (attempts.is_stopped && self.crashes_left(job) > 0).then_some(attempts.stops)
     }
@@ -198,10 +198,10 @@ impl ClusterMap {
 
     /// Why the shard will not be served soon, if it will not: a message for its clients.
     pub fn outage(&self, shard: &Shard) -> Option<String> {
-        if let Some(stop) = self.stop(shard) {
+        if let Some(stop) = self.stop_reason(shard) {
             return Some(stop.reason.to_owned());
         }
-        let job = match &shard.tenure {
+        let job = match &shard.ownership {
             Ownership::Suspended => Job::Adoption(shard.id()),
             Ownership::Owned(node) => Job::Recovery(*node),
             Ownership::Free => return None,
@@ -253,8 +253,8 @@ impl ClusterMap {
             }
             if let Job::Adoption(shard) = job {
                 let at = self.index_of(shard);
-                if self.shards[at].tenure == Ownership::Suspended {
-                    self.shards[at].tenure = self.vacancy(self.shards[at].id());
+                if self.shards[at].ownership == Ownership::Suspended {
+                    self.shards[at].ownership = self.vacancy(self.shards[at].id());
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::failure_detector::{LOG_STUCK, STALL};
+use super::failure_detector::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::codec::Versioned;
 use crate::{BatchNo, NameHash, NodeEpoch};
 
@@ -35,7 +35,8 @@ pub struct NodeReport {
 impl NodeReport {
     /// Whether the node is on its way to being suspected for its trouble with the store.
     pub fn may_be_stalled(&self) -> bool {
-        self.stalled > STALL / 3 || self.log_lag > LOG_STUCK - STALL * 2
+        self.stalled > STORE_STALL_TIMEOUT / 3
+            || self.log_lag > WAL_STUCK_TIMEOUT - STORE_STALL_TIMEOUT * 2
     }
 }
 

@@ -20,12 +20,12 @@ pub enum Answer {
     Read(Chunk),
     Deleted,
     /// From one node to another.
-    Word(Box<ForkReply>),
+    Fork(Box<ForkReply>),
 }
 
 impl From<ForkReply> for Answer {
     fn from(word: ForkReply) -> Self {
-        Self::Word(Box::new(word))
+        Self::Fork(Box::new(word))
     }
 }
 

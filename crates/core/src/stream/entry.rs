@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{ForkRef, Lineage};
-use super::{ProducerId, ProducerState, Retention, Settings, Stamp, Tailed};
+use super::{ProducerId, ProducerStamp, ProducerState, Retention, Settings, TailState};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub enum Change {
         at: Timestamp,
     },
     /// The deletion of a stream that has anchors. The real one follows when the last of them goes.
-    Retire {
+    SoftDelete {
         cleared: LogicalTime,
     },
     AddRef {
@@ -48,16 +48,16 @@ pub enum Change {
     /// Readers began to tail a stream with a TTL, or the last of them left. It is also a touch.
     Tailed {
         at: Timestamp,
-        tailed: Tailed,
+        tailed: TailState,
     },
 }
 
 /// Any of a creation, some records and a closing, which take effect together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
-    pub birth: Option<Box<Creation>>,
+    pub creation: Option<Box<Creation>>,
     pub span: Span,
-    pub stamp: Option<Stamp>,
+    pub stamp: Option<ProducerStamp>,
     /// The stamp's producer has a row of its own, and is not inline in the head.
     pub overflow: bool,
     pub writer_seq: Option<Bytes>,
@@ -79,8 +79,8 @@ pub struct Creation {
 impl Write {
     /// A write that adds these records and does nothing else.
     pub fn of(span: Span, call: StreamId) -> Self {
-        let (birth, stamp, overflow, writer_seq, close, cohort) = Default::default();
-        Self { birth, span, stamp, overflow, writer_seq, close, cohort, call }
+        let (creation, stamp, overflow, writer_seq, close, cohort) = Default::default();
+        Self { creation, span, stamp, overflow, writer_seq, close, cohort, call }
     }
 }
 
@@ -113,7 +113,7 @@ impl Change {
 
     /// Whether nothing that came before this change matters after it.
     pub fn is_fresh_start(&self) -> bool {
-        matches!(self, Self::Delete { .. } | Self::Write(Write { birth: Some(_), .. }))
+        matches!(self, Self::Delete { .. } | Self::Write(Write { creation: Some(_), .. }))
     }
 }
 

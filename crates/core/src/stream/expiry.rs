@@ -20,7 +20,7 @@ const MIN_LINGER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StreamUsage {
     pub call: Use,
-    pub tailed: Tailed,
+    pub tailed: TailState,
 }
 
 /// How the call that is being decided uses the stream.
@@ -37,7 +37,7 @@ pub enum Use {
 
 /// Whether readers are tailing the stream, as its owner or a stretch of its log knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Tailed {
+pub enum TailState {
     /// There is no news of any.
     #[default]
     No,
@@ -50,29 +50,33 @@ pub enum Tailed {
 /// The expiry or the sign of use that is due, to be logged before any op is decided.
 ///
 /// Expiry is a deletion like any other, so no clock can bring back a stream that was seen gone.
-pub fn lapse(head: &StreamHead, usage: StreamUsage, context: &Context) -> Option<Change> {
+pub fn due_expiry_change(
+    head: &StreamHead,
+    usage: StreamUsage,
+    context: &Context,
+) -> Option<Change> {
     let now = context.now;
     let is_overdue = head.deadline()? <= now;
     let Some(ttl) = head.ttl() else { return is_overdue.then(|| deletion(head, context)) };
 
     let has_expired = match usage.tailed {
-        Tailed::No => is_overdue,
-        Tailed::Now => false,
-        Tailed::Until(left) => is_overdue && ttl.deadline(left) <= now,
+        TailState::No => is_overdue,
+        TailState::Now => false,
+        TailState::Until(left) => is_overdue && ttl.deadline(left) <= now,
     };
     if has_expired {
         return Some(deletion(head, context));
     }
     let needs_touch = usage.call != Use::None && now > head.touched + ttl.slack();
-    if usage.tailed == Tailed::Now || usage.call == Use::Tail {
+    if usage.tailed == TailState::Now || usage.call == Use::Tail {
         if !head.is_tailed() {
-            return Some(Change::Tailed { at: now, tailed: Tailed::Now });
+            return Some(Change::Tailed { at: now, tailed: TailState::Now });
         }
         // Listings and compactions see only the log, and keep asking about a stream that is overdue.
         return (is_overdue || needs_touch).then_some(Change::Touch { at: now });
     }
     match usage.tailed {
-        Tailed::Until(left) if head.is_tailed() && left + ttl.linger() <= now => {
+        TailState::Until(left) if head.is_tailed() && left + ttl.linger() <= now => {
             let at = if usage.call == Use::None { left } else { now };
             Some(Change::Tailed { at, tailed: usage.tailed })
         }
@@ -111,14 +115,14 @@ impl StreamHead {
 
     /// Whether the log says that readers have arrived, and not yet that they have left.
     pub fn is_tailed(&self) -> bool {
-        self.tailed == Tailed::Now
+        self.tailed == TailState::Now
     }
 
     /// The last use that the log knows of. It lies ahead while readers are being waited for.
     pub fn last_use(&self) -> Timestamp {
         match self.tailed {
-            Tailed::Until(left) => left.max(self.touched),
-            Tailed::No | Tailed::Now => self.touched,
+            TailState::Until(left) => left.max(self.touched),
+            TailState::No | TailState::Now => self.touched,
         }
     }
 

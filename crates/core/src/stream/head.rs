@@ -4,9 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{ForkLinks, ForkRef};
-use super::producer::Standing;
+use super::producer::StampCheck;
 use super::{
-    Change, Cohorts, Entry, Info, ProducerId, ProducerState, Producers, Settings, Stamp, Tailed,
+    Change, Cohorts, Entry, Info, ProducerId, ProducerStamp, ProducerState, Producers, Settings,
+    TailState,
 };
 use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
 
@@ -33,7 +34,7 @@ pub struct StreamHead {
     pub cohorts: Cohorts,
     pub fork_links: Option<Box<ForkLinks>>,
     /// What the stretch's last [`Change::Tailed`] said, if it has one.
-    pub tailed: Tailed,
+    pub tailed: TailState,
 }
 
 /// The last creation or deletion in a stretch.
@@ -60,10 +61,10 @@ impl StreamHead {
         self.id = entry.stream;
         let at = match &entry.change {
             Change::Write(write) => {
-                if let Some(birth) = &write.birth {
-                    let (settings, cleared) = (birth.settings.clone(), birth.cleared);
+                if let Some(creation) = &write.creation {
+                    let (settings, cleared) = (creation.settings.clone(), creation.cleared);
                     self.origin = Origin::Created { settings, cleared };
-                    if let Some(lineage) = &birth.lineage {
+                    if let Some(lineage) = &creation.lineage {
                         self.first = lineage.fork_ref.records.start;
                         self.fork_links.get_or_insert_default().lineage = Some(lineage.clone());
                     }
@@ -99,8 +100,8 @@ impl StreamHead {
                 at
             }
             // None of these is a use of the stream.
-            &Change::Retire { cleared } => {
-                return self.fork_links.get_or_insert_default().retired = Some(cleared);
+            &Change::SoftDelete { cleared } => {
+                return self.fork_links.get_or_insert_default().soft_deleted = Some(cleared);
             }
             Change::AddRef { fork, fork_ref } => {
                 return self
@@ -126,7 +127,7 @@ impl StreamHead {
         self.next = self.next.max(newer.next);
         self.closed |= newer.closed;
         self.touched = self.touched.max(newer.touched);
-        if newer.tailed != Tailed::No {
+        if newer.tailed != TailState::No {
             self.tailed = newer.tailed;
         }
         self.writer_seq = newer.writer_seq.or(self.writer_seq.take());
@@ -146,7 +147,7 @@ impl StreamHead {
 
     /// Whether the stretch ends with the stream deleted, if only for clients and not for its forks.
     pub fn is_deleted(&self) -> bool {
-        matches!(self.origin, Origin::Deleted { .. }) || self.is_retired()
+        matches!(self.origin, Origin::Deleted { .. }) || self.is_soft_deleted()
     }
 
     /// Whether the stream with this ID is stored under the name, if only for its forks.
@@ -156,7 +157,7 @@ impl StreamHead {
 
     /// The stream's settings, if it exists for clients.
     pub fn settings(&self) -> Option<&Settings> {
-        self.stored_settings().filter(|_| !self.is_retired())
+        self.stored_settings().filter(|_| !self.is_soft_deleted())
     }
 
     pub(super) fn stored_settings(&self) -> Option<&Settings> {
@@ -167,7 +168,7 @@ impl StreamHead {
     }
 
     pub fn info(&self, epoch: StreamEpoch) -> Option<Info> {
-        if self.is_retired() { None } else { self.stored_info(epoch) }
+        if self.is_soft_deleted() { None } else { self.stored_info(epoch) }
     }
 
     pub(super) fn stored_info(&self, epoch: StreamEpoch) -> Option<Info> {
@@ -184,12 +185,12 @@ impl StreamHead {
     }
 
     /// When time will next change the stream: it expires, or its oldest records do.
-    pub fn lapses(&self) -> Option<Timestamp> {
+    pub fn next_deadline(&self) -> Option<Timestamp> {
         self.deadline().into_iter().chain(self.trim_due()).min()
     }
 
     pub(super) fn trim_due(&self) -> Option<Timestamp> {
-        self.cohorts.due().filter(|_| self.first < self.next && !self.is_retired())
+        self.cohorts.due().filter(|_| self.first < self.next && !self.is_soft_deleted())
     }
 
     /// Whether the producer may have a row of its own, which must be known before an append of its
@@ -200,9 +201,16 @@ impl StreamHead {
 
     /// Whether an append with this stamp has overtaken its predecessor. `row` is the producer's
     /// own, if it has one.
-    pub fn awaits_predecessor_of(&self, stamp: &Stamp, row: Option<&ProducerState>) -> bool {
-        let standing = Standing::of(stamp, self.producers.get(&stamp.producer).or(row));
+    pub fn awaits_predecessor_of(
+        &self,
+        stamp: &ProducerStamp,
+        row: Option<&ProducerState>,
+    ) -> bool {
+        let stamp_check = StampCheck::of(stamp, self.producers.get(&stamp.producer).or(row));
         !self.closed
-            && matches!(standing, Standing::OutOfOrder { .. } | Standing::OutOfOrderInNewEpoch)
+            && matches!(
+                stamp_check,
+                StampCheck::OutOfOrder { .. } | StampCheck::OutOfOrderInNewEpoch
+            )
     }
 }

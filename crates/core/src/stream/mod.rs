@@ -16,10 +16,10 @@ mod settings;
 
 pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal, Shortage};
 pub use entry::{Change, Creation, Entry, Write};
-pub use expiry::{StreamUsage, Tailed, Ttl, Use, lapse};
+pub use expiry::{StreamUsage, TailState, Ttl, Use, due_expiry_change};
 pub use head::{Origin, StreamHead};
 pub use op::{Append, Create, Op, Read, Start};
-pub use producer::{BadProducerId, ProducerId, ProducerState, Producers, Stamp};
+pub use producer::{BadProducerId, ProducerId, ProducerStamp, ProducerState, Producers};
 pub use retention::{BadRetention, Cohorts, Retention};
-pub use rules::{Context, Decision, age, decide};
+pub use rules::{Context, Decision, decide, due_retention_trim};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};

@@ -3,7 +3,7 @@
 //! The head includes changes that are accepted but not yet durable. Whoever calls these functions
 //! must hold back the answer until everything that it rests on is.
 
-use super::producer::Standing;
+use super::producer::StampCheck;
 use super::{
     Ack, Answer, Append, Change, Create, Creation, Info, Op, Outcome, ProducerState, Read, Refusal,
     Settings, StreamHead, Write,
@@ -45,7 +45,7 @@ pub enum Decision {
 /// The trim that the stream's retention calls for, to be logged after [`lapse`](super::lapse).
 ///
 /// It is no use of the stream, so it takes the time of the entry before it.
-pub fn age(head: &StreamHead, now: Timestamp) -> Option<Change> {
+pub fn due_retention_trim(head: &StreamHead, now: Timestamp) -> Option<Change> {
     let before = || head.cohorts.kept_at(now).unwrap_or(head.next);
     (head.trim_due()? <= now).then(|| Change::Trim { before: before(), at: head.touched })
 }
@@ -58,7 +58,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (Op::Read(read), _) if read.stream.is_some_and(|id| id != head.id) => {
             refuse(Refusal::NotFound)
         }
-        (_, None) if head.is_retired() => refuse(Refusal::Gone),
+        (_, None) if head.is_soft_deleted() => refuse(Refusal::Gone),
         (Op::Create(create), None) => self::create(head, create, context),
         (Op::Create(create), Some(info)) if info.id == context.call => {
             let (first, next, closed) = (Seq(0), Seq(create.bodies.count()), create.closed);
@@ -83,12 +83,14 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
 
 pub(super) fn deletion(head: &StreamHead, context: &Context) -> Change {
     let (cleared, at) = (context.after, context.now);
-    if head.is_anchored() { Change::Retire { cleared } } else { Change::Delete { cleared, at } }
+    if head.is_anchored() { Change::SoftDelete { cleared } } else { Change::Delete { cleared, at } }
 }
 
 /// Whether a change's first sending may have gone to a stream that has since been deleted.
 pub(super) fn may_have_ended_since(head: &StreamHead, context: &Context) -> bool {
-    context.first_sent.is_some_and(|sent| sent < head.retired().unwrap_or(cleared(head, context)))
+    context
+        .first_sent
+        .is_some_and(|sent| sent < head.soft_deleted().unwrap_or(cleared(head, context)))
 }
 
 pub(super) fn refuse(refusal: Refusal) -> Decision {
@@ -103,12 +105,12 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let Create { settings, bodies, closed } = create;
     let span = Span { first: Seq(0), timestamp: context.now, bodies };
     let cohort = settings.retention;
-    let birth =
+    let creation =
         Creation { settings: settings.clone(), cleared: cleared(head, context), lineage: None };
     let (id, epoch) = (context.call, context.after.epoch);
     let info = Info { id, settings, first: Seq(0), next: span.end(), closed, epoch };
-    let birth = Some(Box::new(birth));
-    let write = Write { birth, close: closed, cohort, ..Write::of(span, id) };
+    let creation = Some(Box::new(creation));
+    let write = Write { creation, close: closed, cohort, ..Write::of(span, id) };
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 
@@ -119,7 +121,7 @@ fn create_by_append(head: &StreamHead, append: Append, context: &Context) -> Dec
     let newborn = StreamHead { id: context.call, ..StreamHead::default() };
     let mut decision = self::append(&newborn, &settings, append, context);
     if let Decision::Log(_, Change::Write(write), _) = &mut decision {
-        write.birth =
+        write.creation =
             Some(Box::new(Creation { settings, cleared: cleared(head, context), lineage: None }));
     }
     decision
@@ -135,11 +137,13 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     let received = append.stamp.as_ref().map(|stamp| stamp.counter);
     let inline = append.stamp.as_ref().and_then(|stamp| head.producers.get(&stamp.producer));
     let known = inline.or(context.producer_row);
-    let standing = append.stamp.as_ref().map(|stamp| Standing::of(stamp, known));
-    match standing {
-        Some(Standing::Stale { epoch }) => return refuse(Refusal::StaleProducer { epoch }),
+    let stamp_check = append.stamp.as_ref().map(|stamp| StampCheck::of(stamp, known));
+    match stamp_check {
+        Some(StampCheck::Stale { epoch }) => return refuse(Refusal::StaleProducer { epoch }),
         // Before the check for closing: an append that was stored must never be told otherwise.
-        Some(Standing::Duplicate { records, highest }) => return duplicate(records, Some(highest)),
+        Some(StampCheck::Duplicate { records, highest }) => {
+            return duplicate(records, Some(highest));
+        }
         None if head.closed && append.bodies.is_empty() => {
             return duplicate(Some(next..next), None);
         }
@@ -147,14 +151,14 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         _ if !append.bodies.is_empty() && append.content_type != settings.content_type => {
             return refuse(Refusal::WrongContentType { expected: settings.content_type.clone() });
         }
-        Some(Standing::OutOfOrder { expected }) => {
+        Some(StampCheck::OutOfOrder { expected }) => {
             let received = received.unwrap_or_default();
             return Decision::OutOfOrder(append, Refusal::ProducerGap { expected, received });
         }
-        Some(Standing::OutOfOrderInNewEpoch) => {
+        Some(StampCheck::OutOfOrderInNewEpoch) => {
             return Decision::OutOfOrder(append, Refusal::EpochStartsLate);
         }
-        Some(Standing::Next) | None => {}
+        Some(StampCheck::Next) | None => {}
     }
     if append.writer_seq.is_some() && append.writer_seq <= head.writer_seq {
         return refuse(Refusal::WriterSeqRegressed);

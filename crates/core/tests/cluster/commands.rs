@@ -14,27 +14,32 @@ use crate::fleet::{Fleet, gap, member};
 /// The makings of a command, which mean something only beside a map.
 type Dice = (u8, [Index; 3]);
 
-fn command(map: &ClusterMap, (kind, [shard, node, heir]): Dice) -> Command {
+fn command(map: &ClusterMap, (kind, [shard, node, new_owner]): Dice) -> Command {
     let nodes: Vec<_> = map.members.keys().copied().chain([NodeEpoch(1)]).collect();
-    let (shard, heir) = (shard.get(map.shards()), *heir.get(&nodes));
+    let (shard, new_owner) = (shard.get(map.shards()), *new_owner.get(&nodes));
     let anyone = *node.get(&nodes);
     let node = shard.owner().filter(|_| node.index(4) > 0).unwrap_or(anyone);
     let shards = vec![shard.id()];
-    let heirs = vec![NewOwner { shard: shard.id(), node: heir }];
+    let new_owners = vec![NewOwner { shard: shard.id(), node: new_owner }];
     match kind {
         0 | 1 => Command::Join(member(1)),
-        2 => Command::Reweigh { node, weight: 2 },
+        2 => Command::SetWeight { node, weight: 2 },
         3 => Command::Seal(anyone),
-        4 => Command::Finish { node, heirs, verdict: RecoveryOutcome::Ends(BatchNo(7)), nonce: 0 },
-        5 => Command::Jobs(JobEvent::Stopped(heir, gap(3)), vec![Job::Recovery(node)]),
-        6 => Command::Release { node, shards, heirs },
+        4 => Command::Finish {
+            node,
+            new_owners,
+            outcome: RecoveryOutcome::Ends(BatchNo(7)),
+            nonce: 0,
+        },
+        5 => Command::Jobs(JobEvent::Stopped(new_owner, gap(3)), vec![Job::Recovery(node)]),
+        6 => Command::Release { node, shards, new_owners },
         7 => Command::Split { node, shards },
-        8 => Command::Order(vec![shard.order(Some(Plan::Move(heir)))]),
-        9 => Command::Order(vec![shard.order(Some(Plan::Split))]),
+        8 => Command::ChangePlans(vec![shard.plan_change(Some(Plan::Move(new_owner)))]),
+        9 => Command::ChangePlans(vec![shard.plan_change(Some(Plan::Split))]),
         10 => Command::Resume(node),
-        11 => Command::Pin { shard: shard.id(), node: Some(heir) },
-        12 => Command::Reweigh { node, weight: 0 },
-        _ => Command::Assign(heirs),
+        11 => Command::Pin { shard: shard.id(), node: Some(new_owner) },
+        12 => Command::SetWeight { node, weight: 0 },
+        _ => Command::Assign(new_owners),
     }
 }
 
@@ -62,12 +67,12 @@ fn assert_lawful(before: &ClusterMap, command: &Command, was: &Shard, is: &Shard
         let by_owner = |&node: &NodeEpoch| was.owner() == Some(node) && before.is_live(node);
         assert!(matches!(command, Command::Split { node, .. } if by_owner(node)));
     }
-    if (&is.tenure, is.epoch) == (&was.tenure, was.epoch) {
+    if (&is.ownership, is.epoch) == (&was.ownership, was.epoch) {
         return;
     }
     assert_eq!(is.epoch, was.epoch + u64::from(is.owner().is_some()));
-    assert!(is.owner().is_none_or(|heir| before.is_live(heir)));
-    match (&was.tenure, command) {
+    assert!(is.owner().is_none_or(|new_owner| before.is_live(new_owner)));
+    match (&was.ownership, command) {
         (Ownership::Free, _) => {}
         (Ownership::Owned(owner), Command::Release { node, shards, .. }) => {
             assert!(owner == node && before.is_live(*node) && shards.contains(&was.id()));
@@ -107,31 +112,32 @@ proptest! {
 
 #[test]
 fn an_order_for_a_shard_that_has_since_moved_or_split_is_ignored() {
-    let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
+    let (node, new_owner) = (NodeEpoch(1), NodeEpoch(2));
     let map = Fleet::of([1, 1]).map;
     let shard = map.shards_of(node).next().unwrap();
-    let (shards, heirs) = (vec![shard.id()], vec![NewOwner { shard: shard.id(), node: heir }]);
+    let (shards, new_owners) =
+        (vec![shard.id()], vec![NewOwner { shard: shard.id(), node: new_owner }]);
     let split = Command::Split { node, shards: shards.clone() };
-    for overtaking in [split, Command::Release { node, shards, heirs }] {
+    for overtaking in [split, Command::Release { node, shards, new_owners }] {
         let mut map = map.clone();
         map.apply(overtaking);
-        map.apply(Command::Order(vec![shard.order(Some(Plan::Split))]));
+        map.apply(Command::ChangePlans(vec![shard.plan_change(Some(Plan::Split))]));
         assert_eq!(map.shard_of(shard.id()).plan, None);
     }
 }
 
 #[test]
 fn damaged_shards_go_to_nobody_and_an_operator_accepts_only_the_loss_that_was_reported() {
-    let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
+    let (node, new_owner) = (NodeEpoch(1), NodeEpoch(2));
     let (mut map, job) = (Fleet::of([1, 1]).map, Job::Recovery(node));
-    let heirs: Vec<_> =
-        map.shards_of(node).map(|s| NewOwner { shard: s.id(), node: heir }).collect();
-    let stopped = |from| Command::Jobs(JobEvent::Stopped(heir, gap(from)), vec![job]);
+    let new_owners: Vec<_> =
+        map.shards_of(node).map(|s| NewOwner { shard: s.id(), node: new_owner }).collect();
+    let stopped = |from| Command::Jobs(JobEvent::Stopped(new_owner, gap(from)), vec![job]);
     map.apply(Command::Seal(node));
     map.apply(stopped(5));
-    map.apply(Command::Assign(heirs.clone()));
+    map.apply(Command::Assign(new_owners.clone()));
     assert!(map.has_stopped(node) && map.is_suspended(job));
-    assert_eq!(map.shards_of(node).count(), heirs.len());
+    assert_eq!(map.shards_of(node).count(), new_owners.len());
 
     map.apply(Command::Resume(node));
     map.apply(stopped(5));
@@ -142,23 +148,26 @@ fn damaged_shards_go_to_nobody_and_an_operator_accepts_only_the_loss_that_was_re
 
 #[test]
 fn a_failed_audit_stops_the_shards_of_its_log_however_they_have_split() {
-    let (node, heir) = (NodeEpoch(1), NodeEpoch(2));
+    let (node, new_owner) = (NodeEpoch(1), NodeEpoch(2));
     let mut map = Fleet::of([1, 1]).map;
     let shards = Vec::from_iter(map.shards_of(node).map(Shard::id));
-    let heirs = shards.iter().map(|&shard| NewOwner { shard, node: heir }).collect();
+    let new_owners = shards.iter().map(|&shard| NewOwner { shard, node: new_owner }).collect();
     map.apply(Command::Seal(node));
     map.apply(Command::Finish {
         node,
-        heirs,
-        verdict: RecoveryOutcome::Ends(BatchNo(7)),
+        new_owners,
+        outcome: RecoveryOutcome::Ends(BatchNo(7)),
         nonce: 0,
     });
     assert_eq!(map.kept_logs(), [node].into());
 
-    map.apply(Command::Split { node: heir, shards: shards.clone() });
+    map.apply(Command::Split { node: new_owner, shards: shards.clone() });
     map.apply(Command::Audited(vec![(node, Some("lost".into()))]));
     map.apply(Command::Audited(vec![(node, None)]));
-    assert_eq!(map.shards().iter().filter_map(|shard| map.stop(shard)).count(), 2 * shards.len());
+    assert_eq!(
+        map.shards().iter().filter_map(|shard| map.stop_reason(shard)).count(),
+        2 * shards.len()
+    );
     assert_eq!(map.kept_logs(), [node].into());
 
     map.apply(Command::Resume(node));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failure_detector::{
-    Observer, SealCause, beat_interval, fit_nodes, suspects,
+    Observer, SealCause, fit_nodes, heartbeat_interval, suspects,
 };
 use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Heartbeats};
 
@@ -15,7 +15,7 @@ const LONG: Duration = Duration::from_secs(60);
 /// A healthy cluster, as node 1 sees it.
 struct Scene {
     map: ClusterMap,
-    survey: Heartbeats,
+    heartbeats: Heartbeats,
     observer: Observer,
 }
 
@@ -23,11 +23,11 @@ impl Scene {
     fn of(weights: &[u16]) -> Self {
         let fleet = Fleet::of(weights.iter().copied());
         let observer = Observer { node: NodeEpoch(1), in_contact: LONG, ..Observer::default() };
-        Self { survey: fleet.survey(), map: fleet.map, observer }
+        Self { heartbeats: fleet.heartbeats(), map: fleet.map, observer }
     }
 
     fn node(&mut self, node: u64) -> &mut Heartbeat {
-        self.survey.get_mut(&NodeEpoch(node)).unwrap()
+        self.heartbeats.get_mut(&NodeEpoch(node)).unwrap()
     }
 
     fn cannot_reach(&mut self, node: u64, peer: u64) {
@@ -35,12 +35,12 @@ impl Scene {
     }
 
     fn suspects(&self) -> Vec<(u64, SealCause)> {
-        let suspects = suspects(&self.map, &self.survey, &self.observer);
+        let suspects = suspects(&self.map, &self.heartbeats, &self.observer);
         suspects.into_iter().map(|(node, cause)| (node.0, cause)).collect()
     }
 
     fn unfit(&self) -> Vec<u64> {
-        let fit = fit_nodes(&self.map, &self.survey);
+        let fit = fit_nodes(&self.map, &self.heartbeats);
         self.map.live().filter(|(node, _)| !fit.contains(node)).map(|(node, _)| node.0).collect()
     }
 }
@@ -49,7 +49,7 @@ impl Scene {
 fn silence_is_suspected_in_time_for_a_handoff_and_a_refusal_shortens_the_wait() {
     for nodes in [3, 1000] {
         let mut scene = Scene::of(&vec![1; nodes]);
-        let beat = beat_interval(&scene.map);
+        let beat = heartbeat_interval(&scene.map);
         assert!(nodes as f64 / beat.as_secs_f64() <= 2000.0);
         scene.observer.refused.insert(NodeEpoch(3));
         for (age, expected) in [
@@ -67,16 +67,16 @@ fn silence_is_suspected_in_time_for_a_handoff_and_a_refusal_shortens_the_wait() 
 fn a_node_that_all_peers_refuse_does_not_take_one_late_beat_for_a_death() {
     let mut scene = Scene::of(&[1; 3]);
     scene.observer.refused.extend([NodeEpoch(2), NodeEpoch(3)]);
-    scene.node(3).age = beat_interval(&scene.map) * 2;
+    scene.node(3).age = heartbeat_interval(&scene.map) * 2;
     assert_eq!(scene.suspects(), []);
-    scene.node(3).age = beat_interval(&scene.map) * 3;
+    scene.node(3).age = heartbeat_interval(&scene.map) * 3;
     assert_eq!(scene.suspects(), [(3, SealCause::Dead)]);
 }
 
 #[test]
 fn the_end_of_an_outage_of_the_database_seals_nobody() {
     let mut scene = Scene::of(&[1; 3]);
-    scene.survey.values_mut().for_each(|heartbeat| heartbeat.age = LONG);
+    scene.heartbeats.values_mut().for_each(|heartbeat| heartbeat.age = LONG);
     scene.observer.in_contact = Duration::from_secs(1);
     assert_eq!(scene.suspects(), []);
     scene.observer.in_contact = LONG;
@@ -88,7 +88,7 @@ fn a_node_that_is_sealed_or_not_yet_surveyed_is_left_alone_and_given_nothing() {
     let mut scene = Scene::of(&[1; 3]);
     scene.node(2).age = LONG;
     scene.map.apply(Command::Seal(NodeEpoch(2)));
-    scene.survey.remove(&NodeEpoch(3));
+    scene.heartbeats.remove(&NodeEpoch(3));
     assert_eq!(scene.suspects(), []);
     assert_eq!(scene.unfit(), [3]);
     scene.node(1).report.settled = false;
@@ -100,30 +100,30 @@ fn a_stalled_owner_is_suspected_only_while_the_store_works_for_others() {
     let mut scene = Scene::of(&[1, 1, 0]);
     (scene.node(2).report.stalled, scene.node(3).report.stalled) = (LONG, LONG);
     assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![2, 3]));
-    scene.observer.store_well = LONG;
+    scene.observer.store_healthy = LONG;
     assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
 }
 
 #[test]
 fn several_stalled_nodes_of_many_get_longer_than_one_does() {
     let mut scene = Scene::of(&[1; 12]);
-    scene.observer.store_well = Duration::from_secs(2);
+    scene.observer.store_healthy = Duration::from_secs(2);
     scene.node(2).report.stalled = Duration::from_secs(2);
     assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
     (3..=4).for_each(|node| scene.node(node).report.stalled = Duration::from_secs(2));
     assert_eq!(scene.suspects(), []);
-    scene.observer.store_well = Duration::from_secs(5);
+    scene.observer.store_healthy = Duration::from_secs(5);
     assert_eq!(scene.suspects(), []);
     (2..=4).for_each(|node| scene.node(node).report.stalled = Duration::from_secs(5));
     assert_eq!(scene.suspects().len(), 3);
-    scene.observer.store_well = Duration::from_secs(4);
+    scene.observer.store_healthy = Duration::from_secs(4);
     assert_eq!(scene.suspects(), [], "the store must have been well for as long");
 }
 
 #[test]
 fn a_node_gets_time_to_catch_up_after_a_long_outage_of_the_store() {
     let mut scene = Scene::of(&[1, 1]);
-    scene.observer.store_well = Duration::from_secs(1);
+    scene.observer.store_healthy = Duration::from_secs(1);
     scene.node(2).report.stalled = Duration::from_secs(12);
     assert_eq!(scene.suspects(), []);
     scene.node(2).report.stalled = Duration::from_millis(1500);
@@ -219,7 +219,7 @@ fn a_database_that_is_slow_for_many_living_nodes_gets_none_of_them_sealed() {
 #[test]
 fn living_nodes_are_sealed_no_faster_than_a_third_of_the_cluster_at_a_time() {
     let mut scene = Scene::of(&[1; 12]);
-    scene.observer.store_well = LONG;
+    scene.observer.store_healthy = LONG;
     (2..=12).for_each(|node| scene.node(node).report.stalled = LONG);
     for (recent_seals, allowed) in [(0, 4), (3, 1), (4, 0)] {
         scene.observer.recent_seals = recent_seals;
@@ -230,7 +230,7 @@ fn living_nodes_are_sealed_no_faster_than_a_third_of_the_cluster_at_a_time() {
 #[test]
 fn a_stuck_log_is_a_cause_only_while_the_others_move() {
     let mut scene = Scene::of(&[1; 4]);
-    scene.observer.store_well = LONG;
+    scene.observer.store_healthy = LONG;
     scene.node(2).report.log_lag = LONG;
     assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
     scene.node(3).report.log_lag = Duration::from_secs(2);

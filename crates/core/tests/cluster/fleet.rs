@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::cluster::failure_detector::fit_nodes;
-use freshet_core::cluster::placement::{heirs, orders};
+use freshet_core::cluster::placement::{choose_owners, plan_changes};
 use freshet_core::cluster::*;
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
 
@@ -36,16 +36,16 @@ impl Fleet {
         weights.into_iter().for_each(|weight| self.map.apply(Command::Join(member(weight))));
     }
 
-    pub fn survey(&self) -> Heartbeats {
+    pub fn heartbeats(&self) -> Heartbeats {
         let report = NodeReport { settled: true, ..NodeReport::default() };
         let well = Heartbeat { report, ..Heartbeat::default() };
-        let mut survey: Heartbeats =
+        let mut heartbeats: Heartbeats =
             self.map.live().map(|(node, _)| (node, well.clone())).collect();
         for shard in self.map.shards() {
             let hot = self.hot.iter().filter(|(hash, _)| shard.range.contains(*hash));
             let even = (self.even_ops_per_s * shard.range.share()) as u32;
             let ops_per_s = hot.fold(even, |sum, (_, ops_per_s)| sum + ops_per_s);
-            if let Some(heartbeat) = shard.owner().and_then(|owner| survey.get_mut(&owner)) {
+            if let Some(heartbeat) = shard.owner().and_then(|owner| heartbeats.get_mut(&owner)) {
                 heartbeat.report.loads.push(ShardLoad {
                     shard: shard.id(),
                     ops_per_s,
@@ -53,15 +53,15 @@ impl Fleet {
                 });
             }
         }
-        survey
+        heartbeats
     }
 
     pub fn fit(&self) -> BTreeSet<NodeEpoch> {
-        fit_nodes(&self.map, &self.survey())
+        fit_nodes(&self.map, &self.heartbeats())
     }
 
-    pub fn orders(&self) -> Vec<PlanChange> {
-        orders(&self.map, &self.survey(), &self.fit())
+    pub fn plan_changes(&self) -> Vec<PlanChange> {
+        plan_changes(&self.map, &self.heartbeats(), &self.fit())
     }
 
     /// Follows orders until there are none, and returns the part of all hashes that was moved.
@@ -71,15 +71,21 @@ impl Fleet {
 
     /// The same, but stops before the first round of orders that `is_last` picks.
     pub fn settle_until(&mut self, is_last: impl Fn(&[PlanChange]) -> bool) -> f64 {
-        let free = self.map.shards().iter().filter(|shard| shard.tenure == Ownership::Free);
-        self.map.apply(Command::Assign(heirs(&self.map, &self.survey(), &self.fit(), 1, free)));
+        let free = self.map.shards().iter().filter(|shard| shard.ownership == Ownership::Free);
+        self.map.apply(Command::Assign(choose_owners(
+            &self.map,
+            &self.heartbeats(),
+            &self.fit(),
+            1,
+            free,
+        )));
         let mut moved = 0.0;
         for _ in 0..ROUNDS {
-            let orders = self.orders();
+            let orders = self.plan_changes();
             if is_last(&orders) {
                 return moved;
             }
-            self.map.apply(Command::Order(orders));
+            self.map.apply(Command::ChangePlans(orders));
             moved += self.obey();
         }
         panic!("placement does not come to rest");
@@ -94,8 +100,8 @@ impl Fleet {
                 Plan::Split => Command::Split { node, shards },
                 Plan::Move(to) => {
                     moved += shard.range.share();
-                    let heirs = vec![NewOwner { shard: shard.id(), node: to }];
-                    Command::Release { node, shards, heirs }
+                    let new_owners = vec![NewOwner { shard: shard.id(), node: to }];
+                    Command::Release { node, shards, new_owners }
                 }
             });
         }

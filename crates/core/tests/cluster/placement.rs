@@ -2,7 +2,7 @@
 
 use std::iter::repeat_n;
 
-use freshet_core::cluster::placement::{heirs, orders, pace};
+use freshet_core::cluster::placement::{choose_owners, pace, plan_changes};
 use freshet_core::cluster::{Command, NewOwner, Plan, PlanChange, RecoveryOutcome};
 use freshet_core::{NameHash, NodeEpoch};
 use proptest::collection::vec;
@@ -44,11 +44,11 @@ fn shares_follow_weights() {
 #[test]
 fn a_node_of_no_weight_gives_up_everything_unless_nobody_could_take_it() {
     let mut fleet = Fleet::of([1, 1]);
-    fleet.map.apply(Command::Reweigh { node: NodeEpoch(1), weight: 0 });
+    fleet.map.apply(Command::SetWeight { node: NodeEpoch(1), weight: 0 });
     fleet.settle();
     assert_eq!(fleet.map.shards_of(NodeEpoch(1)).count(), 0);
-    fleet.map.apply(Command::Reweigh { node: NodeEpoch(2), weight: 0 });
-    assert_eq!(fleet.orders(), []);
+    fleet.map.apply(Command::SetWeight { node: NodeEpoch(2), weight: 0 });
+    assert_eq!(fleet.plan_changes(), []);
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn an_order_from_before_a_pin_does_not_undo_it() {
     let mut fleet = Fleet::of([1; 2]);
     let shard = fleet.map.shards_of(NodeEpoch(1)).next().unwrap().clone();
     fleet.map.apply(Command::Pin { shard: shard.id(), node: shard.owner() });
-    fleet.map.apply(Command::Order(vec![shard.order(Some(Plan::Move(NodeEpoch(2))))]));
+    fleet.map.apply(Command::ChangePlans(vec![shard.plan_change(Some(Plan::Move(NodeEpoch(2))))]));
     assert_eq!(fleet.map.shard_of(shard.id()).plan, None);
 }
 
@@ -101,18 +101,18 @@ fn an_order_from_before_a_pin_does_not_undo_it() {
 fn light_or_even_traffic_moves_nothing() {
     let mut fleet = Fleet::of([1; 8]);
     fleet.hot.push((NameHash(7), 300));
-    assert_eq!(fleet.orders(), []);
+    assert_eq!(fleet.plan_changes(), []);
     fleet.even_ops_per_s = 1e6;
-    assert_eq!(fleet.orders(), []);
+    assert_eq!(fleet.plan_changes(), []);
 }
 
 #[test]
 fn orders_that_are_under_way_are_not_given_again() {
     let mut fleet = Fleet::of([1; 8]);
     fleet.join([1; 4]);
-    fleet.map.apply(Command::Order(fleet.orders()));
+    fleet.map.apply(Command::ChangePlans(fleet.plan_changes()));
     assert!(fleet.map.shards().iter().any(|shard| matches!(shard.plan, Some(Plan::Move(_)))));
-    assert_eq!(fleet.orders(), []);
+    assert_eq!(fleet.plan_changes(), []);
 }
 
 #[test]
@@ -120,9 +120,9 @@ fn a_move_to_a_node_that_has_become_unfit_is_withdrawn() {
     let mut fleet = Fleet::of([1; 8]);
     let fit = fleet.fit();
     fleet.join([1]);
-    fleet.map.apply(Command::Order(fleet.orders()));
+    fleet.map.apply(Command::ChangePlans(fleet.plan_changes()));
     assert!(fleet.map.shards().iter().any(|shard| shard.plan.is_some()));
-    fleet.map.apply(Command::Order(orders(&fleet.map, &fleet.survey(), &fit)));
+    fleet.map.apply(Command::ChangePlans(plan_changes(&fleet.map, &fleet.heartbeats(), &fit)));
     assert!(fleet.map.shards().iter().all(|shard| shard.plan.is_none()));
 }
 
@@ -130,11 +130,11 @@ fn a_move_to_a_node_that_has_become_unfit_is_withdrawn() {
 fn a_split_that_an_unfit_node_owes_holds_up_no_move() {
     let mut fleet = Fleet::of([1; 8]);
     let stuck = fleet.map.shards()[0].clone();
-    fleet.map.apply(Command::Order(vec![stuck.order(Some(Plan::Split))]));
+    fleet.map.apply(Command::ChangePlans(vec![stuck.plan_change(Some(Plan::Split))]));
     fleet.join([1; 2]);
     let mut fit = fleet.fit();
     fit.remove(&stuck.owner().unwrap());
-    assert_ne!(orders(&fleet.map, &fleet.survey(), &fit), []);
+    assert_ne!(plan_changes(&fleet.map, &fleet.heartbeats(), &fit), []);
 }
 
 #[test]
@@ -143,16 +143,22 @@ fn the_shards_of_dead_nodes_are_spread_so_that_none_need_move_again() {
     let dead = (1..=8).map(NodeEpoch);
     dead.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
     for node in dead {
-        let heirs = heirs(&fleet.map, &fleet.survey(), &fleet.fit(), 1, fleet.map.shards_of(node));
+        let new_owners = choose_owners(
+            &fleet.map,
+            &fleet.heartbeats(),
+            &fleet.fit(),
+            1,
+            fleet.map.shards_of(node),
+        );
         fleet.map.apply(Command::Finish {
             node,
-            heirs,
-            verdict: RecoveryOutcome::Unread,
+            new_owners,
+            outcome: RecoveryOutcome::Unread,
             nonce: 0,
         });
     }
     fleet.assert_balanced();
-    assert_eq!(fleet.orders(), []);
+    assert_eq!(fleet.plan_changes(), []);
 }
 
 proptest! {
@@ -176,11 +182,11 @@ proptest! {
 fn a_failure_moves_no_shard_between_the_nodes_that_are_well() {
     let mut fleet = Fleet::of([1; 4]);
     let shard = fleet.map.shards_of(NodeEpoch(2)).next().unwrap().id();
-    let heirs = vec![NewOwner { shard, node: NodeEpoch(3) }];
-    fleet.map.apply(Command::Release { node: NodeEpoch(2), shards: vec![shard], heirs });
-    assert_eq!(fleet.orders(), []);
+    let new_owners = vec![NewOwner { shard, node: NodeEpoch(3) }];
+    fleet.map.apply(Command::Release { node: NodeEpoch(2), shards: vec![shard], new_owners });
+    assert_eq!(fleet.plan_changes(), []);
     fleet.map.apply(Command::Seal(NodeEpoch(1)));
-    assert_eq!(fleet.orders(), []);
+    assert_eq!(fleet.plan_changes(), []);
 }
 
 #[test]
@@ -188,12 +194,14 @@ fn an_heir_that_has_been_named_stays_the_heir_while_it_is_fit() {
     let mut fleet = Fleet::of([1; 4]);
     let (dead, named) = (NodeEpoch(1), NodeEpoch(2));
     fleet.map.apply(Command::Seal(dead));
-    let orders = fleet.map.shards_of(dead).map(|shard| shard.order(Some(Plan::Move(named))));
-    fleet.map.apply(Command::Order(orders.collect()));
-    let (map, survey, mut fit) = (&fleet.map, fleet.survey(), fleet.fit());
+    let orders = fleet.map.shards_of(dead).map(|shard| shard.plan_change(Some(Plan::Move(named))));
+    fleet.map.apply(Command::ChangePlans(orders.collect()));
+    let (map, heartbeats, mut fit) = (&fleet.map, fleet.heartbeats(), fleet.fit());
     let goes_to_named = |fit: &_| {
         Vec::from_iter(
-            heirs(map, &survey, fit, 1, map.shards_of(dead)).iter().map(|h| h.node == named),
+            choose_owners(map, &heartbeats, fit, 1, map.shards_of(dead))
+                .iter()
+                .map(|h| h.node == named),
         )
     };
     let count = map.shards_of(dead).count();
@@ -207,13 +215,13 @@ fn heirs_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
     let mut fleet = Fleet::of(repeat_n(1, 1000));
     let lost = (1..=100).map(NodeEpoch);
     lost.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));
-    let (map, survey, fit) = (fleet.map.clone(), fleet.survey(), fleet.fit());
+    let (map, heartbeats, fit) = (fleet.map.clone(), fleet.heartbeats(), fleet.fit());
     for node in lost {
-        let heirs = heirs(&map, &survey, &fit, 1, map.shards_of(node));
+        let new_owners = choose_owners(&map, &heartbeats, &fit, 1, map.shards_of(node));
         fleet.map.apply(Command::Finish {
             node,
-            heirs,
-            verdict: RecoveryOutcome::Unread,
+            new_owners,
+            outcome: RecoveryOutcome::Unread,
             nonce: 0,
         });
     }
@@ -231,18 +239,18 @@ fn a_node_that_joins_a_busy_cluster_takes_its_load_a_little_at_a_time() {
     let is_move = |order: &PlanChange| matches!(order.plan, Some(Plan::Move(_)));
     fleet.settle_until(|orders| orders.iter().any(is_move));
     let paced = |fleet: &Fleet| {
-        let mut orders = fleet.orders();
-        pace(&fleet.map, &fleet.survey(), &mut orders);
+        let mut orders = fleet.plan_changes();
+        pace(&fleet.map, &fleet.heartbeats(), &mut orders);
         orders
     };
-    assert_eq!(paced(&fleet), fleet.orders(), "idle shards need not wait");
+    assert_eq!(paced(&fleet), fleet.plan_changes(), "idle shards need not wait");
 
     fleet.even_ops_per_s = 100_000.0;
     let share = |orders: &[PlanChange]| {
         orders.iter().filter(|it| is_move(it)).map(|it| it.range.share()).sum::<f64>()
     };
     let first = paced(&fleet);
-    assert!(share(&fleet.orders()) > 0.08 && (0.03..0.042).contains(&share(&first)));
-    fleet.map.apply(Command::Order(first));
+    assert!(share(&fleet.plan_changes()) > 0.08 && (0.03..0.042).contains(&share(&first)));
+    fleet.map.apply(Command::ChangePlans(first));
     assert_eq!(share(&paced(&fleet)), 0.0, "more moved before the first had arrived");
 }

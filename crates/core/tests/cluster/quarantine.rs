@@ -25,8 +25,8 @@ fn adopt_and_die(map: &mut ClusterMap, last_words: Option<JobEvent>) -> NodeEpoc
     map.apply(Command::Seal(node));
     map.apply(Command::Finish {
         node,
-        heirs: vec![],
-        verdict: RecoveryOutcome::Ends(BatchNo(0)),
+        new_owners: vec![],
+        outcome: RecoveryOutcome::Ends(BatchNo(0)),
         nonce: 0,
     });
     node
@@ -37,7 +37,7 @@ fn a_job_that_completes_between_deaths_is_never_quarantined() {
     let mut map = ClusterMap::default();
     for last_words in [None, None, Some(JobEvent::Completed)].into_iter().cycle().take(15) {
         adopt_and_die(&mut map, last_words);
-        assert_eq!(map.shard_of(SHARD).tenure, Ownership::Free);
+        assert_eq!(map.shard_of(SHARD).ownership, Ownership::Free);
     }
 }
 
@@ -45,9 +45,9 @@ fn a_job_that_completes_between_deaths_is_never_quarantined() {
 fn a_node_that_was_sealed_alive_takes_its_crash_back() {
     let mut map = ClusterMap::default();
     let [paused, ..] = [(); 3].map(|()| adopt_and_die(&mut map, None));
-    assert_eq!(map.shard_of(SHARD).tenure, Ownership::Suspended);
+    assert_eq!(map.shard_of(SHARD).ownership, Ownership::Suspended);
     map.apply(Command::Jobs(JobEvent::Abandoned(paused), vec![ADOPTION]));
-    assert_eq!(map.shard_of(SHARD).tenure, Ownership::Free);
+    assert_eq!(map.shard_of(SHARD).ownership, Ownership::Free);
 }
 
 #[test]

@@ -10,7 +10,7 @@ const ID: StreamId = StreamId { node: NodeEpoch(9), serial: 9 };
 
 fn word(owner: &mut Owner, step: ForkStep) -> ForkReply {
     match owner.take(step) {
-        Ok(Answer::Word(word)) => *word,
+        Ok(Answer::Fork(word)) => *word,
         other => panic!("{other:?}"),
     }
 }
@@ -24,8 +24,9 @@ fn probe(owner: &mut Owner) -> (ForkStep, ForkStep) {
     let fork_ref = ForkRef { fork: name.clone(), records: Seq(1)..Seq(4), since };
     let (stream, offset) = (StreamId::default(), Seq(4));
     let lineage = Lineage { source: name, stream, fork_ref, depth: 1, offset, sub_offset: 0 };
-    let birth = ForkStep::Create { id: ID, lineage, create: Create::default(), at: Timestamp(0) };
-    (birth, ForkStep::Settle { id: ID, since })
+    let creation =
+        ForkStep::Create { id: ID, lineage, create: Create::default(), at: Timestamp(0) };
+    (creation, ForkStep::Resolve { id: ID, since })
 }
 
 pub fn fork_ref(source: StreamId, serial: u64) -> ForkStep {
@@ -40,13 +41,13 @@ pub fn unanchor(serial: u64) -> ForkStep {
 #[test]
 fn a_fork_that_was_barred_is_never_born() {
     let mut owner = Owner::default();
-    let (birth, settle) = probe(&mut owner);
-    assert_eq!(word(&mut owner, settle), ForkReply::Barred);
-    assert_eq!(owner.take(birth.clone()), Err(Refusal::Unavailable));
+    let (creation, settle) = probe(&mut owner);
+    assert_eq!(word(&mut owner, settle), ForkReply::Aborted);
+    assert_eq!(owner.take(creation.clone()), Err(Refusal::Unavailable));
 
     // Not even once a merge has dropped the tombstone.
     owner.forgotten = std::mem::take(&mut owner.head).cleared().unwrap();
-    assert_eq!(owner.take(birth), Err(Refusal::Unavailable));
+    assert_eq!(owner.take(creation), Err(Refusal::Unavailable));
     let (afresh, _) = probe(&mut owner);
     assert!(matches!(owner.take(afresh), Ok(Answer::Created(_))));
 }
@@ -54,25 +55,25 @@ fn a_fork_that_was_barred_is_never_born() {
 #[test]
 fn a_fork_that_another_stream_has_barred_is_not_born_after_that_one() {
     let mut owner = Owner::default();
-    let (birth, settle) = probe(&mut owner);
+    let (creation, settle) = probe(&mut owner);
     owner.ask(create(Expiry::Never)).unwrap();
-    assert_eq!(word(&mut owner, settle), ForkReply::Barred);
-    assert_eq!(owner.take(birth.clone()), Err(Refusal::Exists));
+    assert_eq!(word(&mut owner, settle), ForkReply::Aborted);
+    assert_eq!(owner.take(creation.clone()), Err(Refusal::Exists));
     owner.ask(Op::Delete).unwrap();
-    assert_eq!(owner.take(birth), Err(Refusal::Unavailable));
+    assert_eq!(owner.take(creation), Err(Refusal::Unavailable));
 }
 
 #[test]
 fn a_fork_is_alive_until_it_and_its_own_forks_are_deleted() {
     let mut owner = Owner::default();
-    let (birth, settle) = probe(&mut owner);
-    owner.take(birth.clone()).unwrap();
+    let (creation, settle) = probe(&mut owner);
+    owner.take(creation.clone()).unwrap();
     owner.take(fork_ref(ID, 0)).unwrap();
     owner.ask(Op::Delete).unwrap();
     assert_eq!(word(&mut owner, settle.clone()), ForkReply::Alive);
     owner.take(unanchor(0)).unwrap();
-    assert_eq!(word(&mut owner, settle), ForkReply::Barred);
-    assert_eq!(owner.take(birth), Err(Refusal::Unavailable));
+    assert_eq!(word(&mut owner, settle), ForkReply::Aborted);
+    assert_eq!(owner.take(creation), Err(Refusal::Unavailable));
 }
 
 #[test]

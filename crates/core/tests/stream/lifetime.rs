@@ -1,7 +1,7 @@
 //! How a stream begins, shrinks and ends, and what a change that is sent again may do.
 
 use freshet_core::stream::{
-    Answer, Append, Create, Expiry, Op, Read, Refusal, Start, StreamHead, Tailed,
+    Answer, Append, Create, Expiry, Op, Read, Refusal, Start, StreamHead, TailState,
 };
 use freshet_core::{Seq, Timestamp};
 use proptest::collection::vec;
@@ -60,7 +60,7 @@ fn trimming_goes_neither_back_nor_past_the_tail() {
 #[test]
 fn a_deadline_holds_whatever_is_done_and_no_clock_brings_the_stream_back() {
     let mut owner = Owner::with_stream(Expiry::At(Timestamp(1000)));
-    (owner.now_ms, owner.tailed) = (999, Tailed::Now);
+    (owner.now_ms, owner.tailed) = (999, TailState::Now);
     owner.append(records(1)).unwrap();
     assert!(!owner.exists_at(1000));
     assert!(!owner.exists_at(0));
@@ -69,9 +69,9 @@ fn a_deadline_holds_whatever_is_done_and_no_clock_brings_the_stream_back() {
 #[test]
 fn a_waiting_reader_keeps_an_idle_stream_alive_and_inspecting_does_not() {
     let mut owner = Owner::with_stream(Expiry::Idle { seconds: 16 });
-    owner.tailed = Tailed::Now;
+    owner.tailed = TailState::Now;
     assert!(owner.exists_at(100_000));
-    owner.tailed = Tailed::Until(Timestamp(100_000));
+    owner.tailed = TailState::Until(Timestamp(100_000));
     assert!(owner.exists_at(115_999));
     assert!(!owner.exists_at(117_000));
 }

@@ -35,7 +35,7 @@ pub struct Owner {
     pub rows: Rows,
     pub log: Vec<Entry>,
     pub now_ms: u64,
-    pub tailed: Tailed,
+    pub tailed: TailState,
     pub forgotten: LogicalTime,
 }
 
@@ -58,10 +58,10 @@ impl Owner {
     pub fn resend(&mut self, op: Op, first_sent: Option<LogicalTime>) -> Outcome {
         let call = if matches!(op, Op::Read(_)) { Use::Once } else { Use::None };
         let usage = StreamUsage { call, tailed: self.tailed };
-        if let Some(change) = lapse(&self.head, usage, &self.context(None)) {
+        if let Some(change) = due_expiry_change(&self.head, usage, &self.context(None)) {
             self.log(self.head.id, change);
         }
-        if let Some(trim) = age(&self.head, Timestamp(self.now_ms)) {
+        if let Some(trim) = due_retention_trim(&self.head, Timestamp(self.now_ms)) {
             self.log(self.head.id, trim);
         }
         let overflowed = op.producer().filter(|id| self.head.may_have_row_for(id));
@@ -130,5 +130,5 @@ pub fn records(count: usize) -> Append {
 
 pub fn stamped(producer: usize, epoch: u64, counter: u64, count: usize) -> Append {
     let producer = ProducerId::new(&producer.to_string()).unwrap();
-    Append { stamp: Some(Stamp { producer, epoch, counter }), ..records(count) }
+    Append { stamp: Some(ProducerStamp { producer, epoch, counter }), ..records(count) }
 }

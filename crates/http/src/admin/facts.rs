@@ -77,7 +77,7 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
         "pin": shard.pin,
         "moving": matches!(shard.plan, Some(Plan::Move(_))),
     });
-    if let Some(StopReason { node, reason, is_retried }) = map.stop(shard) {
+    if let Some(StopReason { node, reason, is_retried }) = map.stop_reason(shard) {
         described["stopped"] =
             json!({ "node_epoch": node, "reason": reason, "retried": is_retried });
     }

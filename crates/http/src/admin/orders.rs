@@ -57,7 +57,7 @@ pub async fn weigh(
         let advice = "no other node could take its shards; start one, or give one a weight";
         return Err(Problem::conflict(advice));
     }
-    node.propose(Command::Reweigh { node: epoch, weight }).await.map_err(unavailable)?;
+    node.propose(Command::SetWeight { node: epoch, weight }).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 

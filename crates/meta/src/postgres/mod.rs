@@ -161,7 +161,7 @@ impl Database for Postgres {
         self.guarded("finish", &[&seen, &node, &seal, &commits, &tables, &command]).await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
+    async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let (node, shards, objects) = match wanted {
             Wanted::Shards(node, shards) => (Some(count(node.0)), &shards[..], &[][..]),
             Wanted::Objects(node, objects) => (Some(count(node.0)), &[][..], &objects[..]),
@@ -203,14 +203,14 @@ impl Database for Postgres {
         Ok(ledger)
     }
 
-    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let sql = call("beat", &[&node, &report]);
         self.vital.write(&sql).await.map(drop)
     }
 
-    async fn survey(&self) -> Answered<Vec<Beat>> {
+    async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
         let beat = |row| {
-            Ok(Beat {
+            Ok(HeartbeatRow {
                 node: NodeEpoch(get::<i64>(row, 0)?.cast_unsigned()),
                 age: Duration::from_micros(get::<i64>(row, 1)?.cast_unsigned()),
                 report: get::<Vec<u8>>(row, 2)?.into(),

@@ -188,7 +188,7 @@ impl Database for Sqlite {
         self.guarded(seen, work).await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
+    async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let (wanted, file_id) = (wanted.clone(), self.file_id);
         let work = move |sql: &Connection| {
             let (mut only, mut found) = (None, Vec::new());
@@ -225,16 +225,16 @@ impl Database for Sqlite {
         self.bulk.run(Access::Read, work).await?
     }
 
-    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let beat = "update epochs set beat_at_us = ?, report = ? where node = ?";
         let work = move |sql: &_| change(sql, beat, (now_us(), &report[..], count(node.0)));
         self.writer.run(Access::Unsynced, work).await.map(drop)
     }
 
-    async fn survey(&self) -> Answered<Vec<Beat>> {
+    async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
         let query = "select node, abs(? - beat_at_us), report from epochs order by node";
         let beat = |row: &rusqlite::Row| {
-            Ok(Beat {
+            Ok(HeartbeatRow {
                 node: NodeEpoch(row.get(0).map(i64::cast_unsigned)?),
                 age: Duration::from_micros(row.get(1).map(i64::cast_unsigned)?),
                 report: bytes(row, 2)?,

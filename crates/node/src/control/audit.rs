@@ -28,7 +28,7 @@ impl Controller {
             let map = context.map_watcher.wait_for(is_due).await;
             let audits = join_all(map.unaudited_logs().take(PARALLEL_AUDITS).map(audit_one));
             context.enact(&Command::Audited(context.in_own_bucket(audits).await)).await;
-            context.host.sleep(failure_detector::beat_interval(&map)).await;
+            context.host.sleep(failure_detector::heartbeat_interval(&map)).await;
         }
     }
 }

@@ -33,16 +33,17 @@ fn rehome(map: &ClusterMap, survey: &Heartbeats, expected: usize) -> Option<Comm
     }
     let fit = failure_detector::fit_nodes(map, survey);
     if map.free_shards().next().is_some() {
-        let heirs = placement::heirs(map, survey, &fit, expected, map.free_shards());
+        let heirs = placement::choose_owners(map, survey, &fit, expected, map.free_shards());
         return (!heirs.is_empty()).then_some(Command::Assign(heirs));
     }
     let sealed = BTreeSet::from_iter(map.to_recover());
     let orphans = map.shards().iter().filter(|shard| {
-        shard.owner().is_some_and(|owner| sealed.contains(&owner)) && !shard.has_heir_among(&fit)
+        shard.owner().is_some_and(|owner| sealed.contains(&owner))
+            && !shard.is_moving_to_one_of(&fit)
     });
-    let heirs = placement::heirs(map, survey, &fit, expected, orphans.take(MOST_PLANS));
-    let order = |heir: &NewOwner| map.shard_of(heir.shard).order(Some(Plan::Move(heir.node)));
-    (!heirs.is_empty()).then(|| Command::Order(heirs.iter().map(order).collect()))
+    let heirs = placement::choose_owners(map, survey, &fit, expected, orphans.take(MOST_PLANS));
+    let order = |heir: &NewOwner| map.shard_of(heir.shard).plan_change(Some(Plan::Move(heir.node)));
+    (!heirs.is_empty()).then(|| Command::ChangePlans(heirs.iter().map(order).collect()))
 }
 
 /// The orders that bring the cluster closest to balance, or `None` while that cannot be told.
@@ -60,7 +61,7 @@ fn rebalance(map: &ClusterMap, survey: &Heartbeats) -> Option<Vec<PlanChange>> {
     if owned.any(|owned| fit.contains(&owned.0) && !measured.contains(&owned)) {
         return None;
     }
-    Some(placement::orders(map, survey, &fit))
+    Some(placement::plan_changes(map, survey, &fit))
 }
 
 /// Leaves out the orders that must wait their turn.
@@ -139,10 +140,10 @@ impl Controller {
                 hold.apply(&map, &survey, now, &mut orders);
                 pace(&map, &survey, &mut orders);
                 if !orders.is_empty() {
-                    context.enact(&Command::Order(orders)).await;
+                    context.enact(&Command::ChangePlans(orders)).await;
                 }
             }
-            context.host.sleep(failure_detector::beat_interval(&map)).await;
+            context.host.sleep(failure_detector::heartbeat_interval(&map)).await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::failure_detector::beat_interval;
+use freshet_core::cluster::failure_detector::heartbeat_interval;
 use freshet_core::cluster::{ClusterMap, NodeReport};
 use freshet_host::ThreadPool;
 
@@ -17,7 +17,7 @@ const BEHIND_FOR: Duration = Duration::from_secs(2);
 
 /// Beats further apart than this are a break in this node's contact with the database.
 pub(super) fn longest_gap(map: &ClusterMap) -> Duration {
-    beat_interval(map) * 4
+    heartbeat_interval(map) * 4
 }
 
 impl Controller {
@@ -28,7 +28,7 @@ impl Controller {
         let _loads = context.host.spawn(ThreadPool::Requests, self.clone().measure_loads());
         loop {
             let map = context.map();
-            let paced = context.host.sleep(beat_interval(&map));
+            let paced = context.host.sleep(heartbeat_interval(&map));
             if context.pause_detector.is_hung() {
                 paced.await;
                 continue;
@@ -60,7 +60,7 @@ impl Controller {
                 // Beats may be arriving though no answer does. A node that cannot hear the
                 // database adopts and releases nothing, so it must fall silent and be sealed.
                 while context.metadata.survey().await.is_err() {
-                    context.host.sleep(beat_interval(&map)).await;
+                    context.host.sleep(heartbeat_interval(&map)).await;
                 }
             }
             paced.await;
@@ -75,7 +75,7 @@ impl Controller {
             if self.owner.is_behind() {
                 *self.last_behind.lock() = Some(self.context.host.now());
             }
-            self.context.host.sleep(self.context.map_watcher.peek(beat_interval)).await;
+            self.context.host.sleep(self.context.map_watcher.peek(heartbeat_interval)).await;
         }
     }
 }

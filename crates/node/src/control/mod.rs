@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::failover::expected_nodes;
-use freshet_core::cluster::failure_detector::{self, Observer, SEAL_WINDOW, SealCause};
+use freshet_core::cluster::failure_detector::{self, Observer, SEAL_RATE_WINDOW, SealCause};
 use freshet_core::cluster::{ClusterMap, Heartbeats, ShardLoad};
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Instant, ThreadPool};
@@ -76,7 +76,7 @@ impl Controller {
         let (started, owners) = self.start;
         let expected = expected_nodes(owners, self.context.host.now() - started);
         expected > 1
-            && failure_detector::count_beating(&self.context.map(), &self.survey()) < expected
+            && failure_detector::count_heartbeating(&self.context.map(), &self.survey()) < expected
     }
 
     pub async fn run(self: &Arc<Self>) {
@@ -98,7 +98,7 @@ impl Controller {
         let (mut tended, mut was_elder) = (LogPosition(0), false);
         loop {
             let map = self.context.map();
-            let beat = failure_detector::beat_interval(&map);
+            let beat = failure_detector::heartbeat_interval(&map);
             let refused = self.relay.links.refused_wards(&map);
             // A new elder may be the steward, and must not place shards by a survey that is seconds old.
             let is_elder = self.is_elder(&map);
@@ -187,11 +187,11 @@ impl Controller {
             late.iter().for_each(|&other| _ = links.prober.probe(other));
         }
         let mut seals = self.seals.lock();
-        seals.retain(|&at| now - at < SEAL_WINDOW);
+        seals.retain(|&at| now - at < SEAL_RATE_WINDOW);
         Observer {
             node,
             in_contact,
-            store_well: self.store_probe.well_for(now),
+            store_healthy: self.store_probe.well_for(now),
             refused: links.refused(),
             maybe_alive: late.into_iter().filter(|&other| !links.seems_gone(other)).collect(),
             recent_seals: seals.len(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::failover::MOST_RECOVERIES;
+use freshet_core::cluster::failover::MAX_CONCURRENT_RECOVERIES;
 use freshet_core::cluster::{ClusterMap, Job};
 use freshet_host::{Instant, Task, ThreadPool};
 
@@ -61,7 +61,7 @@ impl Recoveries {
         let begun = self.sealed.values().filter_map(|sealed| Some(sealed.running.as_ref()?.0));
         let recent = begun.clone().filter(|&at| now - at < COUNTS_FOR).count();
         let share = map.share_of_recoveries(expected_nodes);
-        let mut room = share.saturating_sub(recent).min(MOST_RECOVERIES - begun.count());
+        let mut room = share.saturating_sub(recent).min(MAX_CONCURRENT_RECOVERIES - begun.count());
 
         for (&node, sealed) in self.sealed.iter_mut().filter(|(_, it)| it.running.is_none()) {
             let claims = map.live_attempts(Job::Recovery(node));

@@ -75,8 +75,12 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
 
     let survey = context.metadata.survey().await.unwrap_or_default();
     let heirs = context.heirs_of(node, &survey);
-    let command =
-        Command::Finish { node, heirs, verdict: verdict.clone(), nonce: context.host.random() };
+    let command = Command::Finish {
+        node,
+        new_owners: heirs,
+        outcome: verdict.clone(),
+        nonce: context.host.random(),
+    };
     match (context.metadata.finish(*row, &tables, &command).await, verdict) {
         (None, _) => context.host.note(Event::RecoveryOvertaken),
         (Some(_), RecoveryOutcome::Deferred { .. }) => {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
-use freshet_core::cluster::failure_detector::STALL;
+use freshet_core::cluster::failure_detector::STORE_STALL_TIMEOUT;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
@@ -39,15 +39,15 @@ impl StoreProbe {
         let (host, bucket) = (&owner.context.host, &owner.context.bucket);
         loop {
             let seen = self.stall_seen.lock().filter(|&at| host.now() - at < DOUBT_LASTS);
-            let is_in_doubt = seen.is_some() || bucket.stalled() > STALL / 4;
+            let is_in_doubt = seen.is_some() || bucket.stalled() > STORE_STALL_TIMEOUT / 4;
             let is_well = is_in_doubt
-                && host.timeout(STALL / 2, bucket.probe()).await == Some(true)
-                && owner.stalled() < STALL / 2;
+                && host.timeout(STORE_STALL_TIMEOUT / 2, bucket.probe()).await == Some(true)
+                && owner.stalled() < STORE_STALL_TIMEOUT / 2;
             {
                 let mut since = self.well_since.lock();
                 *since = is_well.then(|| since.unwrap_or(host.now()));
             }
-            host.sleep(STALL / 8).await;
+            host.sleep(STORE_STALL_TIMEOUT / 8).await;
         }
     }
 }

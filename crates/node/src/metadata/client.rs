@@ -150,7 +150,7 @@ impl MetadataClient {
 
     pub async fn ledger(&self, wanted: &Wanted) -> MetadataSnapshot {
         let seen = self.seen();
-        let ledger = insist(&self.host, || self.database.ledger(wanted)).await;
+        let ledger = insist(&self.host, || self.database.metadata_snapshot(wanted)).await;
         if ledger.end < seen {
             self.settle(WriteOutcome::Behind).await;
         }
@@ -179,7 +179,7 @@ impl MetadataClient {
 
     pub async fn beat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
         self.beating_since.lock().get_or_insert(self.host.now());
-        attempt(&self.host, 0, self.database.beat(node, report.to_bytes())).await?;
+        attempt(&self.host, 0, self.database.write_heartbeat(node, report.to_bytes())).await?;
         *self.beating_since.lock() = None;
         Ok(())
     }
@@ -187,7 +187,7 @@ impl MetadataClient {
     /// Surveys share the heartbeats' connection, so whoever asks, they run on the heartbeats' lane.
     pub async fn survey(&self) -> Answered<Heartbeats> {
         let (host, database) = (self.host.clone(), self.database.clone());
-        let survey = async move { attempt(&host, 0, database.survey()).await };
+        let survey = async move { attempt(&host, 0, database.read_heartbeats()).await };
         let beats = self.host.spawn(ThreadPool::Control, survey).await?.into_iter();
         // A node that has yet to beat has an empty report, and so counts as not settled.
         let report = |bytes: &[u8]| NodeReport::from_bytes(bytes).unwrap_or_default();

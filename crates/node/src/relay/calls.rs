@@ -233,7 +233,7 @@ impl Relay {
             let shard = map.shard_of(hash);
             let live = shard.owner().filter(|&owner| map.is_live(owner));
             // A stopped shard can have a live owner: during a retry, or after a failed audit.
-            let serving = live.filter(|_| map.stop(shard).is_none());
+            let serving = live.filter(|_| map.stop_reason(shard).is_none());
             (serving.ok_or_else(|| map.outage(shard)), shard.epoch)
         });
         match owner {
@@ -296,7 +296,7 @@ impl Relay {
             let is_read =
                 matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Follow(_));
             match outcome {
-                Ok(Answer::Word(word)) if is_read => self.complete_elsewhere(pending, *word),
+                Ok(Answer::Fork(word)) if is_read => self.complete_elsewhere(pending, *word),
                 outcome => self.complete(pending, outcome),
             }
         });

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::cluster::failure_detector::STALL;
+use freshet_core::cluster::failure_detector::STORE_STALL_TIMEOUT;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
@@ -34,7 +34,8 @@ impl CutOff {
     /// Looks at the evidence again. Returns whether the node has just been found to be cut off.
     pub(super) fn update(&self, context: &NodeContext, links: &Links, map: &ClusterMap) -> bool {
         let serves_own_shards = || {
-            map.shards_of(links.own_epoch()).next().is_some() && context.bucket.stalled() < STALL
+            map.shards_of(links.own_epoch()).next().is_some()
+                && context.bucket.stalled() < STORE_STALL_TIMEOUT
         };
         let (now, mut since) = (context.host.now(), self.useless_since.lock());
         // A node that still reaches some peer may hear from it that the others have sealed it.
@@ -42,7 +43,8 @@ impl CutOff {
         let is_isolated = links.reaches_nobody(map) || is_shut_out();
         *since = (is_isolated && !serves_own_shards()).then(|| since.unwrap_or(now));
         let is_certain = since.is_some_and(|since| {
-            now - since >= PEERS_SEALED_WITHIN || context.map_watcher.silence() >= STALL / 2
+            now - since >= PEERS_SEALED_WITHIN
+                || context.map_watcher.silence() >= STORE_STALL_TIMEOUT / 2
         });
         !self.is_certain.swap(is_certain, Relaxed) && is_certain
     }

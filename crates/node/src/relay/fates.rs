@@ -122,7 +122,7 @@ impl Evidence {
                     self.writes
                         .insert((name, write.call), Written { records, closed: write.close });
                 }
-                Change::Trim { .. } | Change::Delete { .. } | Change::Retire { .. } => {
+                Change::Trim { .. } | Change::Delete { .. } | Change::SoftDelete { .. } => {
                     self.removals.insert(name, batch);
                 }
                 _ => {}

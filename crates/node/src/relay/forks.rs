@@ -46,7 +46,7 @@ impl Relay {
         step: ForkStep,
     ) -> Result<ForkReply, Refusal> {
         match self.submit(tenant, name.clone(), step.into()).await? {
-            Answer::Word(word) => Ok(*word),
+            Answer::Fork(word) => Ok(*word),
             _ => Err(Refusal::Unavailable),
         }
     }

@@ -46,7 +46,7 @@ impl Relay {
             );
             let lent = match lending.await {
                 Ok(Answer::Read(chunk)) => chunk.spans,
-                Ok(Answer::Word(word)) => {
+                Ok(Answer::Fork(word)) => {
                     let ForkReply::Inherited { source, source_range: older, .. } = *word else {
                         return Err(Refusal::Unavailable);
                     };

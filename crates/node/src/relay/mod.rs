@@ -119,7 +119,7 @@ impl Relay {
             if map.position != known.position {
                 self.reset_readers(|hash| {
                     let (before, now) = (known.shard_of(hash), map.shard_of(hash));
-                    (before.epoch, &before.tenure) != (now.epoch, &now.tenure)
+                    (before.epoch, &before.ownership) != (now.epoch, &now.ownership)
                 });
                 known = map;
             }

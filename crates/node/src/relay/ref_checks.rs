@@ -82,11 +82,11 @@ impl Relay {
 
     async fn review_anchor(self: &Arc<Self>, ref_check: &ForkRefCheck) -> Result<(), Refusal> {
         let &ForkRefCheck { id, since, .. } = ref_check;
-        if self.step(Tenant::DEFAULT, &ref_check.fork, ForkStep::Settle { id, since }).await?
-            == ForkReply::Barred
+        if self.step(Tenant::DEFAULT, &ref_check.fork, ForkStep::Resolve { id, since }).await?
+            == ForkReply::Aborted
         {
             self.step(Tenant::DEFAULT, &ref_check.source, ForkStep::DropRef { id }).await?;
-            self.context.host.note(Event::AnchorDropped);
+            self.context.host.note(Event::ForkRefDropped);
         }
         Ok(())
     }

@@ -70,7 +70,7 @@ impl Rig {
     }
 
     async fn pairing(&self) -> Pairing {
-        self.database.ledger(&Wanted::Epochs).await.unwrap().pairing
+        self.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing
     }
 
     fn restart_database(&self) {
@@ -94,7 +94,7 @@ async fn deleting_streams_at_a_drill_leaves_them_in_production() {
             drill.config.bucket_name = COPY.to_owned();
             assert!(matches!(refusal(drill.try_start().await), Mismatch::OtherName { .. }));
             drill.adopt_with_database_of(&drill).await.unwrap();
-            let epochs = drill.database.ledger(&Wanted::Epochs).await.unwrap().epochs;
+            let epochs = drill.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().epochs;
             assert!(epochs.iter().all(|row| row.sealed));
             assert_ne!(
                 drill.pairing().await.peer_secret,
@@ -120,7 +120,7 @@ async fn a_drill_that_has_run_for_long_is_refused_on_the_bucket_of_production() 
         drop(drill.start(1).await);
         // That is further than a map remembers fingerprints.
         for _ in 0..1100 {
-            let command = Command::Order(Vec::new()).to_bytes();
+            let command = Command::ChangePlans(Vec::new()).to_bytes();
             drill.database.propose(LogPosition(0), command).await.unwrap();
         }
         // Production has a claim of the same generation as the drill's, and nobody to object.

@@ -105,7 +105,7 @@ impl Scene {
     }
 
     async fn manifest(&self) -> Manifest {
-        let ledger = self.rig.database.ledger(&Wanted::Everything).await.unwrap();
+        let ledger = self.rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap();
         Manifest::from_rows(self.shard().range, &ledger.tables).unwrap()
     }
 
@@ -331,8 +331,8 @@ async fn a_salvage_serves_reads_and_holds_changes_back_across_a_failover_and_a_s
     assert_eq!(scene.history(1).await, ["old-1", "middle-1", "new-1"]);
 
     let whole = scene.shard();
-    let split = whole.order(Some(Plan::Split));
-    scene.node.propose(Command::Order(vec![split])).await.unwrap();
+    let split = whole.plan_change(Some(Plan::Split));
+    scene.node.propose(Command::ChangePlans(vec![split])).await.unwrap();
     scene.rig.until("a split", async || scene.shard().range != whole.range).await;
     for name in &scene.names {
         assert_eq!(scene.node.call(name.clone(), Op::Delete).await, Err(Refusal::Unavailable));

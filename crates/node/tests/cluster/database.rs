@@ -17,7 +17,7 @@ async fn neither_the_database_nor_a_start_grows_with_the_streams() {
         let names: Vec<StreamName> = (0..streams).map(name).collect();
         join_all(names.iter().map(|name| create(owner, name))).await;
         rig.until_trimmed().await;
-        let ledger = rig.database.ledger(&Wanted::Everything).await.unwrap();
+        let ledger = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap();
 
         rig.config.weight = 0;
         let (_relay, faults) = rig.start_faulty().await;
@@ -86,7 +86,7 @@ async fn a_beat_that_lands_after_a_hang_does_not_make_the_hang_count_against_oth
     let (first_hang, _second_hang) = (first_faults.hold("sql"), second_faults.hold("sql"));
     rig.host.sleep(Duration::from_secs(5)).await;
 
-    rig.database.beat(first.epoch().unwrap(), Default::default()).await.unwrap();
+    rig.database.write_heartbeat(first.epoch().unwrap(), Default::default()).await.unwrap();
     let _unheard = first_faults.hold_answers("sql beat");
     drop(first_hang);
     rig.host.sleep(Duration::from_secs(1)).await;

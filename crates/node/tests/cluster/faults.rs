@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, EpochRow, MapSnapshot, MemoryDatabase,
+    Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
     MetadataSnapshot, Pairing, TableRow, Wanted, WriteOutcome,
 };
 use freshet_storage::{ListedObject, Put, Store, StoreError};
@@ -219,15 +219,15 @@ impl Database for Faults {
         self.pass("sql finish", self.database.finish(seen, epoch, tables, command)).await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
-        self.pass("sql ledger", self.database.ledger(wanted)).await
+    async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
+        self.pass("sql ledger", self.database.metadata_snapshot(wanted)).await
     }
 
-    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
-        self.pass("sql beat", self.database.beat(node, report)).await
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+        self.pass("sql beat", self.database.write_heartbeat(node, report)).await
     }
 
-    async fn survey(&self) -> Answered<Vec<Beat>> {
-        self.pass("sql survey", self.database.survey()).await
+    async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
+        self.pass("sql survey", self.database.read_heartbeats()).await
     }
 }

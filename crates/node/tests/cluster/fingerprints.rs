@@ -22,11 +22,11 @@ async fn stops(node: &Node) -> bool {
 /// not looking. Returns the map of the new log.
 async fn rewrite(rig: &Rig, node: &Node, count: usize) -> ClusterMap {
     let (backup, mut map) = (rig.database.backup(), (*node.map()).clone());
-    node.propose(Command::Reweigh { node: node.epoch().unwrap(), weight: 2 }).await.unwrap();
+    node.propose(Command::SetWeight { node: node.epoch().unwrap(), weight: 2 }).await.unwrap();
     rig.until("the lost command", async || node.map().position > map.position).await;
 
     rig.database.restore(backup);
-    for command in std::iter::repeat_n(Command::Order(Vec::new()), count) {
+    for command in std::iter::repeat_n(Command::ChangePlans(Vec::new()), count) {
         rig.database.propose(map.position, command.to_bytes()).await.unwrap();
         map.apply(command);
     }
@@ -106,7 +106,7 @@ impl LostHandoff {
         let news = faults.hold("sql catch up");
         rig.database.restore(backup);
         for _ in 0..count {
-            let command = Command::Order(Vec::new()).to_bytes();
+            let command = Command::ChangePlans(Vec::new()).to_bytes();
             rig.database.propose(LogPosition(0), command).await.unwrap();
         }
         stillness.extend([faults, peer_faults, owner_faults].map(|it| it.hold("sql finish")));
@@ -177,7 +177,7 @@ async fn a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkp
     rig.seal(dead).await;
     drop((finish, plans));
     assert!(stops(&heir).await);
-    assert!(rig.database.ledger(&Wanted::Epochs).await.unwrap().epoch(dead).is_some());
+    assert!(rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().epoch(dead).is_some());
 }
 
 #[tokio::test(start_paused = true)]
@@ -196,7 +196,7 @@ async fn an_adoption_that_a_healthy_log_outruns_is_begun_again() {
     let position = heir.map().position;
     let outrun = async {
         for _ in 0..1100 {
-            let command = Command::Order(Vec::new()).to_bytes();
+            let command = Command::ChangePlans(Vec::new()).to_bytes();
             rig.database.propose(LogPosition(0), command).await.unwrap();
         }
         rig.until("the leap", async || heir.map().position - position >= 1100).await;

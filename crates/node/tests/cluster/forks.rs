@@ -60,8 +60,8 @@ async fn a_source_keeps_exactly_the_records_that_its_forks_need() {
 
         node.call(name(0), Op::Delete).await.unwrap();
         until_stored(&rig, 3).await;
-        let merged = rig.host.count(Event::Merged);
-        rig.until("another merge", async || rig.host.count(Event::Merged) > merged + 1).await;
+        let merged = rig.host.count(Event::Compacted);
+        rig.until("another merge", async || rig.host.count(Event::Compacted) > merged + 1).await;
         assert_eq!(read_all(node, &name(1)).await.unwrap(), ["0", "1"]);
         assert_eq!(read_all(node, &name(2)).await.unwrap(), ["5"]);
 
@@ -86,8 +86,8 @@ async fn a_fork_ages_by_its_own_retention_or_else_by_its_sources() {
     for aging in [name(0), name(1)] {
         rig.until("a trim", async || read_all(node, &aging).await.unwrap().is_empty()).await;
     }
-    let merged = rig.host.count(Event::Merged);
-    rig.until("more merges", async || rig.host.count(Event::Merged) > merged + 4).await;
+    let merged = rig.host.count(Event::Compacted);
+    rig.until("more merges", async || rig.host.count(Event::Compacted) > merged + 4).await;
     assert_eq!(read_all(node, &name(2)).await.unwrap(), ["old"]);
 }
 
@@ -127,7 +127,7 @@ async fn a_merge_finds_the_anchor_whose_release_died_with_a_node() {
     until_stored(&rig, 3).await;
     node.call(name(1), Op::Delete).await.unwrap();
     drop(node);
-    assert_eq!(rig.host.count(Event::AnchorDropped), 0);
+    assert_eq!(rig.host.count(Event::ForkRefDropped), 0);
 
     let _heir = rig.start(1).await;
     until_stored(&rig, 0).await;

@@ -46,7 +46,7 @@ async fn a_head_is_fetched_while_the_mark_is_saved_and_is_not_used_until_then() 
     let (owner, (heir, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     let name = name_at(&owner);
     create(&owner, &name).await;
-    rig.until("a merge", async || rig.host.count(Event::Merged) > 0).await;
+    rig.until("a merge", async || rig.host.count(Event::Compacted) > 0).await;
     rig.host.sleep(Duration::from_secs(61)).await;
 
     let mark = faults.hold("put marks/");
@@ -162,7 +162,7 @@ async fn the_heads_of_active_streams_reach_their_new_owner_in_bulk() {
     let names = (0..20_000).map(name).filter(|name| shard.contains(owner.seed().hash(name)));
     let names = Vec::from_iter(names);
     join_all(names.iter().map(|name| create(&owner, name))).await;
-    rig.until("a merge", async || rig.host.count(Event::Merged) > 0).await;
+    rig.until("a merge", async || rig.host.count(Event::Compacted) > 0).await;
 
     order(&heir, &moving, Plan::Move(heir.epoch().unwrap())).await;
     rig.until("the move", async || owns(&heir, &moving)).await;

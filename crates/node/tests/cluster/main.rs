@@ -128,7 +128,7 @@ async fn histories_outlive_merges_eviction_and_every_node() {
         }
     }))
     .await;
-    for event in [Event::Merged, Event::StreamObjectsJoined, Event::StreamEvicted] {
+    for event in [Event::Compacted, Event::StreamObjectsJoined, Event::StreamEvicted] {
         assert!(rig.host.count(event) > 0, "{event:?}");
     }
 
@@ -201,7 +201,10 @@ async fn marks_do_not_pile_up_between_sweeps_however_many_shards_move() {
     for round in 0..100 {
         let (map, heir) = (nodes[0].map(), nodes[round % 3].epoch().unwrap());
         let shard = map.shard_of(nodes[0].seed().hash(&names[round % 40]));
-        nodes[0].propose(Command::Order(vec![shard.order(Some(Plan::Move(heir)))])).await.unwrap();
+        nodes[0]
+            .propose(Command::ChangePlans(vec![shard.plan_change(Some(Plan::Move(heir)))]))
+            .await
+            .unwrap();
         join_all(names.iter().map(|name| append(&nodes[0], name, round as u64, "x"))).await;
         rig.host.sleep(Duration::from_millis(130)).await;
     }
@@ -213,7 +216,7 @@ async fn marks_do_not_pile_up_between_sweeps_however_many_shards_move() {
 async fn a_running_node_refuses_a_log_that_went_back_and_has_grown_past_it() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
-    let reweigh = |weight| Command::Reweigh { node: node.epoch().unwrap(), weight };
+    let reweigh = |weight| Command::SetWeight { node: node.epoch().unwrap(), weight };
     let (backup, before) = (rig.database.backup(), node.map().position);
     node.propose(reweigh(2)).await.unwrap();
     rig.until("the lost command", async || node.map().position > before).await;
@@ -232,7 +235,8 @@ async fn a_running_node_refuses_a_restored_log_however_many_of_its_last_commands
     for news in [0, 1] {
         let rig = Rig::new();
         let node = &rig.start(1).await[0];
-        let reweigh = |weight| Command::Reweigh { node: node.epoch().unwrap(), weight }.to_bytes();
+        let reweigh =
+            |weight| Command::SetWeight { node: node.epoch().unwrap(), weight }.to_bytes();
         let (backup, before) = (rig.database.backup(), node.map().position);
         let write = async |first, more| {
             for weight in std::iter::once(first).chain(std::iter::repeat_n(1, more)) {
@@ -257,7 +261,7 @@ async fn a_snapshot_in_which_a_sealed_node_is_live_is_refused_and_not_waited_on(
     drop(first);
 
     rig.database.seal(lost.position, node, Command::Seal(node).to_bytes()).await.unwrap();
-    lost.apply(Command::Reweigh { node, weight: 2 });
+    lost.apply(Command::SetWeight { node, weight: 2 });
     let CatchUp { end: at, fingerprint, .. } = rig.database.catch_up(lost.position).await.unwrap();
     let snapshot = MapSnapshot { at, fingerprint, map: lost.to_bytes(), drop_through: at };
     rig.database.save_snapshot(snapshot).await.unwrap();

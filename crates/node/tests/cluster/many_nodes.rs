@@ -178,15 +178,15 @@ async fn the_compactions_that_an_outage_of_the_database_put_off_come_back_one_by
     }
     let outage = faults.hold("sql commit");
     write_for(45).await;
-    assert_eq!(rig.host.count(Event::Merged), 0);
+    assert_eq!(rig.host.count(Event::Compacted), 0);
 
     drop(outage);
     rig.until("the backlog's checkpoint", async || node.gauges().unchecked_bytes == 0).await;
     let mut seconds = BTreeSet::new();
     for second in 0..60 {
-        let before = rig.host.count(Event::Merged);
+        let before = rig.host.count(Event::Compacted);
         rig.host.sleep(Duration::from_secs(1)).await;
-        seconds.extend((rig.host.count(Event::Merged) > before).then_some(second));
+        seconds.extend((rig.host.count(Event::Compacted) > before).then_some(second));
     }
     assert_eq!(node.gauges().merges_due, 0);
     assert!(seconds.len() > 6 && seconds.last() > Some(&15), "they ended in seconds {seconds:?}");

@@ -43,12 +43,15 @@ async fn a_database_that_has_forgotten_a_join_is_refused_though_its_log_has_grow
     let backup = rig.database.backup();
     rig.config.weight = 0;
     drop((rig.try_start().await.unwrap(), first));
-    let end = async || rig.database.ledger(&Wanted::Epochs).await.unwrap().end;
+    let end = async || rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().end;
     let lost = end().await;
 
     rig.database.restore(backup);
     while end().await < lost {
-        rig.database.propose(LogPosition(0), Command::Order(Vec::new()).to_bytes()).await.unwrap();
+        rig.database
+            .propose(LogPosition(0), Command::ChangePlans(Vec::new()).to_bytes())
+            .await
+            .unwrap();
     }
     assert!(rig.try_start().await.err().is_some_and(is_behind));
 }
@@ -128,7 +131,7 @@ async fn a_mark_holds_the_manifests_that_a_lost_database_had() {
     rig.until_trimmed().await;
 
     let mark = rig.store.get(&rig.keys("marks/").await.pop().unwrap(), None).await.unwrap();
-    let rows = rig.database.ledger(&Wanted::Everything).await.unwrap().tables;
+    let rows = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap().tables;
     assert_eq!(
         MarkerBody::from_bytes(&mark).unwrap().0,
         [(rows[0].key.shard, rows[0].table.clone())]
@@ -161,7 +164,10 @@ async fn an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as
     rig.until("the handoff", async || owns(&heir, &name)).await;
 
     rig.database.restore(backup);
-    rig.database.propose(LogPosition(0), Command::Order(Vec::new()).to_bytes()).await.unwrap();
+    rig.database
+        .propose(LogPosition(0), Command::ChangePlans(Vec::new()).to_bytes())
+        .await
+        .unwrap();
     drop(manifests);
     assert_eq!(heir.call(name, Op::Inspect).await, Err(Refusal::Unavailable));
     assert!(is_behind(soon(heir.stopped()).await));

@@ -77,7 +77,7 @@ async fn a_checkpoint_stays_while_a_shard_of_another_node_refers_to_it() {
     // Every shard of the first node merges the checkpoint away.
     let stays = |name: &&_| owns(first, name);
     join_all(names.iter().filter(stays).map(|name| append(first, name, 0, "a"))).await;
-    let settled = || rig.host.count(Event::Merged) > 0 && first.gauges().merges_due == 0;
+    let settled = || rig.host.count(Event::Compacted) > 0 && first.gauges().merges_due == 0;
     rig.until("the merges", async || settled()).await;
     rig.until("no litter", async || rig.verify().await.unreferenced.is_empty()).await;
     assert!(second.gauges().runs > 0);
@@ -97,7 +97,7 @@ async fn a_tombstone_outlives_a_merge_that_leaves_out_an_older_run() {
     node.call(names[0].clone(), Op::Delete).await.unwrap();
     rig.until_trimmed().await;
     create(&node, &names[1]).await;
-    rig.until("a merge", async || rig.host.count(Event::Merged) > 0).await;
+    rig.until("a merge", async || rig.host.count(Event::Compacted) > 0).await;
     assert_eq!(node.gauges().runs, 2);
     drop(node);
     assert_eq!(read_all(&rig.start(1).await[0], &names[0]).await, Err(Refusal::NotFound));

@@ -75,7 +75,7 @@ async fn a_first_start_that_crashes_at_any_step_is_finished_in_the_same_bucket_o
             _ = rig.try_start_with(faults.clone(), faults.clone()) => panic!("it passed {step}"),
             () = crash.caught(1) => {}
         }
-        if rig.database.ledger(&Wanted::Epochs).await.unwrap().pairing.has_bucket() {
+        if rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().pairing.has_bucket() {
             let started = rig.try_start_with(empty_store(), rig.database.clone()).await;
             assert!(started.err().is_some_and(is_wrong_bucket), "after {step}");
         }
@@ -240,5 +240,5 @@ async fn a_log_that_ends_before_its_last_heartbeat_is_not_taken_for_whole() {
     drop(owner);
     rig.until("the stop", async || sealer.map().has_stopped(epoch)).await;
     let map = sealer.map();
-    assert!(map.stop(map.shard_of(sealer.seed().hash(&name))).is_some());
+    assert!(map.stop_reason(map.shard_of(sealer.seed().hash(&name))).is_some());
 }

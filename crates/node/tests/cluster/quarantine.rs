@@ -135,8 +135,8 @@ impl Supervisor {
 
     async fn split_every_shard(&self) {
         let (node, map) = (self.node(), self.node().map());
-        let orders = map.shards().iter().map(|shard| shard.order(Some(Plan::Split)));
-        node.propose(Command::Order(orders.collect())).await.unwrap();
+        let orders = map.shards().iter().map(|shard| shard.plan_change(Some(Plan::Split)));
+        node.propose(Command::ChangePlans(orders.collect())).await.unwrap();
         self.rig.until("the splits", async || node.gauges().shards == 2 * map.shards().len()).await;
     }
 

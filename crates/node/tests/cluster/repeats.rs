@@ -45,7 +45,7 @@ async fn an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_th
     assert_eq!(heir.call(name(0), Op::Delete).await, Ok(Answer::Deleted));
     rig.until("eviction", async || heir.gauges().warm_streams == 0).await;
     let has_dropped_it = async || {
-        let rows = rig.database.ledger(&Wanted::Everything).await.unwrap().tables;
+        let rows = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap().tables;
         rows.iter()
             .any(|row| Table::from_bytes(&row.table).unwrap().forgotten > LogicalTime::default())
     };

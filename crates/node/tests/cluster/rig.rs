@@ -9,7 +9,9 @@ use async_trait::async_trait;
 use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
+use freshet_core::stream::{
+    Ack, Answer, Append, Create, Op, ProducerId, ProducerStamp, Refusal, Start,
+};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
 use freshet_meta::{Database, Incarnation, MemoryDatabase};
@@ -190,8 +192,8 @@ pub fn name(number: usize) -> StreamName {
 }
 
 pub async fn order(node: &Node, shard_of: &StreamName, plan: Plan) {
-    let order = node.map().shard_of(node.seed().hash(shard_of)).order(Some(plan));
-    node.propose(Command::Order(vec![order])).await.unwrap();
+    let order = node.map().shard_of(node.seed().hash(shard_of)).plan_change(Some(plan));
+    node.propose(Command::ChangePlans(vec![order])).await.unwrap();
 }
 
 pub async fn create(node: &Node, name: &StreamName) {
@@ -200,7 +202,7 @@ pub async fn create(node: &Node, name: &StreamName) {
 }
 
 pub fn stamped(counter: u64, body: &str) -> Op {
-    let stamp = Stamp { producer: ProducerId::new("p").unwrap(), epoch: 0, counter };
+    let stamp = ProducerStamp { producer: ProducerId::new("p").unwrap(), epoch: 0, counter };
     let bodies = Bodies::one(body.as_bytes()).unwrap();
     Op::Append(Append { bodies, stamp: Some(stamp), ..Append::default() })
 }

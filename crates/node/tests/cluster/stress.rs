@@ -26,8 +26,8 @@ const MOST_SHARDS: usize = 64;
 const ENOUGH: [(Event, u64); 8] = [
     (Event::ShardReleased, 300),
     (Event::ShardSplit, 10),
-    (Event::Merged, 200),
-    (Event::MergeAbandoned, 5),
+    (Event::Compacted, 200),
+    (Event::CompactionAbandoned, 5),
     (Event::StreamObjectsJoined, 10),
     (Event::StreamEvicted, 50),
     (Event::StreamLoaded, 200),
@@ -165,9 +165,9 @@ async fn shuffle_shards(node: &Node) {
             0 if map.shards().len() < MOST_SHARDS => Plan::Split,
             _ => Plan::Move(*live.get(host.random() as usize % live.len().max(1))?),
         };
-        Some(shard.order(Some(plan)))
+        Some(shard.plan_change(Some(plan)))
     });
-    node.propose(Command::Order(orders.collect())).await.unwrap();
+    node.propose(Command::ChangePlans(orders.collect())).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 6)]

@@ -198,8 +198,8 @@ async fn a_compaction_keeps_the_grace_as_it_is() {
     drop(tail);
     rig.until("the failover", async || owns(&other, &name)).await;
     let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8);
-    let merges = rig.host.count(Event::Merged);
-    rig.until("a compaction", async || rig.host.count(Event::Merged) > merges).await;
+    let merges = rig.host.count(Event::Compacted);
+    rig.until("a compaction", async || rig.host.count(Event::Compacted) > merges).await;
     let third = rig.start(1).await.remove(0);
     move_to(&rig, &third, &name).await;
     nearly_expired.await;

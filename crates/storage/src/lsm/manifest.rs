@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::codec::{DecodeError, Versioned};
-use freshet_core::stream::Tailed;
+use freshet_core::stream::TailState;
 use freshet_core::{HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
 
@@ -87,11 +87,11 @@ impl Manifest {
     /// Has the readers that earlier owners left behind count until this time, but for those that
     /// have been given a time already. Returns whether there may be any.
     pub fn await_readers(&mut self, until: Timestamp) -> bool {
-        let has_readers = |table: &Table| table.tailed == Tailed::Now;
+        let has_readers = |table: &Table| table.tailed == TailState::Now;
         let mut has_any = false;
         for run in self.runs.iter_mut().filter(|run| run.0.iter().any(has_readers)) {
             let tables = Arc::make_mut(&mut run.0).iter_mut().filter(|table| has_readers(table));
-            tables.for_each(|table| table.tailed = Tailed::Until(until));
+            tables.for_each(|table| table.tailed = TailState::Until(until));
             has_any = true;
         }
         has_any

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{StreamHead, Tailed};
+use freshet_core::stream::{StreamHead, TailState};
 use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, Timestamp};
 use freshet_meta::{TableKey, TableRow};
 use serde::{Deserialize, Serialize};
@@ -36,9 +36,9 @@ pub struct Table {
     pub expires: Option<Timestamp>,
     /// Every tombstone that has been dropped from its run came before this.
     pub forgotten: LogicalTime,
-    /// What its rows mean by [`Tailed::Now`], if any says so. Once the shard has left the owner that
+    /// What its rows mean by [`TailState::Now`], if any says so. Once the shard has left the owner that
     /// had those readers, it is the time until which they are waited for.
-    pub tailed: Tailed,
+    pub tailed: TailState,
 }
 
 impl Versioned for Table {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::stream::{ProducerId, ProducerState, StreamHead, Tailed};
+use freshet_core::stream::{ProducerId, ProducerState, StreamHead, TailState};
 use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, Timestamp, codec};
 use serde::Serialize;
 
@@ -65,7 +65,7 @@ pub(crate) struct TableWriter {
     states: Vec<u8>,
     hashes: Vec<u64>,
     expires: Option<Timestamp>,
-    tailed: Tailed,
+    tailed: TailState,
 }
 
 struct OpenRow {
@@ -80,7 +80,7 @@ impl TableWriter {
     pub fn new(sizes: TableSizes) -> Self {
         let records = RecordBlocks::new(sizes.record_block_bytes);
         let (rows, keys, states, hashes) = Default::default();
-        Self { sizes, records, rows, keys, states, hashes, expires: None, tailed: Tailed::No }
+        Self { sizes, records, rows, keys, states, hashes, expires: None, tailed: TailState::No }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,9 +103,9 @@ impl TableWriter {
         }
         // A fork may have gone unannounced at any time.
         let doubted = head.costly_fork_refs().next().map(|_| Timestamp(0));
-        self.expires = self.expires.into_iter().chain(head.lapses()).chain(doubted).min();
+        self.expires = self.expires.into_iter().chain(head.next_deadline()).chain(doubted).min();
         if head.is_tailed() {
-            self.tailed = Tailed::Now;
+            self.tailed = TailState::Now;
         }
         row
     }

@@ -92,7 +92,8 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
         trim: BatchNo(20),
         floor: 200,
     };
-    let MetadataSnapshot { incarnation, pairing, .. } = db.ledger(&Wanted::Epochs).await?;
+    let MetadataSnapshot { incarnation, pairing, .. } =
+        db.metadata_snapshot(&Wanted::Epochs).await?;
     let (epochs, tables) = (vec![last], vec![row(1, 2)]);
     let sealed =
         MetadataSnapshot { incarnation, pairing, end: LogPosition(3), fingerprint, epochs, tables };
@@ -101,13 +102,13 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
     {
         assert_eq!(db.finish(START, lost, &[row(9, 9)], bytes("of another log")).await?, Behind);
     }
-    assert_eq!(db.ledger(&Wanted::Everything).await?, sealed);
+    assert_eq!(db.metadata_snapshot(&Wanted::Everything).await?, sealed);
 
     assert_eq!(db.finish(START, last, &[row(1, 3)], bytes("finish")).await?, done(4));
     assert_eq!(db.finish(START, last, &[row(9, 9)], bytes("again")).await?, Refused);
     assert_eq!(db.seal(START, node, bytes("late")).await?, Refused);
     assert_eq!(db.commit(START, &step(node, 3)).await?, Refused);
-    let finished = db.ledger(&Wanted::Everything).await?;
+    let finished = db.metadata_snapshot(&Wanted::Everything).await?;
     assert_eq!(finished.epochs, []);
     assert_eq!(sorted(finished.tables), [row(1, 2), row(1, 3)]);
     assert_eq!(db.catch_up(START).await?.commands, ["join", "release", "seal", "finish"]);
@@ -118,7 +119,7 @@ pub async fn a_database_that_lost_history_changes_nothing(rig: &Rig) -> Result<(
     let db = rig.node().await?;
     let (live, sealed) = (join(&*db, 1).await?, join(&*db, 2).await?);
     db.seal(START, sealed, bytes("seal")).await?;
-    let before = db.ledger(&Wanted::Everything).await?;
+    let before = db.metadata_snapshot(&Wanted::Everything).await?;
     for seen in [before.end + 1, LogPosition(u64::MAX)] {
         assert_eq!(db.propose(seen, bytes("")).await?, Behind);
         assert_eq!(db.join(seen, 1, bytes("")).await?, Behind);
@@ -128,7 +129,7 @@ pub async fn a_database_that_lost_history_changes_nothing(rig: &Rig) -> Result<(
         assert_eq!(db.seal(seen, live, bytes("")).await?, Behind);
         assert_eq!(db.finish(seen, before.epochs[1], &[row(1, 1)], bytes("")).await?, Behind);
     }
-    assert_eq!(db.ledger(&Wanted::Everything).await?, before);
+    assert_eq!(db.metadata_snapshot(&Wanted::Everything).await?, before);
     Ok(())
 }
 
@@ -142,7 +143,7 @@ pub async fn the_ledger_selects_by_shard_and_by_object_with_all_64_bits(rig: &Ri
     db.commit(START, &Commit { add, floor: u64::MAX, ..step(first, 1) }).await?;
 
     let select = async |wanted| -> Result<_> {
-        let ledger = db.ledger(&wanted).await?;
+        let ledger = db.metadata_snapshot(&wanted).await?;
         assert_eq!(ledger.end, LogPosition(2));
         let epochs: Vec<_> = ledger.epochs.iter().map(|row| (row.node, row.floor)).collect();
         Ok((epochs, sorted(ledger.tables)))
@@ -161,7 +162,8 @@ pub async fn the_ledger_selects_by_shard_and_by_object_with_all_64_bits(rig: &Ri
 
 pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &Rig) -> Result<()> {
     let db = rig.node().await?;
-    let MetadataSnapshot { incarnation, pairing: none, .. } = db.ledger(&Wanted::Epochs).await?;
+    let MetadataSnapshot { incarnation, pairing: none, .. } =
+        db.metadata_snapshot(&Wanted::Epochs).await?;
     let pairing = |generation, incarnation| Pairing {
         claim: BucketClaim { generation: Generation(generation), incarnation, nonce: u64::MAX },
         bucket_name: "s3://it's".to_owned(),
@@ -169,13 +171,13 @@ pub async fn a_pairing_is_replaced_only_in_turn_and_for_this_incarnation(rig: &R
     };
     let pair = async |after, pairing: Pairing| -> Result<_> {
         db.pair(Generation(after), &pairing).await?;
-        Ok(db.ledger(&Wanted::Epochs).await?.pairing)
+        Ok(db.metadata_snapshot(&Wanted::Epochs).await?.pairing)
     };
     assert_eq!(pair(0, pairing(1, Incarnation(!incarnation.0))).await?, none);
     assert_eq!(pair(0, pairing(2, incarnation)).await?, pairing(2, incarnation));
     assert_eq!(pair(0, pairing(3, incarnation)).await?, pairing(2, incarnation));
     assert_eq!(pair(2, pairing(4, incarnation)).await?, pairing(4, incarnation));
-    assert!(db.ledger(&Wanted::Epochs).await?.has_claim());
+    assert!(db.metadata_snapshot(&Wanted::Epochs).await?.has_claim());
     assert_eq!(db.catch_up(START).await?.generation, Generation(4));
     Ok(())
 }
@@ -184,7 +186,7 @@ pub async fn a_heartbeat_ages_until_the_next(rig: &Rig) -> Result<()> {
     let db = rig.node().await?;
     let (beating, silent) = (join(&*db, 1).await?, join(&*db, 2).await?);
     let aged = async {
-        while db.survey().await?[1].age < Duration::from_millis(20) {
+        while db.read_heartbeats().await?[1].age < Duration::from_millis(20) {
             tokio::task::yield_now().await;
         }
         anyhow::Ok(())
@@ -193,15 +195,18 @@ pub async fn a_heartbeat_ages_until_the_next(rig: &Rig) -> Result<()> {
 
     // Being sealed does not end an epoch's heartbeats.
     db.seal(START, beating, bytes("seal")).await?;
-    db.beat(beating, bytes("well")).await?;
-    let beats = db.survey().await?;
+    db.write_heartbeat(beating, bytes("well")).await?;
+    let beats = db.read_heartbeats().await?;
     let reports: Vec<_> = beats.iter().map(|beat| (beat.node, beat.report.clone())).collect();
     assert_eq!(reports, [(beating, bytes("well")), (silent, Bytes::new())]);
     assert!(beats[0].age < beats[1].age);
 
     db.finish(START, epoch(&*db, beating).await?, &[], bytes("finish")).await?;
-    db.beat(beating, bytes("a ghost")).await?;
-    assert_eq!(db.survey().await?.iter().map(|beat| beat.node).collect::<Vec<_>>(), [silent]);
+    db.write_heartbeat(beating, bytes("a ghost")).await?;
+    assert_eq!(
+        db.read_heartbeats().await?.iter().map(|beat| beat.node).collect::<Vec<_>>(),
+        [silent]
+    );
     Ok(())
 }
 

@@ -75,7 +75,7 @@ async fn retry<T, F: Future<Output = Answered<T>>>(call: impl Fn() -> F) -> Resu
 async fn assert_log_is_unavailable(db: &dyn Database, node: NodeEpoch, seen: LogPosition) {
     assert_eq!(attempt(db.identity()).await, None);
     assert_eq!(attempt(db.catch_up(seen)).await, None);
-    assert_eq!(attempt(db.ledger(&Wanted::Epochs)).await, None);
+    assert_eq!(attempt(db.metadata_snapshot(&Wanted::Epochs)).await, None);
     assert_eq!(attempt(db.commit(seen, &step(node, 1))).await, None);
     assert_eq!(attempt(db.join(seen, 1, bytes("join"))).await, None);
     assert_eq!(attempt(db.seal(seen, NodeEpoch(99), bytes("seal"))).await, None);
@@ -96,7 +96,7 @@ async fn short_attempts_reach_the_promoted_standby_however_the_old_primary_is_si
     let reach = async |silent| {
         // No handshake times out during the test, so giving a call up must be what starts the search.
         let db = open_both(silent, pair.standby.address(), "?connect_timeout=600").await?;
-        retry(|| db.beat(pair.node, bytes("well"))).await?;
+        retry(|| db.write_heartbeat(pair.node, bytes("well"))).await?;
         // The other connections go straight to the host that the heartbeats have found.
         timeout(PATIENCE, db.catch_up(START)).await??;
         anyhow::Ok(timeout(PATIENCE, db.propose(START, bytes("order"))).await??)
@@ -121,7 +121,7 @@ async fn a_handshake_that_takes_longer_than_any_attempt_is_finished() -> Result<
         }
     });
     let db = open(&url).await?;
-    retry(|| db.beat(pair.node, bytes("well"))).await
+    retry(|| db.write_heartbeat(pair.node, bytes("well"))).await
 }
 
 #[tokio::test]
@@ -137,7 +137,7 @@ async fn a_standby_that_lags_is_unavailable_and_not_a_database_that_lost_history
         assert_log_is_unavailable(&*lagging, pair.node, seen).await;
         // Nor may it tell an owner that there is no news, or show heartbeats that have grown old.
         assert_eq!(attempt(lagging.catch_up(LogPosition(1))).await, None);
-        assert_eq!(attempt(lagging.survey()).await, None);
+        assert_eq!(attempt(lagging.read_heartbeats()).await, None);
 
         for options in ["", "?target_session_attrs=read-write"] {
             let db = open_both(pair.standby.address(), pair.primary.address(), options).await?;
@@ -179,7 +179,7 @@ async fn attempts_that_are_given_up_while_the_standby_is_down_do_not_pile_up() -
         let waiting = format!("select count(*) {STUCK} or wait_event_type = 'Lock'");
         let waiting: usize = pair.primary.query(&waiting).await?.parse()?;
         assert!(waiting <= nodes.len(), "{waiting} sessions are waiting");
-        retry(|| nodes[0].beat(pair.node, bytes("well"))).await?;
+        retry(|| nodes[0].write_heartbeat(pair.node, bytes("well"))).await?;
 
         pair.standby.restart().await?;
         assert_eq!(retry(|| nodes[0].commit(START, &commit)).await?, done(2));

@@ -102,14 +102,14 @@ async fn a_node_that_stops_reading_a_large_ledger_stalls_nobody_nor_its_heartbea
     let victim = open(&url).await?;
     let others = async {
         until(&server, "wait_event = 'ClientWrite'").await?;
-        victim.beat(node, bytes("well")).await?;
+        victim.write_heartbeat(node, bytes("well")).await?;
         db.identify(bytes("newcomer")).await?;
         db.commit(START, &step(node, 2)).await?;
         db.seal(START, node, bytes("seal")).await?;
         anyhow::Ok(db.finish(START, epoch(&*db, node).await?, &[], bytes("finish")).await?)
     };
     tokio::select! {
-        _ = victim.ledger(&Wanted::Everything) => panic!("a frozen call was answered"),
+        _ = victim.metadata_snapshot(&Wanted::Everything) => panic!("a frozen call was answered"),
         finished = timeout(PATIENCE, others) => assert_eq!(finished??, done(3)),
     }
     Ok(())
@@ -125,8 +125,8 @@ async fn the_logs_lock_delays_neither_checkpoints_nor_heartbeats_nor_catching_up
         assert_eq!(db.commit(START, &step(node, 1)).await?, done(1));
         let meanwhile = async {
             until(&server, "wait_event_type = 'Lock'").await?;
-            other.beat(node, bytes("well")).await?;
-            other.survey().await?;
+            other.write_heartbeat(node, bytes("well")).await?;
+            other.read_heartbeats().await?;
             anyhow::Ok(other.catch_up(START).await?.end.0)
         };
         tokio::select! {
@@ -159,7 +159,7 @@ async fn writes_wait_for_the_disk_even_if_the_server_would_not() -> Result<()> {
     assert_eq!(db.commit(START, &step(node, 1)).await?, done(1));
     server.kill().await?;
     server.restart().await?;
-    assert_eq!(db.ledger(&Wanted::Everything).await?.tables, [row(node.0, 1)]);
+    assert_eq!(db.metadata_snapshot(&Wanted::Everything).await?.tables, [row(node.0, 1)]);
     Ok(())
 }
 
@@ -175,14 +175,14 @@ async fn a_schema_of_another_version_is_refused() -> Result<()> {
 async fn asking_for_tls_never_falls_back_to_plain_text() -> Result<()> {
     let (server, _, _logs) = start().await?;
     let db = open(&format!("{}?sslmode=require", server.url())).await?;
-    assert!(db.survey().await.unwrap_err().to_string().contains("TLS"));
+    assert!(db.read_heartbeats().await.unwrap_err().to_string().contains("TLS"));
     Ok(())
 }
 
 #[tokio::test]
 async fn no_error_repeats_the_password() -> Result<()> {
     let down = open("postgres://me:s3cret@127.0.0.1:1/db").await?;
-    assert!(!format!("{:?}", down.survey().await.unwrap_err()).contains("s3cret"));
+    assert!(!format!("{:?}", down.read_heartbeats().await.unwrap_err()).contains("s3cret"));
     for url in ["mysql://me:s3cret@host/db", "postgres://me:a@b?s3cret=@host/db"] {
         let error = open(url).await.err().context("it was opened")?;
         assert!(!format!("{error} {error:?}").contains("s3cret"));
@@ -195,7 +195,7 @@ async fn a_node_that_died_before_the_clock_went_back_does_not_pass_for_alive() -
     let (server, db, _logs) = start().await?;
     join(&*db, 1).await?;
     server.query("update freshet.heartbeats set at = at + interval '1 day'").await?;
-    assert!(db.survey().await?[0].age > Duration::from_secs(3600));
+    assert!(db.read_heartbeats().await?[0].age > Duration::from_secs(3600));
     Ok(())
 }
 
@@ -205,7 +205,7 @@ async fn the_incarnation_outlasts_writes_and_vacuums_but_no_kind_of_restore() ->
     let incarnation = async || {
         let answered = async {
             loop {
-                if let Ok(ledger) = db.ledger(&Wanted::Epochs).await {
+                if let Ok(ledger) = db.metadata_snapshot(&Wanted::Epochs).await {
                     return ledger.incarnation;
                 }
             }
@@ -237,10 +237,13 @@ async fn a_database_that_is_made_from_a_template_is_another_incarnation() -> Res
     server.query("create database original").await?;
     let original = open("original").await?;
     original.identify(bytes("cluster")).await?;
-    let incarnation = original.ledger(&Wanted::Epochs).await?.incarnation;
+    let incarnation = original.metadata_snapshot(&Wanted::Epochs).await?.incarnation;
     drop(original);
 
     server.query("create database copy template original").await?;
-    assert_ne!(open("copy").await?.ledger(&Wanted::Epochs).await?.incarnation, incarnation);
+    assert_ne!(
+        open("copy").await?.metadata_snapshot(&Wanted::Epochs).await?.incarnation,
+        incarnation
+    );
     Ok(())
 }

@@ -56,7 +56,7 @@ pub async fn the_log_has_no_gaps_while_many_append_and_drop(rig: &Rig) -> Result
     }
     let end = (NODES * ROUNDS) as u64;
     let fingerprint = log.values().fold(Fingerprint::default(), |sum, command| sum.after(command));
-    assert_eq!(nodes[0].ledger(&Wanted::Epochs).await?.fingerprint, fingerprint);
+    assert_eq!(nodes[0].metadata_snapshot(&Wanted::Epochs).await?.fingerprint, fingerprint);
     assert!(log.into_keys().eq(1..=end));
     // A snapshot is refused in silence, and if all were, nothing above would have raced a drop.
     assert_eq!(nodes[0].catch_up(LogPosition(end - 4)).await?.snapshot, Some(bytes(end)));
@@ -89,7 +89,7 @@ pub async fn a_call_sent_many_times_at_once_takes_effect_once(rig: &Rig) -> Resu
         });
         assert_eq!(winners(finishes.await?), [done(node.0 + 3)]);
     }
-    assert_eq!(nodes[0].ledger(&Wanted::Everything).await?.tables.len(), 2 * 15);
+    assert_eq!(nodes[0].metadata_snapshot(&Wanted::Everything).await?.tables.len(), 2 * 15);
     Ok(())
 }
 
@@ -109,7 +109,7 @@ pub async fn nothing_is_committed_after_the_seal_and_the_ledger_is_never_halfway
             anyhow::Ok(made)
         });
         let commits = async || -> Result<u64> {
-            let mut ledger = sealer.ledger(&Wanted::Everything).await?;
+            let mut ledger = sealer.metadata_snapshot(&Wanted::Everything).await?;
             let commits = ledger.epoch(node).map_or(0, |epoch| epoch.commits);
             ledger.tables.retain(|row| row.key.shard.0 == node.0);
             assert_eq!(ledger.tables, Vec::from_iter((commits > 0).then(|| row(node.0, commits))));

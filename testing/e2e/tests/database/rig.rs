@@ -97,7 +97,7 @@ pub async fn join(database: &dyn Database, nonce: u64) -> Result<NodeEpoch> {
 
 /// The epoch's row as it is now, or a blank one if it has none.
 pub async fn epoch(database: &dyn Database, node: NodeEpoch) -> Result<EpochRow> {
-    let ledger = database.ledger(&Wanted::Epochs).await?;
+    let ledger = database.metadata_snapshot(&Wanted::Epochs).await?;
     Ok(ledger.epoch(node).copied().unwrap_or(EpochRow { node, ..EpochRow::default() }))
 }
 

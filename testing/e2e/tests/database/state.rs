@@ -13,13 +13,13 @@ async fn sqlite_has_everything_when_it_is_opened_again() -> Result<()> {
     let rig = Rig::sqlite().await?;
     let db = rig.node().await?;
     db.commit(START, &step(join(&*db, 1).await?, 1)).await?;
-    let before = db.ledger(&Wanted::Everything).await?;
+    let before = db.metadata_snapshot(&Wanted::Everything).await?;
     drop(db);
 
     let db = rig.open().await?;
     assert_eq!(db.identify(bytes("another")).await?, "cluster");
     assert_eq!(db.identity().await?, Some(bytes("cluster")));
-    assert_eq!(db.ledger(&Wanted::Everything).await?, before);
+    assert_eq!(db.metadata_snapshot(&Wanted::Everything).await?, before);
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freshet_core::StreamName;
-use freshet_core::stream::{Append, ProducerId, Stamp};
+use freshet_core::stream::{Append, ProducerId, ProducerStamp};
 use parking_lot::Mutex;
 
 use crate::world::dice;
@@ -20,7 +20,8 @@ impl OccasionalProducers {
         let producers = streams.entry(name.clone()).or_default();
         if producers.is_empty() || dice::percent(40) {
             let producer = ProducerId::new(&fresh.to_string()).expect("a valid ID");
-            let first = Append { stamp: Some(Stamp { producer, epoch: 0, counter: 0 }), ..new() };
+            let first =
+                Append { stamp: Some(ProducerStamp { producer, epoch: 0, counter: 0 }), ..new() };
             producers.push(vec![first.clone()]);
             return vec![first];
         }
@@ -34,9 +35,9 @@ impl OccasionalProducers {
             }
             let last = sent[sent.len() - 1].stamp.clone().expect("all are stamped");
             let stamp = if dice::percent(20) {
-                Stamp { epoch: last.epoch + 1, counter: 0, ..last }
+                ProducerStamp { epoch: last.epoch + 1, counter: 0, ..last }
             } else {
-                Stamp { counter: last.counter + 1, ..last }
+                ProducerStamp { counter: last.counter + 1, ..last }
             };
             sent.push(Append { stamp: Some(stamp), ..new() });
             appends.extend(sent.last().cloned());

@@ -104,7 +104,7 @@ impl Transcript {
             },
             Op::Append(append) => Request::Append(checker::Append {
                 marks: marks_of(&append.bodies),
-                stamp: append.stamp.as_ref().map(|stamp| checker::Stamp {
+                stamp: append.stamp.as_ref().map(|stamp| checker::ProducerStamp {
                     producer: stamp.producer.as_str().parse().expect("producers have numbers"),
                     epoch: stamp.epoch,
                     counter: stamp.counter,
@@ -176,7 +176,7 @@ impl Transcript {
                 Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
             }
             Ok(Answer::Deleted) => Reply::Deleted,
-            Ok(Answer::Word(word)) => panic!("a client was told {word:?}"),
+            Ok(Answer::Fork(word)) => panic!("a client was told {word:?}"),
             Err(Refusal::Gone) => Reply::Gone,
             Err(Refusal::BeyondRecord | Refusal::ForkTooDeep | Refusal::TooManyForks) => {
                 Reply::Rejected

@@ -54,12 +54,13 @@ impl Audit {
             return;
         }
         if let Some((log, slot)) = WalKeys::parse_slot(key) {
-            let ledger = at_once(self.memory.ledger(&Wanted::Epochs));
+            let ledger = at_once(self.memory.metadata_snapshot(&Wanted::Epochs));
             let needed = ledger.epoch(log.node).is_some_and(|row| slot >= row.trim);
             assert!(!needed, "{key} was removed, and is not before its log's trim point");
             assert!(!for_good || !state.final_slots.contains(key), "final slot {key} was deleted");
         } else if let Some(object) = keys::parse_run_object(key) {
-            let ledger = at_once(self.memory.ledger(&Wanted::Objects(object.node, vec![object])));
+            let ledger =
+                at_once(self.memory.metadata_snapshot(&Wanted::Objects(object.node, vec![object])));
             assert!(ledger.tables.is_empty(), "{key} was removed, and a manifest refers to it");
         }
     }
@@ -70,13 +71,13 @@ impl Audit {
         let added = tables.iter().map(|row| row.key.object);
         let missing = added.filter(|&object| !objects.contains_key(&keys::run_object(object)));
         let wanted = Wanted::Objects(NodeEpoch(0), missing.collect());
-        if let Some(row) = at_once(self.memory.ledger(&wanted)).tables.first() {
+        if let Some(row) = at_once(self.memory.metadata_snapshot(&wanted)).tables.first() {
             assert!(self.state.lock().suspended, "{} was committed, and is gone", row.key.object);
         }
     }
 
     pub fn pairing(&self) -> Pairing {
-        at_once(self.memory.ledger(&Wanted::Epochs)).pairing
+        at_once(self.memory.metadata_snapshot(&Wanted::Epochs)).pairing
     }
 
     /// The cluster as the database has it.

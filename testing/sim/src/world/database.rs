@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
-    Answered, Beat, CatchUp, Commit, Database, EpochRow, MapSnapshot, MemoryDatabase,
+    Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
     MetadataSnapshot, Pairing, TableRow, Unavailable, Wanted, WriteOutcome,
 };
 use futures::FutureExt;
@@ -117,16 +117,16 @@ impl Database for Sql {
         .await
     }
 
-    async fn ledger(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
+    async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let wanted = wanted.clone();
-        self.call(async move |memory| memory.ledger(&wanted).await).await
+        self.call(async move |memory| memory.metadata_snapshot(&wanted).await).await
     }
 
-    async fn beat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
-        self.call(async move |memory| memory.beat(node, report).await).await
+    async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
+        self.call(async move |memory| memory.write_heartbeat(node, report).await).await
     }
 
-    async fn survey(&self) -> Answered<Vec<Beat>> {
-        self.call(async move |memory| memory.survey().await).await
+    async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
+        self.call(async move |memory| memory.read_heartbeats().await).await
     }
 }

@@ -18,7 +18,7 @@ pub struct ForkLinks {
     /// the stretch leaves no trace, so neither collection outgrows the limit on a source's forks.
     dropped: BTreeSet<StreamId>,
     /// The first moment after the stream was deleted for all but its forks.
-    pub(in crate::stream) retired: Option<LogicalTime>,
+    pub(in crate::stream) soft_deleted: Option<LogicalTime>,
 }
 
 /// Where a fork comes from.
@@ -73,7 +73,7 @@ impl ForkLinks {
     }
 
     pub(in crate::stream) fn absorb(&mut self, newer: Self) {
-        self.retired = self.retired.or(newer.retired);
+        self.soft_deleted = self.soft_deleted.or(newer.soft_deleted);
         newer.dropped.into_iter().for_each(|fork| self.drop_fork_ref(fork));
         self.fork_refs.extend(newer.fork_refs);
     }
@@ -95,12 +95,12 @@ impl StreamHead {
     }
 
     /// Whether the stream has been deleted, and is still stored for its forks.
-    pub fn is_retired(&self) -> bool {
-        self.retired().is_some()
+    pub fn is_soft_deleted(&self) -> bool {
+        self.soft_deleted().is_some()
     }
 
-    pub(in crate::stream) fn retired(&self) -> Option<LogicalTime> {
-        self.fork_links.as_ref()?.retired
+    pub(in crate::stream) fn soft_deleted(&self) -> Option<LogicalTime> {
+        self.fork_links.as_ref()?.soft_deleted
     }
 
     pub fn fork_refs(&self) -> impl Iterator<Item = (StreamId, &ForkRef)> {
@@ -133,7 +133,7 @@ impl StreamHead {
         });
         let bare = ForkLinks {
             lineage: fork_links.lineage.clone(),
-            retired: fork_links.retired,
+            soft_deleted: fork_links.soft_deleted,
             ..ForkLinks::default()
         };
         let bare = Self { fork_links: Some(Box::new(bare)), ..self.clone() };
@@ -143,7 +143,7 @@ impl StreamHead {
     /// The anchors that keep records, or the name, from going.
     pub fn costly_fork_refs(&self) -> impl Iterator<Item = (StreamId, &ForkRef)> {
         self.fork_refs()
-            .filter(|(_, fork_ref)| self.is_retired() || fork_ref.records.start < self.first)
+            .filter(|(_, fork_ref)| self.is_soft_deleted() || fork_ref.records.start < self.first)
     }
 
     pub(in crate::stream) fn is_anchored(&self) -> bool {
@@ -153,8 +153,8 @@ impl StreamHead {
     /// The records that a merge of this stretch must keep. It need not know other stretches'
     /// anchors: earlier ones cover only earlier records, and later ones nothing that is trimmed by
     /// now.
-    pub fn kept(&self) -> Kept {
-        let mut from = if self.is_retired() { Seq(u64::MAX) } else { self.first };
+    pub fn kept(&self) -> KeptRecords {
+        let mut from = if self.is_soft_deleted() { Seq(u64::MAX) } else { self.first };
         let anchored = self.costly_fork_refs().map(|(_, fork_ref)| fork_ref.records.clone());
         let mut anchored: Vec<_> = anchored.filter(|records| !records.is_empty()).collect();
         anchored.sort_by_key(|records| records.start);
@@ -168,19 +168,19 @@ impl StreamHead {
         while let Some(joined) = anchored.pop_if(|last| last.end >= from) {
             from = from.min(joined.start);
         }
-        Kept { anchored, from }
+        KeptRecords { anchored, from }
     }
 }
 
 /// The records that clients can read, and those that only forks can.
 #[derive(Clone, Debug)]
-pub struct Kept {
+pub struct KeptRecords {
     /// In order, and apart from each other and from the rest.
     anchored: Vec<Range<Seq>>,
     from: Seq,
 }
 
-impl Kept {
+impl KeptRecords {
     /// The parts of `records` that are kept, in order.
     pub fn within(&self, records: &Range<Seq>) -> impl Iterator<Item = Range<Seq>> + use<'_> {
         let Range { start, end } = *records;

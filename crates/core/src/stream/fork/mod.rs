@@ -9,7 +9,7 @@ mod rules;
 mod step;
 
 use bytes::Bytes;
-pub use fork_links::{ForkLinks, ForkRef, ForkRefCheck, Kept, Lineage};
+pub use fork_links::{ForkLinks, ForkRef, ForkRefCheck, KeptRecords, Lineage};
 pub use rules::decide_step;
 pub use step::{ForkReply, ForkStep, SourceRange};
 

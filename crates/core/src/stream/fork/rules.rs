@@ -23,7 +23,7 @@ pub fn decide_step(head: &StreamHead, step: ForkStep, context: &Context) -> Deci
         ForkStep::Create { id, lineage, create, at } => {
             bear(head, id, lineage, create, at, context)
         }
-        ForkStep::Settle { id, since } => settle(head, id, since, context),
+        ForkStep::Resolve { id, since } => settle(head, id, since, context),
         ForkStep::DropRef { id } => unanchor(head, id, context),
         ForkStep::ReadSource(source_range) => lend(head, source_range, context),
     }
@@ -36,7 +36,7 @@ fn say(word: ForkReply) -> Decision {
 fn probe(head: &StreamHead, context: &Context) -> Decision {
     let LogicalTime { epoch, batch } = context.after;
     match (head.info(epoch), head.lineage()) {
-        _ if head.is_retired() => refuse(Refusal::Gone),
+        _ if head.is_soft_deleted() => refuse(Refusal::Gone),
         (Some(info), Some(lineage)) => say(ForkReply::Taken(info, lineage.clone())),
         (Some(_), None) => refuse(Refusal::Exists),
         // Before the open batch, so that a deletion even in that one counts as later.
@@ -60,7 +60,7 @@ fn fork_ref(
         head.fork_links.as_ref().and_then(|fork_links| fork_links.fork_refs.get(&id))
     {
         say(anchored(fork_ref.clone()))
-    } else if head.is_retired() {
+    } else if head.is_soft_deleted() {
         refuse(Refusal::Gone)
     } else if point < head.first {
         refuse(Refusal::Trimmed { first: head.first })
@@ -105,8 +105,8 @@ fn bear(
         let (cleared, lineage) = (cleared(head, context), Some(lineage));
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention;
-        let birth = Some(Box::new(Creation { settings, cleared, lineage }));
-        let write = Write { birth, close: closed, cohort, ..Write::of(span, id) };
+        let creation = Some(Box::new(Creation { settings, cleared, lineage }));
+        let write = Write { creation, close: closed, cohort, ..Write::of(span, id) };
         Decision::Log(id, Change::Write(write), Answer::Created(info))
     }
 }
@@ -119,10 +119,10 @@ fn settle(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Context
         refuse(Refusal::Unavailable)
     } else if since < cleared(head, context) || head.stored_settings().is_some() {
         // Another stream makes way for the fork only by being deleted, which bars it.
-        say(ForkReply::Barred)
+        say(ForkReply::Aborted)
     } else {
         let tombstone = Change::Delete { cleared: context.after, at: context.now };
-        Decision::Log(id, tombstone, ForkReply::Barred.into())
+        Decision::Log(id, tombstone, ForkReply::Aborted.into())
     }
 }
 
@@ -130,7 +130,7 @@ fn unanchor(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
     if !head.fork_links.as_ref().is_some_and(|fork_links| fork_links.fork_refs.contains_key(&id)) {
         return say(ForkReply::RefDropped);
     }
-    let change = if head.is_retired() && head.fork_refs().nth(1).is_none() {
+    let change = if head.is_soft_deleted() && head.fork_refs().nth(1).is_none() {
         Change::Delete { cleared: context.after, at: context.now }
     } else {
         Change::DropRef { fork: id }
@@ -144,14 +144,18 @@ fn lend(
     context: &Context,
 ) -> Decision {
     let covers = |held: &Range<Seq>| held.start <= records.start && records.end <= held.end;
-    let is_kept = !head.is_retired() && covers(&(head.first..head.next))
+    let is_kept = !head.is_soft_deleted() && covers(&(head.first..head.next))
         || head.fork_refs().any(|(_, fork_ref)| covers(&fork_ref.records));
     match head.stored_info(context.after.epoch) {
         Some(info) if is_kept => {
             let read = Read { from: Start::Time(since), stream: Some(stream) };
             Decision::Read(read, Info { first: records.start, next: records.end, ..info })
         }
-        Some(_) if !head.is_retired() && records.start < head.first && head.first < records.end => {
+        Some(_)
+            if !head.is_soft_deleted()
+                && records.start < head.first
+                && head.first < records.end =>
+        {
             refuse(Refusal::Trimmed { first: head.first })
         }
         _ => refuse(Refusal::NotFound),

@@ -24,7 +24,7 @@ pub enum ForkStep {
     /// `at`.
     Create { id: StreamId, lineage: Lineage, create: Create, at: Timestamp },
     /// To the fork's name: say that the fork exists, or see to it that it never will.
-    Settle { id: StreamId, since: LogicalTime },
+    Resolve { id: StreamId, since: LogicalTime },
     /// To the source, once the fork is [barred](Word::Barred).
     DropRef { id: StreamId },
     /// To a source: a read for one of its forks, which neither a trim nor a deletion stops.
@@ -53,7 +53,7 @@ pub enum ForkReply {
     },
     Alive,
     /// The fork does not exist, and no call that is still on its way can create it.
-    Barred,
+    Aborted,
     RefDropped,
     /// To a read that begins before the fork point: these records are to be had from the source.
     Inherited {

@@ -74,7 +74,7 @@ pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
         Ok(Answer::Appended(ack)) => Said::Appended(receipt(ack)),
         Ok(Answer::Read(chunk)) => Said::Read(page(chunk)),
         Ok(Answer::Deleted) => Said::Deleted {},
-        Ok(Answer::Word(_)) => Said::Error(error(&Refusal::Unknown)),
+        Ok(Answer::Fork(_)) => Said::Error(error(&Refusal::Unknown)),
         Err(refusal) => Said::Error(error(refusal)),
     });
     // One at a time, since a page holds a copy of its records.

@@ -181,11 +181,11 @@ impl CompactionJob {
         }
         context.check_bucket().await;
         if !self.commit(&inputs, output, command).await {
-            context.host.note(Event::MergeAbandoned);
+            context.host.note(Event::CompactionAbandoned);
             owner.litter.add_keys(created);
             return Err(ReadError::Unavailable("the shard has split or moved".to_owned()));
         }
-        context.host.note(Event::Merged);
+        context.host.note(Event::Compacted);
         owner.litter.add_keys(retired);
         drop(lease);
         self.expire_all(expired).await;

@@ -122,7 +122,8 @@ impl Owner {
         self.log_departures();
         let stretch = self.work_up_to(self.log.flush().await).await;
         self.litter.share_all(u64::MAX);
-        let command = Command::Release { node: self.epoch, shards: shards.clone(), heirs };
+        let command =
+            Command::Release { node: self.epoch, shards: shards.clone(), new_owners: heirs };
         let position = self.checkpoint(stretch, Some(command)).await;
         self.litter.share_all(self.object_ids.ceiling());
         self.context.map_watcher.hurry();

@@ -275,8 +275,8 @@ impl Owner {
     ) {
         if stream.head.deadline().is_some() {
             let usage = usage(stream, kind, context.now);
-            if let Some(change) = stream::lapse(&stream.head, usage, context) {
-                if matches!(change, Change::Delete { .. } | Change::Retire { .. }) {
+            if let Some(change) = stream::due_expiry_change(&stream.head, usage, context) {
+                if matches!(change, Change::Delete { .. } | Change::SoftDelete { .. }) {
                     self.context.host.note(Event::StreamExpired);
                 }
                 // One reader's return does not end the grace of others.
@@ -285,7 +285,7 @@ impl Owner {
                 self.presence_timers.track(stream, until, &self.context.host);
             }
         }
-        if let Some(trim) = stream::age(&stream.head, context.now) {
+        if let Some(trim) = stream::due_retention_trim(&stream.head, context.now) {
             self.log_change(stream, batch, stream.head.id, trim);
         }
     }
@@ -327,7 +327,7 @@ impl Owner {
         let entry = Entry { name: stream.name.clone(), stream: id, change };
         stream.apply(&entry, batch.number(), self.context.hasher);
         batch.add(stream.key, entry);
-        if stream.head.is_retired() {
+        if stream.head.is_soft_deleted() {
             self.review_first_anchor(stream);
         }
     }

@@ -92,7 +92,8 @@ impl Owner {
         let (now, mut lapsed, mut streams) = (self.context.host.wall(), Vec::new(), Vec::new());
         for (name, head) in heads {
             let Some(info) = head.info(Default::default()) else { continue };
-            if streams.len() < limit && head.lapses().is_some_and(|deadline| deadline <= now) {
+            if streams.len() < limit && head.next_deadline().is_some_and(|deadline| deadline <= now)
+            {
                 lapsed.push(name.clone());
             }
             streams.push(ListedStream::new(name, info));

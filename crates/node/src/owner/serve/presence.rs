@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::stream::{Change, Op, StreamUsage, Tailed, Use};
+use freshet_core::stream::{Change, Op, StreamUsage, TailState, Use};
 use freshet_core::{NameHash, StreamName, Timestamp};
 use freshet_host::{Host, Instant};
 use freshet_meta::Commit;
@@ -44,7 +44,7 @@ pub(crate) fn usage(stream: &mut ResidentStream, kind: &CallKind, now: Timestamp
     let call = match kind {
         // This reader has been connected to its relay all along, however long it was cut off.
         CallKind::Follow(read) if read.stream == Some(stream.head.id) => {
-            return StreamUsage { call: Use::Tail, tailed: Tailed::Now };
+            return StreamUsage { call: Use::Tail, tailed: TailState::Now };
         }
         CallKind::Follow(_) => Use::Tail,
         CallKind::Do(Op::Inspect) | CallKind::Fork(_) | CallKind::Unfollow => Use::None,
@@ -60,15 +60,15 @@ impl ResidentStream {
         self.count_as_tailed_until(now);
     }
 
-    fn tailed(&mut self, now: Timestamp) -> Tailed {
+    fn tailed(&mut self, now: Timestamp) -> TailState {
         if self.followers.iter().any(Caller::is_gone) {
             self.count_as_tailed_until(now + RECONNECT_GRACE);
             self.followers.retain(|map_watcher| !map_watcher.is_gone());
         }
         match &self.presence {
-            _ if !self.followers.is_empty() => Tailed::Now,
-            Some(presence) => Tailed::Until(presence.until),
-            None => Tailed::No,
+            _ if !self.followers.is_empty() => TailState::Now,
+            Some(presence) => TailState::Until(presence.until),
+            None => TailState::No,
         }
     }
 
@@ -127,7 +127,7 @@ impl PresenceTimers {
         presence.next_check = host.now() + ttl?.linger();
         self.0.lock().insert((presence.next_check, name.clone()));
 
-        let is_deserted = stream.tailed(host.wall()) != Tailed::Now;
+        let is_deserted = stream.tailed(host.wall()) != TailState::Now;
         drop(stripe);
         is_deserted.then(|| owner.expire(name, epoch))
     }
@@ -150,7 +150,8 @@ impl Owner {
         let mut turn = self.take_turn().await;
         let mut add = Vec::new();
         for owned in self.holdings().shards.iter().filter(|it| due.contains(&it.id())) {
-            let tables = owned.manifest.tables().filter(|it| matches!(it.tailed, Tailed::Until(_)));
+            let tables =
+                owned.manifest.tables().filter(|it| matches!(it.tailed, TailState::Until(_)));
             add.extend(tables.map(|table| table.row(owned.id())));
         }
         turn.commit(Commit { add, ..Commit::default() }).await;
@@ -172,7 +173,7 @@ impl Owner {
                 && let Some(stream) = stripe.find(&name, self.context.hasher.key(&name, hash))
                 && stream.head.ttl().is_some()
                 && stream.head.is_tailed()
-                && let tailed @ Tailed::Until(left) = stream.tailed(now)
+                && let tailed @ TailState::Until(left) = stream.tailed(now)
             {
                 let change = Change::Tailed { at: left.min(now), tailed };
                 self.log_change(stream, &mut self.log.open(), stream.head.id, change);

@@ -54,7 +54,7 @@ impl Owner {
                 Some(_) => return,
                 // No heir starts before the log is fenced, and after that no new batch gets through.
                 None => {
-                    self.context.host.note(Event::ConfirmedByBatch);
+                    self.context.host.note(Event::ReadBarrierPassedByBatch);
                     let mut batch = self.log.open();
                     answers
                         .into_iter()

@@ -114,7 +114,7 @@ impl ResidentStream {
         matches!(kind, CallKind::Follow(_) | CallKind::Do(Op::Read(_) | Op::Inspect))
             && self.loading.is_none()
             && self.early.is_empty()
-            && self.head.lapses().is_none()
+            && self.head.next_deadline().is_none()
     }
 
     /// An early append that has nothing to wait for any more.
@@ -125,7 +125,8 @@ impl ResidentStream {
     pub fn apply(&mut self, entry: &Entry, batch: BatchNo, hasher: TableHasher) {
         self.head.apply(entry);
         self.changed = batch + 1;
-        if !matches!(&entry.change, Change::Write(write) if write.birth.is_none() && !write.close) {
+        if !matches!(&entry.change, Change::Write(write) if write.creation.is_none() && !write.close)
+        {
             self.reshaped = batch + 1;
         }
         if entry.change.is_fresh_start() {

@@ -171,7 +171,7 @@ impl Owner {
                 let (span, closed) = (write.span.clone(), write.close);
                 stream.tell_followers(&Update::Written { stream: entry.stream, span, closed });
             }
-            Change::Delete { .. } | Change::Retire { .. } => {
+            Change::Delete { .. } | Change::SoftDelete { .. } => {
                 stream.tell_followers(&Update::Ended);
                 stream.followers.clear();
             }

@@ -111,7 +111,7 @@ impl<'a> Output<'a> {
 
     pub fn note_what_is_due(&mut self, Stream { name, head, .. }: &Stream) {
         let CompactionOutput { expired, ref_checks, .. } = &mut self.merged;
-        let has_lapsed = head.lapses().is_some_and(|deadline| deadline <= self.now);
+        let has_lapsed = head.next_deadline().is_some_and(|deadline| deadline <= self.now);
         if has_lapsed && expired.len() < MOST_EXPIRED {
             expired.push(name.clone());
         }

@@ -76,11 +76,11 @@ fn repair_head(stream: &mut Stream, doubt: Doubt, end: LogicalTime, now: Timesta
     // A fork shows how long its source was, even if the source's last writes are lost.
     head.next =
         head.fork_refs().map(|(_, fork_ref)| fork_ref.records.end).fold(head.next, Seq::max);
-    if doubt.may_be_longer && !head.closed && !head.is_retired() {
+    if doubt.may_be_longer && !head.closed && !head.is_soft_deleted() {
         head.next = head.next.max(head.first) + SKIPPED_NUMBERS;
         head.touched = head.touched.max(now);
     }
-    if doubt.may_be_deleted && !head.is_retired() {
+    if doubt.may_be_deleted && !head.is_soft_deleted() {
         losses.push("is kept, but may have been deleted".to_owned());
     }
     losses

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_core::ObjectId;
 use freshet_core::codec::DecodeError;
-use freshet_core::stream::fork::Kept;
+use freshet_core::stream::fork::KeptRecords;
 use freshet_host::Event;
 use futures::TryStreamExt;
 
@@ -151,7 +151,7 @@ impl Spill {
 pub(super) fn copy(
     extent: &Extent,
     block: &Bytes,
-    kept: &Kept,
+    kept: &KeptRecords,
     to: &mut RecordBlocks,
 ) -> Result<(), DecodeError> {
     if kept.has_all(&extent.records) {

@@ -79,7 +79,7 @@ pub async fn move_everything_off(trial: &mut Trial, node: usize) -> Result<()> {
         plan: Some(Plan::Move(NodeEpoch(heir))),
     }));
     trial.phase("move all of a node's shards at once");
-    propose(&*database(trial).await?, &Command::Order(orders.clone())).await?;
+    propose(&*database(trial).await?, &Command::ChangePlans(orders.clone())).await?;
     let moved = async || {
         let view = trial.view().await?;
         let waits = |order: &PlanChange| {
@@ -94,7 +94,7 @@ pub async fn move_everything_off(trial: &mut Trial, node: usize) -> Result<()> {
 
 async fn pour_commands(trial: &mut Trial, count: usize) -> Result<()> {
     let database = database(trial).await?;
-    let harmless = Command::Reweigh { node: NodeEpoch(trial.epoch_of(0).await?), weight: 1 };
+    let harmless = Command::SetWeight { node: NodeEpoch(trial.epoch_of(0).await?), weight: 1 };
     trial.phase(format!("{count} commands"));
     let proposals = stream::iter(0..count).map(|_| propose(&*database, &harmless));
     proposals.buffer_unordered(8).try_collect::<()>().await?;
