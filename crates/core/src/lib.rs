@@ -10,6 +10,7 @@ mod numbers;
 mod portion;
 mod record;
 pub mod stream;
+pub mod timing;
 
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
-use freshet_core::cluster::failure_detector::STORE_STALL_TIMEOUT;
+use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_core::{BatchNo, Generation, LogPosition, NodeEpoch};
 use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::keys::WalKeys;

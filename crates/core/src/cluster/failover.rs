@@ -7,23 +7,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::failure_detector::heartbeat_interval;
 use super::placement::rendezvous_score;
 use super::{ClusterMap, Job, Ownership, Shard};
 use crate::NodeEpoch;
+use crate::timing::{self, RECOVERY_HEDGE_DELAY, RESTARTS_EXPECTED_WITHIN};
 
 /// The part of a cluster that is expected to come back. Nodes have room for the loss of one zone
 /// in three, so there is no reason to wait for more.
 const EXPECTED_PART: f64 = 2.0 / 3.0;
-/// By this time after a failure no more nodes are expected, and those that are there take everything.
-const EXPECTED_WITHIN: Duration = Duration::from_secs(5);
 /// Up to this many sealed nodes have their shards placed one node at a time, by whoever recovers each.
 const FEW_FAILURES: usize = 4;
 /// A node's share of the recoveries is rounded up to the first, and never passes the second.
 const LEAST_RECOVERIES: usize = 2;
 pub const MAX_CONCURRENT_RECOVERIES: usize = 8;
-/// A recovery that has run for this long gets a helper, and each further one after twice the wait.
-const HELP_AFTER: Duration = Duration::from_millis(1500);
 /// That wait is as long again for this many sealed nodes. When many recoveries are slow the store is
 /// the likely cause, and a helper would only double its load.
 const SEALED_PER_EXTRA_WAIT: usize = 8;
@@ -32,7 +28,7 @@ const SEALED_PER_EXTRA_WAIT: usize = 8;
 /// `owners` of shards. It is 1 from the start for up to four, so a small cluster waits for nobody.
 pub fn expected_nodes(owners: usize, after: Duration) -> usize {
     // It falls slowly at first, while most nodes can still be booting.
-    let left = 1.0 - after.div_duration_f64(EXPECTED_WITHIN).min(1.0).powi(2);
+    let left = 1.0 - after.div_duration_f64(RESTARTS_EXPECTED_WITHIN).min(1.0).powi(2);
     ((owners as f64 * EXPECTED_PART * left) as usize).saturating_sub(1).max(1)
 }
 
@@ -83,10 +79,10 @@ impl ClusterMap {
     ) -> bool {
         let job = Job::Recovery(sealed);
         let turn = match self.live_attempts(job) as u32 {
-            0 => heartbeat_interval(self) * 3,
+            0 => timing::recovery_claim_turn(self.members.len()),
             running => {
                 let waits = (1 + self.to_recover().count() / SEALED_PER_EXTRA_WAIT).min(3) as u32;
-                (HELP_AFTER * waits).saturating_mul(2_u32.saturating_pow(running - 1))
+                (RECOVERY_HEDGE_DELAY * waits).saturating_mul(2_u32.saturating_pow(running - 1))
             }
         };
         let turns = unchanged.div_duration_f64(turn) as usize;

@@ -11,31 +11,27 @@ use std::time::Duration;
 
 use super::{ClusterMap, Heartbeat, Heartbeats, NodeReport};
 use crate::NodeEpoch;
+use crate::timing::{self, STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT, WIDESPREAD_TROUBLE_TIMEOUT};
 
-/// A node is stalled once the store has given it nothing for this long.
-pub const STORE_STALL_TIMEOUT: Duration = Duration::from_millis(1200);
-/// Or once its log has not moved for this long, although the store answers it and takes the others'.
-pub const WAL_STUCK_TIMEOUT: Duration = Duration::from_secs(6);
-/// How long a node must have been impaired, when the trouble is widespread.
-const WIDESPREAD_PATIENCE: Duration = Duration::from_millis(4800);
-/// A living node is sealed only while under a third of the cluster has been, within this time.
-pub const SEAL_RATE_WINDOW: Duration = Duration::from_secs(5);
-
-/// How often a node beats: ten times a second, until the whole cluster would pass 2,000.
+/// The interval between a node's heartbeats in this cluster.
 pub fn heartbeat_interval(map: &ClusterMap) -> Duration {
-    Duration::from_micros(500 * map.members.len() as u64).max(Duration::from_millis(100))
+    timing::heartbeat_interval(map.members.len())
 }
 
-/// A node that refuses connections is dead once it has been silent for longer than this.
+/// How long a node that refuses connections must be silent to count as dead.
 pub fn dead_after(map: &ClusterMap) -> Duration {
-    heartbeat_interval(map) * 5 / 2
+    timing::dead_after(map.members.len())
 }
 
-/// Or as soon as a beat is overdue, if it is the only one to refuse and there are others. Then it
-/// is not the observer that has been walled in, and one of the two would have to go in any case.
+/// As [`dead_after`], but shorter if only one node refuses connections and other nodes are live.
+/// Then the observer is not the one that is cut off, and one of the two has to go in any case.
 pub fn dead_after_refusals(map: &ClusterMap, refusals: usize) -> Duration {
-    let is_singled_out = refusals == 1 && map.live().nth(2).is_some();
-    if is_singled_out { heartbeat_interval(map) * 5 / 4 } else { dead_after(map) }
+    let is_sole_refuser = refusals == 1 && map.live().nth(2).is_some();
+    if is_sole_refuser {
+        timing::sole_refuser_dead_after(map.members.len())
+    } else {
+        dead_after(map)
+    }
 }
 
 /// What one node has seen for itself.
@@ -51,7 +47,7 @@ pub struct Observer {
     pub refused: BTreeSet<NodeEpoch>,
     /// Nodes whose heartbeats are late, but that have not failed a probe.
     pub maybe_alive: BTreeSet<NodeEpoch>,
-    /// How many nodes anybody has sealed within the [`SEAL_RATE_WINDOW`].
+    /// How many nodes anybody has sealed within the [`timing::SEAL_RATE_WINDOW`].
     pub recent_seals: usize,
 }
 
@@ -73,7 +69,7 @@ pub fn late_nodes(
     heartbeats: &Heartbeats,
     in_contact: Duration,
 ) -> Vec<NodeEpoch> {
-    let limit = heartbeat_interval(map) * 5;
+    let limit = timing::late_after(map.members.len());
     let late = heartbeats.iter().filter(|(_, heartbeat)| heartbeat.age.min(in_contact) > limit);
     late.map(|(&node, _)| node).filter(|&node| map.is_live(node)).collect()
 }
@@ -81,8 +77,9 @@ pub fn late_nodes(
 /// How many live nodes were beating at the survey, or have joined since.
 pub fn count_heartbeating(map: &ClusterMap, heartbeats: &Heartbeats) -> usize {
     let Some(newest) = heartbeats.keys().next_back() else { return 0 };
-    let is_beating =
-        |node| heartbeats.get(&node).is_some_and(|it| it.age < heartbeat_interval(map) * 5);
+    let is_beating = |node| {
+        heartbeats.get(&node).is_some_and(|it| it.age < timing::late_after(map.members.len()))
+    };
     map.live().filter(|&(node, _)| node > *newest || is_beating(node)).count()
 }
 
@@ -131,9 +128,8 @@ impl<'a> Evidence<'a> {
         heartbeat.age.min(self.observer.in_contact)
     }
 
-    /// A heartbeat that is lost takes a second to time out, and its successor must have a chance.
     fn silent_after(&self) -> Duration {
-        heartbeat_interval(self.map) * 3 + Duration::from_millis(1500)
+        timing::silent_after(self.map.members.len())
     }
 
     /// Why the node is held to be gone: dead, paused or cut off from everything.
@@ -153,7 +149,7 @@ impl<'a> Evidence<'a> {
 
     /// Why a node that may be alive is held to be cut off from something that it needs.
     fn of_a_cut(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<SealCause> {
-        let patience = if self.is_widespread { WIDESPREAD_PATIENCE } else { Duration::ZERO };
+        let patience = if self.is_widespread { WIDESPREAD_TROUBLE_TIMEOUT } else { Duration::ZERO };
         let is_other = node != self.observer.node;
         if is_other && self.silence(heartbeat) > self.silent_after().max(patience) {
             Some(SealCause::Silent)
@@ -182,13 +178,13 @@ impl<'a> Evidence<'a> {
 
 /// Whether `node` can be given shards: it beats, reaches the store, and is in no broken pair.
 pub fn fit_nodes(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoch> {
-    let beat = heartbeat_interval(map);
+    let late_after = timing::late_after(map.members.len());
     // Of a broken pair, the one that is worse off is unfit. The other may be all that is left.
     let blames = blames(map, heartbeats);
     let fit = |node: &NodeEpoch| {
         heartbeats.get(node).is_some_and(|heartbeat| {
             let report = &heartbeat.report;
-            heartbeat.age < beat * 5 && report.settled && report.stalled < STORE_STALL_TIMEOUT
+            heartbeat.age < late_after && report.settled && report.stalled < STORE_STALL_TIMEOUT
         })
     };
     map.live()
@@ -214,7 +210,7 @@ fn pairs(
 ) -> BTreeSet<Pair> {
     // A beat shows that a node is alive only if it is later than its peers' loss of it. Otherwise
     // whoever has lost several neighbours at once would be the one to blame.
-    let recent = (heartbeat_interval(map) * 3 / 2).max(Duration::from_millis(500));
+    let recent = timing::recently_alive_within(map.members.len());
     let beats = |node| map.is_live(node) && heartbeats.get(&node).is_some_and(|h| h.age < recent);
     let pairs = heartbeats.iter().flat_map(|(&node, heartbeat)| {
         complaints(&heartbeat.report).iter().map(move |&peer| (node.min(peer), node.max(peer)))

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::failure_detector::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::codec::Versioned;
+use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::{BatchNo, NameHash, NodeEpoch};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,10 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::rules::deletion;
 use super::{Change, Context, Expiry, StreamHead};
 use crate::Timestamp;
-
-/// The least time without readers before their departure is logged. It spans the gap between two
-/// long-polls, however short the TTL is.
-const MIN_LINGER: Duration = Duration::from_secs(1);
+use crate::timing::{MAX_TTL_SLACK, MIN_TAIL_LINGER};
 
 /// What the owner knows of a stream's use, beyond its log.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,12 +88,12 @@ pub struct Ttl(Duration);
 impl Ttl {
     /// Uses this soon after an entry are not logged. The stream lives this much longer to make up.
     fn slack(self) -> Duration {
-        (self.0 / 16).min(Duration::from_secs(600))
+        (self.0 / 16).min(MAX_TTL_SLACK)
     }
 
     /// How long a stream must have had no readers before that is logged.
     pub fn linger(self) -> Duration {
-        self.slack().max(MIN_LINGER)
+        self.slack().max(MIN_TAIL_LINGER)
     }
 
     fn deadline(self, last_use: Timestamp) -> Timestamp {

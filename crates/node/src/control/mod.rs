@@ -13,8 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::failover::expected_nodes;
-use freshet_core::cluster::failure_detector::{self, Observer, SEAL_RATE_WINDOW, SealCause};
+use freshet_core::cluster::failure_detector::{self, Observer, SealCause};
 use freshet_core::cluster::{ClusterMap, Heartbeats, ShardLoad};
+use freshet_core::timing::SEAL_RATE_WINDOW;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Instant, ThreadPool};
 use futures::future::join;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
-use freshet_core::cluster::failure_detector::STORE_STALL_TIMEOUT;
+use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 

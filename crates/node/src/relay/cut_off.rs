@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::cluster::failure_detector::STORE_STALL_TIMEOUT;
+use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 

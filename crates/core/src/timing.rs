@@ -1,0 +1,113 @@
+//! Every timer of this crate, and how the timers relate.
+//!
+//! The failure detector's timers grow with the cluster, so they are `const fn`s of the number of
+//! nodes. `freshet_node` asserts at compile time that they add up to the promised failover time.
+
+use std::time::Duration;
+
+// Heartbeats.
+
+/// The interval between a node's heartbeats in a cluster of up to 200 nodes.
+pub const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Each node's contribution to the heartbeat interval of a larger cluster. It holds the database's
+/// load to 2,000 heartbeats a second.
+pub const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
+
+/// The interval between a node's heartbeats.
+pub const fn heartbeat_interval(nodes: usize) -> Duration {
+    longer(HEARTBEAT_INTERVAL_PER_NODE.saturating_mul(nodes as u32), MIN_HEARTBEAT_INTERVAL)
+}
+
+// The failure detector.
+
+/// How long a node that refuses connections must be silent to count as dead: two missed heartbeats.
+pub const fn dead_after(nodes: usize) -> Duration {
+    scaled(heartbeat_interval(nodes), 5, 2)
+}
+
+/// Replaces [`dead_after`] when only one node of several refuses connections: one missed heartbeat.
+pub const fn sole_refuser_dead_after(nodes: usize) -> Duration {
+    scaled(heartbeat_interval(nodes), 5, 4)
+}
+
+/// The heartbeat age at which a node is late: peers probe it, and it is given no shards.
+pub const fn late_after(nodes: usize) -> Duration {
+    heartbeat_interval(nodes).saturating_mul(5)
+}
+
+/// The allowance for one lost heartbeat: it takes a second to time out, and then the next one needs
+/// time to arrive.
+pub const LOST_HEARTBEAT_ALLOWANCE: Duration = Duration::from_millis(1500);
+
+/// How long a node that does not refuse connections must be silent before it is sealed.
+pub const fn silent_after(nodes: usize) -> Duration {
+    heartbeat_interval(nodes).saturating_mul(3).saturating_add(LOST_HEARTBEAT_ALLOWANCE)
+}
+
+/// The lower bound of [`recently_alive_within`], so that one slow heartbeat hides no partition.
+pub const MIN_RECENTLY_ALIVE_WITHIN: Duration = Duration::from_millis(500);
+
+/// The greatest heartbeat age at which a node that peers cannot reach counts as partitioned from
+/// them, and not as dead. It must be shorter than the time that peers take to report the node.
+pub const fn recently_alive_within(nodes: usize) -> Duration {
+    longer(scaled(heartbeat_interval(nodes), 3, 2), MIN_RECENTLY_ALIVE_WITHIN)
+}
+
+/// How long the store must answer none of a node's requests for the node to count as stalled. It is
+/// longer than a slow request, and leaves time for a failover.
+pub const STORE_STALL_TIMEOUT: Duration = Duration::from_millis(1200);
+
+/// How long a node's WAL must make no progress for the node to count as stalled, although the store
+/// answers its other requests. It is long because a seal rarely helps a node that is only slow.
+pub const WAL_STUCK_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// How long a living node must be impaired before it is sealed, while several nodes are in trouble.
+/// The wait lets a brief outage of the store or the database pass without seals.
+pub const WIDESPREAD_TROUBLE_TIMEOUT: Duration = Duration::from_millis(4800);
+
+/// The window of the rate limit on seals of living nodes: a third of the cluster in this time. The
+/// survivors have that long to take up the load before more is added.
+pub const SEAL_RATE_WINDOW: Duration = Duration::from_secs(5);
+
+// Failover.
+
+/// How long after a mass failure restarting nodes are waited for. After that, the nodes that are
+/// present take all shards, so that appends resume even if the others never return.
+pub const RESTARTS_EXPECTED_WITHIN: Duration = Duration::from_secs(5);
+
+/// How long each node in turn has to claim a recovery: just enough for the others to hear of a claim.
+pub const fn recovery_claim_turn(nodes: usize) -> Duration {
+    heartbeat_interval(nodes).saturating_mul(3)
+}
+
+/// How long a recovery runs before a second node hedges it. A healthy recovery is over by then.
+pub const RECOVERY_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+
+// Streams with a TTL.
+
+/// The least time that a stream must have had no readers before their departure is logged. It spans
+/// the gap between two long-polls, however short the TTL is.
+pub const MIN_TAIL_LINGER: Duration = Duration::from_secs(1);
+
+/// The most by which a stream outlives its TTL, in return for not logging every use.
+pub const MAX_TTL_SLACK: Duration = Duration::from_secs(600);
+
+// Stronger evidence of death needs less silence, and a node is probed before its silence seals it.
+const _: () = assert!(sole_refuser_dead_after(1).as_millis() > heartbeat_interval(1).as_millis());
+const _: () = assert!(sole_refuser_dead_after(1).as_millis() < dead_after(1).as_millis());
+const _: () = assert!(dead_after(1).as_millis() < late_after(1).as_millis());
+const _: () = assert!(late_after(1000).as_millis() < silent_after(1000).as_millis());
+// `NodeReport::may_be_stalled` subtracts twice the first from the second.
+const _: () = assert!(2 * STORE_STALL_TIMEOUT.as_millis() < WAL_STUCK_TIMEOUT.as_millis());
+// Widespread trouble must delay a seal, not hasten it.
+const _: () = assert!(silent_after(1000).as_millis() < WIDESPREAD_TROUBLE_TIMEOUT.as_millis());
+const _: () = assert!(STORE_STALL_TIMEOUT.as_millis() < WIDESPREAD_TROUBLE_TIMEOUT.as_millis());
+
+const fn longer(a: Duration, b: Duration) -> Duration {
+    if a.as_nanos() > b.as_nanos() { a } else { b }
+}
+
+const fn scaled(duration: Duration, times: u32, over: u32) -> Duration {
+    duration.saturating_mul(times).checked_div(over).expect("the divisor is not zero")
+}
