@@ -5,6 +5,7 @@ mod admin;
 mod balancer;
 mod cluster;
 mod cores;
+mod freshness;
 mod issuer;
 mod logs;
 mod network;

@@ -2,15 +2,22 @@
 
 use std::env;
 use std::path::{self, Path, PathBuf};
+use std::sync::OnceLock;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 
+use crate::freshness;
+
+/// The server: `$FRESHET_BIN`, or else the one in the build directory, if that is current.
 pub fn freshet() -> Result<PathBuf> {
-    find("freshet", "FRESHET_BIN", build_dirs().take(2), "run `cargo build --workspace`")
+    static FOUND: OnceLock<PathBuf> = OnceLock::new();
+    find_built("freshet", "FRESHET_BIN", &FOUND)
 }
 
+/// The same for `freshet-lab`, which serves the stand-in store.
 pub fn freshet_lab() -> Result<PathBuf> {
-    find("freshet-lab", "FRESHET_LAB_BIN", build_dirs().take(2), "run `cargo build --workspace`")
+    static FOUND: OnceLock<PathBuf> = OnceLock::new();
+    find_built("freshet-lab", "FRESHET_LAB_BIN", &FOUND)
 }
 
 pub fn weed() -> Result<PathBuf> {
@@ -32,6 +39,33 @@ pub fn postgres_dir() -> Result<PathBuf> {
     let server =
         find("postgres", "FRESHET_POSTGRES_BIN", dirs, "run `apt-get install postgresql`")?;
     Ok(server.canonicalize()?.with_file_name(""))
+}
+
+/// Finds a binary of this workspace, and refuses a stale one. `found` remembers the first success,
+/// so that editing a source does not end a long run halfway.
+fn find_built(name: &str, variable: &str, found: &OnceLock<PathBuf>) -> Result<PathBuf> {
+    if let Some(binary) = found.get() {
+        return Ok(binary.clone());
+    }
+    let remedy = format!("run `{}`", build_command());
+    let binary = find(name, variable, build_dirs().take(2), &remedy)?;
+    let is_chosen = env::var_os(variable).is_some();
+    let is_this_program = binary == env::current_exe()?;
+    if !is_chosen && !is_this_program {
+        freshness::ensure_current(&binary).map_err(|why| {
+            anyhow!("`{name}` needs building ({why:#}): {remedy}, or set {variable}")
+        })?;
+    }
+    Ok(found.get_or_init(|| binary).clone())
+}
+
+/// The command that builds the binaries in the running executable's profile.
+fn build_command() -> String {
+    let profile_dir = build_dirs().find(|dir| dir.join("deps").is_dir());
+    match profile_dir.as_deref().and_then(Path::file_name).and_then(|name| name.to_str()) {
+        None | Some("debug") => "cargo build --workspace".to_owned(),
+        Some(profile) => format!("cargo build --workspace --profile {profile}"),
+    }
 }
 
 fn find(

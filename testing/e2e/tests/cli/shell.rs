@@ -3,7 +3,7 @@
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
-use freshet_harness::{Cluster, ClusterOptions, NodeState};
+use freshet_harness::{Cluster, ClusterOptions, NodeState, programs};
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
@@ -34,7 +34,7 @@ impl Shell {
     }
 
     pub fn spawn(&self, line: &str) -> Child {
-        Command::new(freshet_harness::programs::freshet().unwrap())
+        Command::new(programs::freshet().unwrap())
             .args(line.split(' '))
             .env_clear()
             .envs(self.variables.clone())

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::process::{Command, Output};
 
+use freshet_harness::programs;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tempfile::TempDir;
 
@@ -52,7 +53,7 @@ impl Vault {
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(freshet_harness::programs::freshet().unwrap());
+        let mut command = Command::new(programs::freshet().unwrap());
         command.args(line.split_whitespace()).env_clear().current_dir(&self.dir);
         command
     }

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
+use freshet_harness::programs;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -25,10 +26,7 @@ async fn start(flags: &[String]) -> Solo {
 
 /// What a command that must fail says.
 fn refusal(command: &str, flags: &[String]) -> String {
-    let output = Command::new(freshet_harness::programs::freshet().unwrap())
-        .arg(command)
-        .args(flags)
-        .output();
+    let output = Command::new(programs::freshet().unwrap()).arg(command).args(flags).output();
     let output = output.unwrap();
     assert_eq!(output.status.code(), Some(1));
     String::from_utf8(output.stderr).unwrap()

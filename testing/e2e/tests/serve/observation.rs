@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::Duration;
 
-use freshet_harness::{Cluster, ClusterOptions};
+use freshet_harness::{Cluster, ClusterOptions, programs};
 use futures::future::join_all;
 use regex::Regex;
 use serde_json::Value;
@@ -90,7 +90,7 @@ async fn every_series_that_an_alert_names_exists() {
 #[test]
 fn a_json_log_is_json_to_the_last_line() {
     let dir = tempfile::tempdir().unwrap();
-    let mut node = Command::new(freshet_harness::programs::freshet().unwrap());
+    let mut node = Command::new(programs::freshet().unwrap());
     node.args(["serve", "--log-format", "json", "--sql", "sqlite:db", "--store", "ftp://bucket"]);
     for listener in ["--listen", "--admin-listen", "--peer-listen"] {
         node.args([listener, "127.0.0.1:0"]);

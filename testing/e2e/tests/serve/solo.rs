@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::process::ExitStatus;
 use std::time::Duration;
 
+use freshet_harness::programs;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -65,7 +66,7 @@ impl Solo {
 
     /// What `freshet cluster ORDER` prints, having succeeded.
     pub async fn order(&self, order: &str) -> String {
-        let mut command = Command::new(freshet_harness::programs::freshet().unwrap());
+        let mut command = Command::new(programs::freshet().unwrap());
         command.args(["cluster", order]).env_clear();
         command.env("FRESHET_ADMIN", format!("http://{}:4438", self.host));
         let output = command.output().await.unwrap();
@@ -111,7 +112,7 @@ impl Solo {
 }
 
 fn launch(dir: &TempDir, host: Ipv4Addr, flags: &[&str], env: &[(&str, &str)]) -> Child {
-    Command::new(freshet_harness::programs::freshet().unwrap())
+    Command::new(programs::freshet().unwrap())
         .args(flags)
         .env_clear()
         .envs(env.iter().copied())

@@ -1,6 +1,7 @@
 //! What an operator is told of run objects that S3 refuses to give, as it does once they are archived.
 
 use freshet_fake_s3::{self as fake_s3, BUCKET, Conditions};
+use freshet_harness::programs;
 use tempfile::TempDir;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -61,7 +62,7 @@ async fn status_and_verify_name_an_object_that_answers_403_and_its_error() {
     node.wait_for("/ready").await;
     node.stream("s", Http1).post("2").expect(500).await;
     let says = async |line: &[&str]| {
-        let mut command = Command::new(freshet_harness::programs::freshet().unwrap());
+        let mut command = Command::new(programs::freshet().unwrap());
         let output = command.args(line).env_clear().envs(env).output().await.unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     };
