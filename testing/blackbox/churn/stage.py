@@ -33,14 +33,14 @@ FLAGS = "--checkpoint-every 2s --reclaim-within 15s --sweep-every 10s".split()
 async def observe(out):
     key = await Key(out / "key.pem", out / "keys.json").make()
     os.environ["FRESHET_TOKEN"] = await key.token(read="*", write="*", admin=True)
-    cluster, recorder, steady = Cluster(out, 7000, [*FLAGS, "--auth-keys", key.key_set]), Recorder(out / "run.jsonl"), None
-    try:
+    recorder = Recorder(out / "run.jsonl")
+    with Cluster(out, 7000, [*FLAGS, "--auth-keys", key.key_set]) as cluster:
         await cluster.up("--pgbouncer", nodes=[0])
         upheaval = Upheaval(cluster, recorder)
         async with asyncio.TaskGroup() as tasks:
             workloads = [kind(cluster, recorder, tasks) for kind in WORKLOADS]
             await asyncio.gather(*(workload.prepare(key) for workload in workloads))
-            steady = await load.start(out, 0, cluster.ports)
+            steady = await load.start(cluster, 0)
             for workload in workloads:
                 tasks.create_task(workload.run())
             await asyncio.sleep(4)
@@ -58,10 +58,6 @@ async def observe(out):
         await asyncio.gather(load.read_back(out, cluster.ports, recorder), *(workload.conclude() for workload in workloads))
         recorder.claim("freshet verify finds the bucket sound", await cluster.verify(), 0)
         recorder.claim("no token is in a log", ["eyJ" in log for log in cluster.logs()], [False] * len(NODES))
-    finally:
-        if steady:
-            steady.kill()
-        cluster.down()
 
 
 def describe(h):

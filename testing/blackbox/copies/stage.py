@@ -99,10 +99,10 @@ class Copies:
 
 
 async def observe(out):
-    cluster, recorder, steady = Cluster(out, 9000, FLAGS, store="s3://freshet/streams"), Recorder(out / "run.jsonl"), None
-    try:
+    recorder = Recorder(out / "run.jsonl")
+    with Cluster(out, 9000, FLAGS, store="s3://freshet/streams") as cluster:
         await cluster.up()
-        steady, copies = await load.start(out, 0, cluster.ports), Copies(cluster, recorder)
+        steady, copies = await load.start(cluster, 0), Copies(cluster, recorder)
         await asyncio.sleep(8)
         await copies.drill()
         await copies.second_cluster()
@@ -115,10 +115,6 @@ async def observe(out):
             cluster.start(node)
         recorder.claim("the original starts again", await until(cluster.whole, 60))
         await load.read_back_and_verify(cluster, recorder)
-    finally:
-        if steady:
-            steady.kill()
-        cluster.down()
 
 
 def the_originals_clients_notice_nothing(h):

@@ -19,12 +19,12 @@ FLAGS = "--checkpoint-every 1s --reclaim-within 15s --sweep-every 10s".split()
 
 
 async def observe(out):
-    cluster, recorder, steady = Cluster(out, 5000, FLAGS), Recorder(out / "run.jsonl"), None
-    try:
+    recorder = Recorder(out / "run.jsonl")
+    with Cluster(out, 5000, FLAGS) as cluster:
         await cluster.up(nodes=[0])
         client, upheaval = Client(cluster.ports, recorder), Upheaval(cluster, recorder)
         writers, readers = [producers.Crowd(client), bodies.Bodies(client)], vigils.Vigils(client, recorder)
-        steady = await load.start(out, 0, cluster.ports)
+        steady = await load.start(cluster, 0)
         readers.begin()
         async with asyncio.TaskGroup() as tasks:
             for writer in writers:
@@ -43,10 +43,6 @@ async def observe(out):
         recorder.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
         await asyncio.gather(*(writer.conclude() for writer in writers), readers.conclude(upheaval))
         await load.read_back_and_verify(cluster, recorder)
-    finally:
-        if steady:
-            steady.kill()
-        cluster.down()
 
 
 def describe(h):

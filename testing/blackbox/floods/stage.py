@@ -27,12 +27,12 @@ async def observe(out):
     key = await Key(out / "key.pem", out / "keys.json").make()
     everything = {"read": ["*"], "write": ["*"], "admin": True}
     os.environ["FRESHET_TOKEN"] = await key.sign(everything, sub="steady")
-    cluster, recorder, steady = Cluster(out, 2000, ["--auth-keys", key.key_set]), Recorder(out / "run.jsonl"), None
-    try:
+    recorder = Recorder(out / "run.jsonl")
+    with Cluster(out, 2000, ["--auth-keys", key.key_set]) as cluster:
         await cluster.up()
         flooders, upheaval = Flooders(cluster.ports, recorder, await key.sign(everything, sub="flood")), Upheaval(cluster, recorder)
         await flooders.prepare()
-        steady = await load.start(out, 0, cluster.ports)
+        steady = await load.start(cluster, 0)
         await asyncio.sleep(5)
         cluster.order(bytes_per_s={f"store{node}": BYTES_PER_S for node in NODES})
         flooding, t0 = asyncio.create_task(flooders.run()), now()
@@ -53,10 +53,6 @@ async def observe(out):
         recorder.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
         await flooders.conclude()
         await load.read_back_and_verify(cluster, recorder)
-    finally:
-        if steady:
-            steady.kill()
-        cluster.down()
 
 
 def way(append):

@@ -22,12 +22,10 @@ FLAGS = "--checkpoint-every 1s --reclaim-within 15s --sweep-every 10s --max-reco
 
 
 async def observe(out):
-    cluster = ReplicatedCluster(out, 3000, FLAGS, store="s3://freshet/streams")
-    recorder, loads = Recorder(out / "run.jsonl"), []
-    try:
+    recorder = Recorder(out / "run.jsonl")
+    with ReplicatedCluster(out, 3000, FLAGS, store="s3://freshet/streams") as cluster:
         await cluster.up()
-        for worker in WORKERS:
-            loads.append(await load.start(out, worker, cluster.ports))
+        loads = [await load.start(cluster, worker) for worker in WORKERS]
         bodies = Bodies(Client(cluster.ports, recorder), record_size=1 << 20, pause=8)
         writing = asyncio.create_task(bodies.run())
         await asyncio.sleep(5)
@@ -40,10 +38,6 @@ async def observe(out):
         await bodies.conclude()
         await load.read_back_and_verify(cluster, recorder)
         await restore_under_running_nodes(cluster, recorder)
-    finally:
-        for process in loads:
-            process.kill()
-        cluster.down()
 
 
 def sent_without_the_database(h):

@@ -33,11 +33,10 @@ async def refuse_empty_database(cluster, recorder):
 
 
 async def observe(out):
-    cluster, recorder, loads = Cluster(out, lowest_port=6000), Recorder(out / "run.jsonl"), []
-    try:
+    recorder = Recorder(out / "run.jsonl")
+    with Cluster(out, lowest_port=6000) as cluster:
         await cluster.up()
-        for worker in WORKERS:
-            loads.append(await load.start(out, worker, cluster.ports))
+        loads = [await load.start(cluster, worker) for worker in WORKERS]
         claims = Claims(cluster.ports, recorder)
         await claims.in_calm()
         keeping = [asyncio.create_task(claims.keep_alive(stream)) for stream in KEPT_ALIVE]
@@ -55,7 +54,3 @@ async def observe(out):
         await load.read_back(out, cluster.ports, recorder)
         recorder.claim("no node exited by itself", [node.poll() for node in cluster.nodes.values()], [None] * len(NODES))
         await refuse_empty_database(cluster, recorder)
-    finally:
-        for process in loads:
-            process.kill()
-        cluster.down()

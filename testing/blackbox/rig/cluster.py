@@ -28,12 +28,23 @@ def free_ports(lowest):
 
 
 class Cluster:
+    """Leaving its `with` block ends every process: the loads, the nodes and the services."""
+
     def __init__(self, out, lowest_port, flags=(), store="s3://freshet"):
         self.store = store
         self.out, self.flags = out, [*FLAGS, *flags]
         self.nodes, self.services = {}, []
+        self.loads = []
         self.free = free_ports(lowest_port)
         self.ports, self.admins, self.peers = ([next(self.free) for _ in NODES] for _ in range(3))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for process in self.loads:
+            process.kill()
+        self.down()
 
     async def up(self, *lab_flags, nodes=NODES):
         state = self.out / "lab.json"

@@ -22,10 +22,14 @@ def hot_streams(worker):
     return [f"hot/{worker}/{n}" for n in range(8)]
 
 
-async def start(out, worker, ports):
+async def start(cluster, worker):
+    """Starts a load process, which the cluster kills if it still runs at the cluster's end."""
     streams = [*hot_streams(worker), f"race/{worker}", f"still/{worker}"]
-    await asyncio.gather(*(call(ports[0], "PUT", path(stream)) for stream in streams))
-    return subprocess.Popen([sys.executable, "-Bm", "rig.load", out, *map(str, [worker, *ports])], stdin=subprocess.PIPE)
+    await asyncio.gather(*(call(cluster.ports[0], "PUT", path(stream)) for stream in streams))
+    line = [sys.executable, "-Bm", "rig.load", cluster.out, *map(str, [worker, *cluster.ports])]
+    process = subprocess.Popen(line, stdin=subprocess.PIPE)
+    cluster.loads.append(process)
+    return process
 
 
 async def read_back(out, ports, recorder):
