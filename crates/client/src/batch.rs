@@ -175,7 +175,7 @@ fn keep_order(jobs: &mut [Job]) {
 
 #[cfg(test)]
 mod tests {
-    use freshet_core::stream::{Append, ProducerId, ProducerStamp};
+    use freshet_core::stream::{Append, ProducerId, Stamp};
     use freshet_core::{Bodies, Seq, StreamName};
 
     use freshet_core::stream::Shortage;
@@ -184,7 +184,7 @@ mod tests {
 
     fn append(name: &str, counter: Option<u64>) -> Item {
         let producer = ProducerId::new("p").unwrap();
-        let stamp = counter.map(|counter| ProducerStamp { producer, epoch: 0, counter });
+        let stamp = counter.map(|counter| Stamp { producer, epoch: 0, counter });
         let append = Append { bodies: Bodies::one(b"x").unwrap(), stamp, ..Append::default() };
         Item { name: StreamName::new(name).unwrap(), op: Op::Append(append) }
     }

@@ -42,8 +42,8 @@ mod tail;
 pub use freshet_core::batch::{Invalid, Item};
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
-    Ack, Answer, Append, Chunk, ContentType, Create, Expiry, Info, Op, ProducerId, ProducerStamp,
-    Read, Refusal, Retention, Settings, Start,
+    Ack, Answer, Append, Chunk, ContentType, Create, Expiry, Info, Op, ProducerId, Read, Refusal,
+    Retention, Settings, Stamp, Start,
 };
 pub use freshet_core::{Bodies, Seq, Span, StreamName, Timestamp};
 

@@ -25,7 +25,7 @@ use std::collections::HashMap;
 
 pub use breach::{Breach, Promise};
 pub use operation::{
-    Append, Expiry, Mark, Micros, Operation, ProducerStamp, Reply, Request, Retention, View,
+    Append, Expiry, Mark, Micros, Operation, Reply, Request, Retention, Stamp, View,
 };
 pub use timing::{DELIVERY_LIMIT, OUTAGE_LIMIT, Timing, check_timing};
 

@@ -70,7 +70,7 @@ pub enum Request {
 pub struct Append {
     pub marks: Vec<Mark>,
     /// A stamp always goes with the same marks, even after the stream is deleted.
-    pub stamp: Option<ProducerStamp>,
+    pub stamp: Option<Stamp>,
     pub close: bool,
     pub or_create: Option<Expiry>,
     /// Of the stream that it may create.
@@ -78,7 +78,7 @@ pub struct Append {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProducerStamp {
+pub struct Stamp {
     pub producer: u64,
     pub epoch: u64,
     pub counter: u64,
@@ -197,7 +197,7 @@ impl Operation {
         }
     }
 
-    pub(crate) fn stamp(&self) -> Option<ProducerStamp> {
+    pub(crate) fn stamp(&self) -> Option<Stamp> {
         match &self.request {
             Request::Append(append) => append.stamp,
             _ => None,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use crate::appends::{Appends, Claim};
 use crate::earlier::{Earlier, Later};
 use crate::lives::Life;
-use crate::{Breach, Operation, ProducerStamp, Promise, Reply};
+use crate::{Breach, Operation, Promise, Reply, Stamp};
 
 /// An append at its place in a stream.
 #[derive(Clone, Copy)]
@@ -156,7 +156,7 @@ impl<'a, 'b> Sequence<'a, 'b> {
     }
 
     fn check_producers(&self) -> Result<(), Breach> {
-        let mut latest = HashMap::<u64, (ProducerStamp, &Operation)>::new();
+        let mut latest = HashMap::<u64, (Stamp, &Operation)>::new();
         let (mut end, mut whole) = (0, true);
         for placed in &self.placed {
             whole &= std::mem::replace(&mut end, placed.end) == placed.start;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::batch::Item;
-use freshet_core::stream::{Answer, Append, Op, ProducerId, ProducerStamp};
+use freshet_core::stream::{Answer, Append, Op, ProducerId, Stamp};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -154,11 +154,7 @@ impl Pump {
             let op = Op::Append(Append {
                 content_type: self.config.content_type.clone(),
                 bodies,
-                stamp: Some(ProducerStamp {
-                    producer: self.id.clone(),
-                    epoch: outbox.epoch,
-                    counter,
-                }),
+                stamp: Some(Stamp { producer: self.id.clone(), epoch: outbox.epoch, counter }),
                 or_create: self.config.or_create,
                 retention: self.config.retention,
                 ..Append::default()

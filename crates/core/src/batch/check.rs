@@ -109,7 +109,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::stream::{ProducerStamp, Start};
+    use crate::stream::{Stamp, Start};
     use crate::{StreamName, Timestamp, codec};
 
     /// Makes a value as the wire would, past the checks of its constructor.
@@ -124,7 +124,7 @@ mod tests {
         let good = || Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() };
         let with = |bodies| Append { bodies, ..good() };
         let stamped = |id: &str, counter| Append {
-            stamp: Some(ProducerStamp { producer: smuggled(id), epoch: 0, counter }),
+            stamp: Some(Stamp { producer: smuggled(id), epoch: 0, counter }),
             ..good()
         };
         let mut oversized = Vec::new();

@@ -121,7 +121,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::stream::{Append, ContentType, ProducerId, ProducerStamp};
+    use crate::stream::{Append, ContentType, ProducerId, Stamp};
     use crate::{Bodies, Seq};
 
     fn encoded<T: Serialize>(message: &T) -> Vec<u8> {
@@ -139,11 +139,7 @@ mod tests {
         let append = Append {
             content_type: ContentType::TEXT,
             bodies: Bodies::one(b"hi").unwrap(),
-            stamp: Some(ProducerStamp {
-                producer: ProducerId::new("p").unwrap(),
-                epoch: 2,
-                counter: 3,
-            }),
+            stamp: Some(Stamp { producer: ProducerId::new("p").unwrap(), epoch: 2, counter: 3 }),
             ..Append::default()
         };
         let items = vec![item(Op::Append(append)), item(Op::Trim { before: Seq(7) })];

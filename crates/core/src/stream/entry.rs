@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::fork::{ForkRef, Lineage};
-use super::{ProducerId, ProducerStamp, ProducerState, Retention, Settings, TailState};
+use super::{ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub enum Change {
 pub struct Write {
     pub creation: Option<Box<Creation>>,
     pub span: Span,
-    pub stamp: Option<ProducerStamp>,
+    pub stamp: Option<Stamp>,
     /// The stamp's producer has a row of its own, and is not inline in the head.
     pub overflow: bool,
     pub writer_seq: Option<Bytes>,

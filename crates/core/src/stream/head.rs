@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::fork::{ForkLinks, ForkRef};
 use super::producer::StampCheck;
 use super::{
-    Change, Cohorts, Entry, Info, ProducerId, ProducerStamp, ProducerState, Producers, Settings,
-    TailState,
+    Change, Cohorts, Entry, Info, ProducerId, ProducerState, Producers, Settings, Stamp, TailState,
 };
 use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
 
@@ -201,11 +200,7 @@ impl StreamHead {
 
     /// Whether an append with this stamp has overtaken its predecessor. `row` is the producer's
     /// own, if it has one.
-    pub fn awaits_predecessor_of(
-        &self,
-        stamp: &ProducerStamp,
-        row: Option<&ProducerState>,
-    ) -> bool {
+    pub fn awaits_predecessor_of(&self, stamp: &Stamp, row: Option<&ProducerState>) -> bool {
         let stamp_check = StampCheck::of(stamp, self.producers.get(&stamp.producer).or(row));
         !self.closed
             && matches!(

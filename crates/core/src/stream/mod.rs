@@ -19,7 +19,7 @@ pub use entry::{Change, Creation, Entry, Write};
 pub use expiry::{StreamUsage, TailState, Ttl, Use, due_expiry_change};
 pub use head::{Origin, StreamHead};
 pub use op::{Append, Create, Op, Read, Start};
-pub use producer::{BadProducerId, ProducerId, ProducerStamp, ProducerState, Producers};
+pub use producer::{BadProducerId, ProducerId, ProducerState, Producers, Stamp};
 pub use retention::{BadRetention, Cohorts, Retention};
 pub use rules::{Context, Decision, decide, due_retention_trim};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};

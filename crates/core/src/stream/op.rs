@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ContentType, Expiry, ProducerId, ProducerStamp, Retention, Settings};
+use super::{ContentType, Expiry, ProducerId, Retention, Settings, Stamp};
 use crate::{Bodies, Seq, StreamId, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct Append {
     /// Must be the stream's, unless there are no records.
     pub content_type: ContentType,
     pub bodies: Bodies,
-    pub stamp: Option<ProducerStamp>,
+    pub stamp: Option<Stamp>,
     /// The writer's own mark, which must sort after the last one that the stream accepted.
     pub writer_seq: Option<Bytes>,
     /// Append only if the first record would get this number.

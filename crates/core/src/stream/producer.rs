@@ -37,7 +37,7 @@ impl ProducerId {
 
 /// Names one append for good: the counter starts at 0 in each of the producer's epochs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ProducerStamp {
+pub struct Stamp {
     pub producer: ProducerId,
     pub epoch: u64,
     pub counter: u64,
@@ -55,7 +55,7 @@ pub(super) enum StampCheck {
 
 impl StampCheck {
     /// `known` is the state of the stamp's producer, unless it has never written to the stream.
-    pub(super) fn of(stamp: &ProducerStamp, known: Option<&ProducerState>) -> Self {
+    pub(super) fn of(stamp: &Stamp, known: Option<&ProducerState>) -> Self {
         match known {
             Some(known) if stamp.epoch < known.epoch => Self::Stale { epoch: known.epoch },
             Some(known) if stamp.epoch == known.epoch => {
@@ -101,7 +101,7 @@ pub struct ProducerState {
 
 impl ProducerState {
     /// The state that a single append leaves.
-    pub(super) fn after(stamp: &ProducerStamp, span: &Span) -> Self {
+    pub(super) fn after(stamp: &Stamp, span: &Span) -> Self {
         let records = (span.end() - span.first) as u32;
         let latest = [Streak { first: span.first, records, appends: 1 }].into();
         Self { epoch: stamp.epoch, counter: stamp.counter, latest }

@@ -130,5 +130,5 @@ pub fn records(count: usize) -> Append {
 
 pub fn stamped(producer: usize, epoch: u64, counter: u64, count: usize) -> Append {
     let producer = ProducerId::new(&producer.to_string()).unwrap();
-    Append { stamp: Some(ProducerStamp { producer, epoch, counter }), ..records(count) }
+    Append { stamp: Some(Stamp { producer, epoch, counter }), ..records(count) }
 }

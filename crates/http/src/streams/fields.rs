@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use freshet_core::Seq;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
-use freshet_core::stream::{ContentType, Expiry, ProducerId, ProducerStamp, Retention};
+use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
 use http::HeaderMap;
 
 use crate::notation;
@@ -88,13 +88,13 @@ impl<'a> Fields<'a> {
         Retention::from_secs(seconds).map(Some).map_err(Problem::bad)
     }
 
-    pub fn stamp(&self) -> Result<Option<ProducerStamp>, Problem> {
+    pub fn stamp(&self) -> Result<Option<Stamp>, Problem> {
         match (self.producer_id, self.producer_epoch, self.producer_seq) {
             (None, None, None) => Ok(None),
             (Some(id), Some(epoch), Some(counter)) => {
                 let id =
                     str::from_utf8(id).map_err(|_| Problem::bad("send Producer-Id as UTF-8"))?;
-                Ok(Some(ProducerStamp {
+                Ok(Some(Stamp {
                     producer: ProducerId::new(id).map_err(Problem::bad)?,
                     epoch: notation::number("Producer-Epoch", epoch)?,
                     counter: notation::number("Producer-Seq", counter)?,

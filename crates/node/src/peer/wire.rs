@@ -4,7 +4,7 @@ use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::ForkStep;
-use freshet_core::stream::{Op, Outcome, ProducerStamp, Read, Refusal};
+use freshet_core::stream::{Op, Outcome, Read, Refusal, Stamp};
 use freshet_core::{
     BatchNo, HashRange, LogPosition, LogicalTime, NameHash, Span, StreamEpoch, StreamId, StreamName,
 };
@@ -96,7 +96,7 @@ impl CallKind {
         !matches!(self, Self::Do(op) if !op.is_repeatable())
     }
 
-    pub fn stamp(&self) -> Option<&ProducerStamp> {
+    pub fn stamp(&self) -> Option<&Stamp> {
         if let Self::Do(Op::Append(append)) = self { append.stamp.as_ref() } else { None }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::{Plan, Shard};
 use freshet_core::stream::fork::Fork;
-use freshet_core::stream::{Ack, Answer, Append, Op, ProducerId, ProducerStamp, Refusal};
+use freshet_core::stream::{Ack, Answer, Append, Op, ProducerId, Refusal, Stamp};
 use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use futures::future::join_all;
@@ -17,7 +17,7 @@ fn by(producer: u64, counter: u64) -> Op {
     let word = |n: u64| format!("{:016x}", (producer * 4 + n).wrapping_mul(0x9e37_79b9_7f4a_7c15));
     let id = ProducerId::new(&[0, 1, 2, 3].map(word).concat()).unwrap();
     let bodies = Bodies::one(format!("{producer}.{counter}").as_bytes()).unwrap();
-    let stamp = Some(ProducerStamp { producer: id, epoch: 0, counter });
+    let stamp = Some(Stamp { producer: id, epoch: 0, counter });
     Op::Append(Append { bodies, stamp, ..Append::default() })
 }
 

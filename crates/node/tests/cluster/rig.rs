@@ -9,9 +9,7 @@ use async_trait::async_trait;
 use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{
-    Ack, Answer, Append, Create, Op, ProducerId, ProducerStamp, Refusal, Start,
-};
+use freshet_core::stream::{Ack, Answer, Append, Create, Op, ProducerId, Refusal, Stamp, Start};
 use freshet_core::{Bodies, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Connection, Host, Network, RealMachine};
 use freshet_meta::{Database, Incarnation, MemoryDatabase};
@@ -202,7 +200,7 @@ pub async fn create(node: &Node, name: &StreamName) {
 }
 
 pub fn stamped(counter: u64, body: &str) -> Op {
-    let stamp = ProducerStamp { producer: ProducerId::new("p").unwrap(), epoch: 0, counter };
+    let stamp = Stamp { producer: ProducerId::new("p").unwrap(), epoch: 0, counter };
     let bodies = Bodies::one(body.as_bytes()).unwrap();
     Op::Append(Append { bodies, stamp: Some(stamp), ..Append::default() })
 }

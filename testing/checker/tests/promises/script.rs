@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freshet_checker::{
-    Append, Expiry, Mark, Micros, Operation, ProducerStamp, Promise, Reply, Request, View, check,
+    Append, Expiry, Mark, Micros, Operation, Promise, Reply, Request, Stamp, View, check,
 };
 
 /// One step after the other, unless told otherwise.
@@ -63,7 +63,7 @@ pub fn append(marks: &[Mark]) -> Request {
 }
 
 pub fn produce(counter: u64, mark: Mark) -> Request {
-    let stamp = Some(ProducerStamp { producer: 1, epoch: 0, counter });
+    let stamp = Some(Stamp { producer: 1, epoch: 0, counter });
     Request::Append(Append { marks: vec![mark], stamp, ..Append::default() })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freshet_core::StreamName;
-use freshet_core::stream::{Append, ProducerId, ProducerStamp};
+use freshet_core::stream::{Append, ProducerId, Stamp};
 use parking_lot::Mutex;
 
 use crate::world::dice;
@@ -20,8 +20,7 @@ impl OccasionalProducers {
         let producers = streams.entry(name.clone()).or_default();
         if producers.is_empty() || dice::percent(40) {
             let producer = ProducerId::new(&fresh.to_string()).expect("a valid ID");
-            let first =
-                Append { stamp: Some(ProducerStamp { producer, epoch: 0, counter: 0 }), ..new() };
+            let first = Append { stamp: Some(Stamp { producer, epoch: 0, counter: 0 }), ..new() };
             producers.push(vec![first.clone()]);
             return vec![first];
         }
@@ -35,9 +34,9 @@ impl OccasionalProducers {
             }
             let last = sent[sent.len() - 1].stamp.clone().expect("all are stamped");
             let stamp = if dice::percent(20) {
-                ProducerStamp { epoch: last.epoch + 1, counter: 0, ..last }
+                Stamp { epoch: last.epoch + 1, counter: 0, ..last }
             } else {
-                ProducerStamp { counter: last.counter + 1, ..last }
+                Stamp { counter: last.counter + 1, ..last }
             };
             sent.push(Append { stamp: Some(stamp), ..new() });
             appends.extend(sent.last().cloned());

@@ -104,7 +104,7 @@ impl Transcript {
             },
             Op::Append(append) => Request::Append(checker::Append {
                 marks: marks_of(&append.bodies),
-                stamp: append.stamp.as_ref().map(|stamp| checker::ProducerStamp {
+                stamp: append.stamp.as_ref().map(|stamp| checker::Stamp {
                     producer: stamp.producer.as_str().parse().expect("producers have numbers"),
                     epoch: stamp.epoch,
                     counter: stamp.counter,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Op, Outcome, ProducerId, ProducerStamp, Refusal, Settings,
+    Answer, Append, ContentType, Create, Op, Outcome, ProducerId, Refusal, Settings, Stamp,
 };
 use freshet_core::{StreamName, Timestamp};
 use futures::future::join_all;
@@ -176,8 +176,7 @@ impl Workload {
         for _ in 0..dice::scale(2..60) {
             let known = sent.len();
             for _ in 0..dice::scale(1..8) {
-                let stamp =
-                    ProducerStamp { producer: producer.clone(), epoch, counter: sent.len() as u64 };
+                let stamp = Stamp { producer: producer.clone(), epoch, counter: sent.len() as u64 };
                 sent.push(Op::Append(Append { stamp: Some(stamp), ..self.append(stream) }));
             }
             let repeated = dice::percent(20).then(|| &sent[dice::below(sent.len())]);

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::batch::{Bounded, Follow, Item};
 use freshet_core::stream::{
-    Append, ContentType, Create, Expiry, Op, ProducerId, ProducerStamp, Retention, Settings, Start,
+    Append, ContentType, Create, Expiry, Op, ProducerId, Retention, Settings, Stamp, Start,
 };
 use freshet_core::{Bodies, Seq, StreamName};
 use schemars::JsonSchema;
@@ -177,9 +177,9 @@ impl Writing<'_> {
 }
 
 impl Producer {
-    fn stamp(&self) -> Result<ProducerStamp, Problem> {
+    fn stamp(&self) -> Result<Stamp, Problem> {
         let producer = ProducerId::new(&self.id).map_err(Problem::bad)?;
-        Ok(ProducerStamp { producer, epoch: self.epoch, counter: self.seq })
+        Ok(Stamp { producer, epoch: self.epoch, counter: self.seq })
     }
 }
 

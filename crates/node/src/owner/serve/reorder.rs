@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_core::stream::{ProducerStamp, StreamHead};
+use freshet_core::stream::{Stamp, StreamHead};
 use freshet_core::{StreamId, StreamName};
 use freshet_host::{Event, Instant};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ const MOST_PER_STREAM: usize = 4096;
 pub(crate) struct ReorderBuffer(BTreeMap<ReorderKey, Box<BufferedAppend>>);
 
 /// A stamp, and a number that tells its copies apart.
-type ReorderKey = (ProducerStamp, u64);
+type ReorderKey = (Stamp, u64);
 
 struct BufferedAppend {
     job: PendingCall,
@@ -65,12 +65,12 @@ impl ReorderBuffer {
         head: &StreamHead,
         rows: Option<&ProducerCache>,
     ) -> Option<PendingCall> {
-        let waits = |stamp: &ProducerStamp| {
+        let waits = |stamp: &Stamp| {
             head.awaits_predecessor_of(stamp, rows.and_then(|rows| rows.get(&stamp.producer)))
         };
         let (mut place, mut early) = self.0.first_key_value()?;
         while early.stream == existing(head) && waits(&place.0) {
-            let last = ProducerStamp { epoch: u64::MAX, counter: u64::MAX, ..place.0.clone() };
+            let last = Stamp { epoch: u64::MAX, counter: u64::MAX, ..place.0.clone() };
             (place, early) = self.0.range((last, u64::MAX)..).next()?;
         }
         self.take(&place.clone())
@@ -99,12 +99,7 @@ impl Owner {
         reply.share.is_some() && stream.early.0.len() < MOST_PER_STREAM
     }
 
-    pub(crate) fn set_aside(
-        &self,
-        stream: &mut ResidentStream,
-        stamp: ProducerStamp,
-        job: PendingCall,
-    ) {
+    pub(crate) fn set_aside(&self, stream: &mut ResidentStream, stamp: Stamp, job: PendingCall) {
         self.context.host.note(Event::AppendWaited);
         let place = (stamp, self.early.count.fetch_add(1, Relaxed));
         let early = BufferedAppend { job, stream: existing(&stream.head) };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Command;
-use freshet_core::stream::{Answer, Append, Create, Op, ProducerId, ProducerStamp, Refusal};
+use freshet_core::stream::{Answer, Append, Create, Op, ProducerId, Refusal, Stamp};
 use freshet_core::{Bodies, Seq};
 use freshet_storage::StoreError;
 use futures::future::join_all;
@@ -39,8 +39,7 @@ impl Scene {
 
     /// Sends the producer's first append to stream 1, and returns its number.
     async fn produce(&self, producer: &str) -> Seq {
-        let stamp =
-            ProducerStamp { producer: ProducerId::new(producer).unwrap(), epoch: 0, counter: 0 };
+        let stamp = Stamp { producer: ProducerId::new(producer).unwrap(), epoch: 0, counter: 0 };
         let bodies = Bodies::one(producer.as_bytes()).unwrap();
         let append = Op::Append(Append { bodies, stamp: Some(stamp), ..Append::default() });
         match self.node.call(self.names[1].clone(), append).await {

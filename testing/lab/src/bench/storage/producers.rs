@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use freshet_client::{
-    Ack, Answer, Append, Bodies, Client, ContentType, Expiry, Item, Op, ProducerId, ProducerStamp,
+    Ack, Answer, Append, Bodies, Client, ContentType, Expiry, Item, Op, ProducerId, Stamp,
 };
 use freshet_harness::procfs;
 use freshet_load::Latencies;
@@ -98,7 +98,7 @@ impl Crowd {
             let mut random = StdRng::seed_from_u64(self.seed.wrapping_add(number));
             let digit = |_| char::from(b"0123456789abcdef"[random.random_range(0..16)]);
             let id = String::from_iter((0..self.id_bytes).map(digit));
-            ProducerStamp {
+            Stamp {
                 producer: ProducerId::new(&id).expect("of a valid length"),
                 epoch: 0,
                 counter: 0,

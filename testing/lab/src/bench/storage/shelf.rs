@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use freshet_client::{
     Answer, Append, Bodies, Chunk, Client, ContentType, Create, Error, Expiry, Item, Op, Producer,
-    ProducerId, ProducerStamp, Seq, Settings, Start, StreamName,
+    ProducerId, Seq, Settings, Stamp, Start, StreamName,
 };
 use freshet_load::{Content, Sizes};
 use futures::TryStreamExt;
@@ -72,7 +72,7 @@ impl Shelf {
         let append = Append {
             content_type: ContentType::JSON,
             bodies: self.bodies(stream, records.clone()),
-            stamp: producer.ok().map(|producer| ProducerStamp { producer, epoch: 0, counter }),
+            stamp: producer.ok().map(|producer| Stamp { producer, epoch: 0, counter }),
             or_create: (records.start == 0).then_some(Expiry::Never),
             ..Append::default()
         };

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_checker::{Append, Expiry, Mark, ProducerStamp, Reply, Request};
+use freshet_checker::{Append, Expiry, Mark, Reply, Request, Stamp};
 use freshet_load::arrivals::Arrivals;
 use freshet_load::protocol::Mode;
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ pub struct Busy {
     /// The highest tail that any client has been told of.
     known_tail: AtomicU64,
     /// The next stamps of the producers that have nothing in flight.
-    idle_producers: Mutex<Vec<ProducerStamp>>,
+    idle_producers: Mutex<Vec<Stamp>>,
 }
 
 impl Busy {
@@ -46,11 +46,11 @@ impl Busy {
         }
     }
 
-    fn idle_producer(&self) -> Option<ProducerStamp> {
+    fn idle_producer(&self) -> Option<Stamp> {
         self.idle_producers.lock().pop()
     }
 
-    async fn produce(&self, wire: &Arc<Wire>, stamp: ProducerStamp) -> Reply {
+    async fn produce(&self, wire: &Arc<Wire>, stamp: Stamp) -> Reply {
         let request = append(wire.fresh(), Some(stamp));
         let reply = wire.insist(&self.name, request.clone()).await;
         if matches!(reply, Reply::Appended { .. }) {
@@ -58,7 +58,7 @@ impl Busy {
             if random_bool(0.05) {
                 wire.ask(&self.name, request).await;
             }
-            self.idle_producers.lock().push(ProducerStamp { counter: stamp.counter + 1, ..stamp });
+            self.idle_producers.lock().push(Stamp { counter: stamp.counter + 1, ..stamp });
         }
         reply
     }
@@ -132,10 +132,10 @@ pub fn create(marks: Vec<Mark>) -> Request {
     Request::Create { marks, closed: false, expiry: Expiry::Never, retention: None }
 }
 
-fn append(mark: Mark, stamp: Option<ProducerStamp>) -> Request {
+fn append(mark: Mark, stamp: Option<Stamp>) -> Request {
     Request::Append(Append { marks: vec![mark], stamp, ..Append::default() })
 }
 
-fn first_stamp(producer: u64) -> ProducerStamp {
-    ProducerStamp { producer, epoch: 0, counter: 0 }
+fn first_stamp(producer: u64) -> Stamp {
+    Stamp { producer, epoch: 0, counter: 0 }
 }
