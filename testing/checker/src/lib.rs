@@ -11,6 +11,7 @@ mod appends;
 mod breach;
 mod causes;
 mod earlier;
+mod endings;
 mod forks;
 mod lives;
 mod operation;
@@ -21,8 +22,6 @@ mod succession;
 mod tails;
 mod timing;
 
-use std::collections::HashMap;
-
 pub use breach::{Breach, Promise};
 pub use operation::{
     Append, Expiry, Mark, Micros, Operation, Reply, Request, Retention, Stamp, View,
@@ -30,6 +29,7 @@ pub use operation::{
 pub use timing::{DELIVERY_LIMIT, OUTAGE_LIMIT, Timing, check_timing};
 
 use self::forks::{Forks, Vacancies};
+use self::operation::by_stream;
 
 /// The first breach found in each stream, in the order of the streams' names. If a fork does not
 /// even fit onto its source, only that.
@@ -69,18 +69,4 @@ fn check_stream(
     lives.iter().try_for_each(|life| vacancies.check(life))?;
     forks.check_gone(operations)?;
     tails::check(operations)
-}
-
-/// Each stream's operations, in the order of their starts and then their ends.
-fn by_stream<'a>(history: impl IntoIterator<Item = &'a Operation>) -> Vec<Vec<&'a Operation>> {
-    let mut streams = HashMap::<&str, Vec<&Operation>>::new();
-    for operation in history {
-        streams.entry(&operation.stream).or_default().push(operation);
-    }
-    let mut streams: Vec<_> = streams.into_values().collect();
-    streams.sort_unstable_by_key(|operations| &operations[0].stream);
-    for operations in &mut streams {
-        operations.sort_by_key(|op| (op.start, op.end));
-    }
-    streams
 }

@@ -8,8 +8,9 @@
 use std::collections::HashMap;
 
 use crate::appends::Appends;
+use crate::endings::endings;
 use crate::sighting::Sighting;
-use crate::{Breach, Micros, Operation, Promise, succession};
+use crate::{Breach, Micros, Operation, Promise};
 
 /// Sightings that are certainly of one creation of the name.
 pub struct Life<'a> {
@@ -55,7 +56,7 @@ pub fn tell_apart<'a>(
         (Promise::P2, "one ID names two streams"),
     )?;
 
-    let endings = merged(succession::endings(operations));
+    let endings = merged(endings(operations));
     let calm_stretch = |op: &Operation| {
         let passed = endings.partition_point(|&(_, until)| until < op.start);
         endings.get(passed).is_none_or(|&(from, _)| op.end < from).then_some(passed as u64)

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use std::collections::HashMap;
+
 use serde::{Deserialize, Serialize};
 
 /// Microseconds, on a clock that all clients share.
@@ -237,4 +239,18 @@ impl Operation {
     pub(crate) fn settled(&self) -> Micros {
         if self.reply == Reply::Unknown { Micros::MAX } else { self.end }
     }
+}
+
+/// Each stream's operations, in the order of their starts and then their ends.
+pub fn by_stream<'a>(history: impl IntoIterator<Item = &'a Operation>) -> Vec<Vec<&'a Operation>> {
+    let mut streams = HashMap::<&str, Vec<&Operation>>::new();
+    for operation in history {
+        streams.entry(&operation.stream).or_default().push(operation);
+    }
+    let mut streams: Vec<_> = streams.into_values().collect();
+    streams.sort_unstable_by_key(|operations| &operations[0].stream);
+    for operations in &mut streams {
+        operations.sort_by_key(|op| (op.start, op.end));
+    }
+    streams
 }

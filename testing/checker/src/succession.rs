@@ -3,12 +3,10 @@
 use std::collections::BTreeSet;
 
 use crate::earlier::{Earlier, Later};
+use crate::endings::{Stretch, endings, may_delete};
 use crate::lives::{Extent, Life};
 use crate::sighting::is_missing_or_empty;
 use crate::{Breach, Expiry, Micros, Operation, Promise, Reply, Request};
-
-/// From when to when something can have taken effect.
-type Stretch = (Micros, Micros);
 
 /// Something happened between the start of one operation and the end of another.
 struct Happening<'a> {
@@ -16,20 +14,6 @@ struct Happening<'a> {
     evidence: Vec<&'a Operation>,
     /// It is none of the other distinct happenings, so it cannot share their causes.
     distinct: bool,
-}
-
-/// Every delete and expiry that may have ended a stream.
-pub fn endings(operations: &[&Operation]) -> Vec<Stretch> {
-    let ending = |op: &&Operation| match op.may_create() {
-        Some(Expiry::At(deadline)) => Some((deadline.max(op.start), Micros::MAX)),
-        Some(Expiry::Idle(idle)) => Some((op.start + idle, Micros::MAX)),
-        _ => may_delete(op).then(|| (op.start, op.settled())),
-    };
-    operations.iter().filter_map(ending).collect()
-}
-
-fn may_delete(op: &Operation) -> bool {
-    op.request == Request::Delete && op.may_apply()
 }
 
 pub fn check(operations: &[&Operation], lives: &[Life]) -> Result<(), Breach> {

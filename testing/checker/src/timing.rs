@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Breach, Micros, Operation, Promise, Reply, Request, by_stream, succession};
+use crate::endings::endings;
+use crate::operation::by_stream;
+use crate::{Breach, Micros, Operation, Promise, Reply, Request};
 
 /// From an acknowledgement until a tailing reader holds the record.
 pub const DELIVERY_LIMIT: Micros = 2_000_000;
@@ -79,7 +81,7 @@ fn deliveries<'a>(operations: &[&'a Operation]) -> Vec<Wait<'a>> {
         }
     }
     // Otherwise a number may belong to another stream than the one that a reader tails.
-    let is_one_stream = succession::endings(operations).is_empty();
+    let is_one_stream = endings(operations).is_empty();
     let (mut waits, mut reached) = (Vec::new(), HashMap::new());
     for &op in operations {
         let Request::Tail { reader, from } = op.request else { continue };

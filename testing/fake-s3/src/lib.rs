@@ -9,10 +9,10 @@ mod control;
 mod limits;
 mod link;
 mod s3;
+mod state;
 mod stats;
 mod upload;
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
@@ -28,11 +28,12 @@ pub use limits::{Limits, SlowSpells};
 use object_store::aws::AmazonS3Builder;
 use parking_lot::Mutex;
 use s3s::service::{S3Service, S3ServiceBuilder};
+pub use state::BUCKET;
+use state::Store;
 pub use stats::{PrefixStats, Stats};
 use tokio::net::{TcpListener, TcpSocket};
 
-/// The bucket and the credentials of every cluster that the lab starts.
-pub const BUCKET: &str = "freshet";
+/// The credentials of every cluster that the harness starts.
 pub const ACCESS_KEY: &str = "freshet";
 pub const SECRET_KEY: &str = "freshet-secret";
 pub const REGION: &str = "us-east-1";
@@ -99,28 +100,6 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address).with_context(|| format!("listening on {address}"))?;
     Ok(socket.listen(4096)?)
-}
-
-/// What all requests share.
-struct Store {
-    buckets: Mutex<HashMap<String, bucket::Bucket>>,
-    stats: Mutex<Stats>,
-    conditions: Mutex<Conditions>,
-    link: link::SharedLink,
-    prefix_rates: Mutex<limits::PrefixRates>,
-    started: Instant,
-}
-
-impl Store {
-    fn set_conditions(&self, conditions: Conditions) {
-        *self.conditions.lock() = conditions;
-        self.link.set_bandwidth(conditions.limits.total_bandwidth_mb_s);
-    }
-
-    /// Runs `action` as one atomic step.
-    fn in_bucket<T>(&self, name: &str, action: impl FnOnce(&mut bucket::Bucket) -> T) -> T {
-        action(self.buckets.lock().entry(name.to_owned()).or_default())
-    }
 }
 
 async fn call_s3(service: S3Service, mut request: Request) -> Response {

@@ -3,22 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use freshet_client::{
-    Client, Config, ContentType, Error, Producer, ProducerConfig, Seq, StreamName, Token,
-};
+use freshet_client::{Producer, Seq, StreamName};
 
 use crate::check::Wrong;
 use crate::stream::Stream;
 use crate::worker::Worker;
-use crate::{Manners, Shared};
-
-pub async fn connect(shared: &Shared, token: Option<Token>) -> Result<Producer, Error> {
-    let backends = shared.backends.borrow().clone();
-    let urls = backends.iter().map(|backend| format!("http://{}", backend.address));
-    let config = Config { token, patience: Manners::Batching.stuck_after(), ..Config::default() };
-    let text = ContentType::new("text/plain").expect("a valid content type");
-    Ok(Client::connect_with(urls, config).await?.producer(ProducerConfig::of(text)))
-}
 
 /// Hands a stream's records to the producer as they become due, until none is outstanding.
 pub async fn produce(worker: &Worker, producer: &Producer, stream: &Stream) -> Result<(), Wrong> {

@@ -19,6 +19,8 @@ mod producer;
 pub mod protocol;
 mod reader;
 mod script;
+mod setback;
+mod shared;
 pub mod sse;
 mod stream;
 mod summary;
@@ -35,56 +37,23 @@ use anyhow::{Context, ensure};
 use freshet_client::Token;
 use futures::future::join_all;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use tokio::sync::{Barrier, SetOnce, oneshot, watch};
+use tokio::sync::{Barrier, SetOnce, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use self::balancer::{Backend, Balancer};
+use self::balancer::Balancer;
 pub use self::content::Content;
 pub use self::latencies::Latencies;
 pub use self::manners::{Clients, IMPATIENT_TIMEOUT, Manners};
 use self::npm::NpmProducers;
 pub use self::npm::NpmTally;
 pub use self::plan::{Crowd, Http, Plan, Share, Sizes, Workload};
-pub use self::protocol::Setback;
 use self::script::{Part, Script};
+pub use self::setback::Setback;
+use self::shared::Shared;
 use self::stream::{CROWDED, Stream};
 pub use self::summary::ClientSummary;
 pub use self::tally::{Second, Tally};
 use self::worker::Worker;
-
-/// What all the workers of a load share.
-struct Shared {
-    plan: Plan,
-    backends: watch::Receiver<Vec<Backend>>,
-    /// The rate of appends as a multiple of the plan's. These are the bits of an `f64`.
-    speed: AtomicU64,
-    start: SetOnce<Instant>,
-    measured_from: OnceLock<Instant>,
-    /// No more appends become due.
-    stopped: CancellationToken,
-    all_stopped: Barrier,
-    /// An answer was wrong, or the load was dropped. The workers leave at once.
-    failed: CancellationToken,
-    due: AtomicU64,
-    acknowledged: AtomicU64,
-    /// One moment on both clocks.
-    origin: (Instant, SystemTime),
-}
-
-impl Shared {
-    fn measures(&self, due: Instant) -> bool {
-        self.measured_from.get().is_some_and(|&from| due >= from)
-    }
-
-    fn speed(&self) -> f64 {
-        f64::from_bits(self.speed.load(Ordering::Relaxed))
-    }
-
-    fn unix_second(&self, moment: Instant) -> u64 {
-        let time = self.origin.1 + (moment - self.origin.0);
-        time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
-    }
-}
 
 /// A running load. Dropping it ends its workers.
 pub struct Load {

@@ -5,12 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::Manners;
 use crate::check::{Ack, Position, Wrong};
 use crate::content::Framing;
 use crate::nodes::Reply;
+use crate::setback::Setback;
 
 static PRODUCER_ID: HeaderName = HeaderName::from_static("producer-id");
 static PRODUCER_EPOCH: HeaderName = HeaderName::from_static("producer-epoch");
@@ -23,31 +24,6 @@ static FIRST_SEQ: HeaderName = HeaderName::from_static("freshet-first-seq");
 static RECORD_COUNT: HeaderName = HeaderName::from_static("freshet-record-count");
 static STREAM_EPOCH: HeaderName = HeaderName::from_static("freshet-stream-epoch");
 static REFUSAL_REASON: HeaderName = HeaderName::from_static("freshet-refusal-reason");
-
-/// A reason to send a request again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Setback {
-    /// No node took the request. A load balancer would have hidden this from its client.
-    Unsent,
-    /// The connection failed, or was given up on, before the answer was complete.
-    Broken,
-    /// 503.
-    Unavailable,
-    /// 429.
-    Throttled,
-    /// 409: an append arrived too long before its predecessor.
-    Overtook,
-    /// The client gave up waiting, or was told 408.
-    TimedOut,
-}
-
-impl Setback {
-    /// Whether the server turned the request away.
-    pub fn is_refusal(self) -> bool {
-        matches!(self, Self::Unavailable | Self::Throttled)
-    }
-}
 
 /// Why a request did not succeed.
 pub enum Failure {

@@ -23,7 +23,12 @@ pub struct ClientSummary {
 }
 
 impl ClientSummary {
-    pub(super) fn new(kind: &str, tally: &Tally) -> Self {
+    /// One summary for each kind of client in `tally`.
+    pub fn of_each_kind(tally: &Tally) -> Vec<Self> {
+        tally.by_client.iter().map(|(kind, tally)| Self::new(kind, tally)).collect()
+    }
+
+    fn new(kind: &str, tally: &Tally) -> Self {
         let seconds = || tally.timeline.values();
         Self {
             kind: kind.to_owned(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{ClientSummary, Latencies, NpmTally, Setback};
+use crate::{Latencies, NpmTally, Setback};
 
 /// One fault tends to show on many streams, and a few examples say enough.
 const WRONG_ANSWERS_KEPT: usize = 20;
@@ -133,11 +133,6 @@ impl Tally {
             })
         };
         self.timeline.iter().map(figures).collect()
-    }
-
-    /// What each kind of client saw.
-    pub fn clients(&self) -> Vec<ClientSummary> {
-        self.by_client.iter().map(|(kind, tally)| ClientSummary::new(kind, tally)).collect()
     }
 
     pub(super) fn second(&mut self, unix_second: u64) -> &mut Second {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshet_client::{Producer, Token};
+use freshet_client::{Client, Config, ContentType, Error, Producer, ProducerConfig, Token};
 use http::{Request, Uri};
 use tokio::time::{sleep, timeout};
 
@@ -16,8 +16,9 @@ use crate::check::Wrong;
 use crate::content::Framing;
 use crate::nodes::{Node, Nodes, Reply, Route};
 use crate::protocol::{self, Failure};
+use crate::shared::Shared;
 use crate::stream::{Append, Sent, Stream};
-use crate::{Manners, Plan, Second, Setback, Shared, Tally, batching};
+use crate::{Manners, Plan, Second, Setback, Tally};
 
 pub struct Worker {
     pub shared: Arc<Shared>,
@@ -36,7 +37,7 @@ impl Worker {
         nodes.replace(&backends.borrow_and_update());
         let (mut tally, mut producer) = (Tally::default(), None);
         if manners == Manners::Batching {
-            match batching::connect(&shared, token).await {
+            match connect_producer(&shared, token).await {
                 Ok(connected) => producer = Some(connected),
                 Err(error) => {
                     tally.note_wrong(format!("the Rust client could not connect: {error}"));
@@ -191,4 +192,13 @@ impl Worker {
             self.shared.failed.cancel();
         }
     }
+}
+
+/// Connects the Rust client, for a worker of batching clients.
+async fn connect_producer(shared: &Shared, token: Option<Token>) -> Result<Producer, Error> {
+    let backends = shared.backends.borrow().clone();
+    let urls = backends.iter().map(|backend| format!("http://{}", backend.address));
+    let config = Config { token, patience: Manners::Batching.stuck_after(), ..Config::default() };
+    let text = ContentType::new("text/plain").expect("a valid content type");
+    Ok(Client::connect_with(urls, config).await?.producer(ProducerConfig::of(text)))
 }

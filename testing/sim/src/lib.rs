@@ -31,8 +31,8 @@ use parking_lot::Mutex;
 pub use tally::{Fault, Tally};
 pub use world::trace::Digest;
 
-use crate::peak::{MassFailure, Trouble};
 use crate::plan::Plan;
+use crate::plan::{MassFailure, Trouble};
 use crate::world::executor::{self, Process};
 
 /// What a seed reached, or what went wrong in it.
@@ -59,8 +59,10 @@ impl Suite {
     pub fn trace(self, seed: u64) -> (Verdict, Digest) {
         run_plan(seed, move || match self {
             Self::Faults => Plan::draw(),
-            Self::Peak => peak::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
-            Self::Mass => MassFailure::ALL[seed as usize % MassFailure::ALL.len()].plan(),
+            Self::Peak => peak::trouble::plan(Trouble::ALL[seed as usize % Trouble::ALL.len()]),
+            Self::Mass => {
+                peak::mass::plan(MassFailure::ALL[seed as usize % MassFailure::ALL.len()])
+            }
         })
     }
 }

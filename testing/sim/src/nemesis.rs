@@ -12,42 +12,6 @@ use crate::world::executor::{self, Process, sleep};
 use crate::world::{Place, dice};
 use crate::{copies, operator};
 
-/// What a storm is made of.
-pub const BLOWS: &[Fault] = &[
-    Fault::Crash,
-    Fault::PowerLoss,
-    Fault::MassCrash,
-    Fault::Drain,
-    Fault::Join,
-    Fault::Pause,
-    Fault::FrozenPause,
-    Fault::CutFromPeers,
-    Fault::CutOneLink,
-    Fault::CutFromDatabase,
-    Fault::CutFromStore,
-    Fault::DatabaseOutage,
-    Fault::StoreOutage,
-    Fault::ConnectionReset,
-    Fault::ClockJump,
-    Fault::Reweigh,
-    Fault::WrongStore,
-    Fault::CopiedStore,
-    Fault::Drill,
-    Fault::DatabaseRestart,
-];
-
-/// Those that the other nodes must get over within the promised time, even while they last.
-pub const SURVIVABLE: &[Fault] = &[
-    Fault::Crash,
-    Fault::PowerLoss,
-    Fault::Drain,
-    Fault::Pause,
-    Fault::FrozenPause,
-    Fault::CutFromPeers,
-    Fault::CutFromDatabase,
-    Fault::CutFromStore,
-];
-
 /// Deals overlapping blows until the plan's storm is over, and returns when all are undone.
 pub async fn storm(cluster: &Arc<Cluster>) {
     let (plan, mut blows) = (&cluster.plan, Vec::new());

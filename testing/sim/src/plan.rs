@@ -6,9 +6,44 @@ use std::time::Duration;
 use freshet_node::{NodeConfig, Tuning};
 use freshet_storage::lsm::TableSizes;
 
-use crate::peak::{MassFailure, Trouble};
+use crate::Fault;
 use crate::world::{Mishaps, dice};
-use crate::{Fault, nemesis};
+
+/// What a storm is made of.
+const BLOWS: &[Fault] = &[
+    Fault::Crash,
+    Fault::PowerLoss,
+    Fault::MassCrash,
+    Fault::Drain,
+    Fault::Join,
+    Fault::Pause,
+    Fault::FrozenPause,
+    Fault::CutFromPeers,
+    Fault::CutOneLink,
+    Fault::CutFromDatabase,
+    Fault::CutFromStore,
+    Fault::DatabaseOutage,
+    Fault::StoreOutage,
+    Fault::ConnectionReset,
+    Fault::ClockJump,
+    Fault::Reweigh,
+    Fault::WrongStore,
+    Fault::CopiedStore,
+    Fault::Drill,
+    Fault::DatabaseRestart,
+];
+
+/// Those that the other nodes must get over within the promised time, even while they last.
+const SURVIVABLE: &[Fault] = &[
+    Fault::Crash,
+    Fault::PowerLoss,
+    Fault::Drain,
+    Fault::Pause,
+    Fault::FrozenPause,
+    Fault::CutFromPeers,
+    Fault::CutFromDatabase,
+    Fault::CutFromStore,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plot {
@@ -35,6 +70,42 @@ impl Plot {
     pub fn spares_data(self) -> bool {
         !matches!(self, Self::Damage | Self::RestoreWhileUp)
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// Strikes one machine, whose node alone may be sealed.
+    Blow(Fault),
+    /// The load is five times as high, which is about three times the capacity.
+    Burst,
+    /// The store has a twentieth of its bandwidth, which is less than the load needs.
+    SlowStore,
+    /// A neighbour takes most of one machine's core.
+    SlowCore,
+}
+
+impl Trouble {
+    pub const ALL: &[Self] = &[
+        Self::Blow(Fault::PowerLoss),
+        Self::Blow(Fault::Crash),
+        Self::Blow(Fault::Pause),
+        Self::Blow(Fault::CutFromPeers),
+        Self::Burst,
+        Self::SlowStore,
+        Self::SlowCore,
+    ];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MassFailure {
+    /// A third of the machines fall silent, and later return.
+    ZoneLoss,
+    /// All processes are killed, and start again over a few seconds.
+    RestartOfAll,
+}
+
+impl MassFailure {
+    pub const ALL: &[Self] = &[Self::ZoneLoss, Self::RestartOfAll];
 }
 
 #[derive(Debug)]
@@ -90,7 +161,7 @@ impl Plan {
             _ => Plot::RestoreWhileDown,
         };
         let gentle = plot == Plot::Handoffs;
-        let kinds = if gentle { nemesis::SURVIVABLE } else { nemesis::BLOWS };
+        let kinds = if gentle { SURVIVABLE } else { BLOWS };
         let mut blows = vec![dice::pick(kinds)];
         let share = dice::pick(&[15, 40, 80]);
         blows.extend(kinds.iter().filter(|_| dice::percent(share)));

@@ -119,8 +119,8 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
     match plan.plot {
         Plot::Storm => nemesis::storm(cluster).await,
         Plot::Handoffs => handoffs(workload).await?,
-        Plot::Peak(trouble) => peak::suffer(workload, trouble).await?,
-        Plot::Mass(failure) => failure.suffer(workload).await?,
+        Plot::Peak(trouble) => peak::trouble::suffer(workload, trouble).await?,
+        Plot::Mass(failure) => peak::mass::suffer(failure, workload).await?,
         Plot::Damage => {
             let damage = async {
                 sometime().await;

@@ -6,8 +6,6 @@ use std::fmt;
 
 use freshet_host::Event;
 
-use crate::world::dice;
-
 macro_rules! faults {
     ($($fault:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,11 +73,6 @@ thread_local! {
 
 pub(crate) fn count(fault: Fault) {
     FAULTS.with_borrow_mut(|faults| *faults.entry(fault).or_default() += 1);
-}
-
-/// Draws a chance in a thousand, and counts the fault if it comes up.
-pub(crate) fn befalls(chance: u64, fault: Fault) -> bool {
-    dice::per_mille(chance).then(|| count(fault)).is_some()
 }
 
 /// The faults of this thread's seed so far.

@@ -6,10 +6,10 @@ use clap::Args;
 use freshet_load::{Crowd, Load, Plan, Workload};
 use serde_json::json;
 
-use super::Output;
 use super::figures::figures;
 use super::measure::measure;
 use super::options::{LoadOptions, Timing};
+use super::output::Output;
 use super::target::Target;
 
 #[derive(Args, Debug)]

@@ -7,6 +7,7 @@ mod fanout;
 mod figures;
 mod measure;
 mod options;
+mod output;
 mod report;
 mod scale;
 mod storage;
@@ -19,13 +20,13 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use freshet_load::Workload;
-use serde_json::Value;
 
 use self::cpu::CpuOptions;
 use self::fanout::CrowdOptions;
 use self::figures::{Figures, print_figures, publish_figures};
 use self::options::LoadOptions;
-use self::report::{Report, Timeline};
+use self::output::Output;
+use self::report::Report;
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
 use self::storage::{bulk, idle, producers, replay, soak};
@@ -103,20 +104,6 @@ pub struct Setup {
     load: LoadOptions,
 }
 
-/// Where a report goes.
-#[derive(Args, Debug)]
-pub struct Output {
-    /// End with the figures as one line of JSON
-    #[arg(long)]
-    json: bool,
-    /// Begin with a line for each second
-    #[arg(long)]
-    timeline: bool,
-    /// Keep the whole histograms in this file, for `bench merge`
-    #[arg(long, value_name = "FILE")]
-    save: Option<PathBuf>,
-}
-
 impl Bench {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
@@ -160,26 +147,6 @@ impl Setup {
             output.publish(&measure::measure(target, plan, load.timing).await?, Figures::new())
         };
         target.with(run).await
-    }
-}
-
-impl Output {
-    /// Prints a report and some further figures, and then fails if an answer was wrong.
-    fn publish(&self, report: &Report, mut further: Figures) -> anyhow::Result<()> {
-        if self.timeline {
-            println!("{}", Timeline(&report.tally));
-        }
-        print!("{report}");
-        print_figures(&further);
-        if let Some(file) = &self.save {
-            fs::write(file, serde_json::to_vec(report)?)
-                .with_context(|| format!("writing {}", file.display()))?;
-        }
-        if self.json {
-            further.append(&mut report.json());
-            println!("{}", Value::from(further));
-        }
-        report.tally.verdict()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use freshet_load::{Latencies, Tally};
+use freshet_load::{ClientSummary, Latencies, Tally};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -95,7 +95,7 @@ impl Report {
             ("longest_unavailable_ms", json!(tally.longest_unavailable.as_millis())),
             ("longest_wait_ms", json!(tally.longest_wait.as_millis())),
             ("retries", json!(tally.retries)),
-            ("clients", json!(tally.clients())),
+            ("clients", json!(ClientSummary::of_each_kind(tally))),
             ("npm", json!(tally.npm)),
             ("conversations", json!(tally.conversations)),
             ("records_replayed", json!(tally.records_replayed)),
@@ -142,7 +142,7 @@ impl fmt::Display for Report {
         if !tally.retries.is_empty() {
             line("retries", format!("{:?}", tally.retries))?;
         }
-        for clients in tally.clients() {
+        for clients in ClientSummary::of_each_kind(tally) {
             line("clients", clients.to_string())?;
         }
         if let Some(npm) = &tally.npm {

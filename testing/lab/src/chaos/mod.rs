@@ -9,6 +9,7 @@ mod judge;
 mod peak;
 mod report;
 mod scenarios;
+mod size;
 mod story;
 mod trial;
 mod waits;
@@ -16,19 +17,18 @@ mod watch;
 
 use std::fmt::Display;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand};
 use serde::Serialize;
 
-use self::clients::Mix;
 pub use self::peak::{
     FailureVariant, Flood, ManyNodesVariant, PeakOptions, PeakReport, PeakScenario,
     ShortStoreVariant,
 };
 pub use self::report::{Phase, Report};
 pub use self::scenarios::Scenario;
+pub use self::size::Size;
 
 #[derive(Debug, Args)]
 pub struct Chaos {
@@ -54,35 +54,6 @@ enum What {
     All,
     /// Only the clients and the checks, against a cluster that is hurt from outside.
     Watch(watch::Watch),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Size {
-    /// Few streams and short faults, as in the tests.
-    Small,
-    /// Up to 500,000 streams on a node.
-    Full,
-}
-
-impl Size {
-    fn pick<T>(self, small: T, full: T) -> T {
-        if self == Self::Small { small } else { full }
-    }
-
-    fn seconds(self, small: u64, full: u64) -> Duration {
-        Duration::from_secs(self.pick(small, full))
-    }
-
-    fn mix(self) -> Mix {
-        Mix {
-            cold_streams: self.pick(10_000, 200_000),
-            busy_streams: self.pick(100, 2_000),
-            requests_per_s: self.pick(150.0, 2_000.0),
-            tailers: self.pick(20, 400),
-            contested_names: self.pick(4, 24),
-            probe_every: Duration::from_millis(self.pick(500, 100)),
-        }
-    }
 }
 
 impl Chaos {

@@ -43,7 +43,7 @@ pub struct Watch {
 
 impl Watch {
     pub async fn run(self, size: Size) -> Result<Report> {
-        let mix = Mix { cold_streams: self.cold_streams, ..size.mix() };
+        let mix = Mix { cold_streams: self.cold_streams, ..Mix::of(size) };
         let urls = Vec::from_iter(self.urls.iter().map(|url| url.trim_end_matches('/').to_owned()));
         let prefix = format!("watch{:08x}", rand::random::<u32>());
         let clients = Clients::start(&urls, &prefix, mix).await?;

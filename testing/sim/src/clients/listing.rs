@@ -4,7 +4,8 @@ use freshet_checker::{Operation, Reply, Request, View};
 use freshet_core::StreamName;
 use freshet_core::listing::{ListPage, NameRange};
 
-use super::{Workload, micros, serve};
+use super::calls::serve;
+use super::{Workload, micros};
 use crate::world::{dice, executor};
 
 impl Workload {

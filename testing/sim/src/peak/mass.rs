@@ -10,10 +10,10 @@ use std::time::Duration;
 use futures::future::{Either, join, select};
 
 use super::load::Load;
-use super::{LAST_ANSWERS, STORE_BYTES_PER_S, Trouble, WARM_UP, log_timeline, wait_balanced};
+use super::trouble::{self, LAST_ANSWERS, STORE_BYTES_PER_S, WARM_UP, log_timeline, wait_balanced};
 use crate::clients::Workload;
 use crate::cluster::Cluster;
-use crate::plan::{Plan, Plot};
+use crate::plan::{MassFailure, Plan, Plot, Trouble};
 use crate::world::dice;
 use crate::world::executor::{self, sleep};
 
@@ -27,71 +27,59 @@ const WATCHED: Duration = Duration::from_secs(20);
 /// A request that takes longer than this has been held up by the failure.
 const SLOW: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MassFailure {
-    /// A third of the machines fall silent, and later return.
-    ZoneLoss,
-    /// All processes are killed, and start again over a few seconds.
-    RestartOfAll,
+pub fn plan(failure: MassFailure) -> Plan {
+    Plan {
+        plot: Plot::Mass(failure),
+        machines: MACHINES,
+        streams: 3000,
+        ..trouble::plan(Trouble::Burst)
+    }
 }
 
-impl MassFailure {
-    pub const ALL: &[Self] = &[Self::ZoneLoss, Self::RestartOfAll];
+/// The time after the failure from which every request must be served promptly again.
+fn limit(failure: MassFailure) -> Duration {
+    Duration::from_secs(if failure == MassFailure::ZoneLoss { 10 } else { 15 })
+}
 
-    pub fn plan(self) -> Plan {
-        Plan {
-            plot: Plot::Mass(self),
-            machines: MACHINES,
-            streams: 3000,
-            ..super::plan(Trouble::Burst)
-        }
-    }
+pub async fn suffer(failure: MassFailure, workload: &Arc<Workload>) -> Result<(), String> {
+    let cluster = &workload.cluster;
+    cluster.cores.iter().for_each(|core| core.set_slowdown(0));
+    wait_balanced(workload).await?;
+    cluster.cores.iter().for_each(|core| core.set_slowdown(1));
+    cluster.weather.store_bandwidth.set(Some(STORE_BYTES_PER_S * MACHINES as u64 / 2));
+    let load = Load::new(workload.clone(), REQUESTS_PER_S * MACHINES as u64);
+    let background = join(load.run(), log_timeline(cluster, &load));
+    let verdict = match select(pin!(endure(failure, cluster, &load)), pin!(background)).await {
+        Either::Left((verdict, _)) => verdict,
+        Either::Right(_) => unreachable!("the load never ends"),
+    };
+    cluster.weather.store_bandwidth.set(None);
+    cluster.cores.iter().for_each(|core| core.set_slowdown(0));
+    verdict.map_err(|error| format!("{failure:?}: {error}"))
+}
 
-    /// The time after the failure from which every request must be served promptly again.
-    fn limit(self) -> Duration {
-        Duration::from_secs(if self == Self::ZoneLoss { 10 } else { 15 })
-    }
+async fn endure(failure: MassFailure, cluster: &Arc<Cluster>, load: &Load) -> Result<(), String> {
+    sleep(WARM_UP * 3).await;
+    let (struck, seals_before) = (executor::now(), cluster.count_seals());
+    tracing::info!(target: "nemesis", "{failure:?}");
+    let victims = match failure {
+        MassFailure::ZoneLoss => lose_a_zone(cluster).await,
+        MassFailure::RestartOfAll => restart_all(cluster).await,
+    };
+    sleep(WATCHED).await;
+    let end = executor::now();
+    sleep(LAST_ANSWERS).await;
 
-    pub async fn suffer(self, workload: &Arc<Workload>) -> Result<(), String> {
-        let cluster = &workload.cluster;
-        cluster.cores.iter().for_each(|core| core.set_slowdown(0));
-        wait_balanced(workload).await?;
-        cluster.cores.iter().for_each(|core| core.set_slowdown(1));
-        cluster.weather.store_bandwidth.set(Some(STORE_BYTES_PER_S * MACHINES as u64 / 2));
-        let load = Load::new(workload.clone(), REQUESTS_PER_S * MACHINES as u64);
-        let background = join(load.run(), log_timeline(cluster, &load));
-        let verdict = match select(pin!(self.endure(cluster, &load)), pin!(background)).await {
-            Either::Left((verdict, _)) => verdict,
-            Either::Right(_) => unreachable!("the load never ends"),
-        };
-        cluster.weather.store_bandwidth.set(None);
-        cluster.cores.iter().for_each(|core| core.set_slowdown(0));
-        verdict.map_err(|error| format!("{self:?}: {error}"))
-    }
-
-    async fn endure(self, cluster: &Arc<Cluster>, load: &Load) -> Result<(), String> {
-        sleep(WARM_UP * 3).await;
-        let (struck, seals_before) = (executor::now(), cluster.count_seals());
-        tracing::info!(target: "nemesis", "{self:?}");
-        let victims = match self {
-            Self::ZoneLoss => lose_a_zone(cluster).await,
-            Self::RestartOfAll => restart_all(cluster).await,
-        };
-        sleep(WATCHED).await;
-        let end = executor::now();
-        sleep(LAST_ANSWERS).await;
-
-        let wrongful = cluster.count_seals() - seals_before - victims;
-        let slow = load.slow_arrivals(struck..end, SLOW);
-        let back_after = slow.last().map_or(Duration::ZERO, |&arrived| arrived - struck);
-        tracing::info!(target: "peak", failure = ?self, wrongful, slow = slow.len(), ?back_after);
-        if wrongful > 0 {
-            Err(format!("{wrongful} healthy nodes were sealed"))
-        } else if back_after > self.limit() {
-            Err(format!("a request that came {back_after:.1?} after it took over {SLOW:?}"))
-        } else {
-            Ok(())
-        }
+    let wrongful = cluster.count_seals() - seals_before - victims;
+    let slow = load.slow_arrivals(struck..end, SLOW);
+    let back_after = slow.last().map_or(Duration::ZERO, |&arrived| arrived - struck);
+    tracing::info!(target: "peak", ?failure, wrongful, slow = slow.len(), ?back_after);
+    if wrongful > 0 {
+        Err(format!("{wrongful} healthy nodes were sealed"))
+    } else if back_after > limit(failure) {
+        Err(format!("a request that came {back_after:.1?} after it took over {SLOW:?}"))
+    } else {
+        Ok(())
     }
 }
 

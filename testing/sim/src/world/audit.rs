@@ -8,11 +8,10 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
-use freshet_meta::{Database, MemoryDatabase, Pairing, TableRow, Wanted};
+use freshet_meta::{Answered, Database, MemoryDatabase, Pairing, TableRow, Wanted};
 use freshet_storage::keys::{self, WalKeys};
+use futures::FutureExt;
 use parking_lot::Mutex;
-
-use super::database::at_once;
 
 /// What the store and the database hold.
 pub struct Audit {
@@ -109,4 +108,9 @@ impl Audit {
         assert!(is_whole, "the seal of {} was finished with a slot left open", log.node);
         state.final_slots.extend(last.into_iter().cloned());
     }
+}
+
+/// The result of a call to the database in memory, which neither waits nor fails.
+pub fn at_once<T>(call: impl Future<Output = Answered<T>>) -> T {
+    call.now_or_never().expect("memory never waits").expect("memory never fails")
 }

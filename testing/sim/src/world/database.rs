@@ -10,9 +10,9 @@ use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
     MetadataSnapshot, Pairing, TableRow, Unavailable, Wanted, WriteOutcome,
 };
-use futures::FutureExt;
 
 use super::audit::Audit;
+use super::audit::at_once;
 use super::remote::Remote;
 use super::{Place, Weather};
 
@@ -40,11 +40,6 @@ impl Sql {
         let effect = move || at_once(statement(&audit.memory));
         self.remote.call(mishaps, effect).await.map_err(Unavailable)
     }
-}
-
-/// The result of a call to the database in memory, which neither waits nor fails.
-pub fn at_once<T>(call: impl Future<Output = Answered<T>>) -> T {
-    call.now_or_never().expect("memory never waits").expect("memory never fails")
 }
 
 #[async_trait]

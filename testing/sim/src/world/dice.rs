@@ -8,6 +8,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
 use super::trace;
+use crate::tally::{self, Fault};
 
 thread_local! {
     static DICE: RefCell<Xoshiro256PlusPlus> = RefCell::new(SeedableRng::seed_from_u64(0));
@@ -56,4 +57,9 @@ pub fn scale(range: Range<u64>) -> u64 {
 /// Some milliseconds, drawn as by [`scale`].
 pub fn millis(range: Range<u64>) -> Duration {
     Duration::from_micros(scale((range.start * 1000).max(10)..range.end * 1000))
+}
+
+/// Draws a chance in a thousand, and counts the fault if it comes up.
+pub fn befalls(chance: u64, fault: Fault) -> bool {
+    per_mille(chance).then(|| tally::count(fault)).is_some()
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::executor::{self, Process};
 use super::{Mishaps, Place, Weather, dice};
-use crate::tally::{Fault, befalls};
+use crate::tally::Fault;
 
 /// The way from one machine to one service.
 pub struct Remote {
@@ -28,14 +28,14 @@ impl Remote {
         effect: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, String> {
         let [mut there, mut back] = [(); 2].map(|()| dice::millis(self.latency_ms.clone()));
-        if befalls(mishaps.slow, Fault::CallSlow) {
+        if dice::befalls(mishaps.slow, Fault::CallSlow) {
             *(if dice::percent(50) { &mut there } else { &mut back }) += dice::millis(50..3000);
         }
-        if befalls(mishaps.fails_before, Fault::CallFailedBefore) {
+        if dice::befalls(mishaps.fails_before, Fault::CallFailedBefore) {
             executor::sleep(there).await;
             return Err("throttled".into());
         }
-        let late = befalls(mishaps.lands_late, Fault::CallLandedLate);
+        let late = dice::befalls(mishaps.lands_late, Fault::CallLandedLate);
         let delay = if late { dice::millis(100..60_000) } else { there };
         let (weather, caller, service) = (self.weather.clone(), self.caller, self.service);
         let done = Process::WORLD.ask(async move {
@@ -52,12 +52,12 @@ impl Remote {
                 return None;
             }
             let answer = done.await.ok().flatten();
-            if befalls(mishaps.hangs, Fault::CallHung) {
+            if dice::befalls(mishaps.hangs, Fault::CallHung) {
                 pending::<()>().await;
             }
             executor::sleep(back).await;
             self.weather.passage(service, caller).await;
-            answer.filter(|_| !befalls(mishaps.fails_after, Fault::CallFailedAfter))
+            answer.filter(|_| !dice::befalls(mishaps.fails_after, Fault::CallFailedAfter))
         };
         let answer = executor::timeout(self.patience, answer).await.ok_or("timed out")?;
         Ok(answer.ok_or("connection reset")?)

@@ -14,7 +14,7 @@ use super::audit::Audit;
 use super::cpu::{charge, cost};
 use super::remote::Remote;
 use super::{Mishaps, Place, Weather, dice, trace};
-use crate::tally::{self, Fault, befalls};
+use crate::tally::{self, Fault};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Bytes that are wrong more often than this cannot be told from damage at rest, which is a
@@ -72,14 +72,14 @@ impl Store for RetryingStore {
         self.call(move |audit| {
             let exists = audit.objects.lock().contains_key(&key);
             if mode == Put::IfAbsent
-                && (exists || befalls(mishaps.spurious_exists, Fault::SpuriousExists))
+                && (exists || dice::befalls(mishaps.spurious_exists, Fault::SpuriousExists))
             {
                 return Err(StoreError::Exists);
             }
             tracing::trace!(key, bytes = body.len(), "put");
             if exists {
                 audit.removing(&key, false);
-            } else if body.len() > 1 && befalls(mishaps.torn, Fault::TornUpload) {
+            } else if body.len() > 1 && dice::befalls(mishaps.torn, Fault::TornUpload) {
                 audit.objects.lock().insert(key, body.slice(..1 + dice::below(body.len() - 1)));
                 return Err(StoreError::Failed("the upload broke off".into()));
             }

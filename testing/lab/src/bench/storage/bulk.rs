@@ -10,8 +10,9 @@ use freshet_client::{Client, Config, Expiry};
 use freshet_load::Latencies;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::Figures;
+use super::progress::progress;
 use super::shelf::{Shelf, Write, write};
-use super::{Figures, progress};
 use crate::bench::target::Target;
 
 const ITEMS_PER_BATCH: u64 = 3_000;

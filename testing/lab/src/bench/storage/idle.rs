@@ -11,9 +11,10 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::index;
 
+use super::progress::{progress, wait};
 use super::rig::Rig;
 use super::shelf::{Shelf, write};
-use super::{RigOptions, probe, progress, wait};
+use super::{RigOptions, probe};
 
 const CREATES_PER_BATCH: u64 = 3_000;
 const BATCHES_IN_FLIGHT: usize = 32;

@@ -18,9 +18,10 @@ use indicatif::ProgressBar;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::progress::progress;
 use super::rig::Rig;
 use super::shelf::{Shelf, write};
-use super::{RigOptions, probe, progress};
+use super::{RigOptions, probe};
 
 const APPENDS_PER_BATCH: u64 = 1_000;
 const BATCHES_IN_FLIGHT: usize = 16;

@@ -12,9 +12,10 @@ use freshet_client::{
 use freshet_fake_s3::Stats;
 use futures::TryStreamExt;
 
+use super::progress::progress;
 use super::rig::Rig;
 use super::shelf::{Shelf, write};
-use super::{RigOptions, probe, progress};
+use super::{RigOptions, probe};
 
 /// Enough to fill a producer's window.
 const RECORDS_IN_FLIGHT: usize = 100_000;

@@ -12,7 +12,8 @@ use futures::future::try_join_all;
 use serde_json::Value;
 use tokio::time::sleep;
 
-use super::{Figures, progress};
+use super::Figures;
+use super::progress::progress;
 use crate::bench::{print_figures, store_meter::StoreMeter, target::OwnCluster, target::Target};
 
 /// Ends a wait for merges that is hopeless.

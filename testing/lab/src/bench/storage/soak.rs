@@ -10,13 +10,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
+use super::progress::{progress, wait};
 use super::{
     RigOptions,
     churn::{Churn, Churned},
-    progress,
     rig::Rig,
     shelf::Shelf,
-    wait,
 };
 use crate::bench::{measure::measure, options::Timing, report::Report};
 

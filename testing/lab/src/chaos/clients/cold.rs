@@ -11,7 +11,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use super::wire::Wire;
-use super::{Attempt, COLD, dialect, habits};
+use super::{Attempt, dialect, habits};
+
+/// The word in a cold stream's name, by which the judge knows how the stream was used.
+pub const COLD: &str = "cold";
 
 const FIRST_MARK: Mark = 0;
 const BATCH: u64 = 1_000;

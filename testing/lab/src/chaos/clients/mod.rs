@@ -26,16 +26,16 @@ use futures::{StreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use self::cold::ColdStreams;
+use self::cold::{COLD, ColdStreams};
 use self::habits::Busy;
 pub use self::testimony::{Attempt, Testimony};
 use self::wire::Wire;
+use super::size::Size;
 
 /// Ends a wait for a cluster that will never answer.
 const HOPELESS: Duration = Duration::from_secs(60);
 const STREAMS_AT_ONCE: usize = 256;
-/// Words in the streams' names, by which the judge knows how a stream was used.
-const COLD: &str = "cold";
+/// The word in a sentry stream's name, by which the judge knows how the stream was used.
 const SENTRY: &str = "sentry";
 
 pub fn is_cold(stream: &str) -> bool {
@@ -57,6 +57,19 @@ pub struct Mix {
     pub contested_names: usize,
     /// How often each shard gets an append to a warm stream. A cold one is woken half as often.
     pub probe_every: Duration,
+}
+
+impl Mix {
+    pub fn of(size: Size) -> Self {
+        Self {
+            cold_streams: size.pick(10_000, 200_000),
+            busy_streams: size.pick(100, 2_000),
+            requests_per_s: size.pick(150.0, 2_000.0),
+            tailers: size.pick(20, 400),
+            contested_names: size.pick(4, 24),
+            probe_every: Duration::from_millis(size.pick(500, 100)),
+        }
+    }
 }
 
 pub struct Clients {

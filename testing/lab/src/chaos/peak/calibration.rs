@@ -1,15 +1,12 @@
 //! Finds the rate of appends that takes a given part of the nodes' CPU, on this machine and now.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
-use freshet_harness::procfs;
 
+use super::rate::rate_factor;
 use super::trial::Trial;
 
-/// An append costs less CPU the more of them there are, since more share each wake-up and each
-/// write. The rate is about this power of the CPU that it takes.
-const ECONOMY_OF_SCALE: f64 = 1.4;
 /// One step changes the rate by at most this factor, lest a bad measurement overload the nodes.
 const LARGEST_STEP: f64 = 2.0;
 /// On a slow machine, a node's fixed costs alone can be more than is asked for.
@@ -29,11 +26,6 @@ const STEPS_AVERAGED: usize = 4;
 const MOST_FINE_STEPS: usize = 10;
 /// Calibration ends when that mean is this near to the wanted part of the CPU.
 const CLOSE_ENOUGH: f64 = 0.03;
-
-/// The rate that takes the part `wanted` of the nodes' CPU, as a multiple of one that takes `used`.
-pub fn rate_factor(used: f64, wanted: f64) -> f64 {
-    (wanted / used).powf(ECONOMY_OF_SCALE)
-}
 
 /// How the nodes fared at one rate.
 struct Sample {
@@ -59,49 +51,38 @@ impl Sample {
     }
 }
 
-impl Trial {
-    /// Raises the load until the nodes use the part `cpu` of their cores, on average.
-    ///
-    /// The small size shares its machine with other tests, so it takes two thirds of that, roughly,
-    /// and at most twice the rate that it began with.
-    pub async fn calibrate(&mut self, cpu: f64) -> Result<()> {
-        let cpu = self.size.pick(cpu * 2.0 / 3.0, cpu);
-        self.wanted_cpu = Some(cpu);
-        let highest_rate = self.size.pick(2.0 * self.load.rate(), f64::MAX);
-        self.load.set_rate(self.load.rate() * self.size.pick(1.0, FIRST_RATE));
-        self.phase("calibration").await;
-        for _ in 0..3 {
-            let sample = self.sample(self.size.seconds(1, 2)).await?;
-            let aim = cpu * self.size.pick(1.0, COARSE_AIM);
-            self.load.set_rate(sample.rate_for(aim).min(highest_rate));
+/// Raises the load until the nodes use the part `cpu` of their cores, on average.
+///
+/// The small size shares its machine with other tests, so it takes two thirds of that, roughly,
+/// and at most twice the rate that it began with.
+pub async fn calibrate(trial: &mut Trial, cpu: f64) -> Result<()> {
+    let cpu = trial.size.pick(cpu * 2.0 / 3.0, cpu);
+    trial.wanted_cpu = Some(cpu);
+    let highest_rate = trial.size.pick(2.0 * trial.load.rate(), f64::MAX);
+    trial.load.set_rate(trial.load.rate() * trial.size.pick(1.0, FIRST_RATE));
+    trial.phase("calibration").await;
+    for _ in 0..3 {
+        let sample = sample_for(trial, trial.size.seconds(1, 2)).await?;
+        let aim = cpu * trial.size.pick(1.0, COARSE_AIM);
+        trial.load.set_rate(sample.rate_for(aim).min(highest_rate));
+    }
+    let mut samples = Vec::new();
+    for _ in 0..trial.size.pick(0, MOST_FINE_STEPS) {
+        samples.push(sample_for(trial, FINE_STEP).await?);
+        let latest = &samples[samples.len().saturating_sub(STEPS_AVERAGED)..];
+        let mean = Sample::mean(latest);
+        trial.load.set_rate(mean.rate_for(cpu));
+        if latest.len() == STEPS_AVERAGED && (mean.cpu - cpu).abs() <= CLOSE_ENOUGH {
+            break;
         }
-        let mut samples = Vec::new();
-        for _ in 0..self.size.pick(0, MOST_FINE_STEPS) {
-            samples.push(self.sample(FINE_STEP).await?);
-            let latest = &samples[samples.len().saturating_sub(STEPS_AVERAGED)..];
-            let mean = Sample::mean(latest);
-            self.load.set_rate(mean.rate_for(cpu));
-            if latest.len() == STEPS_AVERAGED && (mean.cpu - cpu).abs() <= CLOSE_ENOUGH {
-                break;
-            }
-        }
-        Ok(())
     }
+    Ok(())
+}
 
-    async fn sample(&self, time: Duration) -> Result<Sample> {
-        let (rate, before) = (self.load.rate(), self.load.acknowledged());
-        let cpu = self.cpu_during(time).await?;
-        let acknowledged = (self.load.acknowledged() - before) as f64 / time.as_secs_f64();
-        eprintln!("  {rate:.0} appends/s take {:.0}% of the CPU", cpu * 100.0);
-        Ok(Sample { rate, cpu, is_keeping_up: acknowledged >= KEEPING_UP * rate })
-    }
-
-    /// Lets the load run, and returns the part of their CPU that the nodes used meanwhile.
-    pub async fn cpu_during(&self, time: Duration) -> Result<f64> {
-        let pids = Vec::from_iter(self.serving().nodes.iter().map(|node| node.pid));
-        let (before, began) = (procfs::cpu_time(&pids)?, Instant::now());
-        self.run_for(time).await?;
-        let cores = (procfs::cpu_time(&pids)? - before).div_duration_f64(began.elapsed());
-        Ok(cores / pids.len() as f64 / self.cores_per_node)
-    }
+async fn sample_for(trial: &Trial, time: Duration) -> Result<Sample> {
+    let (rate, before) = (trial.load.rate(), trial.load.acknowledged());
+    let cpu = trial.cpu_during(time).await?;
+    let acknowledged = (trial.load.acknowledged() - before) as f64 / time.as_secs_f64();
+    eprintln!("  {rate:.0} appends/s take {:.0}% of the CPU", cpu * 100.0);
+    Ok(Sample { rate, cpu, is_keeping_up: acknowledged >= KEEPING_UP * rate })
 }

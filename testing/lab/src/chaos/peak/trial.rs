@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use freshet_harness::{Cluster, Direction, Link, State};
+use freshet_harness::{Cluster, Direction, Link, State, procfs};
 use freshet_load::{Load, Plan, Tally};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ageing::IdleStreams;
-use super::calibration::rate_factor;
+use super::rate::rate_factor;
 use super::report::{CPU_TOLERANCE, PeakReport, PhaseKind, PhaseStart, RECOVERY_LIMIT, Record};
 use super::seals::{self, Injury};
 use super::stage::Stage;
@@ -162,6 +162,15 @@ impl Trial {
         }
         self.note("runs_per_shard", runs as f64 / shards as f64);
         Ok(())
+    }
+
+    /// Lets the load run, and returns the part of their CPU that the nodes used meanwhile.
+    pub async fn cpu_during(&self, time: Duration) -> Result<f64> {
+        let pids = Vec::from_iter(self.serving().nodes.iter().map(|node| node.pid));
+        let (before, began) = (procfs::cpu_time(&pids)?, std::time::Instant::now());
+        self.run_for(time).await?;
+        let cores = (procfs::cpu_time(&pids)? - before).div_duration_f64(began.elapsed());
+        Ok(cores / pids.len() as f64 / self.cores_per_node)
     }
 
     /// Runs a phase that begins with `end_trouble`, and in which latency must return to normal.

@@ -90,7 +90,7 @@ impl Scenario {
             log_dir: logs.map(|dir| dir.join(self.name())),
             ..ClusterOptions::default()
         };
-        let mut mix = size.mix();
+        let mut mix = Mix::of(size);
         if let Self::Kill | Self::Zombie | Self::Partition | Self::RollingRestart = self {
             mix.cold_streams = size.pick(mix.cold_streams, 500_000 * options.nodes as u64);
         }

@@ -1,16 +1,18 @@
 //! What a trial at peak load measured, and which of its targets it missed.
 
 mod phase;
+mod record;
 mod text;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use freshet_load::{ClientSummary, Tally};
 use serde::Serialize;
 
-pub use self::phase::{PeakPhase, PhaseKind};
-use super::seals::{Injury, Seal};
+pub use self::phase::PeakPhase;
+pub use self::record::{PhaseKind, PhaseStart, Record};
+use super::seals::Seal;
 use crate::chaos::Size;
 
 /// P4's limit, which holds at every size and load.
@@ -19,55 +21,6 @@ pub const UNAVAILABLE_LIMIT_S: f64 = 10.0;
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 /// How far below the wanted part of their CPU the nodes may be. A lighter load would prove less.
 pub(super) const CPU_TOLERANCE: f64 = 0.05;
-
-/// What a trial writes down as it goes.
-pub struct Record {
-    scenario: String,
-    size: Size,
-    pub began: SystemTime,
-    pub phases: Vec<PhaseStart>,
-    pub injuries: Vec<Injury>,
-    /// The part of their CPU that the nodes used while all was quiet, and the part that was wanted.
-    pub cpu: Option<(f64, Option<f64>)>,
-    pub figures: BTreeMap<&'static str, f64>,
-    pub failures: Vec<String>,
-    pub expects_refusals: bool,
-}
-
-/// The beginning of a phase, which lasts until the next.
-pub struct PhaseStart {
-    pub name: String,
-    pub kind: PhaseKind,
-    pub unix_second: u64,
-    /// Of a recovery that is judged: how soon latency must be normal.
-    pub recovery_limit: Option<Duration>,
-}
-
-impl Record {
-    pub fn new(scenario: String, size: Size) -> Self {
-        let (phases, injuries, cpu, figures, failures) = Default::default();
-        Self {
-            scenario,
-            size,
-            began: SystemTime::now(),
-            phases,
-            injuries,
-            cpu,
-            figures,
-            failures,
-            expects_refusals: false,
-        }
-    }
-
-    /// Tells whoever is watching what happens next.
-    pub fn announce(&self, step: &str) {
-        eprintln!("{}: {:>3.0} s  {step}", self.scenario, self.seconds_to(SystemTime::now()));
-    }
-
-    fn seconds_to(&self, moment: SystemTime) -> f64 {
-        moment.duration_since(self.began).unwrap_or_default().as_secs_f64()
-    }
-}
 
 /// The outcome of one scenario at peak load, for people and for programs.
 #[derive(Clone, Debug, Serialize)]
@@ -140,7 +93,7 @@ impl PeakReport {
             longest_unavailable_s: from_quiet.map(|phase| phase.unavailable_s).fold(0.0, f64::max),
             longest_wait_s: tally.longest_wait.as_secs_f64(),
             phases,
-            clients: tally.clients(),
+            clients: ClientSummary::of_each_kind(&tally),
             notes: tally.npm.iter().map(ToString::to_string).collect(),
             seals: seal_lines,
             figures: record.figures,

@@ -7,21 +7,10 @@ use std::time::{Duration, SystemTime};
 use freshet_load::{Second, Setback, Tally};
 use serde::Serialize;
 
-use super::{PhaseStart, Record};
+use super::record::{PhaseKind, PhaseStart, Record};
 
 /// Latency is normal while its p99 is within this factor of the quiet phase's.
 const NORMAL_RATIO: f64 = 1.25;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PhaseKind {
-    Quiet,
-    /// A quiet phase that was run again at a higher rate. Its streams must be available all the same.
-    TooQuiet,
-    /// It begins when some trouble ends.
-    Recovery,
-    Other,
-}
 
 /// Latencies are those of the appends that became due in the phase, however late they got through.
 #[derive(Clone, Debug, Serialize)]

@@ -8,9 +8,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use freshet_load::{Clients, Load, Manners, Plan, Second, Tally, Workload};
+use freshet_load::{ClientSummary, Clients, Load, Manners, Plan, Second, Tally, Workload};
 
 use crate::chaos::Size;
+use crate::chaos::peak::calibration::calibrate;
 use crate::chaos::peak::report::Limit::{AtLeast, AtMost};
 use crate::chaos::peak::report::{PeakReport, UNAVAILABLE_LIMIT_S};
 use crate::chaos::peak::stage::Stage;
@@ -79,7 +80,7 @@ pub async fn run(mut stage: Stage) -> Result<PeakReport> {
 
     let mut capacity = None;
     let outcome = async {
-        trial.calibrate(ORDINARY_CPU).await?;
+        calibrate(&mut trial, ORDINARY_CPU).await?;
         if clients != Clients::Batching {
             trial.be_quiet().await?;
         }
@@ -100,7 +101,8 @@ pub async fn run(mut stage: Stage) -> Result<PeakReport> {
     let judge = async |report: &mut PeakReport| {
         let surge = surge.await??;
         report.records_read_back += surge.records_replayed;
-        report.notes.extend(surge.clients().iter().map(|kind| format!("the excess, {kind}")));
+        let kinds = ClientSummary::of_each_kind(&surge);
+        report.notes.extend(kinds.iter().map(|kind| format!("the excess, {kind}")));
         let verdict = surge.verdict();
         let mut both = report.tally.clone();
         both += surge;

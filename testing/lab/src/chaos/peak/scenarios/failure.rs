@@ -6,7 +6,8 @@ use anyhow::Result;
 use freshet_load::Clients;
 
 use crate::chaos::Size;
-use crate::chaos::peak::calibration::rate_factor;
+use crate::chaos::peak::calibration::calibrate;
+use crate::chaos::peak::rate::rate_factor;
 use crate::chaos::peak::report::{Limit, PeakReport, RECOVERY_LIMIT};
 use crate::chaos::peak::stage::Stage;
 use crate::chaos::peak::trial::{Harm, Trial};
@@ -78,7 +79,7 @@ impl FailureVariant {
     }
 
     async fn play(self, trial: &mut Trial, is_retry_storm: bool) -> Result<()> {
-        trial.calibrate(self.cpu()).await?;
+        calibrate(trial, self.cpu()).await?;
         trial.be_quiet().await?;
         let (size, nodes) = (trial.size, trial.cluster.state().nodes.len());
         let third = Vec::from_iter(0..(nodes / 3).max(1));

@@ -17,6 +17,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(15);
 const GATEWAY_STREAM_WINDOW: u32 = 64 << 10;
 const GATEWAY_CONNECTION_WINDOW: u32 = 1 << 30;
 
+pub const QUIET_LONG_POLL: &str = "/v1/stream/noisy/quiet?offset=now&live=long-poll";
+
 #[derive(Clone)]
 pub struct Client {
     pub url: String,

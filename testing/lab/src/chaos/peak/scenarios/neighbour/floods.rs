@@ -17,6 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::client::QUIET_LONG_POLL;
 use super::client::{Client, complete, noise};
 use super::resets;
 use crate::chaos::peak::ageing::IdleStreams;
@@ -35,7 +36,6 @@ const TAIL_PATIENCE: Duration = Duration::from_secs(1);
 const GATEWAY_LONG_POLLS: u32 = 1_500;
 const LONG_POLLS_PER_WAVE: u32 = 150;
 const WAVE_EVERY: Duration = Duration::from_millis(400);
-pub const QUIET_LONG_POLL: &str = "/v1/stream/noisy/quiet?offset=now&live=long-poll";
 const SILENT_CONNECTIONS: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -19,6 +19,7 @@ use self::client::{Client, complete};
 pub use self::floods::Flood;
 use self::floods::Flooder;
 use crate::chaos::Size;
+use crate::chaos::peak::calibration::calibrate;
 use crate::chaos::peak::report::Limit::AtMost;
 use crate::chaos::peak::report::PeakReport;
 use crate::chaos::peak::stage::Stage;
@@ -69,7 +70,7 @@ async fn play(trial: &mut Trial, floods: &[Flood], outcomes: &mut Vec<Outcome>) 
     let bystander = Bystander::start(&modest, &Probe::USUAL);
     match trial.size {
         Size::Small => trial.load.set_rate(SMALL_RATE),
-        Size::Full => trial.calibrate(ORDINARY_CPU).await?,
+        Size::Full => calibrate(trial, ORDINARY_CPU).await?,
     }
     trial.be_quiet().await?;
 

@@ -7,8 +7,7 @@ use bytes::BufMut;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use super::client::Client;
-use super::floods::QUIET_LONG_POLL;
+use super::client::{Client, QUIET_LONG_POLL};
 
 /// A ping follows this many resets. That stays under a library's limit on those that are pending.
 const RESETS_PER_PING: u32 = 100;
