@@ -90,7 +90,7 @@ class Families(Workload):
         await asyncio.gather(*(self.wind_up(family) for family in FAMILIES))
 
     async def wind_up(self, family):
-        """A fork is read again after each of its kin has gone."""
+        """A fork is read again after each of its relatives has gone."""
         async def free():
             looks = [await self.step(family, {"do": "inspect", "stream": name}) for name in names(family)]
             return all(look["result"] == "not_found" for look in looks)

@@ -1,4 +1,4 @@
-"""Reads from anywhere in the past of the busy streams, while merges move those records and delete their objects."""
+"""Reads from anywhere in the past of the busy streams, while compactions move those records and delete their objects."""
 
 import random
 import time

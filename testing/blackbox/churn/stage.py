@@ -26,7 +26,7 @@ from rig.wire import until
 __all__ = ["observe", "History", "FORGERIES", "describe"]
 SECONDS = 240
 WORKLOADS = (Families, Sequences, Phoenix, Hindsight, Browsers, Lifetimes, Catalogue, Intruders, Lapses, Pipes)
-# Merges, deletions and sweeps come often, so that they meet the faults.
+# Compactions, deletions and sweeps come often, so that they meet the faults.
 FLAGS = "--checkpoint-every 2s --reclaim-within 15s --sweep-every 10s".split()
 
 

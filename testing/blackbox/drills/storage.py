@@ -55,7 +55,7 @@ async def damaged_objects_are_named_and_never_served(node):
             says, verified = f"{harm.__name__} in {name}:", await node.command("verify")
             await node.start()
             replays = dict(zip(streams, await asyncio.gather(*map(node.replay, streams))))
-            # A checkpoint keeps the tables that merges have replaced, and damage to those is none.
+            # A checkpoint keeps the tables that compactions have replaced, and damage to those is none.
             if folder == "streams" or harm in (flip_bits, lose) or any(a.status != 200 for _, a in replays.values()):
                 node.claim(f"{says} verify fails and names it", [verified.code, name in verified.text + verified.error], [1, True])
             for stream, (body, answer) in replays.items():

@@ -60,13 +60,13 @@ class Flooders(Client):
 
     async def producer(self, stream, turn):
         """Three appends are in flight, through one node for as long as that answers."""
-        async def insist(node, values, seq):
+        async def retry_until_done(node, values, seq):
             while (await self.append(node, stream, values, ("p", 0, seq)))[0] not in ("stored", "duplicate") and self.running:
                 node = random.choice(NODES)
                 await asyncio.sleep(0.2)
 
         node = random.choice(NODES)
-        await asyncio.gather(*(insist(node, self.fresh(1), 3 * turn + n) for n in range(3)))
+        await asyncio.gather(*(retry_until_done(node, self.fresh(1), 3 * turn + n) for n in range(3)))
 
     async def batches(self, stream, _):
         await self.batch(random.choice(NODES), [stream] * 3)

@@ -30,7 +30,7 @@ class Faults:
             (self.terminate, 1, []),
             (self.wake_alone, 1, []),
             (self.kill_then_pause, 2, []),
-            (self.kill_steward, 1, ["cause=Dead"]),
+            (self.kill_coordinator, 1, ["cause=Dead"]),
             (self.database_down, everyone, ["a call to the database keeps failing"]),
             (self.store_down, everyone, ["a request to the store keeps failing"]),
             (self.kill_all, everyone, []),
@@ -46,8 +46,8 @@ class Faults:
         owners = await cluster.owners(self.streams)
         busiest = Counter(node for node, _ in owners.values())
         nodes = sorted(NODES, key=lambda node: -busiest[node])[:count]
-        if fault == self.kill_steward:
-            nodes = [await cluster.steward()]
+        if fault == self.kill_coordinator:
+            nodes = [await cluster.coordinator()]
         print(f"{self.name} {nodes}", flush=True)
         self.marks, t0 = [len(log) for log in cluster.logs()], now()
         await fault(*nodes)
@@ -80,7 +80,7 @@ class Faults:
         await self.hold_until_moved(node)
         self.cluster.start(node)
 
-    async def kill_steward(self, node):
+    async def kill_coordinator(self, node):
         await self.kill(node)
 
     async def pause(self, node):

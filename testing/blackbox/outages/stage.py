@@ -8,7 +8,7 @@ from outages import forgeries
 from outages.claims import KEPT_ALIVE, Claims
 from outages.faults import Faults
 from outages.safety import History
-from outages.tenures import record_tenures
+from outages.ownership import record_ownership
 from outages.timeliness import describe
 from rig import load
 from rig.cluster import NODES, Cluster
@@ -42,7 +42,7 @@ async def observe(out):
         keeping = [asyncio.create_task(claims.keep_alive(stream)) for stream in KEPT_ALIVE]
         hot = [stream for worker in WORKERS for stream in load.hot_streams(worker)]
         hashes = {stream: (await cluster.admin(0, f"/owner/{stream}")).json()["hash"] for stream in hot}
-        recording = asyncio.create_task(record_tenures(cluster, recorder, hashes))
+        recording = asyncio.create_task(record_ownership(cluster, recorder, hashes))
         await Faults(cluster, recorder, hot).run()
         assert not recording.done(), recording.exception()
         for task in (*keeping, recording):

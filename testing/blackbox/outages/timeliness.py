@@ -7,12 +7,12 @@ from math import inf
 
 from outages.claims import TTL
 from outages.safety import ACKNOWLEDGED
-from outages.tenures import owners_from
+from outages.ownership import owners_from
 from rig.cluster import NODES
 from rig.record import grouped, unless
 
 # "A second or two", and "about two seconds more", each with one second's grace.
-TAKEOVER = {"kill": 3, "kill_steward": 3, "pause": 5}
+TAKEOVER = {"kill": 3, "kill_coordinator": 3, "pause": 5}
 
 
 def overlaps(fault, t0, t1):
@@ -95,7 +95,7 @@ def producers_and_tails_carry_on_when_another_node_dies_or_pauses(h):
 
 
 def in_flight_at_a_death(h):
-    deaths = [f for f in h.fault if f["name"] in ("kill", "kill_steward")]
+    deaths = [f for f in h.fault if f["name"] in ("kill", "kill_coordinator")]
     plain = [a for a in h.append if not a["producer"] and a["if_next"] is None]
     for f, a in product(deaths, plain):
         if a["stream"] in f["owned"] and a["node"] not in f["nodes"] and a["t0"] < f["t0"] + 0.1 and f["t0"] < a["t1"]:

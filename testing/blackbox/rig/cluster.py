@@ -148,7 +148,7 @@ class Cluster:
         members = answer.json()["nodes"] if answer.status == 200 else []
         return sum(m["shards"] for m in members if m["url"].endswith(f":{self.ports[node]}") and not m["sealed"])
 
-    async def steward(self):
+    async def coordinator(self):
         oldest = min((await self.admin(0, "/cluster")).json()["nodes"], key=lambda member: member["epoch"])
         return self.ports.index(urlsplit(oldest["url"]).port)
 

@@ -58,7 +58,7 @@ class Load:
             self.spawn(request())
             await asyncio.sleep(random.uniform(0.5, 1.5) * seconds)
 
-    async def insist(self, stream, values, producer, **marks):
+    async def retry_until_done(self, stream, values, producer, **marks):
         """Sends a producer's append to one node after another, and sometimes to two at once."""
         def send():
             return self.client.append(self.any_node(), stream, values, producer, **marks)
@@ -76,7 +76,7 @@ class Load:
         sent = []
         while self.running:
             sent += [self.client.fresh(random.randint(1, 3)) for _ in range(3)]
-            await asyncio.gather(*(self.insist(stream, sent[n], ("p", 0, n)) for n in range(len(sent) - 3, len(sent))))
+            await asyncio.gather(*(self.retry_until_done(stream, sent[n], ("p", 0, n)) for n in range(len(sent) - 3, len(sent))))
             behind = min(random.choice((0, 7, 31, 32, len(sent))), len(sent) - 1)
             seq = len(sent) - 1 - behind
             await self.client.append(self.any_node(), stream, sent[seq], ("p", 0, seq), patience=2, behind=behind)

@@ -3,10 +3,10 @@
 use crate::{Expiry, Micros, Operation, Request};
 
 /// From when to when something can have taken effect.
-pub type Stretch = (Micros, Micros);
+pub type Interval = (Micros, Micros);
 
 /// Every delete and expiry that may have ended a stream.
-pub fn endings(operations: &[&Operation]) -> Vec<Stretch> {
+pub fn endings(operations: &[&Operation]) -> Vec<Interval> {
     let ending = |op: &&Operation| match op.may_create() {
         Some(Expiry::At(deadline)) => Some((deadline.max(op.start), Micros::MAX)),
         Some(Expiry::Idle(idle)) => Some((op.start + idle, Micros::MAX)),

@@ -57,12 +57,12 @@ pub fn tell_apart<'a>(
     )?;
 
     let endings = merged(endings(operations));
-    let calm_stretch = |op: &Operation| {
+    let calm_interval = |op: &Operation| {
         let passed = endings.partition_point(|&(_, until)| until < op.start);
         endings.get(passed).is_none_or(|&(from, _)| op.end < from).then_some(passed as u64)
     };
     sets.join_by(
-        sightings.iter().enumerate().filter_map(|(at, seen)| Some((at, calm_stretch(seen.op)?))),
+        sightings.iter().enumerate().filter_map(|(at, seen)| Some((at, calm_interval(seen.op)?))),
         (Promise::P1, "the stream was replaced, though nothing deleted it"),
     )?;
 
@@ -80,16 +80,16 @@ pub fn tell_apart<'a>(
 }
 
 /// Disjoint stretches of time, in order.
-fn merged(mut stretches: Vec<(Micros, Micros)>) -> Vec<(Micros, Micros)> {
-    stretches.sort_unstable();
-    stretches.dedup_by(|later, kept| {
+fn merged(mut intervals: Vec<(Micros, Micros)>) -> Vec<(Micros, Micros)> {
+    intervals.sort_unstable();
+    intervals.dedup_by(|later, kept| {
         let overlaps = later.0 <= kept.1;
         if overlaps {
             kept.1 = kept.1.max(later.1);
         }
         overlaps
     });
-    stretches
+    intervals
 }
 
 /// What it means if two sightings that must be of one stream have different IDs.

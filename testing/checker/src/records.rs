@@ -178,7 +178,9 @@ impl<'a, 'b> Sequence<'a, 'b> {
     fn check_owners(&self) -> Result<(), Breach> {
         let owned: Vec<_> = self.placed.iter().filter(|placed| placed.epoch.is_some()).collect();
         match owned.array_windows().find(|[a, b]| a.epoch > b.epoch) {
-            Some([a, b]) => Err(Promise::P4.broken("an owner wrote after its heir", &[a.by, b.by])),
+            Some([a, b]) => {
+                Err(Promise::P4.broken("an owner wrote after its successor", &[a.by, b.by]))
+            }
             None => Ok(()),
         }
     }

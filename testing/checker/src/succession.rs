@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use crate::earlier::{Earlier, Later};
-use crate::endings::{Stretch, endings, may_delete};
+use crate::endings::{Interval, endings, may_delete};
 use crate::lives::{Extent, Life};
 use crate::sighting::is_missing_or_empty;
 use crate::{Breach, Expiry, Micros, Operation, Promise, Reply, Request};
 
 /// Something happened between the start of one operation and the end of another.
 struct Happening<'a> {
-    within: Stretch,
+    within: Interval,
     evidence: Vec<&'a Operation>,
     /// It is none of the other distinct happenings, so it cannot share their causes.
     distinct: bool,
@@ -28,7 +28,7 @@ pub fn check(operations: &[&Operation], lives: &[Life]) -> Result<(), Breach> {
     let blank_before = Earlier::new(blanks.map(|&op| (op.end, op.start, op)));
     let named = lives.iter().map(|life| life.extent).filter(|extent| extent.id.is_some());
     let elders = Earlier::new(named.clone().map(|e| (e.born_by(), e.alive_at(), e.latest)));
-    let heirs = Later::new(named.map(|e| (e.alive_at(), e.born_by(), e.earliest)));
+    let successors = Later::new(named.map(|e| (e.alive_at(), e.born_by(), e.earliest)));
     let idle = shortest_idle(operations);
 
     let (mut births, mut deaths) = (Vec::new(), Vec::new());
@@ -59,8 +59,8 @@ pub fn check(operations: &[&Operation], lives: &[Life]) -> Result<(), Breach> {
         let evidence = before.map(|(_, op)| op).into_iter().chain([earliest, latest]).collect();
         births.push(Happening { within: (before.map_or(0, |b| b.0), born_by), evidence, distinct });
 
-        let heir = id.and(heirs.lowest(born_by.max(alive_at)));
-        let after = absent_after.lowest(born_by).into_iter().chain(heir).min_by_key(|a| a.0);
+        let successor = id.and(successors.lowest(born_by.max(alive_at)));
+        let after = absent_after.lowest(born_by).into_iter().chain(successor).min_by_key(|a| a.0);
         if let Some((gone_by, gone)) = after {
             let uses = life.sightings.iter().filter(|s| s.op.request != Request::Inherit);
             let uses = uses.filter(|s| s.stored() || matches!(s.op.reply, Reply::Records { .. }));
@@ -99,7 +99,7 @@ fn shortest_idle(operations: &[&Operation]) -> Option<Micros> {
 /// Finds each happening a cause. Taking the one that runs out first leaves the most for the rest.
 fn explain(
     mut happenings: Vec<Happening>,
-    mut causes: Vec<Stretch>,
+    mut causes: Vec<Interval>,
     promise: Promise,
     what: &str,
 ) -> Result<(), Breach> {

@@ -105,7 +105,7 @@ mod tests {
         let factors: Vec<_> =
             (0..1000).map(|tenth| spells.factor_at(Duration::from_millis(tenth * 100))).collect();
         assert_eq!(factors.iter().filter(|&&factor| factor == 5).count(), 100);
-        assert!(factors.chunk_by(u32::eq).all(|stretch| stretch[0] == 1 || stretch.len() >= 10));
+        assert!(factors.chunk_by(u32::eq).all(|spell| spell[0] == 1 || spell.len() >= 10));
     }
 
     #[tokio::test(start_paused = true)]

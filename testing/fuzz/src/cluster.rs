@@ -18,7 +18,7 @@ pub enum ForkStep {
     Command(Command),
     Beat(NodeEpoch, Duration, NodeReport),
     Snapshot(ClusterMap),
-    /// Does what the steward would.
+    /// Does what the coordinator would.
     Plan,
 }
 

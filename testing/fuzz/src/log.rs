@@ -98,8 +98,8 @@ async fn seal(shelf: &Shelf, trim: BatchNo) -> Option<(Vec<Vec<Entry>>, Result<B
     let budget = RecoveryBudget::new(16 << 10);
     let mut recovery = WalRecovery::open(shelf.run_reader.bucket(), &budget, sealed).await;
     let mut batches = Vec::new();
-    while let Some(stretch) = recovery.next_range(usize::MAX).await.ok()? {
-        batches.extend(stretch.batches);
+    while let Some(recovered) = recovery.next_range(usize::MAX).await.ok()? {
+        batches.extend(recovered.batches);
     }
     Some((batches, recovery.outcome().map_err(|gap| gap.reason)))
 }

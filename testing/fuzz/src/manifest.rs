@@ -40,8 +40,8 @@ pub fn run(input: &[u8]) -> Option<()> {
 }
 
 fn parse_key(key: &str) {
-    if let Some(mark) = ProgressMarker::parse(key) {
-        assert_eq!(ProgressMarker::parse(&mark.to_string()), Some(mark));
+    if let Some(marker) = ProgressMarker::parse(key) {
+        assert_eq!(ProgressMarker::parse(&marker.to_string()), Some(marker));
     }
     if let Some((log, slot)) = WalKeys::parse_slot(key) {
         assert_eq!(WalKeys::parse_slot(&log.slot(slot)), Some((log, slot)));

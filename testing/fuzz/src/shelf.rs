@@ -46,14 +46,14 @@ impl Shelf {
         self.store.put(key, vec![object.into()], Put::Overwrite).await.unwrap();
     }
 
-    /// Reads, verifies and merges the runs. If they were sound, their merge must hold the same.
+    /// Reads, verifies and compacts the runs. If they were sound, the output must hold the same.
     pub async fn use_runs(&self, manifest: &Manifest, names: &[StreamName]) -> Option<()> {
         for name in names {
             self.read(manifest, name).await;
         }
         let before = verify::shard(&self.run_reader, SEED, manifest).await;
         manifest.runs.first()?;
-        let merge = Compaction {
+        let compaction = Compaction {
             run_reader: self.run_reader.clone(),
             lease: self.object_ids.lease(),
             seed: SEED,
@@ -63,9 +63,10 @@ impl Shelf {
             inputs: manifest.runs.clone(),
             from_oldest: true,
         };
-        let merged = manifest.with(&manifest.runs, Run::new(merge.run().await.ok()?.tables));
+        let compacted =
+            manifest.with(&manifest.runs, Run::new(compaction.run().await.ok()?.tables));
         let before = before.ok().filter(|found| found.problems.is_empty())?;
-        let after = verify::shard(&self.run_reader, SEED, &merged).await.unwrap();
+        let after = verify::shard(&self.run_reader, SEED, &compacted).await.unwrap();
         assert_eq!(after.problems, [""; 0]);
         assert_eq!((after.streams, after.live_bytes), (before.streams, before.live_bytes));
         Some(())

@@ -16,7 +16,7 @@ pub async fn produce(worker: &Worker, producer: &Producer, stream: &Stream) -> R
     let mut receipts = VecDeque::new();
     let mut stalled_since = Instant::now();
     loop {
-        let next = || stream.ledger().next_to_send(Instant::now());
+        let next = || stream.pending().next_to_send(Instant::now());
         while let Some(append) = next() {
             let sent = Instant::now();
             worker.note_second(sent, |second| second.attempts += 1);
@@ -24,7 +24,7 @@ pub async fn produce(worker: &Worker, producer: &Producer, stream: &Stream) -> R
             receipts.push_back((append, sent, receipt.map_err(gave_up)?));
         }
         let Some((append, sent, receipt)) = receipts.front_mut() else {
-            stream.ledger().has_producer = false;
+            stream.pending().has_producer = false;
             return Ok(());
         };
         let stored_as = tokio::select! {

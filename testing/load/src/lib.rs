@@ -9,9 +9,9 @@ mod balancer;
 mod batching;
 mod channel;
 mod check;
+mod client_kind;
 pub mod content;
 mod latencies;
-mod manners;
 mod nodes;
 mod npm;
 mod plan;
@@ -41,9 +41,9 @@ use tokio::sync::{Barrier, SetOnce, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use self::balancer::Balancer;
+pub use self::client_kind::{ClientKind, Clients, IMPATIENT_TIMEOUT};
 pub use self::content::Content;
 pub use self::latencies::Latencies;
-pub use self::manners::{Clients, IMPATIENT_TIMEOUT, Manners};
 use self::npm::NpmProducers;
 pub use self::npm::NpmTally;
 pub use self::plan::{Crowd, Http, Plan, Share, Sizes, Workload};
@@ -99,7 +99,7 @@ impl Load {
 
     fn spawn_thread(
         &mut self,
-        parts: Vec<(Manners, Part)>,
+        parts: Vec<(ClientKind, Part)>,
     ) -> anyhow::Result<oneshot::Receiver<()>> {
         let ((ready, is_ready), (done, tally)) = (oneshot::channel(), oneshot::channel());
         let shared = self.shared.clone();
@@ -216,7 +216,7 @@ impl Drop for Load {
 /// Plays one thread's parts side by side, and says when all of them are `ready`.
 async fn play(
     shared: &Arc<Shared>,
-    parts: Vec<(Manners, Part)>,
+    parts: Vec<(ClientKind, Part)>,
     token: Option<Token>,
     ready: oneshot::Sender<()>,
 ) -> Tally {
@@ -227,11 +227,11 @@ async fn play(
             _ = ready.take().map(|ready| ready.send(()));
         }
     };
-    let play_part = async |(manners, part): (Manners, Part)| {
-        let worker = Worker::start(shared.clone(), manners, token.clone()).await;
+    let play_part = async |(client_kind, part): (ClientKind, Part)| {
+        let worker = Worker::start(shared.clone(), client_kind, token.clone()).await;
         shared.failed.run_until_cancelled(Script::play(worker.clone(), part, one_is_ready)).await;
         let own = std::mem::take(&mut *worker.tally());
-        Tally { by_client: [(manners.name().to_owned(), own.clone())].into(), ..own }
+        Tally { by_client: [(client_kind.name().to_owned(), own.clone())].into(), ..own }
     };
     let mut total = Tally::default();
     join_all(parts.into_iter().map(play_part)).await.into_iter().for_each(|tally| total += tally);
@@ -239,11 +239,15 @@ async fn play(
 }
 
 /// What each thread has to do.
-fn parts(plan: &Plan) -> Vec<Vec<(Manners, Part)>> {
+fn parts(plan: &Plan) -> Vec<Vec<(ClientKind, Part)>> {
     let streams = |worker| {
         let share = plan.share.part(worker, plan.workers);
         let part = |kind| Part::Streams(share.part(kind, plan.clients.len()));
-        plan.clients.iter().enumerate().map(|(kind, &manners)| (manners, part(kind))).collect()
+        plan.clients
+            .iter()
+            .enumerate()
+            .map(|(kind, &client_kind)| (client_kind, part(kind)))
+            .collect()
     };
     let mut parts = Vec::from_iter((0..plan.workers).map(streams));
     // The crowd stays on one machine, so that one clock times all of it.

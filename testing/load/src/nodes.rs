@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::balancer::Backend;
 use crate::channel::{self, Body, Channel};
-use crate::{Http, Manners, Plan, Setback};
+use crate::{ClientKind, Http, Plan, Setback};
 
 const PROBE_AFTER_SILENCE: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,16 +46,16 @@ pub enum Route {
 pub struct Nodes {
     all: RefCell<Vec<Rc<Node>>>,
     http: Http,
-    manners: Manners,
+    client_kind: ClientKind,
     authorization: Option<HeaderValue>,
     /// This worker's part of [`HTTP1_POOL`].
     http1_pool: usize,
 }
 
 impl Nodes {
-    pub fn new(plan: &Plan, manners: Manners, token: Option<&Token>) -> Self {
+    pub fn new(plan: &Plan, client_kind: ClientKind, token: Option<&Token>) -> Self {
         let (authorization, http1_pool) = (token.map(Token::header), HTTP1_POOL / plan.workers);
-        Self { all: RefCell::default(), http: plan.http, manners, authorization, http1_pool }
+        Self { all: RefCell::default(), http: plan.http, client_kind, authorization, http1_pool }
     }
 
     /// Sends later requests to these nodes. Requests under way carry on where they are.
@@ -89,7 +89,7 @@ impl Nodes {
             return Some(from[0].clone());
         }
         let mut eligible = from.iter().chain(before).filter(|node| is_eligible(node));
-        eligible.nth(self.manners.substitute(preferred, eligible.clone().count())).cloned()
+        eligible.nth(self.client_kind.substitute(preferred, eligible.clone().count())).cloned()
     }
 
     /// Whether `node` is out of service, while some other node is not.
@@ -148,7 +148,7 @@ impl Node {
             http1_limit: Cell::new(0),
             connections: RefCell::default(),
         });
-        let route = if nodes.manners.queues() { Route::Probe } else { Route::Usual };
+        let route = if nodes.client_kind.queues() { Route::Probe } else { Route::Usual };
         spawn_local(watch(Rc::downgrade(&node), route));
         node
     }

@@ -34,7 +34,7 @@ function balanced(node) {
 
 const isRefusal = (response) => response.status === 429 || response.status === 503;
 
-async function insist(request) {
+async function retryUntilDone(request) {
   let response;
   while (isRefusal((response = await request()))) await sleep(RETRY_AFTER_MS);
   if (!response.ok) throw new Error(`got ${response.status}: ${await response.text()}`);
@@ -44,7 +44,7 @@ async function insist(request) {
 async function produce(token, index) {
   const [url, send] = [`${urls[0]}/v1/stream/${name}-${index}`, balanced(index)];
   const headers = { "content-type": "application/json", ...(token && { authorization: token }) };
-  await insist(() => send(url, { method: "PUT", headers }));
+  await retryUntilDone(() => send(url, { method: "PUT", headers }));
 
   let [sent, refused] = [0, 0];
   const counting = async (...request) => {
@@ -62,7 +62,7 @@ async function produce(token, index) {
 
   let stored = 0;
   for (let offset = "-1", isUpToDate = false; !isUpToDate; ) {
-    const response = await insist(() => send(`${url}?offset=${offset}`, { headers }));
+    const response = await retryUntilDone(() => send(`${url}?offset=${offset}`, { headers }));
     for (const record of await response.json()) {
       if (record !== stored++) throw new Error(`record ${record} came where ${stored - 1} was due`);
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::process::{Child, Command};
 
-use crate::{Manners, Plan, Workload};
+use crate::{ClientKind, Plan, Workload};
 
 const PRODUCERS: usize = 4;
 const PACKAGE: &str = "node_modules/@durable-streams/client";
@@ -40,7 +40,8 @@ pub struct NpmProducers(Result<Child>);
 impl NpmProducers {
     /// Starts them, if the plan has a steady load of stock clients.
     pub fn start(plan: &Plan, urls: &[String]) -> Option<Self> {
-        let is_wanted = plan.workload == Workload::Steady && plan.clients.contains(&Manners::Stock);
+        let is_wanted =
+            plan.workload == Workload::Steady && plan.clients.contains(&ClientKind::Stock);
         is_wanted.then(|| Self(spawn(plan, urls)))
     }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use freshet_client::Token;
 
-use crate::Manners;
+use crate::ClientKind;
 
 /// The description of a load.
 #[derive(Clone, Debug)]
@@ -32,7 +32,7 @@ pub struct Plan {
     pub entry_nodes: Option<Arc<[usize]>>,
     pub http: Http,
     /// The kinds of client, which each write an equal part of every worker's streams.
-    pub clients: Vec<Manners>,
+    pub clients: Vec<ClientKind>,
     /// The workers take one each, in turn. None, for a cluster that asks for no tokens.
     pub tokens: Vec<Token>,
     /// How many streams each worker creates, or reads back, at a time.
@@ -58,7 +58,7 @@ impl Plan {
             crowd: None,
             entry_nodes: None,
             http: Http::V2,
-            clients: vec![Manners::Patient],
+            clients: vec![ClientKind::Patient],
             tokens: Vec::new(),
             setup_concurrency: 512,
             share: Share::WHOLE,

@@ -17,7 +17,7 @@ use crate::nodes::{Node, Route};
 use crate::protocol::{self, Failure};
 use crate::stream::{Append, Stream};
 use crate::worker::Worker;
-use crate::{Manners, Setback, Workload, batching};
+use crate::{ClientKind, Setback, Workload, batching};
 
 /// One stock producer in this many speaks HTTP/1.1.
 const HTTP1_ONE_IN: u64 = 4;
@@ -26,7 +26,7 @@ pub async fn create(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
     let began = Instant::now();
     let request = || protocol::create(worker.uri(stream), worker.framing());
     let create = async |node| worker.in_time(worker.send(node, request())).await;
-    let reply = worker.insist("a create", stream.entry_node, create).await?;
+    let reply = worker.retry_until_done("a create", stream.entry_node, create).await?;
     if worker.shared.measures(began) {
         worker.tally().create.record(began.elapsed());
     }
@@ -39,23 +39,23 @@ pub async fn create(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
 
 /// Closes a stream whose appends are all acknowledged.
 pub async fn close(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
-    stream.ledger().known.close_sent = true;
+    stream.pending().known.close_sent = true;
     let close = async |node| worker.send(node, protocol::close(worker.uri(stream))).await;
-    let reply = worker.insist("a close", stream.entry_node, close).await?;
+    let reply = worker.retry_until_done("a close", stream.entry_node, close).await?;
     let (position, _) = protocol::position(&reply)?;
     if !position.closed {
         return Err(Wrong::Protocol("the answer to a close does not say closed".into()));
     }
     position.check(stream.known(), stream.known())?;
-    stream.ledger().known.close_acknowledged = true;
+    stream.pending().known.close_acknowledged = true;
     Ok(())
 }
 
 /// Makes `records` more appends due. A stream has a task only while it has appends outstanding.
 pub fn schedule(worker: &Rc<Worker>, stream: &Arc<Stream>, records: u32, due: Instant) {
-    let mut ledger = stream.ledger();
-    (0..records).for_each(|_| ledger.schedule(due, stream.tailers, worker.manners));
-    if std::mem::replace(&mut ledger.has_producer, true) {
+    let mut pending = stream.pending();
+    (0..records).for_each(|_| pending.schedule(due, stream.tailers, worker.client_kind));
+    if std::mem::replace(&mut pending.has_producer, true) {
         stream.more_due.notify_one();
     } else {
         let (worker, stream) = (worker.clone(), stream.clone());
@@ -66,7 +66,7 @@ pub fn schedule(worker: &Rc<Worker>, stream: &Arc<Stream>, records: u32, due: In
 /// Makes one attempt at the record whose last attempt failed, or else at a new one.
 pub async fn try_once(worker: &Worker, stream: &Stream, due: Instant) -> Result<(), Wrong> {
     let began = Instant::now();
-    let append = stream.ledger().retake_or_schedule(due);
+    let append = stream.pending().retake_or_schedule(due);
     let attempt = Attempt { append, node: stream.entry_node };
     let outcome = attempt.make(worker, stream, worker.uri(stream)).await;
     worker.note_unavailable(began.elapsed());
@@ -81,26 +81,26 @@ pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
     if let Some(producer) = &worker.producer {
         return Box::pin(batching::produce(worker, producer, stream)).await;
     }
-    let manners = worker.manners;
-    let pipeline = manners.window(worker.plan().pipeline);
+    let client_kind = worker.client_kind;
+    let pipeline = client_kind.window(worker.plan().pipeline);
     let uri = worker.uri(stream);
     let mut node = stream.entry_node;
     let mut window = pipeline;
     let mut in_flight = FuturesUnordered::new();
-    let mut to_resend = BTreeSet::from_iter(stream.ledger().unacknowledged());
+    let mut to_resend = BTreeSet::from_iter(stream.pending().unacknowledged());
     let mut paused_until: Option<Instant> = None;
     let mut stall = Stall::begin();
     loop {
         while paused_until.is_none() && in_flight.len() < window {
-            let new = || stream.ledger().next_to_send(Instant::now());
+            let new = || stream.pending().next_to_send(Instant::now());
             let Some(append) = to_resend.pop_first().or_else(new) else { break };
             let (attempt, uri) = (Attempt { append, node }, uri.clone());
             in_flight.push(async move { (attempt, attempt.make(worker, stream, uri).await) });
         }
-        let lingering = || stream.ledger().lingers_until().filter(|_| in_flight.len() < window);
+        let lingering = || stream.pending().lingers_until().filter(|_| in_flight.len() < window);
         let wake_at = paused_until.or_else(lingering);
         if in_flight.is_empty() && wake_at.is_none() {
-            stream.ledger().has_producer = false;
+            stream.pending().has_producer = false;
             return Ok(());
         }
 
@@ -125,7 +125,7 @@ pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
 
         let setback = failure.setback();
         if attempt.node == node && setback != Some(Setback::Overtook) {
-            node = manners.another(node, worker.nodes.count());
+            node = client_kind.another(node, worker.nodes.count());
         }
         let pause = worker.absorb(failure, stall.pauses)?;
         if paused_until.is_none() {
@@ -137,12 +137,12 @@ pub async fn produce(worker: &Worker, stream: &Stream) -> Result<(), Wrong> {
             // The rest wait at the same node, and would hold up every retry that is sent elsewhere.
             Some(Setback::TimedOut) => {
                 in_flight.clear();
-                to_resend.extend(stream.ledger().unacknowledged());
+                to_resend.extend(stream.pending().unacknowledged());
             }
             // Slow start, as in TCP: the window doubles with each round of acknowledgements.
-            Some(Setback::Throttled) if manners != Manners::Patient => window = 1,
+            Some(Setback::Throttled) if client_kind != ClientKind::Patient => window = 1,
             // npm's producer waits for the earlier appends before it sends this one again.
-            Some(Setback::Overtook) if manners == Manners::Stock => window = 1,
+            Some(Setback::Overtook) if client_kind == ClientKind::Stock => window = 1,
             _ => {}
         }
     }
@@ -193,7 +193,7 @@ impl Attempt {
         let sent = Instant::now();
         worker.note_second(sent, |second| {
             second.attempts += self.append.count;
-            second.offered += u64::from(!worker.manners.queues());
+            second.offered += u64::from(!worker.client_kind.queues());
         });
         let failure = match worker.in_time(self.send(worker, stream, uri, node.clone())).await {
             Ok(stream_epoch) => {
@@ -203,8 +203,10 @@ impl Attempt {
             Err(failure) => failure,
         };
         let now = Instant::now();
-        if worker.manners == Manners::Stock && failure.setback().is_some_and(Setback::is_refusal) {
-            let lost = stream.ledger().lose_from(self.append);
+        if worker.client_kind == ClientKind::Stock
+            && failure.setback().is_some_and(Setback::is_refusal)
+        {
+            let lost = stream.pending().lose_from(self.append);
             worker.note_second(now, |second| second.lost += lost);
             worker.tally().lost += lost;
         }
@@ -229,8 +231,11 @@ impl Attempt {
         let request = protocol::append(uri, counter, framing, body);
         // The key's lower half has chosen the stream's node.
         let is_http1 = (stream.content.key() >> 32).is_multiple_of(HTTP1_ONE_IN);
-        let route =
-            if worker.manners == Manners::Stock && is_http1 { Route::Http1 } else { Route::Usual };
+        let route = if worker.client_kind == ClientKind::Stock && is_http1 {
+            Route::Http1
+        } else {
+            Route::Usual
+        };
         let mut reply = match worker.send_to(node, route, request).await {
             Err(Failure::Retry { setback: Setback::Overtook, .. })
                 if first <= before.acknowledged =>

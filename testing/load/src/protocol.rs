@@ -7,7 +7,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
 use serde::Deserialize;
 
-use crate::Manners;
+use crate::ClientKind;
 use crate::check::{Ack, Position, Wrong};
 use crate::content::Framing;
 use crate::nodes::Reply;
@@ -133,14 +133,16 @@ pub fn read_at(stream: &Uri, Offset(first, second): Offset, mode: Mode) -> Reque
 }
 
 /// Sorts an answer that is not a success into those worth a retry and those that are wrong.
-pub async fn refusal(mut reply: Reply, manners: Manners) -> Failure {
+pub async fn refusal(mut reply: Reply, client_kind: ClientKind) -> Failure {
     let explanation = reply.whole_body().await.unwrap_or_default();
     let retry_after = number(&reply.headers, &RETRY_AFTER).map(Duration::from_secs);
     let retry = |setback| Failure::Retry { setback, retry_after };
     match (reply.status, retry_after) {
         (StatusCode::SERVICE_UNAVAILABLE, Some(_)) => retry(Setback::Unavailable),
         (StatusCode::TOO_MANY_REQUESTS, Some(_)) => retry(Setback::Throttled),
-        (StatusCode::REQUEST_TIMEOUT, _) if manners != Manners::Patient => retry(Setback::TimedOut),
+        (StatusCode::REQUEST_TIMEOUT, _) if client_kind != ClientKind::Patient => {
+            retry(Setback::TimedOut)
+        }
         (StatusCode::CONFLICT, _) if reply.headers.contains_key(&EXPECTED_SEQ) => {
             Setback::Overtook.into()
         }

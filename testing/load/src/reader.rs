@@ -7,7 +7,7 @@ use std::time::Instant;
 use http::Uri;
 use tokio::time::sleep;
 
-use crate::Manners;
+use crate::ClientKind;
 use crate::check::{self, Known, Position, Wrong};
 use crate::protocol::{self, Failure, Mode, Offset};
 use crate::sse::Events;
@@ -20,7 +20,7 @@ pub struct Reader {
     uri: Uri,
     /// Decides which of the eligible nodes to read from.
     choice: usize,
-    /// Whether the stream's ledger is waiting for this reader to get each record.
+    /// Whether the stream's pending records wait for this reader to get each record.
     is_tailer: bool,
     position: Position,
     offset: Offset,
@@ -60,7 +60,7 @@ impl Reader {
     pub async fn tail(mut self) {
         let sse = rand::random_bool(self.worker.plan().sse_fraction);
         let mode = if sse { Mode::Sse } else { Mode::LongPoll };
-        let (manners, first_choice) = (self.worker.manners, self.choice);
+        let (client_kind, first_choice) = (self.worker.client_kind, self.choice);
         let mut streak = 0;
         while !self.position.closed {
             let from = self.position.next;
@@ -70,7 +70,7 @@ impl Reader {
             }
             let Err(failure) = outcome else {
                 // A balancer sends a node that has come back its share of the new requests.
-                if manners != Manners::Patient {
+                if client_kind != ClientKind::Patient {
                     self.choice = first_choice;
                 }
                 continue;
@@ -79,7 +79,7 @@ impl Reader {
                 Ok(pause) => sleep(pause).await,
                 Err(wrong) => return self.worker.judge(&self.stream, Err(wrong)),
             }
-            self.choice = manners.another(self.choice, self.worker.nodes.count() - 1);
+            self.choice = client_kind.another(self.choice, self.worker.nodes.count() - 1);
             streak += 1;
         }
     }
@@ -95,7 +95,7 @@ impl Reader {
         while !self.position.up_to_date && !self.position.closed {
             let (node, from) = (self.node(), self.position.next);
             worker
-                .insist("a read", node, async |node| self.read(node, Mode::CatchUp).await)
+                .retry_until_done("a read", node, async |node| self.read(node, Mode::CatchUp).await)
                 .await?;
             if self.position == (Position { next: from, up_to_date: false, closed: false }) {
                 return Err(Wrong::Protocol(format!("a read at {from} is empty but not the end")));
@@ -141,7 +141,7 @@ impl Reader {
     }
 
     fn note_delivery(&self, record: u64, now: Instant) {
-        let delivery = self.stream.ledger().deliver(record, now);
+        let delivery = self.stream.pending().deliver(record, now);
         let (shared, mut tally) = (&self.worker.shared, self.worker.tally());
         if !shared.measures(delivery.due) {
             return;

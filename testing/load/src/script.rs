@@ -138,7 +138,7 @@ impl Script {
                 worker.note_second(due, |second| second.due += u64::from(burst.records));
                 worker.shared.due.fetch_add(burst.records.into(), Ordering::Relaxed);
             }
-            if worker.manners.queues() {
+            if worker.client_kind.queues() {
                 worker.note_second(Instant::now(), |it| it.offered += u64::from(burst.records));
             }
             if let Some(surge) = &surge {
@@ -153,7 +153,7 @@ impl Script {
                 continue;
             }
             producer::schedule(worker, &seat.stream, burst.records, due);
-            if seat.leaves_at.take_if(|end| seat.stream.ledger().scheduled() >= *end).is_some() {
+            if seat.leaves_at.take_if(|end| seat.stream.pending().scheduled() >= *end).is_some() {
                 self.successions_under_way.update(|count| count + 1);
                 spawn_local(self.clone().succeed(burst.seat, seat.stream.clone()));
             }
@@ -174,12 +174,12 @@ impl Script {
         self.ended.borrow_mut().push(old.clone());
 
         let ending = async {
-            while old.ledger().has_producer {
+            while old.pending().has_producer {
                 sleep(LOOK_AGAIN).await;
             }
             producer::close(worker, &old).await?;
             let unaware = |_| Wrong::Stuck("a tailer was never told of the close".into());
-            timeout(worker.manners.stuck_after(), join_all(tailers)).await.map_err(unaware)?;
+            timeout(worker.client_kind.stuck_after(), join_all(tailers)).await.map_err(unaware)?;
             Reader::replay(worker, &old).await
         };
         worker.judge(&old, ending.await);
@@ -195,7 +195,7 @@ impl Script {
     /// Ends a surge by seeing its failed appends through, so that each stream has a known length.
     async fn resend_failed(&self) {
         let resend = async |stream: Arc<Stream>| {
-            while stream.ledger().has_producer {
+            while stream.pending().has_producer {
                 sleep(LOOK_AGAIN).await;
             }
             self.worker.judge(&stream, producer::produce(&self.worker, &stream).await);
@@ -208,17 +208,17 @@ impl Script {
     async fn settle(&self) {
         let mut owing = self.streams();
         let (mut least_owed, mut last_progress) = (usize::MAX, Instant::now());
-        let stuck_after = self.worker.manners.stuck_after();
+        let stuck_after = self.worker.client_kind.stuck_after();
         while !owing.is_empty() && last_progress.elapsed() < stuck_after {
             sleep(LOOK_AGAIN).await;
-            owing.retain(|stream| stream.ledger().unsettled() > 0);
-            let owed = owing.iter().map(|stream| stream.ledger().unsettled()).sum();
+            owing.retain(|stream| stream.pending().unsettled() > 0);
+            let owed = owing.iter().map(|stream| stream.pending().unsettled()).sum();
             if owed < least_owed {
                 (least_owed, last_progress) = (owed, Instant::now());
             }
         }
         for stream in owing {
-            let debt = stream.ledger().oldest_debt();
+            let debt = stream.pending().oldest_debt();
             self.worker.judge(&stream, debt.map_or(Ok(()), |debt| Err(Wrong::Stuck(debt))));
         }
         while self.successions_under_way.get() > 0 {

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 
 use crate::check::Known;
 use crate::content::Content;
-use crate::{Manners, Plan};
+use crate::{ClientKind, Plan};
 
 /// The number of the stream that a crowd reads.
 pub const CROWDED: u64 = u64::MAX;
@@ -29,7 +29,7 @@ pub struct Stream {
     pub tailers: u32,
     /// Tells a running producer that there is more to send.
     pub more_due: Notify,
-    ledger: Mutex<MetadataSnapshot>,
+    pending: Mutex<PendingRecords>,
 }
 
 impl Stream {
@@ -44,22 +44,22 @@ impl Stream {
             entry_node: chosen.copied().unwrap_or(turn as u32 as usize),
             tailers,
             more_due: Notify::new(),
-            ledger: Mutex::default(),
+            pending: Mutex::default(),
         }
     }
 
-    pub fn ledger(&self) -> MutexGuard<'_, MetadataSnapshot> {
-        self.ledger.lock()
+    pub fn pending(&self) -> MutexGuard<'_, PendingRecords> {
+        self.pending.lock()
     }
 
     pub fn known(&self) -> Known {
-        self.ledger().known
+        self.pending().known
     }
 }
 
 /// Keeps a record from when it is due until it is acknowledged and every tailer has it.
 #[derive(Default)]
-pub struct MetadataSnapshot {
+pub struct PendingRecords {
     pub known: Known,
     pub has_producer: bool,
     /// The number of the first record in `open`.
@@ -108,7 +108,7 @@ pub struct Delivery {
     pub spread: Option<Duration>,
 }
 
-impl MetadataSnapshot {
+impl PendingRecords {
     /// How many records have become due so far.
     pub fn scheduled(&self) -> u64 {
         self.settled + self.open.len() as u64
@@ -120,16 +120,16 @@ impl MetadataSnapshot {
     }
 
     /// Makes a record due. It is an append of its own, unless a stock producer is lingering.
-    pub fn schedule(&mut self, due: Instant, tailers_waiting: u32, manners: Manners) {
+    pub fn schedule(&mut self, due: Instant, tailers_waiting: u32, client_kind: ClientKind) {
         let is_latest_unsent = self.known.sent < self.scheduled();
-        let (counter, closes) = match (self.latest, manners) {
-            (Some((counter, closes)), Manners::Stock) if due < closes && is_latest_unsent => {
+        let (counter, closes) = match (self.latest, client_kind) {
+            (Some((counter, closes)), ClientKind::Stock) if due < closes && is_latest_unsent => {
                 (counter, closes)
             }
-            (Some((counter, closed)), Manners::Stock) => {
+            (Some((counter, closed)), ClientKind::Stock) => {
                 (counter + 1, (due + LINGER).max(closed + BUSY_LINGER))
             }
-            (None, Manners::Stock) => (0, due + LINGER),
+            (None, ClientKind::Stock) => (0, due + LINGER),
             (latest, _) => (latest.map_or(0, |(counter, _)| counter + 1), due),
         };
         self.latest = Some((counter, closes));
@@ -182,7 +182,7 @@ impl MetadataSnapshot {
     pub fn retake_or_schedule(&mut self, due: Instant) -> Append {
         let oldest = self.unacknowledged().next();
         let append = oldest.unwrap_or_else(|| {
-            self.schedule(due, 0, Manners::Patient);
+            self.schedule(due, 0, ClientKind::Patient);
             self.next_to_send(Instant::now().max(due)).expect("a record has just become due")
         });
         self.update(append.first, |entry| entry.is_lost = false);
@@ -239,32 +239,32 @@ mod tests {
 
     #[test]
     fn a_record_is_owed_until_it_is_acknowledged_and_every_tailer_has_it() {
-        let (mut ledger, due) = (MetadataSnapshot::default(), Instant::now());
-        ledger.schedule(due, 2, Manners::Patient);
+        let (mut pending, due) = (PendingRecords::default(), Instant::now());
+        pending.schedule(due, 2, ClientKind::Patient);
         let only = Append { counter: 0, first: 0, count: 1 };
-        assert_eq!((ledger.next_to_send(due), ledger.next_to_send(due)), (Some(only), None));
+        assert_eq!((pending.next_to_send(due), pending.next_to_send(due)), (Some(only), None));
 
-        assert_eq!(ledger.deliver(0, due + Duration::from_millis(80)).spread, None);
-        assert!(ledger.oldest_debt().unwrap().contains("never acknowledged"));
-        ledger.acknowledge(0, Some(1));
-        assert!(ledger.oldest_debt().unwrap().contains("1 tailers lack it"));
+        assert_eq!(pending.deliver(0, due + Duration::from_millis(80)).spread, None);
+        assert!(pending.oldest_debt().unwrap().contains("never acknowledged"));
+        pending.acknowledge(0, Some(1));
+        assert!(pending.oldest_debt().unwrap().contains("1 tailers lack it"));
 
-        let last = ledger.deliver(0, due + Duration::from_millis(95));
+        let last = pending.deliver(0, due + Duration::from_millis(95));
         assert_eq!(last.spread, Some(Duration::from_millis(15)));
-        assert_eq!((ledger.oldest_debt(), ledger.scheduled()), (None, 1));
+        assert_eq!((pending.oldest_debt(), pending.scheduled()), (None, 1));
     }
 
     #[test]
     fn a_stock_producer_joins_records_while_it_lingers_and_never_joins_its_backlog() {
-        let (mut ledger, start) = (MetadataSnapshot::default(), Instant::now());
+        let (mut pending, start) = (PendingRecords::default(), Instant::now());
         let at = |ms| start + Duration::from_millis(ms);
         for ms in [0, 4, 6, 54, 101] {
-            ledger.schedule(at(ms), 0, Manners::Stock);
+            pending.schedule(at(ms), 0, ClientKind::Stock);
         }
-        let sent = Vec::from_iter(std::iter::from_fn(|| ledger.next_to_send(at(104))));
+        let sent = Vec::from_iter(std::iter::from_fn(|| pending.next_to_send(at(104))));
         assert_eq!(Vec::from_iter(sent.iter().map(|append| append.records())), [0..2, 2..4]);
-        assert_eq!(ledger.lingers_until(), Some(at(106)));
-        assert_eq!(Vec::from_iter(ledger.unacknowledged()), sent);
-        assert_eq!((ledger.lose_from(sent[1]), ledger.lose_from(sent[0])), (3, 2));
+        assert_eq!(pending.lingers_until(), Some(at(106)));
+        assert_eq!(Vec::from_iter(pending.unacknowledged()), sent);
+        assert_eq!((pending.lose_from(sent[1]), pending.lose_from(sent[0])), (3, 2));
     }
 }

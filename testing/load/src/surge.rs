@@ -38,11 +38,11 @@ impl Surge {
             return self.idle.borrow_mut().push_back(stream);
         }
         let surge = self.clone();
-        stream.ledger().has_producer = true;
+        stream.pending().has_producer = true;
         spawn_local(async move {
             let outcome = producer::try_once(&surge.worker, &stream, due).await;
             surge.worker.judge(&stream, outcome);
-            stream.ledger().has_producer = false;
+            stream.pending().has_producer = false;
             surge.idle.borrow_mut().push_back(stream);
         });
     }

@@ -38,7 +38,7 @@ pub struct Tally {
     pub refusals: BTreeMap<String, u64>,
     /// The records that stock producers lost to a 429 or 503.
     pub lost: u64,
-    /// The part of each kind of client in all this, by [its name](super::Manners::name).
+    /// The part of each kind of client in all this, by [its name](super::ClientKind::name).
     pub by_client: BTreeMap<String, Tally>,
     /// None if the load has no stock clients.
     pub npm: Option<NpmTally>,

@@ -18,11 +18,11 @@ use crate::nodes::{Node, Nodes, Reply, Route};
 use crate::protocol::{self, Failure};
 use crate::shared::Shared;
 use crate::stream::{Append, Sent, Stream};
-use crate::{Manners, Plan, Second, Setback, Tally};
+use crate::{ClientKind, Plan, Second, Setback, Tally};
 
 pub struct Worker {
     pub shared: Arc<Shared>,
-    pub manners: Manners,
+    pub client_kind: ClientKind,
     pub nodes: Nodes,
     /// The Rust client's, which writes the streams of batching clients.
     pub producer: Option<Producer>,
@@ -31,12 +31,16 @@ pub struct Worker {
 
 impl Worker {
     /// Makes a worker, whose nodes follow those of the load.
-    pub async fn start(shared: Arc<Shared>, manners: Manners, token: Option<Token>) -> Rc<Self> {
+    pub async fn start(
+        shared: Arc<Shared>,
+        client_kind: ClientKind,
+        token: Option<Token>,
+    ) -> Rc<Self> {
         let mut backends = shared.backends.clone();
-        let nodes = Nodes::new(&shared.plan, manners, token.as_ref());
+        let nodes = Nodes::new(&shared.plan, client_kind, token.as_ref());
         nodes.replace(&backends.borrow_and_update());
         let (mut tally, mut producer) = (Tally::default(), None);
-        if manners == Manners::Batching {
+        if client_kind == ClientKind::Batching {
             match connect_producer(&shared, token).await {
                 Ok(connected) => producer = Some(connected),
                 Err(error) => {
@@ -45,11 +49,11 @@ impl Worker {
                 }
             }
         }
-        let worker = Rc::new(Self { shared, manners, nodes, producer, tally: tally.into() });
-        let follower = worker.clone();
+        let worker = Rc::new(Self { shared, client_kind, nodes, producer, tally: tally.into() });
+        let updated = worker.clone();
         tokio::task::spawn_local(async move {
             while backends.changed().await.is_ok() {
-                follower.nodes.replace(&backends.borrow_and_update());
+                updated.nodes.replace(&backends.borrow_and_update());
             }
         });
         worker
@@ -61,7 +65,7 @@ impl Worker {
 
     /// npm's producer keeps the records of an append apart only on a JSON stream.
     pub fn framing(&self) -> Framing {
-        if self.manners == Manners::Stock { Framing::Json } else { Framing::Text }
+        if self.client_kind == ClientKind::Stock { Framing::Json } else { Framing::Text }
     }
 
     /// How many streams to create, or read back, at a time.
@@ -89,12 +93,12 @@ impl Worker {
         tally.longest_unavailable = tally.longest_unavailable.max(time);
     }
 
-    /// Enters an acknowledgement in the ledger and the tally. Its request was made at `sent`.
+    /// Enters an acknowledgement in the stream's pending records and the tally. Its request was made at `sent`.
     pub fn acknowledge(&self, stream: &Stream, append: Append, sent: Instant, epoch: Option<u64>) {
         let now = Instant::now();
         self.shared.acknowledged.fetch_add(append.count, Ordering::Relaxed);
         for record in append.records() {
-            let Sent { due, first_sent, was_lost } = stream.ledger().acknowledge(record, epoch);
+            let Sent { due, first_sent, was_lost } = stream.pending().acknowledge(record, epoch);
             if !was_lost {
                 self.note_second(now, |second| second.accepted.record(now - sent));
             }
@@ -130,7 +134,7 @@ impl Worker {
         if reply.status.is_success() {
             Ok(reply)
         } else {
-            Err(Box::pin(protocol::refusal(reply, self.manners)).await)
+            Err(Box::pin(protocol::refusal(reply, self.client_kind)).await)
         }
     }
 
@@ -139,7 +143,7 @@ impl Worker {
         &self,
         request: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
-        match self.manners.timeout() {
+        match self.client_kind.timeout() {
             Some(limit) => timeout(limit, request).await.map_err(|_| Setback::TimedOut)?,
             None => request.await,
         }
@@ -155,19 +159,19 @@ impl Worker {
                     *second.setbacks.entry(setback).or_default() += 1;
                 });
                 *self.tally().retries.entry(setback).or_default() += 1;
-                Ok(self.manners.pause(setback, retry_after, streak))
+                Ok(self.client_kind.pause(setback, retry_after, streak))
             }
         }
     }
 
     /// Makes an attempt at one node after another, until one succeeds.
-    pub async fn insist<T>(
+    pub async fn retry_until_done<T>(
         &self,
         what: &str,
         mut node: usize,
         mut attempt: impl AsyncFnMut(usize) -> Result<T, Failure>,
     ) -> Result<T, Wrong> {
-        let manners = self.manners;
+        let client_kind = self.client_kind;
         let attempts = async {
             let mut streak = 0;
             loop {
@@ -175,11 +179,11 @@ impl Worker {
                     Ok(done) => return Ok(done),
                     Err(failure) => sleep(self.absorb(failure, streak)?).await,
                 }
-                node = manners.another(node, self.nodes.count());
+                node = client_kind.another(node, self.nodes.count());
                 streak += 1;
             }
         };
-        timeout(manners.stuck_after(), attempts)
+        timeout(client_kind.stuck_after(), attempts)
             .await
             .map_err(|_| Wrong::Stuck(format!("{what} got no answer")))?
     }
@@ -198,7 +202,8 @@ impl Worker {
 async fn connect_producer(shared: &Shared, token: Option<Token>) -> Result<Producer, Error> {
     let backends = shared.backends.borrow().clone();
     let urls = backends.iter().map(|backend| format!("http://{}", backend.address));
-    let config = Config { token, patience: Manners::Batching.stuck_after(), ..Config::default() };
+    let config =
+        Config { token, patience: ClientKind::Batching.stuck_after(), ..Config::default() };
     let text = ContentType::new("text/plain").expect("a valid content type");
     Ok(Client::connect_with(urls, config).await?.producer(ProducerConfig::of(text)))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_load::{Crowd, Http, Load, Manners, Plan, Setback, Sizes, Tally, Workload};
+use freshet_load::{ClientKind, Crowd, Http, Load, Plan, Setback, Sizes, Tally, Workload};
 use http::response::Builder;
 use http::{Method, Request, Response};
 use http_body_util::{BodyExt, Full};
@@ -212,7 +212,7 @@ async fn an_impatient_client_outlasts_a_408_a_503_and_an_answer_that_never_comes
         (Fault::Silence, Setback::TimedOut, timeout),
     ] {
         for http in [Http::V1, Http::V2] {
-            let plan = Plan { clients: vec![Manners::Impatient { timeout }], http, ..plan() };
+            let plan = Plan { clients: vec![ClientKind::Impatient { timeout }], http, ..plan() };
             let tally = run(plan, &[serve(fault).await]).await;
             tally.verdict().unwrap();
             assert_eq!(tally.records_replayed, tally.ack.count());
@@ -235,7 +235,8 @@ async fn a_surge_sends_no_more_requests_than_are_due_and_is_read_back() {
 
 #[tokio::test]
 async fn only_stock_clients_lose_a_refused_record_and_every_kind_is_read_back() {
-    let clients = vec![Manners::Stock, Manners::Impatient { timeout: Duration::from_secs(30) }];
+    let clients =
+        vec![ClientKind::Stock, ClientKind::Impatient { timeout: Duration::from_secs(30) }];
     let plan = Plan { workload: Workload::Surge, tailers: 0, clients, workers: 1, ..plan() };
     let tally = run(plan, &[serve(Fault::Doubt).await]).await;
     tally.verdict().unwrap();

@@ -27,8 +27,8 @@ pub async fn service(workload: &Arc<Workload>, spared: Option<usize>) -> Result<
                 ..Append::default()
             })
         };
-        let append = insist(&workload, stream, spared, append);
-        let read = insist(&workload, stream, spared, || Op::read(Start::Last(1)));
+        let append = retry_until_done(&workload, stream, spared, append);
+        let read = retry_until_done(&workload, stream, spared, || Op::read(Start::Last(1)));
         let limit = Duration::from_micros(OUTAGE_LIMIT);
         let served = timeout(limit, futures::future::join(append, read)).await;
         served.map(drop).ok_or(format!("P4: {} was not served within {limit:?}", stream.name))
@@ -41,7 +41,7 @@ pub async fn read_back(workload: &Arc<Workload>) -> Result<(), String> {
     for_each_stream(workload, |workload, index| async move {
         let (stream, mut from) = (&workload.streams[index], Start::Oldest);
         loop {
-            let read = insist(&workload, stream, None, || Op::read(from));
+            let read = retry_until_done(&workload, stream, None, || Op::read(from));
             match timeout(Duration::from_micros(OUTAGE_LIMIT), read).await {
                 Some(Ok(Answer::Read(chunk))) if !chunk.is_up_to_date() => {
                     from = Start::At(chunk.end());
@@ -58,13 +58,15 @@ pub async fn read_back(workload: &Arc<Workload>) -> Result<(), String> {
     .await
 }
 
-/// Once every stream is deleted, no anchor that the faults have left behind keeps a name taken.
+/// Once every stream is deleted, no fork reference that the faults left behind keeps a name taken.
 pub async fn release(workload: &Arc<Workload>) -> Result<(), String> {
     const LIMIT: Duration = Duration::from_secs(60);
     for_each_stream(workload, |workload, index| async move {
         let stream = &workload.streams[index];
         let freed = async {
-            while insist(&workload, stream, None, || Op::Delete).await != Err(Refusal::NotFound) {
+            while retry_until_done(&workload, stream, None, || Op::Delete).await
+                != Err(Refusal::NotFound)
+            {
                 sleep(Duration::from_millis(500)).await;
             }
         };
@@ -97,7 +99,7 @@ async fn for_each_stream<F: Future<Output = Result<(), String>> + Send + 'static
 }
 
 /// Sends an op until it gets an answer that is about the stream.
-async fn insist(
+async fn retry_until_done(
     workload: &Workload,
     stream: &Stream,
     spared: Option<usize>,

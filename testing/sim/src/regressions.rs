@@ -52,7 +52,7 @@ fn a_node_that_cannot_hear_the_database_loses_its_shards() {
 }
 
 #[test]
-fn runs_that_are_swept_before_their_owner_hears_of_its_merge_are_no_damage() {
+fn runs_that_are_swept_before_their_owner_hears_of_its_compaction_are_no_damage() {
     holds(100, |plan| {
         (plan.database.hangs, plan.store_ms, plan.sql_ms) = (100, 5, 1);
         (plan.dabblers, plan.rest_ms, plan.record_words) = (4, 100, 256);

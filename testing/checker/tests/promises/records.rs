@@ -80,7 +80,7 @@ fn a_refused_append_never_appears() {
 fn two_owners_never_write_at_once() {
     with_one_record().meanwhile(append(&[8]), ack(0..1)).breaks(P4, "two records");
     let script = Script::created().then(append(&[7]), ack_in(2, 0));
-    script.clone().meanwhile(append(&[8]), ack_in(1, 1)).breaks(P4, "after its heir");
+    script.clone().meanwhile(append(&[8]), ack_in(1, 1)).breaks(P4, "after its successor");
     let stale = Reply::Found(View { epoch: Some(1), ..tail(1) });
     script.then(Request::Inspect, stale).breaks(P4, "former owner");
 }

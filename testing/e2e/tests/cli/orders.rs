@@ -19,11 +19,11 @@ async fn moved_shards_stay_against_all_balance_until_they_are_unpinned() {
     };
     futures::future::join_all(most.iter().map(order)).await;
 
-    // The steward has nothing more to order, and neither has the one that follows it.
+    // The coordinator has nothing more to order, and neither has the one that follows it.
     cluster.wait_balanced().await.unwrap();
-    let steward = shell.json("cluster status").await["nodes"][0]["url"].take();
+    let coordinator = shell.json("cluster status").await["nodes"][0]["url"].take();
     let urls = cluster.state().urls();
-    cluster.kill(urls[..2].iter().position(|url| *url == steward).unwrap_or(0)).await.unwrap();
+    cluster.kill(urls[..2].iter().position(|url| *url == coordinator).unwrap_or(0)).await.unwrap();
     cluster.wait_balanced().await.unwrap();
     let now = shards(&shell).await;
     let mut moved = now.iter().filter(|shard| most.contains(&&shard["start"]));

@@ -133,7 +133,7 @@ pub async fn a_database_that_lost_history_changes_nothing(rig: &Rig) -> Result<(
     Ok(())
 }
 
-pub async fn the_ledger_selects_by_shard_and_by_object_with_all_64_bits(rig: &Rig) -> Result<()> {
+pub async fn a_snapshot_selects_by_shard_and_by_object_with_all_64_bits(rig: &Rig) -> Result<()> {
     const HALF: u64 = 1 << 63;
     let db = rig.node().await?;
     let (first, second) = (join(&*db, 1).await?, join(&*db, 2).await?);
@@ -143,10 +143,10 @@ pub async fn the_ledger_selects_by_shard_and_by_object_with_all_64_bits(rig: &Ri
     db.commit(START, &Commit { add, floor: u64::MAX, ..step(first, 1) }).await?;
 
     let select = async |wanted| -> Result<_> {
-        let ledger = db.metadata_snapshot(&wanted).await?;
-        assert_eq!(ledger.end, LogPosition(2));
-        let epochs: Vec<_> = ledger.epochs.iter().map(|row| (row.node, row.floor)).collect();
-        Ok((epochs, sorted(ledger.tables)))
+        let snapshot = db.metadata_snapshot(&wanted).await?;
+        assert_eq!(snapshot.end, LogPosition(2));
+        let epochs: Vec<_> = snapshot.epochs.iter().map(|row| (row.node, row.floor)).collect();
+        Ok((epochs, sorted(snapshot.tables)))
     };
     let epochs = [(first, u64::MAX), (second, 0)];
     assert_eq!(select(Wanted::Everything).await?, (epochs.into(), rows.to_vec()));

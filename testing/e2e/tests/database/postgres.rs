@@ -93,7 +93,8 @@ async fn a_node_frozen_in_a_commit_stalls_nobody_and_recovers_by_dropping_the_ca
 }
 
 #[tokio::test]
-async fn a_node_that_stops_reading_a_large_ledger_stalls_nobody_nor_its_heartbeat() -> Result<()> {
+async fn a_node_that_stops_reading_a_large_snapshot_stalls_nobody_nor_its_heartbeat() -> Result<()>
+{
     let (server, db, _logs) = start().await?;
     let node = join(&*db, 1).await?;
     let large = |serial| TableRow { table: vec![0; 1 << 20].into(), ..row(node.0, serial) };
@@ -205,8 +206,8 @@ async fn the_incarnation_outlasts_writes_and_vacuums_but_no_kind_of_restore() ->
     let incarnation = async || {
         let answered = async {
             loop {
-                if let Ok(ledger) = db.metadata_snapshot(&Wanted::Epochs).await {
-                    return ledger.incarnation;
+                if let Ok(snapshot) = db.metadata_snapshot(&Wanted::Epochs).await {
+                    return snapshot.incarnation;
                 }
             }
         };

@@ -93,7 +93,7 @@ pub async fn a_call_sent_many_times_at_once_takes_effect_once(rig: &Rig) -> Resu
     Ok(())
 }
 
-pub async fn nothing_is_committed_after_the_seal_and_the_ledger_is_never_halfway(
+pub async fn nothing_is_committed_after_the_seal_and_a_snapshot_is_never_halfway(
     rig: &Rig,
 ) -> Result<()> {
     let (writer, sealer) = (rig.node().await?, rig.node().await?);
@@ -109,10 +109,13 @@ pub async fn nothing_is_committed_after_the_seal_and_the_ledger_is_never_halfway
             anyhow::Ok(made)
         });
         let commits = async || -> Result<u64> {
-            let mut ledger = sealer.metadata_snapshot(&Wanted::Everything).await?;
-            let commits = ledger.epoch(node).map_or(0, |epoch| epoch.commits);
-            ledger.tables.retain(|row| row.key.shard.0 == node.0);
-            assert_eq!(ledger.tables, Vec::from_iter((commits > 0).then(|| row(node.0, commits))));
+            let mut snapshot = sealer.metadata_snapshot(&Wanted::Everything).await?;
+            let commits = snapshot.epoch(node).map_or(0, |epoch| epoch.commits);
+            snapshot.tables.retain(|row| row.key.shard.0 == node.0);
+            assert_eq!(
+                snapshot.tables,
+                Vec::from_iter((commits > 0).then(|| row(node.0, commits)))
+            );
             Ok(commits)
         };
         while commits().await? < round && !writing.is_finished() {

@@ -97,8 +97,8 @@ pub async fn join(database: &dyn Database, nonce: u64) -> Result<NodeEpoch> {
 
 /// The epoch's row as it is now, or a blank one if it has none.
 pub async fn epoch(database: &dyn Database, node: NodeEpoch) -> Result<EpochRow> {
-    let ledger = database.metadata_snapshot(&Wanted::Epochs).await?;
-    Ok(ledger.epoch(node).copied().unwrap_or(EpochRow { node, ..EpochRow::default() }))
+    let snapshot = database.metadata_snapshot(&Wanted::Epochs).await?;
+    Ok(snapshot.epoch(node).copied().unwrap_or(EpochRow { node, ..EpochRow::default() }))
 }
 
 pub fn row(shard: u64, serial: u64) -> TableRow {

@@ -7,12 +7,12 @@ use serde_json::{Value, json};
 
 use crate::balanced_cluster;
 
-struct Door {
+struct Api {
     cluster: Cluster,
     http: reqwest::Client,
 }
 
-impl Door {
+impl Api {
     async fn open() -> Result<Self> {
         let cluster = balanced_cluster(2).await?;
         Ok(Self { cluster, http: reqwest::Client::builder().no_proxy().build()? })
@@ -34,9 +34,9 @@ impl Door {
 
 #[tokio::test]
 async fn each_item_has_its_own_result_and_a_stream_takes_its_items_in_order() -> Result<()> {
-    let door = Door::open().await?;
+    let api = Api::open().await?;
     let stamped = json!({"stream": "a", "records": [[2], "3"], "producer": {"id": "p", "epoch": 0, "seq": 0}});
-    let results = door
+    let results = api
         .batch(json!([
             {"create": {"stream": "a", "records": [{"n": 1}], "ttl": 600}},
             {"append": stamped},
@@ -69,14 +69,14 @@ async fn each_item_has_its_own_result_and_a_stream_takes_its_items_in_order() ->
     ] {
         assert_eq!(results.pointer(pointer), Some(&expected), "{pointer} of {results}");
     }
-    let standard = door.http.get(door.url("stream/a")).send().await?;
+    let standard = api.http.get(api.url("stream/a")).send().await?;
     assert_eq!(standard.text().await?, r#"[[2],"3"]"#);
-    door.cluster.stop().await
+    api.cluster.stop().await
 }
 
 #[tokio::test]
 async fn a_batch_with_a_bad_item_changes_nothing() -> Result<()> {
-    let door = Door::open().await?;
+    let api = Api::open().await?;
     let large = "x".repeat(8 << 20);
     for (status, bad) in [
         (400, json!({"append": {"stream": "a"}})),
@@ -98,28 +98,28 @@ async fn a_batch_with_a_bad_item_changes_nothing() -> Result<()> {
         (400, json!({"delete": {"stream": "a", "before": 1}})),
         (413, json!({"append": {"stream": "a", "records": [large]}})),
     ] {
-        let response = door.post("batch", json!([{"create": {"stream": "a"}}, bad])).await?;
+        let response = api.post("batch", json!([{"create": {"stream": "a"}}, bad])).await?;
         assert_eq!(response.status(), status, "{}", response.text().await?);
     }
     let many = Value::from(vec![json!({"create": {"stream": "a"}}); 10_001]);
-    assert_eq!(door.post("batch", many).await?.status(), StatusCode::BAD_REQUEST);
-    let untyped = door.http.post(door.url("batch")).body("[]").send().await?;
+    assert_eq!(api.post("batch", many).await?.status(), StatusCode::BAD_REQUEST);
+    let untyped = api.http.post(api.url("batch")).body("[]").send().await?;
     assert_eq!(untyped.status(), StatusCode::UNSUPPORTED_MEDIA_TYPE);
-    let results = door.batch(json!([{"inspect": {"stream": "a"}}])).await?;
+    let results = api.batch(json!([{"inspect": {"stream": "a"}}])).await?;
     assert_eq!(results[0]["error"]["code"], "not_found");
-    door.cluster.stop().await
+    api.cluster.stop().await
 }
 
 #[tokio::test]
 async fn a_tail_follows_each_stream_from_its_own_place_to_its_own_end() -> Result<()> {
-    let door = Door::open().await?;
-    door.post("batch", "[{\"create\":{\"stream\":\"a\",\"records\":[1,{\"n\":\n2}]}},{\"create\":{\"stream\":\"b\",\"records\":[1]}}]").await?.error_for_status()?;
+    let api = Api::open().await?;
+    api.post("batch", "[{\"create\":{\"stream\":\"a\",\"records\":[1,{\"n\":\n2}]}},{\"create\":{\"stream\":\"b\",\"records\":[1]}}]").await?.error_for_status()?;
     let follows = json!([{"stream": "a", "from": 1}, {"stream": "b", "last": 0}, {"stream": "c"}]);
-    let (mut tail, mut text) = (door.post("tail", follows).await?, Vec::new());
+    let (mut tail, mut text) = (api.post("tail", follows).await?, Vec::new());
     while !text.ends_with(b"\n\n") {
         text.extend(tail.chunk().await?.expect("a quiet tail stays open, and sends empty lines"));
     }
-    door.batch(json!([
+    api.batch(json!([
         {"append": {"stream": "a", "records": [3], "close": true}},
         {"delete": {"stream": "b"}},
     ]))
@@ -137,5 +137,5 @@ async fn a_tail_follows_each_stream_from_its_own_place_to_its_own_end() -> Resul
     assert_eq!(said("a"), json!([[{"n": 2}], [3]]));
     assert_eq!(said("b"), json!([[], "not_found"]));
     assert_eq!(said("c"), json!(["not_found"]));
-    door.cluster.stop().await
+    api.cluster.stop().await
 }

@@ -13,14 +13,14 @@ use serde_json::{Value, json};
 use crate::balanced_cluster;
 
 /// The stream `s`, through a node that does not own it.
-struct Door {
+struct Api {
     cluster: Cluster,
     owner: usize,
     url: String,
     http: reqwest::Client,
 }
 
-impl Door {
+impl Api {
     async fn start() -> Result<Self> {
         let cluster = balanced_cluster(3).await?;
         let owner = cluster.owner("s").await?;
@@ -65,79 +65,79 @@ fn offset(seq: u64) -> String {
 
 #[tokio::test]
 async fn conditions_trims_numbers_and_times_are_the_same_under_the_next_owner() -> Result<()> {
-    let mut door = Door::start().await?;
-    expect(201, door.write(Method::PUT, json!(["a", "b"]))).await?;
+    let mut api = Api::start().await?;
+    expect(201, api.write(Method::PUT, json!(["a", "b"]))).await?;
     // The record that follows must be of a later millisecond.
     tokio::time::sleep(Duration::from_millis(2)).await;
-    let next_at = |door: &Door, seq, record| {
-        door.write(Method::POST, record).header("freshet-if-next", offset(seq))
+    let next_at = |api: &Api, seq, record| {
+        api.write(Method::POST, record).header("freshet-if-next", offset(seq))
     };
-    expect(204, next_at(&door, 2, json!("c"))).await?;
-    expect(204, door.ask(Method::DELETE, &format!("stream/s?before={}", offset(1)))).await?;
-    let numbered = door.read("format=records").await?;
+    expect(204, next_at(&api, 2, json!("c"))).await?;
+    expect(204, api.ask(Method::DELETE, &format!("stream/s?before={}", offset(1)))).await?;
+    let numbered = api.read("format=records").await?;
     assert_eq!((&numbered[1]["seq"], &numbered[1]["json"]), (&json!(2), &json!("c")));
 
-    door.kill_owner().await?;
-    assert_eq!(door.read("format=records").await?, numbered);
-    expect(410, door.get(&format!("offset={}", offset(0)))).await?;
-    expect(412, next_at(&door, 2, json!("late"))).await?;
-    expect(204, next_at(&door, 3, json!("d")).header("stream-closed", "true")).await?;
-    assert_eq!(door.read("last=2").await?, json!(["c", "d"]));
+    api.kill_owner().await?;
+    assert_eq!(api.read("format=records").await?, numbered);
+    expect(410, api.get(&format!("offset={}", offset(0)))).await?;
+    expect(412, next_at(&api, 2, json!("late"))).await?;
+    expect(204, next_at(&api, 3, json!("d")).header("stream-closed", "true")).await?;
+    assert_eq!(api.read("last=2").await?, json!(["c", "d"]));
     let stored = Duration::from_millis(numbered[1]["timestamp_ms"].as_u64().unwrap());
     let since = humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + stored);
-    assert_eq!(door.read(&format!("since={since}")).await?, json!(["c", "d"]));
-    let events = door.get("format=records&offset=-1&live=sse").send().await?.text().await?;
+    assert_eq!(api.read(&format!("since={since}")).await?, json!(["c", "d"]));
+    let events = api.get("format=records&offset=-1&live=sse").send().await?.text().await?;
     let data = events.lines().find_map(|line| line.strip_prefix("data:")).unwrap();
     assert_eq!(serde_json::from_str::<Value>(data)?[1], numbered[1]);
-    door.cluster.stop().await
+    api.cluster.stop().await
 }
 
 #[tokio::test]
 async fn a_batch_that_is_sent_again_after_a_failover_is_stored_once() -> Result<()> {
-    let mut door = Door::start().await?;
+    let mut api = Api::start().await?;
     let producer = json!({"id": "p", "epoch": 0, "seq": 0});
     let append = json!({"append": {
         "stream": "s", "base64": ["aGk=", "/w=="], "content_type": "text/plain",
         "create": true, "retention": 600, "producer": producer,
     }});
-    assert_eq!(door.batch(json!([append])).await?[0]["appended"]["duplicate"], false);
+    assert_eq!(api.batch(json!([append])).await?[0]["appended"]["duplicate"], false);
 
-    door.kill_owner().await?;
-    let results = door.batch(json!([append, {"inspect": {"stream": "s"}}])).await?;
+    api.kill_owner().await?;
+    let results = api.batch(json!([append, {"inspect": {"stream": "s"}}])).await?;
     assert_eq!(results[0]["appended"]["duplicate"], true);
     assert_eq!(results[1]["found"]["retention"], 600);
-    let records = door.read("format=records").await?;
+    let records = api.read("format=records").await?;
     assert_eq!([&records[0]["text"], &records[1]["base64"]], ["hi", "/w=="]);
     assert!(records[2].is_null());
-    door.cluster.stop().await
+    api.cluster.stop().await
 }
 
 #[tokio::test]
 async fn the_next_owner_trims_what_has_grown_old() -> Result<()> {
-    let mut door = Door::start().await?;
+    let mut api = Api::start().await?;
     let create =
-        |seconds| door.write(Method::PUT, json!("old")).header("freshet-retention", seconds);
+        |seconds| api.write(Method::PUT, json!("old")).header("freshet-retention", seconds);
     expect(400, create(0)).await?;
     assert_eq!(expect(201, create(3)).await?.headers()["freshet-retention"], "3");
     expect(409, create(4)).await?;
 
-    door.kill_owner().await?;
+    api.kill_owner().await?;
     let trimmed = async {
-        while door.read("").await? != json!([]) {
+        while api.read("").await? != json!([]) {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         anyhow::Ok(())
     };
     tokio::time::timeout(Duration::from_secs(60), trimmed).await??;
-    let gone = expect(410, door.get(&format!("offset={}", offset(0)))).await?;
+    let gone = expect(410, api.get(&format!("offset={}", offset(0)))).await?;
     assert_eq!(gone.headers()["freshet-first-offset"], offset(1));
-    door.cluster.stop().await
+    api.cluster.stop().await
 }
 
 #[tokio::test]
 async fn a_listing_goes_on_from_its_cursor_when_an_owner_is_killed() -> Result<()> {
-    let mut door = Door::start().await?;
-    let client = Client::connect(door.cluster.state().urls()).await?;
+    let mut api = Api::start().await?;
+    let client = Client::connect(api.cluster.state().urls()).await?;
     let name = |name: &str| StreamName::new(name).unwrap();
     let names = Vec::from_iter((0..2500).map(|number| name(&format!("a+b &ü/{number:04}"))));
     let all = names.iter().cloned().chain(["a", "a b &ü/0", "b"].map(name));
@@ -146,31 +146,31 @@ async fn a_listing_goes_on_from_its_cursor_when_an_owner_is_killed() -> Result<(
     let first_page = client.list("a+b &ü/", None, 700).await?;
     assert_eq!(first_page.next_after.as_ref(), Some(&names[699]));
 
-    door.kill_owner().await?;
+    api.kill_owner().await?;
     let second_page = client.list("a+b &ü/", first_page.next_after, 1).await?;
     assert_eq!(second_page.streams[0].name, names[700]);
     let listed: Vec<_> = client.list_all("a+b &ü/").map_ok(|it| it.name).try_collect().await?;
     assert_eq!(listed, names);
-    let page: Value = door.ask(Method::GET, "streams?prefix=b").send().await?.json().await?;
+    let page: Value = api.ask(Method::GET, "streams?prefix=b").send().await?.json().await?;
     let content_type = "application/octet-stream";
     let b =
         json!({"name": "b", "content_type": content_type, "first": 0, "next": 0, "closed": false});
     assert_eq!(page, json!({"streams": [b], "next_after": null}));
-    door.cluster.stop().await
+    api.cluster.stop().await
 }
 
 #[tokio::test]
 async fn large_answers_are_compressed_and_their_tags_hold_under_the_next_owner() -> Result<()> {
-    let mut door = Door::start().await?;
-    expect(201, door.write(Method::PUT, Value::from_iter(0..50_000))).await?;
+    let mut api = Api::start().await?;
+    expect(201, api.write(Method::PUT, Value::from_iter(0..50_000))).await?;
     let creates = (0..50).map(|number| json!({"create": {"stream": format!("t/{number}")}}));
-    door.batch(creates.collect()).await?;
+    api.batch(creates.collect()).await?;
     let read = json!([{"read": {"stream": "s"}}]);
     for request in [
-        door.get("last=1000"),
-        door.get("offset=-1&live=long-poll"),
-        door.ask(Method::GET, "streams"),
-        door.ask(Method::POST, "batch").json(&read),
+        api.get("last=1000"),
+        api.get("offset=-1&live=long-poll"),
+        api.ask(Method::GET, "streams"),
+        api.ask(Method::POST, "batch").json(&read),
     ] {
         let plain = request.try_clone().unwrap().send().await?;
         assert_eq!(plain.headers()["vary"], "accept-encoding");
@@ -187,32 +187,32 @@ async fn large_answers_are_compressed_and_their_tags_hold_under_the_next_owner()
             assert!(unpacked == plain && packed.len() < plain.len());
         }
     }
-    let gzip = |door: &Door, query| door.get(query).header("accept-encoding", "gzip");
+    let gzip = |api: &Api, query| api.get(query).header("accept-encoding", "gzip");
     for small in ["last=10", "last=1000&live=long-poll"] {
-        let response = expect(200, gzip(&door, small)).await?;
+        let response = expect(200, gzip(&api, small)).await?;
         assert_eq!(response.headers().get("content-encoding"), None);
     }
-    let tag = expect(200, gzip(&door, "")).await?.headers()["etag"].clone();
+    let tag = expect(200, gzip(&api, "")).await?.headers()["etag"].clone();
     assert!(tag.as_bytes().starts_with(b"W/"));
 
-    door.kill_owner().await?;
-    let same = expect(304, gzip(&door, "").header("if-none-match", &tag)).await?;
+    api.kill_owner().await?;
+    let same = expect(304, gzip(&api, "").header("if-none-match", &tag)).await?;
     assert_eq!(
         [&same.headers()["etag"], &same.headers()["vary"]],
         [tag.to_str()?, "accept-encoding"]
     );
-    door.cluster.stop().await
+    api.cluster.stop().await
 }
 
 #[tokio::test]
 async fn numbered_records_come_in_bounded_parts_and_none_is_skipped() -> Result<()> {
-    let door = Door::start().await?;
-    expect(201, door.write(Method::PUT, json!(vec![0; 70_000]))).await?;
-    expect(204, door.write(Method::POST, json!(1))).await?;
-    let part = expect(200, door.get("format=records")).await?;
+    let api = Api::start().await?;
+    expect(201, api.write(Method::PUT, json!(vec![0; 70_000]))).await?;
+    expect(204, api.write(Method::POST, json!(1))).await?;
+    let part = expect(200, api.get("format=records")).await?;
     assert_eq!(part.headers()["stream-next-offset"], offset(70_000));
     assert_eq!(part.headers().get("stream-up-to-date"), None);
-    let events = door.get("format=records&offset=-1&live=sse").send().await?.text().await?;
+    let events = api.get("format=records&offset=-1&live=sse").send().await?.text().await?;
     assert!(events.lines().rev().nth(1).unwrap().contains(&offset(70_000)));
-    door.cluster.stop().await
+    api.cluster.stop().await
 }

@@ -11,12 +11,12 @@ use crate::balanced_cluster;
 /// Enough for every node to own some sources, and some forks of other nodes' sources.
 const FAMILIES: usize = 24;
 
-struct Door {
+struct Api {
     http: Client,
     url: String,
 }
 
-impl Door {
+impl Api {
     /// The first answer that is no request to try again.
     async fn ask(
         &self,
@@ -83,7 +83,7 @@ async fn a_chain_of_forks_outlives_its_deleted_sources_and_a_killed_node() -> Re
     let mut cluster = balanced_cluster(3).await?;
     let (http, urls) = (Client::builder().no_proxy().build()?, cluster.state().urls());
     let doors =
-        Vec::from_iter(urls.iter().map(|url| Door { http: http.clone(), url: url.to_string() }));
+        Vec::from_iter(urls.iter().map(|url| Api { http: http.clone(), url: url.to_string() }));
 
     try_join_all((0..FAMILIES).map(|family| doors[family % 3].found(family))).await?;
     cluster.kill(2).await?;

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use freshet_harness::procfs;
-use freshet_load::{Load, Manners, Plan, Share};
+use freshet_load::{ClientKind, Load, Plan, Share};
 use futures::FutureExt;
 
 use super::options::Timing;
@@ -25,7 +25,7 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
         Some(url) => StoreMeter::connect(url).await.inspect_err(unmetered).ok(),
         None => None,
     };
-    let is_balanced = plan.clients != [Manners::Patient] && !target.admin_urls.is_empty();
+    let is_balanced = plan.clients != [ClientKind::Patient] && !target.admin_urls.is_empty();
     let mut load = Load::prepare(plan, &target.urls).await?;
     if is_balanced {
         load.route_to_checked(&target.urls, &target.admin_urls)?;

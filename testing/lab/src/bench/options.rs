@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use clap::Args;
-use freshet_load::{Clients, Http, IMPATIENT_TIMEOUT, Manners, Plan, Share, Sizes, Workload};
+use freshet_load::{ClientKind, Clients, Http, IMPATIENT_TIMEOUT, Plan, Share, Sizes, Workload};
 
 use super::target::Target;
 
@@ -87,8 +87,8 @@ impl LoadOptions {
             pipeline: self.pipeline,
             http: self.http,
             clients: match self.clients.or(self.timeout.map(|_| Clients::Impatient)) {
-                Some(clients) => clients.manners(self.timeout.unwrap_or(IMPATIENT_TIMEOUT)),
-                None => vec![Manners::Patient],
+                Some(clients) => clients.kinds(self.timeout.unwrap_or(IMPATIENT_TIMEOUT)),
+                None => vec![ClientKind::Patient],
             },
             tokens: target.tokens.clone(),
             share: self.share,

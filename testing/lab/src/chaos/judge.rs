@@ -6,9 +6,9 @@ use std::time::Duration;
 use freshet_checker::{self as checker, Micros, OUTAGE_LIMIT, Operation, Reply, Request};
 use freshet_load::Latencies;
 
-use super::clients::{Attempt, Testimony, is_cold};
+use super::clients::{Attempt, Observations, is_cold};
 use super::report::{Phase, Report};
-use super::story::{QUIET, SECOND, Story, Stretch, overlap, without};
+use super::story::{Interval, QUIET, SECOND, Story, overlap, without};
 use super::waits::wait;
 
 /// A stream counts as touched for this long after its new owner has first answered.
@@ -17,8 +17,8 @@ const AFTERMATH: Micros = 2 * SECOND;
 const FEWEST_SAMPLES: u64 = 100;
 
 /// `end` is when the clients were told to stop.
-pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -> Report {
-    let attempts = &testimony.attempts;
+pub fn judge(scenario: &str, observations: &Observations, story: Story, end: Micros) -> Report {
+    let attempts = &observations.attempts;
     let everything = Vec::from_iter(attempts.iter().map(|attempt| attempt.op.clone()));
     let mut breaches = checker::check(&everything);
     drop(everything);
@@ -29,7 +29,7 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
     let onsets = Vec::from_iter(story.excused.iter().map(|it| it.start..it.start));
     let (mut timed, mut untouched) = (Vec::new(), Vec::new());
     let (mut longest_outage, mut longest_wait, mut slowest_delivery) = (0, 0, 0);
-    for attempts in testimony.by_stream() {
+    for attempts in observations.by_stream() {
         let handoffs = handoffs(&attempts);
         let through_well = attempts.iter().filter(|attempt| !is_through_hurt(attempt, &story));
         let ops = Vec::from_iter(through_well.map(|attempt| attempt.op.clone()));
@@ -47,21 +47,21 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
     timed.sort_by_key(|op| op.start);
     untouched.sort_by_key(|span| span.start);
 
-    let phase = |(name, stretch): (&str, Stretch)| {
-        let ops = within(&timed, &stretch, |op| op.start);
-        let appends = within(&untouched, &stretch, |span| span.start);
-        let lead_in = stretch.start.saturating_sub(OUTAGE_LIMIT)..stretch.end;
+    let phase = |(name, interval): (&str, Interval)| {
+        let ops = within(&timed, &interval, |op| op.start);
+        let appends = within(&untouched, &interval, |span| span.start);
+        let lead_in = interval.start.saturating_sub(OUTAGE_LIMIT)..interval.end;
         let reaching_in = within(&timed, &lead_in, |op| op.start);
-        let window = std::slice::from_ref(&stretch);
+        let window = std::slice::from_ref(&interval);
         let outage = checker::check_timing(reaching_in, &[], window).longest_outage;
         Phase {
             name: name.to_owned(),
-            start_s: seconds(stretch.start),
-            is_excused: story.excused.iter().any(|it| it.contains(&stretch.start)),
+            start_s: seconds(interval.start),
+            is_excused: story.excused.iter().any(|it| it.contains(&interval.start)),
             unavailable_s: seconds(outage),
             failed_requests: ops.iter().filter(|op| !op.is_served()).count(),
             untouched_p99_ms: p99_ms(appends),
-            untouched_worst_second_p99_ms: worst_second_p99_ms(appends, stretch.start),
+            untouched_worst_second_p99_ms: worst_second_p99_ms(appends, interval.start),
         }
     };
     let phases = Vec::from_iter(story.phases_until(end).map(phase));
@@ -69,7 +69,7 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
     let faults = faults.iter().filter(|phase| !phase.is_excused);
 
     let mut failures = Vec::from_iter(breaches.iter().map(ToString::to_string));
-    failures.extend(other_failures(testimony, &story, &run));
+    failures.extend(other_failures(observations, &story, &run));
     Report {
         scenario: scenario.to_owned(),
         operations: attempts.len(),
@@ -80,7 +80,7 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
         untouched_worst_second_p99_ms: faults
             .filter_map(|phase| phase.untouched_worst_second_p99_ms)
             .reduce(f64::max),
-        damage_errors: testimony.damage.len(),
+        damage_errors: observations.damage.len(),
         phases,
         figures: story.figures,
         failures,
@@ -88,16 +88,16 @@ pub fn judge(scenario: &str, testimony: &Testimony, story: Story, end: Micros) -
 }
 
 /// What is wrong although it breaks none of the five promises.
-fn other_failures(testimony: &Testimony, story: &Story, run: &Stretch) -> Vec<String> {
-    let mut failures = [&story.failures[..], &testimony.wrongs].concat();
+fn other_failures(observations: &Observations, story: &Story, run: &Interval) -> Vec<String> {
+    let mut failures = [&story.failures[..], &observations.wrongs].concat();
     let damaged_from = story.damaged_from.unwrap_or(Micros::MAX);
-    let false_alarms = testimony.damage.iter().filter(|&&(at, _)| at < damaged_from);
+    let false_alarms = observations.damage.iter().filter(|&&(at, _)| at < damaged_from);
     failures.extend(false_alarms.map(|(at, words)| format!("at {at} all was sound, but {words}")));
-    if story.damaged_from.is_some() && testimony.damage.is_empty() {
+    if story.damaged_from.is_some() && observations.damage.is_empty() {
         failures.push("no client ran into the damage".to_owned());
     }
     if story.is_seamless {
-        let seen = testimony.attempts.iter().filter(|it| run.contains(&it.op.end));
+        let seen = observations.attempts.iter().filter(|it| run.contains(&it.op.end));
         let errors = seen.filter(|it| match it.op.request {
             // A tail's own leaving is written down as unknown.
             Request::Tail { .. } => it.op.reply == Reply::Unavailable,
@@ -118,7 +118,7 @@ fn is_measured(op: &Operation) -> bool {
 }
 
 /// When the stream's owner was failing or changing, as the stream epochs in the answers show.
-fn handoffs(attempts: &[&Attempt]) -> Vec<Stretch> {
+fn handoffs(attempts: &[&Attempt]) -> Vec<Interval> {
     // For each epoch, the first answer from it and the last request that it served.
     let mut reigns = BTreeMap::<u64, (Micros, Micros)>::new();
     for Attempt { op, .. } in attempts {
@@ -136,19 +136,19 @@ fn handoffs(attempts: &[&Attempt]) -> Vec<Stretch> {
     reigns.values().zip(reigns.values().skip(1)).map(handoff).collect()
 }
 
-fn within<'a, T>(sorted: &'a [T], stretch: &Stretch, time: impl Fn(&T) -> Micros) -> &'a [T] {
+fn within<'a, T>(sorted: &'a [T], interval: &Interval, time: impl Fn(&T) -> Micros) -> &'a [T] {
     let index = |moment| sorted.partition_point(|it| time(it) < moment);
-    &sorted[index(stretch.start)..index(stretch.end)]
+    &sorted[index(interval.start)..index(interval.end)]
 }
 
-fn p99_ms(spans: &[Stretch]) -> Option<f64> {
+fn p99_ms(spans: &[Interval]) -> Option<f64> {
     let mut latencies = <Latencies>::default();
     spans.iter().for_each(|span| latencies.record(Duration::from_micros(span.end - span.start)));
     latencies.percentile_ms(99.0).filter(|_| latencies.count() >= FEWEST_SAMPLES)
 }
 
-fn worst_second_p99_ms(spans: &[Stretch], origin: Micros) -> Option<f64> {
-    let second = |span: &Stretch| (span.start - origin) / SECOND;
+fn worst_second_p99_ms(spans: &[Interval], origin: Micros) -> Option<f64> {
+    let second = |span: &Interval| (span.start - origin) / SECOND;
     spans.chunk_by(|one, next| second(one) == second(next)).filter_map(p99_ms).reduce(f64::max)
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use freshet_checker::Micros;
 
-pub type Stretch = Range<Micros>;
+pub type Interval = Range<Micros>;
 
 pub const SECOND: Micros = 1_000_000;
 
@@ -17,9 +17,9 @@ pub struct Story {
     /// Each lasts until the next begins.
     pub phases: Vec<(String, Micros)>,
     /// What a node does to its own clients while it is hurt counts for safety, but not for time.
-    pub hurt: Vec<(usize, Stretch)>,
+    pub hurt: Vec<(usize, Interval)>,
     /// While nobody could serve: all nodes were dead, say, or the store was.
-    pub excused: Vec<Stretch>,
+    pub excused: Vec<Interval>,
     /// Since when stored data has really been damaged.
     pub damaged_from: Option<Micros>,
     /// No request may fail at all.
@@ -30,18 +30,18 @@ pub struct Story {
 }
 
 impl Story {
-    pub fn phases_until(&self, end: Micros) -> impl Iterator<Item = (&str, Stretch)> {
+    pub fn phases_until(&self, end: Micros) -> impl Iterator<Item = (&str, Interval)> {
         let ends = self.phases.iter().skip(1).map(|&(_, start)| start).chain([end]);
         self.phases.iter().zip(ends).map(|((name, start), end)| (name.as_str(), *start..end))
     }
 }
 
-pub fn overlap(one: &Stretch, another: &Stretch) -> bool {
+pub fn overlap(one: &Interval, another: &Interval) -> bool {
     one.start <= another.end && another.start <= one.end
 }
 
 /// What is left of `whole` without the `holes`.
-pub fn without(whole: Stretch, holes: impl IntoIterator<Item = Stretch>) -> Vec<Stretch> {
+pub fn without(whole: Interval, holes: impl IntoIterator<Item = Interval>) -> Vec<Interval> {
     let mut holes = Vec::from_iter(holes);
     holes.sort_by_key(|hole| hole.start);
     let (mut left, mut from) = (Vec::new(), whole.start);
@@ -50,7 +50,7 @@ pub fn without(whole: Stretch, holes: impl IntoIterator<Item = Stretch>) -> Vec<
         from = from.max(hole.end);
     }
     left.push(from..whole.end);
-    left.retain(|stretch| !stretch.is_empty());
+    left.retain(|interval| !interval.is_empty());
     left
 }
 

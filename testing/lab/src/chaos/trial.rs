@@ -39,7 +39,7 @@ impl Trial {
         let mut cluster = Cluster::start(options).await?;
         cluster.wait_balanced().await?;
         let clients = Clients::start(&cluster.state().urls(), "chaos", mix).await?;
-        // Creating the streams leaves checkpoints and merges to do, and maybe shards to move.
+        // Creating the streams leaves checkpoints and compactions to do, and maybe shards to move.
         sleep(size.seconds(1, 15)).await;
         cluster.wait_balanced().await?;
         Ok(Self { size, cluster, clients, story: Story::default(), harms: BTreeMap::new() })
@@ -170,16 +170,16 @@ impl Trial {
     /// Judges the run, which the scenario has ended with `outcome`. A failed one keeps its logs.
     pub async fn finish(mut self, scenario: &str, outcome: Result<()>) -> Result<Report> {
         let end = self.clients.now();
-        let testimony = self.clients.finish().await;
+        let observations = self.clients.finish().await;
         let verified = verify(&self.cluster, self.story.damaged_from.is_some()).await;
         let outcomes = [outcome, verified, self.cluster.ensure_no_crash()];
         let errors = outcomes.into_iter().filter_map(Result::err);
         self.story.failures.extend(errors.map(|error| format!("{error:#}")));
-        let report = judge(scenario, &testimony, self.story, end);
+        let report = judge(scenario, &observations, self.story, end);
         if report.has_passed() {
             self.cluster.stop().await?;
         } else {
-            testimony.save(&self.cluster.log_dir().join("history.jsonl"))?;
+            observations.save(&self.cluster.log_dir().join("history.jsonl"))?;
             eprintln!("The logs and the history are in {}.", self.cluster.log_dir().display());
         }
         Ok(report)

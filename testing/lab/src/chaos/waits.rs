@@ -3,7 +3,7 @@
 use freshet_checker::{self as checker, Micros, Operation};
 
 use super::clients::is_sentry;
-use super::story::{SECOND, Stretch};
+use super::story::{Interval, SECOND};
 
 /// A client that comes back within this time has not stopped asking.
 const BREATHER: Micros = SECOND / 5;
@@ -11,7 +11,7 @@ const BREATHER: Micros = SECOND / 5;
 /// An `outage` that begins with a failed request lasts until another is served, though nobody may
 /// have asked for up to 2 s. Sentries never stop asking. Of other streams, this counts each request,
 /// and each bout of them: a stream may be refused again and again while its shard's sentry is served.
-pub fn wait(ops: &[Operation], outage: Micros, available: &[Stretch]) -> Micros {
+pub fn wait(ops: &[Operation], outage: Micros, available: &[Interval]) -> Micros {
     if ops.first().is_some_and(|op| is_sentry(&op.stream)) {
         return outage;
     }

@@ -11,10 +11,10 @@ use freshet_checker::{Micros, Reply, Request};
 use tokio::time::sleep;
 
 use super::Size;
-use super::clients::{Attempt, Clients, Mix, Testimony};
+use super::clients::{Attempt, Clients, Mix, Observations};
 use super::judge::judge;
 use super::report::Report;
-use super::story::{QUIET, SECOND, Story, Stretch};
+use super::story::{Interval, QUIET, SECOND, Story};
 
 /// The report has a line for each stretch of this length.
 const PHASE: Duration = Duration::from_secs(10);
@@ -64,18 +64,18 @@ impl Watch {
         }
 
         let end = clients.now();
-        let testimony = clients.finish().await;
-        story.hurt = hurt_nodes(&testimony);
-        let hurt = story.hurt.iter().map(|(_, stretch)| stretch.end - stretch.start);
+        let observations = clients.finish().await;
+        story.hurt = hurt_nodes(&observations);
+        let hurt = story.hurt.iter().map(|(_, interval)| interval.end - interval.start);
         story.figures.insert("node_seconds_seen_hurt", hurt.sum::<Micros>() as f64 / 1e6);
-        self.history.map(|path| testimony.save(&path)).transpose()?;
-        Ok(judge("watch", &testimony, story, end))
+        self.history.map(|path| observations.save(&path)).transpose()?;
+        Ok(judge("watch", &observations, story, end))
     }
 }
 
-fn hurt_nodes(testimony: &Testimony) -> Vec<(usize, Stretch)> {
+fn hurt_nodes(observations: &Observations) -> Vec<(usize, Interval)> {
     let mut hurt = Vec::new();
-    for mut appends in testimony.by_stream() {
+    for mut appends in observations.by_stream() {
         appends.retain(|it| matches!(it.op.request, Request::Append(_)));
         appends.sort_by_key(|it| it.op.start);
         // The soonest acknowledgement of an append that was sent later.
@@ -89,7 +89,7 @@ fn hurt_nodes(testimony: &Testimony) -> Vec<(usize, Stretch)> {
             }
         }
     }
-    hurt.sort_by_key(|(node, stretch)| (*node, stretch.start));
+    hurt.sort_by_key(|(node, interval)| (*node, interval.start));
     hurt.dedup_by(|(node, later), (kept_node, kept)| {
         let joins = node == kept_node && later.start <= kept.end;
         kept.end = if joins { kept.end.max(later.end) } else { kept.end };

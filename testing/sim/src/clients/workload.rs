@@ -180,7 +180,8 @@ impl Workload {
                 sent.push(Op::Append(Append { stamp: Some(stamp), ..self.append(stream) }));
             }
             let repeated = dice::percent(20).then(|| &sent[dice::below(sent.len())]);
-            let sendings = sent[known..].iter().chain(repeated).map(|op| self.insist(stream, op));
+            let sendings =
+                sent[known..].iter().chain(repeated).map(|op| self.retry_until_done(stream, op));
             let stored = join_all(sendings).await.into_iter().all(|stored| stored);
             if self.over.load(Relaxed) {
                 return;
@@ -191,7 +192,7 @@ impl Workload {
         }
     }
 
-    async fn insist(&self, stream: &Stream, op: &Op) -> bool {
+    async fn retry_until_done(&self, stream: &Stream, op: &Op) -> bool {
         use Refusal::*;
         for _ in 0..dice::scale(1..12) {
             match self.call(stream, op.clone()).await {

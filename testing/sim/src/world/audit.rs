@@ -53,14 +53,14 @@ impl Audit {
             return;
         }
         if let Some((log, slot)) = WalKeys::parse_slot(key) {
-            let ledger = at_once(self.memory.metadata_snapshot(&Wanted::Epochs));
-            let needed = ledger.epoch(log.node).is_some_and(|row| slot >= row.trim);
+            let snapshot = at_once(self.memory.metadata_snapshot(&Wanted::Epochs));
+            let needed = snapshot.epoch(log.node).is_some_and(|row| slot >= row.trim);
             assert!(!needed, "{key} was removed, and is not before its log's trim point");
             assert!(!for_good || !state.final_slots.contains(key), "final slot {key} was deleted");
         } else if let Some(object) = keys::parse_run_object(key) {
-            let ledger =
+            let snapshot =
                 at_once(self.memory.metadata_snapshot(&Wanted::Objects(object.node, vec![object])));
-            assert!(ledger.tables.is_empty(), "{key} was removed, and a manifest refers to it");
+            assert!(snapshot.tables.is_empty(), "{key} was removed, and a manifest refers to it");
         }
     }
 

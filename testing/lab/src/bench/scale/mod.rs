@@ -141,7 +141,7 @@ impl Drill<'_> {
         }
     }
 
-    /// Only the steward is asked: its survey is the freshest, and all the maps together are gigabytes.
+    /// Only the coordinator is asked: its survey is the freshest, and all the maps together are gigabytes.
     async fn balance(&mut self, nodes: &[usize]) -> anyhow::Result<ClusterView> {
         let (urls, mut asked) = (self.cluster.state().urls(), nodes[0]);
         let balanced = async {
@@ -149,12 +149,13 @@ impl Drill<'_> {
                 self.cluster.ensure_no_crash()?;
                 if let Ok(view) = self.cluster.view(asked).await {
                     let live = Vec::from_iter(view.nodes.iter().filter(|node| !node.sealed));
-                    let is_steward = |&&n: &&usize| live.first().is_some_and(|s| s.url == urls[n]);
-                    let steward = nodes.iter().find(is_steward).copied();
-                    if steward == Some(asked) && view.balanced && live.len() == nodes.len() {
+                    let is_coordinator =
+                        |&&n: &&usize| live.first().is_some_and(|s| s.url == urls[n]);
+                    let coordinator = nodes.iter().find(is_coordinator).copied();
+                    if coordinator == Some(asked) && view.balanced && live.len() == nodes.len() {
                         return Ok(view);
                     }
-                    asked = steward.unwrap_or(asked);
+                    asked = coordinator.unwrap_or(asked);
                 }
                 sleep(Duration::from_millis(250)).await;
             }

@@ -40,7 +40,7 @@ impl RollCall {
         }
         let roll = Self { http, survivors, streams: streams.into_values().collect() };
         let create = |n: usize| {
-            roll.insist(n, protocol::create(stream_uri(&roll.streams[n]), Framing::Text))
+            roll.retry_until_done(n, protocol::create(stream_uri(&roll.streams[n]), Framing::Text))
         };
         try_join_all((0..lost).map(create)).await?;
         try_join_all((0..lost).map(|n| roll.append(n, 0))).await?;
@@ -60,14 +60,14 @@ impl RollCall {
     async fn append(&self, stream: usize, counter: u64) -> anyhow::Result<()> {
         let name = &self.streams[stream];
         let append = protocol::append(stream_uri(name), counter, Framing::Text, b"here".to_vec());
-        let answer = self.insist(stream, append).await?;
+        let answer = self.retry_until_done(stream, append).await?;
         let next = answer.headers().get("stream-next-offset").and_then(|it| it.to_str().ok());
         let next = next.and_then(protocol::offset);
         ensure!(next == Some(counter + 1), "{name} ends at {next:?} after record {counter}");
         Ok(())
     }
 
-    async fn insist(
+    async fn retry_until_done(
         &self,
         stream: usize,
         request: Request<bytes::Bytes>,

@@ -16,7 +16,7 @@ use super::Figures;
 use super::progress::progress;
 use crate::bench::{print_figures, store_meter::StoreMeter, target::OwnCluster, target::Target};
 
-/// Ends a wait for merges that is hopeless.
+/// Ends a wait for compactions that is hopeless.
 const SETTLE_WITHIN: Duration = Duration::from_secs(30 * 60);
 
 #[derive(Args, Debug)]
@@ -31,7 +31,7 @@ pub struct RigOptions {
     /// Each node's memory budget
     #[arg(long, default_value = "2GiB")]
     pub(super) memory: ByteSize,
-    /// A stream with this much in a merge gets an object of its own
+    /// A stream with this much in a compaction gets an object of its own
     #[arg(long, default_value = "256KiB")]
     stream_object_size: ByteSize,
     /// How long an unused stream stays in memory; also how long a calm must last to count
@@ -121,7 +121,7 @@ impl Rig {
         Target::try_from(self.cluster.state())?.resident_bytes()
     }
 
-    /// Waits until, for a while, no stream has been warm and no checkpoint or merge has been due.
+    /// Waits until, for a while, no stream has been warm and no checkpoint or compaction has been due.
     pub async fn settle(&mut self) -> Result<()> {
         let (bar, began) = (progress("Settling", self.calm_for.as_secs()), Instant::now());
         let mut busy_at = began;
@@ -135,7 +135,7 @@ impl Rig {
             }
             bar.set_position(busy_at.elapsed().as_secs());
             bar.set_message(format!(
-                "{} warm, {} merges due",
+                "{} warm, {} compactions due",
                 gauges.warm_streams, gauges.merges_due
             ));
         }

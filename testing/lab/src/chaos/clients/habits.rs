@@ -52,7 +52,7 @@ impl Busy {
 
     async fn produce(&self, wire: &Arc<Wire>, stamp: Stamp) -> Reply {
         let request = append(wire.fresh(), Some(stamp));
-        let reply = wire.insist(&self.name, request.clone()).await;
+        let reply = wire.retry_until_done(&self.name, request.clone()).await;
         if matches!(reply, Reply::Appended { .. }) {
             // As if the acknowledgement had been lost on its way.
             if random_bool(0.05) {
@@ -124,7 +124,7 @@ pub async fn wake(wire: Arc<Wire>, stream: Arc<str>) {
     let mut requests = [append(mark, Some(first_stamp(mark))), Request::Read { from: Some(0) }];
     requests.rotate_left(random_range(0..2));
     for request in requests {
-        wire.insist(&stream, request).await;
+        wire.retry_until_done(&stream, request).await;
     }
 }
 

@@ -6,8 +6,8 @@
 mod cold;
 mod dialect;
 mod habits;
+mod observations;
 mod tail;
-mod testimony;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -28,7 +28,7 @@ use tokio::time::timeout;
 
 use self::cold::{COLD, ColdStreams};
 use self::habits::Busy;
-pub use self::testimony::{Attempt, Testimony};
+pub use self::observations::{Attempt, Observations};
 use self::wire::Wire;
 use super::size::Size;
 
@@ -92,7 +92,8 @@ impl Clients {
         }));
 
         let lasting = busy.iter().map(|stream| &stream.name).chain(&sentries);
-        let create = async |name| drop(wire.insist(name, habits::create(Vec::new())).await);
+        let create =
+            async |name| drop(wire.retry_until_done(name, habits::create(Vec::new())).await);
         let created = stream::iter(lasting).for_each_concurrent(STREAMS_AT_ONCE, create);
         timeout(HOPELESS, created).await.context("creating the streams")?;
 
@@ -123,7 +124,7 @@ impl Clients {
     }
 
     /// Stops the clients, and reads every stream that they have used from its start to its end.
-    pub async fn finish(mut self) -> Testimony {
+    pub async fn finish(mut self) -> Observations {
         self.habits.shutdown().await;
         let wire = &self.wire;
         wire.avoid_the_silent().await;
@@ -141,7 +142,7 @@ impl Clients {
         wire.tasks.close();
         wire.tasks.wait().await;
         attempts.append(&mut wire.attempts.lock());
-        Testimony { attempts: Vec::from_iter(attempts), ..take(&mut wire.testimony.lock()) }
+        Observations { attempts: Vec::from_iter(attempts), ..take(&mut wire.observations.lock()) }
     }
 }
 
@@ -154,10 +155,10 @@ async fn routes(wire: &Wire, nodes: usize) -> Result<Routes> {
 }
 
 async fn read_back(wire: &Arc<Wire>, stream: &Arc<str>) {
-    wire.insist(stream, Request::Inspect).await;
+    wire.retry_until_done(stream, Request::Inspect).await;
     let mut from = Some(0);
     while from.is_some() {
-        from = match wire.insist(stream, Request::Read { from }).await {
+        from = match wire.retry_until_done(stream, Request::Read { from }).await {
             Reply::Records { start, marks, view } if view.next.is_none() => {
                 Some(start + marks.len() as u64)
             }

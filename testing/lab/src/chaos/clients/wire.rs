@@ -20,14 +20,14 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::{Attempt, Testimony, dialect};
+use super::{Attempt, Observations, dialect};
 
 /// For how long a client waits before it tries another node.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// For how long the attempt itself stays open.
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-const MAX_ERRANDS: usize = 100_000;
+const MAX_TASKS: usize = 100_000;
 /// Connections to each node over HTTP/2. One more share of the requests goes over HTTP/1.1.
 const MULTIPLEXED: usize = 15;
 
@@ -40,7 +40,7 @@ pub struct Wire {
     room: Arc<Semaphore>,
     /// These join the testimony in the end. A vector would stop every client each time it grew.
     pub attempts: Mutex<LinkedList<Attempt>>,
-    pub testimony: Mutex<Testimony>,
+    pub observations: Mutex<Observations>,
     pub tasks: TaskTracker,
     /// Cuts short every attempt that is still open.
     pub hang_up: CancellationToken,
@@ -60,9 +60,9 @@ impl Wire {
             pools: pools.map(reqwest::ClientBuilder::build).collect::<Result<_, _>>()?,
             origin: Instant::now(),
             marks: AtomicU64::new(1),
-            room: Arc::new(Semaphore::new(MAX_ERRANDS)),
+            room: Arc::new(Semaphore::new(MAX_TASKS)),
             attempts: Mutex::default(),
-            testimony: Mutex::default(),
+            observations: Mutex::default(),
             tasks: TaskTracker::new(),
             hang_up: CancellationToken::new(),
         }))
@@ -95,10 +95,10 @@ impl Wire {
         nodes.choose(&mut rand::rng()).unwrap_or_else(|| rand::random_range(0..self.urls.len()))
     }
 
-    /// Runs an errand beside the others, unless too many are waiting already.
-    pub fn launch(&self, errand: impl Future<Output: Send> + Send + 'static) {
+    /// Runs a task beside the others, unless too many are waiting already.
+    pub fn launch(&self, task: impl Future<Output: Send> + Send + 'static) {
         if let Ok(place) = self.room.clone().try_acquire_owned() {
-            self.tasks.spawn(async move { drop((errand.await, place)) });
+            self.tasks.spawn(async move { drop((task.await, place)) });
         }
     }
 
@@ -118,7 +118,7 @@ impl Wire {
     }
 
     /// Sends the request until it is served, or the clients hang up.
-    pub async fn insist(self: &Arc<Self>, stream: &Arc<str>, request: Request) -> Reply {
+    pub async fn retry_until_done(self: &Arc<Self>, stream: &Arc<str>, request: Request) -> Reply {
         loop {
             match self.ask(stream, request.clone()).await {
                 Reply::Unavailable | Reply::Unknown if !self.hang_up.is_cancelled() => {
@@ -168,7 +168,7 @@ impl Wire {
         let body = response.bytes().await?;
         let words = || body[..body.len().min(300)].escape_ascii();
         if status == http::StatusCode::INTERNAL_SERVER_ERROR {
-            self.testimony.lock().damage.push((self.now(), format!("{stream}: {}", words())));
+            self.observations.lock().damage.push((self.now(), format!("{stream}: {}", words())));
             return Ok(Reply::Rejected);
         }
         Ok(dialect::understand(stream, request, status, &headers, &body).unwrap_or_else(|| {
@@ -190,6 +190,6 @@ impl Wire {
     }
 
     pub fn complain(&self, wrong: String) {
-        self.testimony.lock().wrongs.push(wrong);
+        self.observations.lock().wrongs.push(wrong);
     }
 }

@@ -81,7 +81,7 @@ impl Stage {
             tailers: per_node(200, 8_000),
             zipf_exponent: 0.6,
             sizes: Sizes::Mixed,
-            clients: options.clients.manners(IMPATIENT_TIMEOUT),
+            clients: options.clients.kinds(IMPATIENT_TIMEOUT),
             workers: size.pick(2, other_cores.count().clamp(2, 8)),
             setup_concurrency: size.pick(512, 2_048),
             ..Plan::for_nodes(nodes)

@@ -71,13 +71,15 @@ async fn stir(client: Client, streams: usize) -> Result<()> {
 /// Gives all of a node's shards to the others with one command, as an operator might.
 pub async fn move_everything_off(trial: &mut Trial, node: usize) -> Result<()> {
     let (view, epoch) = (trial.view().await?, trial.epoch_of(node).await?);
-    let heirs = view.nodes.iter().map(|node| node.epoch).filter(|&other| other != epoch).cycle();
+    let new_owners =
+        view.nodes.iter().map(|node| node.epoch).filter(|&other| other != epoch).cycle();
     let owned = view.ranges()?.into_iter().filter(|(shard, _)| shard.owner == Some(epoch));
-    let orders = Vec::from_iter(owned.zip(heirs).map(|((shard, range), heir)| PlanChange {
-        range,
-        epoch: StreamEpoch(shard.stream_epoch),
-        plan: Some(Plan::Move(NodeEpoch(heir))),
-    }));
+    let orders =
+        Vec::from_iter(owned.zip(new_owners).map(|((shard, range), new_owner)| PlanChange {
+            range,
+            epoch: StreamEpoch(shard.stream_epoch),
+            plan: Some(Plan::Move(NodeEpoch(new_owner))),
+        }));
     trial.phase("move all of a node's shards at once");
     propose(&*database(trial).await?, &Command::ChangePlans(orders.clone())).await?;
     let moved = async || {

@@ -55,7 +55,7 @@ pub async fn partition(trial: &mut Trial) -> Result<()> {
 }
 
 pub async fn mass_failure(trial: &mut Trial) -> Result<()> {
-    // The first nodes are the oldest, so the steward is among them.
+    // The first nodes are the oldest, so the coordinator is among them.
     trial.phase("kill half of the nodes");
     for node in 0..trial.nodes().len() / 2 {
         trial.hurt(node, Harm::Kill).await?;

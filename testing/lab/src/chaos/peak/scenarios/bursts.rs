@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use freshet_load::{ClientSummary, Clients, Load, Manners, Plan, Second, Tally, Workload};
+use freshet_load::{ClientKind, ClientSummary, Clients, Load, Plan, Second, Tally, Workload};
 
 use crate::chaos::Size;
 use crate::chaos::peak::calibration::calibrate;
@@ -72,7 +72,7 @@ pub async fn run(mut stage: Stage) -> Result<PeakReport> {
     };
     // Batching raises the capacity, so its target is a multiple of what stock clients get.
     if clients == Clients::Batching {
-        stage.load = Plan { seed: rand::random(), clients: vec![Manners::Stock], ..stage.load };
+        stage.load = Plan { seed: rand::random(), clients: vec![ClientKind::Stock], ..stage.load };
     }
     let first_surge = surge_of(&stage.load);
     let mut trial = Trial::start(stage).await?;
@@ -110,7 +110,7 @@ pub async fn run(mut stage: Stage) -> Result<PeakReport> {
             bursts(size).iter().for_each(|burst| burst.judge(report, &both, clients, capacity));
         }
         if let Clients::Stock | Clients::Mix = clients {
-            judge_stock(report, &both.by_client[Manners::Stock.name()], clients);
+            judge_stock(report, &both.by_client[ClientKind::Stock.name()], clients);
         }
         verdict
     };

@@ -37,20 +37,20 @@ pub enum Clients {
 
 impl Clients {
     /// The kinds of client that this stands for. The impatient ones give up after `timeout`.
-    pub fn manners(self, timeout: Duration) -> Vec<Manners> {
-        let impatient = Manners::Impatient { timeout };
+    pub fn kinds(self, timeout: Duration) -> Vec<ClientKind> {
+        let impatient = ClientKind::Impatient { timeout };
         match self {
             Self::Impatient => vec![impatient],
-            Self::Stock => vec![Manners::Stock],
-            Self::Batching => vec![Manners::Batching],
-            Self::Mix => vec![impatient, Manners::Stock, Manners::Batching],
+            Self::Stock => vec![ClientKind::Stock],
+            Self::Batching => vec![ClientKind::Batching],
+            Self::Mix => vec![impatient, ClientKind::Stock, ClientKind::Batching],
         }
     }
 }
 
 /// One kind of client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Manners {
+pub enum ClientKind {
     /// Clients that show what the cluster itself can do. They wait for any node that is alive,
     /// and after a failure go on to the next node almost at once.
     Patient,
@@ -65,7 +65,7 @@ pub enum Manners {
     Batching,
 }
 
-impl Manners {
+impl ClientKind {
     /// What reports call this kind.
     pub fn name(self) -> &'static str {
         match self {
@@ -148,7 +148,7 @@ impl Manners {
 mod tests {
     use super::*;
 
-    const IMPATIENT: Manners = Manners::Impatient { timeout: Duration::from_secs(3) };
+    const IMPATIENT: ClientKind = ClientKind::Impatient { timeout: Duration::from_secs(3) };
 
     #[test]
     fn an_impatient_client_never_retries_sooner_than_it_was_asked_to() {

@@ -1,4 +1,4 @@
-//! What the clients have to tell when a run is over.
+//! What the clients observed in a run: its history, and any wrong answers.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -17,7 +17,7 @@ pub struct Attempt {
 }
 
 #[derive(Default)]
-pub struct Testimony {
+pub struct Observations {
     pub attempts: Vec<Attempt>,
     /// When a node said that stored data is damaged, and in which words.
     pub damage: Vec<(Micros, String)>,
@@ -25,7 +25,7 @@ pub struct Testimony {
     pub wrongs: Vec<String>,
 }
 
-impl Testimony {
+impl Observations {
     pub fn by_stream(&self) -> impl Iterator<Item = Vec<&Attempt>> {
         let mut streams = HashMap::<&str, Vec<_>>::new();
         for attempt in &self.attempts {

@@ -8,7 +8,7 @@ from rig.cluster import NODES
 from rig.wire import call
 
 
-async def record_tenures(cluster, recorder, hashes):
+async def record_ownership(cluster, recorder, hashes):
     """Asks the nodes in turn for their maps, so an epoch that lasts under a tenth of a second can be missed."""
     seen = set()
     for node in cycle(NODES):
@@ -22,10 +22,10 @@ async def record_tenures(cluster, recorder, hashes):
             shard = [shard for shard in view["shards"] if shard["start"] <= name_hash][-1]
             if shard["owner"] in owners and (stream, shard["stream_epoch"]) not in seen:
                 seen.add((stream, shard["stream_epoch"]))
-                recorder.note("tenure", stream=stream, epoch=shard["stream_epoch"], node=owners[shard["owner"]])
+                recorder.note("ownership", stream=stream, epoch=shard["stream_epoch"], node=owners[shard["owner"]])
 
 
 def owners_from(h, ack):
     """The owner that acknowledged, and the next two, with when each was first seen."""
-    tenures = [t for t in getattr(h, "tenure", []) if t["stream"] == ack["stream"] and 0 <= t["epoch"] - ack["epoch"] <= 2]
-    return [f"node {t['node']} had epoch {t['epoch']} at {t['t1']:.2f}" for t in tenures]
+    owners_seen = [t for t in getattr(h, "ownership", []) if t["stream"] == ack["stream"] and 0 <= t["epoch"] - ack["epoch"] <= 2]
+    return [f"node {t['node']} had epoch {t['epoch']} at {t['t1']:.2f}" for t in owners_seen]
