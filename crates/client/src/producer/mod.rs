@@ -1,7 +1,7 @@
 //! A producer: takes records for any number of streams, and stores each once and in order.
 
+mod dispatcher;
 mod outbox;
-mod pump;
 mod window;
 
 use std::pin::Pin;
@@ -17,7 +17,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use self::pump::Pump;
+use self::dispatcher::Pump;
 use crate::{Client, Error};
 
 /// What a waiting record costs besides its bytes, if it has a stream to itself.

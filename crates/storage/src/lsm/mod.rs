@@ -11,38 +11,17 @@
 //! stream objects. Extents, anchors and producers beyond a few are in further rows (see [`RowKey`]).
 //! Whatever points to a block also holds its checksum, from SQL downwards.
 
-mod block;
 pub mod checkpoint;
 pub mod compaction;
-mod directory;
-mod filter;
-mod index;
-mod key;
-mod list_scan;
-mod lost;
 mod manifest;
 mod reader;
-mod records;
-mod reel;
-mod replay;
 mod scan;
-mod source;
 mod table;
-mod writer;
 
-pub use block::BlockRef;
-pub use directory::{Extent, Row};
-pub use index::Index;
-pub use key::{Part, RowKey, StreamRef};
-pub use list_scan::{ListQuery, ListScan};
-pub(crate) use lost::Doubt;
 pub use manifest::{Manifest, Run};
-pub use reader::{CacheSizes, RunReader};
-pub(crate) use records::{Piece, RecordBlocks, decode_spans};
-pub use replay::RecordReader;
-pub(crate) use scan::{Scan, Stream};
-use source::Block;
-pub(crate) use source::{Source, load};
-pub use table::Table;
-pub(crate) use writer::TableWriter;
-pub use writer::{TableSizes, WrittenTable};
+pub use reader::{CacheSizes, ListQuery, ListScan, RecordReader, RunReader};
+pub(crate) use scan::{Doubt, Scan, Source, Stream, load};
+pub use table::{
+    BlockRef, Extent, Index, Part, Row, RowKey, StreamRef, Table, TableSizes, WrittenTable,
+};
+pub(crate) use table::{Piece, RecordBlocks, TableWriter, decode_spans};

@@ -3,9 +3,11 @@
 mod blocks;
 mod cache;
 mod extents;
-mod fresh;
+mod list_scan;
 mod lookup;
 mod prefetch;
+mod recent_writes;
+mod record_reader;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,7 +24,9 @@ use parking_lot::Mutex;
 pub(super) use self::blocks::Address;
 use self::cache::Cache;
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
-use self::fresh::Fresh;
+pub use self::list_scan::{ListQuery, ListScan};
+use self::recent_writes::Fresh;
+pub use self::record_reader::RecordReader;
 use super::{Index, Table, WrittenTable};
 use crate::{ReadError, RetryingStore, StorePriority};
 

@@ -11,7 +11,7 @@ use xorf::{BinaryFuse16, Filter as _};
 /// in fifteen would wait for a GET.
 ///
 /// `None` admits every name. It stands in if no filter can be built, and costs only GETs.
-pub(super) struct Filter(Option<BinaryFuse16>);
+pub(crate) struct Filter(Option<BinaryFuse16>);
 
 /// A filter as it is encoded. One that admits every name has no fingerprints.
 #[derive(Default, Serialize, Deserialize)]

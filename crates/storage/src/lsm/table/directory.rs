@@ -37,7 +37,7 @@ impl Extent {
     }
 
     /// About the most that one takes in a row.
-    pub(super) const MOST_BYTES: usize = 64;
+    pub(crate) const MOST_BYTES: usize = 64;
 
     pub(crate) fn bytes(&self) -> usize {
         self.within.len()

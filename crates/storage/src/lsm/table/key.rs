@@ -76,7 +76,7 @@ pub struct StreamRef<'a> {
 impl<'a> StreamRef<'a> {
     /// The key of a producer's row, and what the filter holds for it. For a head row, the filter
     /// holds the hash of the name.
-    pub(super) fn producer_key(self, producer: &'a ProducerId) -> (RowKey<'a>, NameHash) {
+    pub(crate) fn producer_key(self, producer: &'a ProducerId) -> (RowKey<'a>, NameHash) {
         let key = RowKey { name: self.name.as_str(), part: Part::Producer(producer.as_str()) };
         (key, self.hash.of_producer(producer))
     }

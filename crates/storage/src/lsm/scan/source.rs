@@ -8,8 +8,8 @@ use freshet_core::{NameHash, StreamId};
 use freshet_host::ThreadPool;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 
-use super::{BlockRef, Extent, decode_spans};
 use crate::compression::decompress;
+use crate::lsm::{BlockRef, Extent, decode_spans};
 use crate::{ReadError, RetryingStore, keys};
 
 const BLOCKS_PER_READ: usize = 4;

@@ -9,7 +9,7 @@ use freshet_core::stream::{Entry, StreamHead};
 use freshet_core::{HashRange, HashSeed, StreamName};
 use futures::future::try_join_all;
 
-use super::{Manifest, Part, Row, RowKey, Run, RunReader};
+use crate::lsm::{Manifest, Part, Row, RowKey, Run, RunReader};
 use crate::{ReadError, StorePriority};
 
 /// About a directory block's worth, which has to be fetched anyway.

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use freshet_host::{Event, ThreadPool};
 use futures::future::{self, BoxFuture, FutureExt};
 
-use super::{BlockRef, RunReader, Table};
 use crate::ReadError;
+use crate::lsm::{BlockRef, RunReader, Table};
 
 const WINDOWS_AHEAD: usize = 2;
 

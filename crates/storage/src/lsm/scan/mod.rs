@@ -1,5 +1,9 @@
 //! Walking through runs in the order of names, adding up what they say of each stream.
 
+mod lost_rows;
+mod source;
+mod table_stream;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -9,9 +13,12 @@ use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, StreamId, StreamName};
 use futures::future::try_join_all;
 
-use super::lost::{Doubt, LostRows};
-use super::reel::TableStream;
-use super::{Block, Index, Part, Row, RowKey, Run, RunReader, Source, Table};
+pub(crate) use self::lost_rows::Doubt;
+use self::lost_rows::LostRows;
+use self::source::Block;
+pub(crate) use self::source::{Source, load};
+use self::table_stream::TableStream;
+use super::{Index, Part, Row, RowKey, Run, RunReader, Table};
 use crate::store::retrying::BACKGROUND_PATIENCE;
 use crate::{ReadError, keys};
 

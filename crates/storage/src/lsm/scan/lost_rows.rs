@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_core::stream::StreamHead;
 use freshet_core::{HashSeed, Seq, StreamName};
 
-use super::Index;
+use crate::lsm::Index;
 
 /// The stretches of one run's keys whose rows are lost, in order.
 #[derive(Clone, Default)]

@@ -32,7 +32,7 @@ impl BlockRef {
     }
 
     /// Finds the block in `bytes`, which begin at `origin`, if it is there and sound.
-    pub(super) fn stored(self, bytes: &[u8], origin: u64) -> Option<&[u8]> {
+    pub(crate) fn stored(self, bytes: &[u8], origin: u64) -> Option<&[u8]> {
         let start = usize::try_from(u64::from(self.offset).checked_sub(origin)?).ok()?;
         let stored = bytes.get(start..)?.get(..self.stored_bytes as usize)?;
         (crc32c::crc32c(stored) == self.checksum).then_some(stored)

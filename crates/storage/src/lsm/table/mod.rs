@@ -1,5 +1,13 @@
 //! What SQL knows of a table: where it is, and enough to plan merges without reading it.
 
+mod block;
+mod directory;
+mod filter;
+mod index;
+mod key;
+mod records;
+mod writer;
+
 use std::ops::Range;
 
 use freshet_core::codec::Versioned;
@@ -8,7 +16,13 @@ use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, Timestamp};
 use freshet_meta::{TableKey, TableRow};
 use serde::{Deserialize, Serialize};
 
-use super::BlockRef;
+pub use self::block::BlockRef;
+pub use self::directory::{Extent, Row};
+pub use self::index::Index;
+pub use self::key::{Part, RowKey, StreamRef};
+pub(crate) use self::records::{Piece, RecordBlocks, decode_spans};
+pub(crate) use self::writer::TableWriter;
+pub use self::writer::{TableSizes, WrittenTable};
 use crate::keys;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

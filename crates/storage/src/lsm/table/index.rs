@@ -8,9 +8,9 @@ use super::BlockRef;
 use super::filter::{Filter, StoredFilter};
 
 pub struct Index {
-    pub(super) filter: Filter,
+    pub(crate) filter: Filter,
     /// Each directory block, with its first key or a separator that stands for it.
-    pub(super) blocks: Vec<(Box<str>, BlockRef)>,
+    pub(crate) blocks: Vec<(Box<str>, BlockRef)>,
 }
 
 #[derive(Serialize, Deserialize)]

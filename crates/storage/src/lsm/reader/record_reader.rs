@@ -7,8 +7,8 @@ use freshet_admission::{FairPermit, Flow, Tenant};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
-use super::reader::{Address, ExtentQuery, FoundExtents, back_to};
-use super::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
+use super::{Address, ExtentQuery, FoundExtents, back_to};
+use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority, keys};
 
 /// Enough in flight to keep 400 MB/s coming from a store that takes 150 ms to answer.
