@@ -7,7 +7,7 @@ use freshet_core::stream::{Answer, Op, Outcome, Refusal};
 use futures::future::join_all;
 use http::Method;
 
-use crate::link::{Failure, Link};
+use crate::node_client::{NodeClient, RequestFailure};
 use crate::{Client, Error};
 
 /// More than all of an item but its records can take: a name, a content type, a stamp and so on.
@@ -29,7 +29,7 @@ impl Client {
         let groups = Vec::from_iter(self.router.view().group(valid, |(_, item)| &item.name));
         let settled = join_all(groups.into_iter().map(|group| async {
             let (indexes, items): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            indexes.into_iter().zip(self.settle(&items).await)
+            indexes.into_iter().zip(self.send_to_owner(&items).await)
         }));
         results.extend(settled.await.into_iter().flatten());
         results.sort_by_key(|(index, _)| *index);
@@ -37,48 +37,57 @@ impl Client {
     }
 
     /// Does valid items that have one owner, in as many requests as it takes, one after another.
-    pub(crate) async fn settle(&self, mut items: &[Item]) -> Vec<Result<Answer, Error>> {
+    pub(crate) async fn send_to_owner(&self, mut items: &[Item]) -> Vec<Result<Answer, Error>> {
         let mut results = Vec::with_capacity(items.len());
         while !items.is_empty() {
-            let (request, rest) = items.split_at(fitting(items));
-            results.extend(self.persist(request).await);
+            let (request, rest) = items.split_at(items_that_fit(items));
+            results.extend(self.send_with_retries(request).await);
             items = rest;
         }
         results
     }
 
-    async fn persist(&self, items: &[Item]) -> impl Iterator<Item = Result<Answer, Error>> {
-        let mut jobs = Vec::from_iter(items.iter().map(Job::new));
+    async fn send_with_retries(
+        &self,
+        items: &[Item],
+    ) -> impl Iterator<Item = Result<Answer, Error>> {
+        let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
         let (mut backoff, mut failed) = (self.backoff(), None);
         loop {
-            let open = Vec::from_iter(jobs.iter().filter(|job| job.open).map(|job| job.item));
-            let link = self.router.view().pick(&open[0].name, failed.as_ref());
-            let answers = exchange(&link, &open).await;
-            let sent = jobs.iter_mut().filter(|job| job.open);
+            let open =
+                Vec::from_iter(entries.iter().filter(|entry| entry.open).map(|entry| entry.item));
+            let node = self.router.view().pick(&open[0].name, failed.as_ref());
+            let answers = exchange(&node, &open).await;
+            let sent = entries.iter_mut().filter(|entry| entry.open);
             match answers {
-                Ok(outcomes) => sent.zip(outcomes).for_each(|(job, outcome)| job.answer(outcome)),
-                Err(failure) => sent.for_each(|job| job.fail(&failure)),
+                Ok(outcomes) => {
+                    sent.zip(outcomes).for_each(|(entry, outcome)| entry.answer(outcome))
+                }
+                Err(failure) => sent.for_each(|entry| entry.fail(&failure)),
             }
-            keep_order(&mut jobs);
-            let Some(first) = jobs.iter().find(|job| job.open) else {
-                if !jobs.iter().any(|job| job.result.as_ref().is_err_and(Error::is_transient)) {
+            keep_order(&mut entries);
+            let Some(first) = entries.iter().find(|entry| entry.open) else {
+                if !entries
+                    .iter()
+                    .any(|entry| entry.result.as_ref().is_err_and(Error::is_transient))
+                {
                     backoff.succeed();
                 }
                 break;
             };
             // Any other node would only relay to the one that is overloaded.
             failed = (!matches!(first.result, Err(Error::Refused(Refusal::Overloaded(_)))))
-                .then_some(link);
+                .then_some(node);
             if !backoff.pause().await {
                 break;
             }
         }
-        jobs.into_iter().map(Job::finish)
+        entries.into_iter().map(BatchEntry::finish)
     }
 }
 
 /// How many of `items` fit in one request.
-fn fitting(items: &[Item]) -> usize {
+fn items_that_fit(items: &[Item]) -> usize {
     let (mut bytes, mut reads) = (0, 0);
     let fits = |item: &&Item| {
         bytes += ITEM_BYTES + item.op.bytes();
@@ -88,20 +97,21 @@ fn fitting(items: &[Item]) -> usize {
     items.iter().take(MAX_ITEMS).take_while(fits).count()
 }
 
-async fn exchange(link: &Link, items: &[&Item]) -> Result<Vec<Outcome>, Failure> {
+async fn exchange(node: &NodeClient, items: &[&Item]) -> Result<Vec<Outcome>, RequestFailure> {
     let mut request = Vec::with_capacity(items.iter().map(|item| 96 + item.op.bytes()).sum());
     batch::encode(items, &mut request);
-    let response = link.call(Method::POST, "/v1/batch", request.into()).await?;
-    let outcomes: Vec<Outcome> = batch::decode(&response).map_err(|error| link.broken(error))?;
+    let response = node.call(Method::POST, "/v1/batch", request.into()).await?;
+    let outcomes: Vec<Outcome> =
+        batch::decode(&response).map_err(|error| node.mark_unreachable(error))?;
     if outcomes.len() == items.len() {
         Ok(outcomes)
     } else {
-        Err(link.broken("results are missing"))
+        Err(node.mark_unreachable("results are missing"))
     }
 }
 
 /// An item, and how it has fared so far.
-struct Job<'a> {
+struct BatchEntry<'a> {
     item: &'a Item,
     result: Result<Answer, Error>,
     /// Some attempt may have changed the stream.
@@ -110,7 +120,7 @@ struct Job<'a> {
     open: bool,
 }
 
-impl<'a> Job<'a> {
+impl<'a> BatchEntry<'a> {
     fn new(item: &'a Item) -> Self {
         Self { item, result: Err(Refusal::Unavailable.into()), in_doubt: false, open: true }
     }
@@ -120,13 +130,13 @@ impl<'a> Job<'a> {
         self.note(outcome.map_err(Error::from), in_doubt);
     }
 
-    fn fail(&mut self, failure: &Failure) {
+    fn fail(&mut self, failure: &RequestFailure) {
         self.note(Err(failure.error.clone()), failure.in_doubt);
     }
 
     fn note(&mut self, result: Result<Answer, Error>, in_doubt: bool) {
         self.in_doubt |= in_doubt && self.item.op.is_change();
-        let harmless = !self.in_doubt || can_go_again(&self.item.op);
+        let harmless = !self.in_doubt || is_idempotent(&self.item.op);
         self.open = harmless && result.as_ref().is_err_and(Error::is_transient);
         self.result = result;
     }
@@ -143,7 +153,7 @@ impl<'a> Job<'a> {
 
 /// For an op that may have been done. By now its name may belong to a later stream, which a second
 /// closing, trim or deletion would harm for good.
-fn can_go_again(op: &Op) -> bool {
+fn is_idempotent(op: &Op) -> bool {
     match op {
         Op::Create(_) | Op::Read(_) | Op::Inspect => true,
         Op::Append(append) => append.stamp.is_some(),
@@ -153,21 +163,21 @@ fn can_go_again(op: &Op) -> bool {
 
 /// Gives up on the items that a retry could put after a later item of their stream. One producer's
 /// appends cannot pass each other, as their counters hold them in order.
-fn keep_order(jobs: &mut [Job]) {
-    if !jobs.iter().any(|job| job.open) {
+fn keep_order(entries: &mut [BatchEntry]) {
+    if !entries.iter().any(|entry| entry.open) {
         return;
     }
     // The streams with later items that may have been done, and the producer of all of those.
     let mut later = HashMap::new();
-    for job in jobs.iter_mut().rev() {
-        let Item { name, op } = job.item;
+    for entry in entries.iter_mut().rev() {
+        let Item { name, op } = entry.item;
         let producer = match op {
             Op::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
             _ => None,
         };
         let in_order = later.get(name).is_none_or(|&sole| producer.is_some() && sole == producer);
-        job.open &= in_order;
-        if job.in_doubt || job.result.is_ok() {
+        entry.open &= in_order;
+        if entry.in_doubt || entry.result.is_ok() {
             later.insert(name, producer.filter(|_| in_order));
         }
     }
@@ -190,13 +200,13 @@ mod tests {
     }
 
     fn retried<const N: usize>(attempt: [(Item, Outcome); N]) -> [bool; N] {
-        let mut jobs = attempt.each_ref().map(|(item, outcome)| {
-            let mut job = Job::new(item);
-            job.answer(outcome.clone());
-            job
+        let mut entries = attempt.each_ref().map(|(item, outcome)| {
+            let mut entry = BatchEntry::new(item);
+            entry.answer(outcome.clone());
+            entry
         });
-        keep_order(&mut jobs);
-        jobs.map(|job| job.open)
+        keep_order(&mut entries);
+        entries.map(|entry| entry.open)
     }
 
     #[test]
@@ -227,9 +237,9 @@ mod tests {
     #[test]
     fn a_refused_retry_does_not_end_a_doubt() {
         let item = append("a", Some(0));
-        let mut job = Job::new(&item);
-        job.answer(Err(Refusal::Unknown));
-        job.answer(Err(Refusal::Unavailable));
-        assert_eq!(job.finish(), Err(Error::UNKNOWN));
+        let mut entry = BatchEntry::new(&item);
+        entry.answer(Err(Refusal::Unknown));
+        entry.answer(Err(Refusal::Unavailable));
+        assert_eq!(entry.finish(), Err(Error::UNKNOWN));
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 
-use crate::retry::{Backoff, RetryBudget};
-use crate::router::Router;
+use crate::retry::{CallBackoff, RetryBudget};
+use crate::router::OwnerRouter;
 use crate::{Error, Producer, ProducerConfig, Stream, Token, Trust};
 
 #[derive(Clone, Debug)]
@@ -36,7 +36,7 @@ impl Default for Config {
 /// A connection to a cluster. Cheap to clone, and needs a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) router: Arc<Router>,
+    pub(crate) router: Arc<OwnerRouter>,
     retry_budget: Arc<RetryBudget>,
     patience: Duration,
 }
@@ -52,7 +52,7 @@ impl Client {
         config: Config,
     ) -> Result<Self, Error> {
         let urls = urls.into_iter().map(Into::into).collect();
-        let router = Arc::new(Router::connect(urls, &config).await?);
+        let router = Arc::new(OwnerRouter::connect(urls, &config).await?);
         Ok(Self { router, retry_budget: Arc::new(RetryBudget::new()), patience: config.patience })
     }
 
@@ -66,7 +66,7 @@ impl Client {
         Producer::start(self.clone(), config)
     }
 
-    pub(crate) fn backoff(&self) -> Backoff {
-        Backoff::new(self.retry_budget.clone(), self.patience)
+    pub(crate) fn backoff(&self) -> CallBackoff {
+        CallBackoff::new(self.retry_budget.clone(), self.patience)
     }
 }

@@ -47,35 +47,35 @@ const WINDOW_BYTES: u32 = 4 << 20;
 /// As large as can be, so that such tails do not stall the calls that share their connection.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
-type Sender = SendRequest<Full<Bytes>>;
+type Http2Sender = SendRequest<Full<Bytes>>;
 
 /// Where a node listens.
 #[derive(Clone)]
-pub struct Endpoint {
+pub struct NodeEndpoint {
     pub address: Authority,
     /// Present if the node speaks TLS.
     pub tls: Option<Trust>,
 }
 
-pub struct Connection {
-    sender: Sender,
+pub struct Http2Connection {
+    sender: Http2Sender,
     free_streams: Arc<Semaphore>,
 }
 
 /// Room for one request on a connection. It is to be kept until the response has been read.
 pub struct StreamSlot {
-    sender: Sender,
+    sender: Http2Sender,
     _permit: OwnedSemaphorePermit,
 }
 
-impl Connection {
-    pub async fn open(endpoint: &Endpoint) -> io::Result<Self> {
-        let detector = FailureDetector {
+impl Http2Connection {
+    pub async fn open(endpoint: &NodeEndpoint) -> io::Result<Self> {
+        let detector = FrozenNodeDetector {
             endpoint: endpoint.clone(),
             heard: Arc::default(),
             free_streams: Arc::new(Semaphore::new(MAX_STREAMS)),
         };
-        let (tasks, free_streams) = (Tasks::default(), detector.free_streams.clone());
+        let (tasks, free_streams) = (ConnectionTasks::default(), detector.free_streams.clone());
         let sender = dial(endpoint, detector.heard.clone(), tasks.clone()).await?;
         tokio::spawn(async move {
             detector.watch().await;
@@ -104,14 +104,14 @@ impl StreamSlot {
     }
 }
 
-struct FailureDetector {
-    endpoint: Endpoint,
+struct FrozenNodeDetector {
+    endpoint: NodeEndpoint,
     /// Set whenever bytes arrive from the node, on the connection or on a probe.
     heard: Arc<AtomicBool>,
     free_streams: Arc<Semaphore>,
 }
 
-impl FailureDetector {
+impl FrozenNodeDetector {
     /// Returns when the node has frozen, or when the connection has no user left.
     async fn watch(self) {
         // Counted in checks and not read off the clock, so that a pause of this process is no silence.
@@ -132,15 +132,19 @@ impl FailureDetector {
 }
 
 /// Holds a connection open until it is aborted. A node that runs sends its settings unasked.
-async fn keep_open(endpoint: Endpoint, heard: Arc<AtomicBool>) {
-    let tasks = Tasks::default();
+async fn keep_open(endpoint: NodeEndpoint, heard: Arc<AtomicBool>) {
+    let tasks = ConnectionTasks::default();
     let _closing = tasks.0.clone().drop_guard();
     let _sender = dial(&endpoint, heard, tasks).await;
     pending().await
 }
 
-async fn dial(endpoint: &Endpoint, heard: Arc<AtomicBool>, tasks: Tasks) -> io::Result<Sender> {
-    let Endpoint { address, tls } = endpoint;
+async fn dial(
+    endpoint: &NodeEndpoint,
+    heard: Arc<AtomicBool>,
+    tasks: ConnectionTasks,
+) -> io::Result<Http2Sender> {
+    let NodeEndpoint { address, tls } = endpoint;
     let usual_port = if tls.is_some() { 443 } else { 80 };
     let (host, port) = (address.host(), address.port_u16().unwrap_or(usual_port));
     let socket = TcpStream::connect(format!("{host}:{port}")).await?;
@@ -167,9 +171,9 @@ async fn dial(endpoint: &Endpoint, heard: Arc<AtomicBool>, tasks: Tasks) -> io::
 
 /// Runs hyper's tasks for one connection. Cancelling them closes it, and fails its open requests.
 #[derive(Clone, Default)]
-struct Tasks(CancellationToken);
+struct ConnectionTasks(CancellationToken);
 
-impl<F: Future<Output: Send> + Send + 'static> Executor<F> for Tasks {
+impl<F: Future<Output: Send> + Send + 'static> Executor<F> for ConnectionTasks {
     fn execute(&self, task: F) {
         tokio::spawn(self.0.clone().run_until_cancelled_owned(task));
     }

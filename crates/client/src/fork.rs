@@ -25,8 +25,8 @@ impl Stream {
 
         let (mut backoff, mut failed, mut in_doubt) = (self.client.backoff(), None, false);
         loop {
-            let link = self.client.router.view().pick(self.name(), failed.as_ref());
-            let sent = link.send(Method::PUT, &own, &headers, Bytes::new()).await;
+            let node = self.client.router.view().pick(self.name(), failed.as_ref());
+            let sent = node.send(Method::PUT, &own, &headers, Bytes::new()).await;
             let Err(failure) = sent else { break };
             in_doubt |= failure.in_doubt;
             match failure.error {
@@ -36,7 +36,7 @@ impl Stream {
                     return Err(Error::UNKNOWN);
                 }
                 error if !error.is_transient() => return Err(error),
-                _ if backoff.pause().await => failed = Some(link),
+                _ if backoff.pause().await => failed = Some(node),
                 error => return Err(if in_doubt { Error::UNKNOWN } else { error }),
             }
         }

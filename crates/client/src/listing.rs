@@ -25,11 +25,10 @@ impl Client {
         let path = format!("/v1/streams?prefix={prefix}&after={after}&limit={limit}");
         let mut backoff = self.backoff();
         loop {
-            let link = self.router.view().any(|link| link.is_answering());
-            let page = link
-                .call(Method::GET, &path, Bytes::new())
-                .await
-                .and_then(|body| serde_json::from_slice(&body).map_err(|error| link.broken(error)));
+            let node = self.router.view().any(|node| node.is_answering());
+            let page = node.call(Method::GET, &path, Bytes::new()).await.and_then(|body| {
+                serde_json::from_slice(&body).map_err(|error| node.mark_unreachable(error))
+            });
             match page.map_err(|failure| failure.error) {
                 Err(error) if error.is_transient() && backoff.pause().await => {}
                 page => return page.inspect(|_| backoff.succeed()),

@@ -49,14 +49,14 @@ impl RetryBudget {
 }
 
 /// The waits between the attempts of one call.
-pub struct Backoff {
+pub struct CallBackoff {
     budget: Arc<RetryBudget>,
     pause: Duration,
     deadline: Instant,
     has_retried: bool,
 }
 
-impl Backoff {
+impl CallBackoff {
     pub fn new(budget: Arc<RetryBudget>, patience: Duration) -> Self {
         let deadline = Instant::now() + patience;
         Self { budget, pause: FIRST_PAUSE, deadline, has_retried: false }
@@ -94,8 +94,8 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_secs(60);
 
-    fn calls(count: usize, budget: &Arc<RetryBudget>) -> impl Iterator<Item = Backoff> {
-        (0..count).map(|_| Backoff::new(budget.clone(), PATIENCE))
+    fn calls(count: usize, budget: &Arc<RetryBudget>) -> impl Iterator<Item = CallBackoff> {
+        (0..count).map(|_| CallBackoff::new(budget.clone(), PATIENCE))
     }
 
     #[tokio::test(start_paused = true)]
@@ -118,7 +118,7 @@ mod tests {
     async fn ten_successes_earn_a_retry() {
         let budget = Arc::new(RetryBudget::new());
         budget.tokens.forget_permits(MAX_TOKENS);
-        calls(500, &budget).for_each(Backoff::succeed);
+        calls(500, &budget).for_each(CallBackoff::succeed);
         let start = Instant::now();
         join_all((0..50).map(|_| budget.withdraw())).await;
         assert_eq!(start.elapsed(), Duration::ZERO);

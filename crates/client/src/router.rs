@@ -15,57 +15,63 @@ use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::link::Link;
+use crate::node_client::NodeClient;
 use crate::{Config, Error};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
 
-pub struct Router {
-    view: Arc<Mutex<Arc<View>>>,
+pub struct OwnerRouter {
+    view: Arc<Mutex<Arc<RoutingTable>>>,
     /// Ends with the router.
     _refreshing: JoinSet<Infallible>,
 }
 
 /// The cluster, as some node last described it.
 #[derive(Default)]
-pub struct View {
+pub struct RoutingTable {
     config: Config,
     routes: Routes,
     /// The nodes that the client was given, then the other owners.
-    nodes: Vec<(String, Arc<Link>)>,
+    nodes: Vec<(String, Arc<NodeClient>)>,
     given: usize,
     /// For each shard, its owner's place in `nodes`.
     owners: Vec<Option<usize>>,
 }
 
-impl Router {
+impl OwnerRouter {
     pub async fn connect(urls: Vec<String>, config: &Config) -> Result<Self, Error> {
         let direct = config.direct;
         let nodes = Option::<Vec<_>>::from_iter(urls.into_iter().map(|url| node(url, config)));
         let nodes = nodes.filter(|nodes| !nodes.is_empty()).ok_or(Error::Url)?;
-        let (routes, _) = select_ok(nodes.iter().map(|(_, link)| Box::pin(ask(link)))).await?;
-        let given = View { config: config.clone(), given: nodes.len(), nodes, ..View::default() };
+        let (routes, _) =
+            select_ok(nodes.iter().map(|(_, link)| Box::pin(fetch_routes(link)))).await?;
+        let given = RoutingTable {
+            config: config.clone(),
+            given: nodes.len(),
+            nodes,
+            ..RoutingTable::default()
+        };
         let view = Arc::new(Mutex::new(Arc::new(if direct { given.with(routes) } else { given })));
         let mut refreshing = JoinSet::new();
         refreshing.spawn(refresh(view.clone(), direct));
         Ok(Self { view, _refreshing: refreshing })
     }
 
-    pub fn view(&self) -> Arc<View> {
+    pub fn view(&self) -> Arc<RoutingTable> {
         self.view.lock().clone()
     }
 }
 
-impl View {
+impl RoutingTable {
     /// Sorts `things` into one group for each owner, keeping their order within a group.
     pub fn group<T>(
         &self,
-        things: impl IntoIterator<Item = T>,
+        items: impl IntoIterator<Item = T>,
         name: impl Fn(&T) -> &StreamName,
     ) -> impl Iterator<Item = Vec<T>> {
         let mut groups = BTreeMap::<_, Vec<T>>::new();
-        for thing in things {
-            groups.entry(self.owner(name(&thing))).or_default().push(thing);
+        for item in items {
+            groups.entry(self.owner(name(&item))).or_default().push(item);
         }
         groups.into_values()
     }
@@ -76,9 +82,10 @@ impl View {
     }
 
     /// The node to ask about `name`. It is not `failed` if any other is answering.
-    pub fn pick(&self, name: &StreamName, failed: Option<&Arc<Link>>) -> Arc<Link> {
-        let fit =
-            |link: &Arc<Link>| link.is_answering() && failed.is_none_or(|f| !Arc::ptr_eq(f, link));
+    pub fn pick(&self, name: &StreamName, failed: Option<&Arc<NodeClient>>) -> Arc<NodeClient> {
+        let fit = |link: &Arc<NodeClient>| {
+            link.is_answering() && failed.is_none_or(|f| !Arc::ptr_eq(f, link))
+        };
         let owner = self.owner(name).map(|owner| &self.nodes[owner].1);
         owner.filter(|owner| fit(owner)).cloned().unwrap_or_else(|| self.any(fit))
     }
@@ -87,12 +94,12 @@ impl View {
         self.owners[self.routes.index_of(name)?]
     }
 
-    fn links(&self) -> impl Iterator<Item = &Arc<Link>> {
+    fn links(&self) -> impl Iterator<Item = &Arc<NodeClient>> {
         self.nodes.iter().map(|(_, link)| link)
     }
 
     /// Prefers the given nodes, since the others may be out of this client's reach.
-    pub fn any(&self, fit: impl Fn(&Arc<Link>) -> bool) -> Arc<Link> {
+    pub fn any(&self, fit: impl Fn(&Arc<NodeClient>) -> bool) -> Arc<NodeClient> {
         let rng = &mut rand::rng();
         let link = (self.links().take(self.given).filter(|link| fit(link)).choose(rng))
             .or_else(|| self.links().filter(|link| fit(link)).choose(rng))
@@ -105,8 +112,9 @@ impl View {
     fn with(&self, routes: Routes) -> Self {
         let mut nodes = self.nodes[..self.given].to_vec();
         // Nodes behind a proxy that ends TLS may advertise plain URLs, which would bare the token.
-        let insists = nodes.iter().any(|(_, link)| link.is_encrypted());
-        let is_as_safe = |(_, link): &(String, Arc<Link>)| link.is_encrypted() || !insists;
+        let requires_tls = nodes.iter().any(|(_, link)| link.is_encrypted());
+        let is_as_safe =
+            |(_, link): &(String, Arc<NodeClient>)| link.is_encrypted() || !requires_tls;
         let mut place = |url: &String| {
             nodes.iter().position(|(known, _)| known == url).or_else(|| {
                 let kept = self.nodes.iter().find(|(known, _)| known == url).cloned();
@@ -119,21 +127,21 @@ impl View {
     }
 }
 
-fn node(url: String, config: &Config) -> Option<(String, Arc<Link>)> {
-    Link::new(&url, config).map(|link| (url, Arc::new(link)))
+fn node(url: String, config: &Config) -> Option<(String, Arc<NodeClient>)> {
+    NodeClient::new(&url, config).map(|link| (url, Arc::new(link)))
 }
 
-async fn ask(link: &Link) -> Result<Routes, Error> {
+async fn fetch_routes(link: &NodeClient) -> Result<Routes, Error> {
     let body = match link.call(Method::GET, "/v1/map", Bytes::new()).await.map_err(|f| f.error) {
         // A token for only some streams is not shown the map, and any node relays for it.
         Err(Error::Rejected { status: 403, .. }) => return Ok(Routes::default()),
         body => body?,
     };
-    serde_json::from_slice(&body).map_err(|error| link.broken(error).error)
+    serde_json::from_slice(&body).map_err(|error| link.mark_unreachable(error).error)
 }
 
 /// Follows the map, and tries the nodes that have failed, so that no request has to.
-async fn refresh(shared: Arc<Mutex<Arc<View>>>, direct: bool) -> Infallible {
+async fn refresh(shared: Arc<Mutex<Arc<RoutingTable>>>, direct: bool) -> Infallible {
     let mut probes = JoinSet::new();
     loop {
         sleep(REFRESH_EVERY).await;
@@ -142,11 +150,11 @@ async fn refresh(shared: Arc<Mutex<Arc<View>>>, direct: bool) -> Infallible {
         if probes.is_empty() {
             for link in view.links().filter(|link| !link.is_answering()) {
                 let link = link.clone();
-                probes.spawn(async move { drop(ask(&link).await) });
+                probes.spawn(async move { drop(fetch_routes(&link).await) });
             }
         }
         if direct
-            && let Ok(routes) = ask(&view.any(|link| link.is_answering())).await
+            && let Ok(routes) = fetch_routes(&view.any(|link| link.is_answering())).await
             && routes.position > view.routes.position
         {
             *shared.lock() = Arc::new(view.with(routes));
@@ -164,14 +172,14 @@ mod tests {
     fn a_request_goes_to_the_owner_unless_that_has_failed() {
         let nodes = Vec::from_iter(node("http://balancer".into(), &Config::default()));
         let shards = vec![ShardRoute { start: 0, url: Some("http://owner:4437".into()) }];
-        let given = View { given: 1, nodes, ..View::default() };
+        let given = RoutingTable { given: 1, nodes, ..RoutingTable::default() };
         let view = given.with(Routes { shards, ..Routes::default() });
         let [(_, balancer), (_, owner)] = &view.nodes[..] else { panic!("two nodes") };
         let name = StreamName::new("s").unwrap();
 
         assert!(Arc::ptr_eq(&view.pick(&name, None), owner));
         assert!(Arc::ptr_eq(&view.pick(&name, Some(owner)), balancer));
-        owner.broken("refused");
+        owner.mark_unreachable("refused");
         let refreshed = view.with(view.routes.clone());
         assert!(Arc::ptr_eq(&refreshed.pick(&name, None), balancer));
     }

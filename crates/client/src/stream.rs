@@ -61,7 +61,7 @@ impl Stream {
     /// Ends the stream for good, and returns the number that follows its last record.
     pub async fn close(&self) -> Result<Seq, Error> {
         match self.append_with(Append { close: true, ..Append::default() }).await {
-            Err(Error::UNKNOWN) => Ok(self.look_for(|info| info.closed).await?.next),
+            Err(Error::UNKNOWN) => Ok(self.check_effect(|info| info.closed).await?.next),
             closed => closed?.closed_at.ok_or(Error::UNKNOWN),
         }
     }
@@ -69,7 +69,7 @@ impl Stream {
     /// Drops the records numbered below `before`.
     pub async fn trim(&self, before: Seq) -> Result<Info, Error> {
         match self.describe(Op::Trim { before }).await {
-            Err(Error::UNKNOWN) => self.look_for(|info| info.first >= before).await,
+            Err(Error::UNKNOWN) => self.check_effect(|info| info.first >= before).await,
             trimmed => trimmed,
         }
     }
@@ -112,7 +112,7 @@ impl Stream {
     }
 
     /// Ends the doubt about a change that cannot be sent again, if its effect shows.
-    async fn look_for(&self, effect: impl FnOnce(&Info) -> bool) -> Result<Info, Error> {
+    async fn check_effect(&self, effect: impl FnOnce(&Info) -> bool) -> Result<Info, Error> {
         self.info().await.ok().filter(effect).ok_or(Error::UNKNOWN)
     }
 

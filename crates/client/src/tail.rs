@@ -10,11 +10,11 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use http::Method;
 
-use crate::link::{Body, Link};
-use crate::retry::Backoff;
+use crate::node_client::{NodeClient, ResponseBody};
+use crate::retry::CallBackoff;
 use crate::{Client, Error};
 
-type News = (StreamName, Result<Chunk, Error>);
+type TailEvent = (StreamName, Result<Chunk, Error>);
 
 impl Client {
     /// Tails each stream from its own position. A stream's first chunk comes at once, perhaps with
@@ -24,13 +24,16 @@ impl Client {
     pub fn tail(
         &self,
         streams: impl IntoIterator<Item = (StreamName, Start)>,
-    ) -> BoxStream<'static, News> {
-        let place = |(name, from)| Place { follow: Follow { name, from }, id: None, ended: false };
+    ) -> BoxStream<'static, TailEvent> {
+        let cursor =
+            |(name, from)| TailCursor { follow: Follow { name, from }, id: None, ended: false };
         let mut tails = Vec::new();
-        for group in self.router.view().group(streams.into_iter().map(place), |p| &p.follow.name) {
-            for places in group.chunks(MAX_ITEMS) {
-                let next = |mut tail: Tail| async { Some((tail.next().await?, tail)) };
-                tails.push(stream::unfold(Tail::new(self.clone(), places.to_vec()), next).boxed());
+        for group in self.router.view().group(streams.into_iter().map(cursor), |p| &p.follow.name) {
+            for cursors in group.chunks(MAX_ITEMS) {
+                let next = |mut tail: TailRequest| async { Some((tail.next().await?, tail)) };
+                tails.push(
+                    stream::unfold(TailRequest::new(self.clone(), cursors.to_vec()), next).boxed(),
+                );
             }
         }
         stream::select_all(tails).boxed()
@@ -39,127 +42,130 @@ impl Client {
 
 /// How far one stream has been read.
 #[derive(Clone)]
-struct Place {
+struct TailCursor {
     follow: Follow,
     id: Option<StreamId>,
     ended: bool,
 }
 
-impl Place {
+impl TailCursor {
     /// Takes in what a node said, and returns what of it is news.
-    fn advance(&mut self, said: Result<Chunk, Error>) -> Option<Result<Chunk, Error>> {
+    fn advance(&mut self, delivered: Result<Chunk, Error>) -> Option<Result<Chunk, Error>> {
         // The position may have been taken to a later stream of the same name.
-        let replaced = self.id.is_some_and(|id| match &said {
+        let replaced = self.id.is_some_and(|id| match &delivered {
             Ok(chunk) => chunk.info.id != id,
             Err(error) => matches!(error, Error::Refused(Refusal::BeyondTail { .. })),
         });
-        let said = if replaced { Err(Refusal::NotFound.into()) } else { said };
-        self.ended = said.as_ref().map_or(true, Chunk::is_final);
-        if let Ok(chunk) = &said {
+        let delivered = if replaced { Err(Refusal::NotFound.into()) } else { delivered };
+        self.ended = delivered.as_ref().map_or(true, Chunk::is_final);
+        if let Ok(chunk) = &delivered {
             self.follow.from = Start::At(chunk.end());
             if self.id.replace(chunk.info.id).is_some() && chunk.spans.is_empty() && !self.ended {
                 return None;
             }
         }
-        Some(said)
+        Some(delivered)
     }
 }
 
 /// The streams that share one request.
-struct Tail {
+struct TailRequest {
     client: Client,
-    places: Vec<Place>,
+    cursors: Vec<TailCursor>,
     unended: usize,
-    feed: Option<Feed>,
+    response: Option<TailResponse>,
     /// The node that was last asked.
-    link: Option<Arc<Link>>,
+    node: Option<Arc<NodeClient>>,
     /// Present from a failure until the next news.
-    backoff: Option<Backoff>,
-    last_words: VecDeque<News>,
+    backoff: Option<CallBackoff>,
+    final_errors: VecDeque<TailEvent>,
 }
 
-impl Tail {
-    fn new(client: Client, places: Vec<Place>) -> Self {
-        let (unended, last_words) = (places.len(), VecDeque::new());
-        Self { client, places, unended, feed: None, link: None, backoff: None, last_words }
+impl TailRequest {
+    fn new(client: Client, cursors: Vec<TailCursor>) -> Self {
+        let (unended, final_errors) = (cursors.len(), VecDeque::new());
+        Self { client, cursors, unended, response: None, node: None, backoff: None, final_errors }
     }
 
-    async fn next(&mut self) -> Option<News> {
+    async fn next(&mut self) -> Option<TailEvent> {
         while self.unended > 0 {
             match self.step().await {
                 Ok(None) => {}
-                Ok(news) => return news,
+                Ok(event) => return event,
                 Err(error) => self.recover(error).await,
             }
         }
-        self.last_words.pop_front()
+        self.final_errors.pop_front()
     }
 
-    async fn step(&mut self) -> Result<Option<News>, Error> {
-        let feed = match &mut self.feed {
-            Some(feed) => feed,
+    async fn step(&mut self) -> Result<Option<TailEvent>, Error> {
+        let response = match &mut self.response {
+            Some(response) => response,
             None => {
-                self.places.retain(|place| !place.ended);
+                self.cursors.retain(|cursor| !cursor.ended);
                 let view = self.client.router.view();
-                let link = view.pick(&self.places[0].follow.name, self.link.as_ref());
-                self.link = Some(link.clone());
-                self.feed.insert(Feed::open(link, &self.places).await?)
+                let node = view.pick(&self.cursors[0].follow.name, self.node.as_ref());
+                self.node = Some(node.clone());
+                self.response.insert(TailResponse::open(node, &self.cursors).await?)
             }
         };
-        let Delivery { index, chunk } = feed.next().await?;
-        let place = self.places.get_mut(index).filter(|place| !place.ended);
-        let place =
-            place.ok_or_else(|| feed.link.broken("a stream that was not asked for").error)?;
-        let said = match chunk.map_err(Error::from) {
+        let Delivery { index, chunk } = response.next().await?;
+        let cursor = self.cursors.get_mut(index).filter(|cursor| !cursor.ended);
+        let cursor = cursor.ok_or_else(|| {
+            response.node.mark_unreachable("a stream that was not asked for").error
+        })?;
+        let delivered = match chunk.map_err(Error::from) {
             Err(error) if error.is_transient() => return Err(error),
-            said => said,
+            delivered => delivered,
         };
         if let Some(backoff) = self.backoff.take() {
             backoff.succeed();
         }
-        let news = place.advance(said);
-        self.unended -= usize::from(place.ended);
-        Ok(news.map(|news| (place.follow.name.clone(), news)))
+        let event = cursor.advance(delivered);
+        self.unended -= usize::from(cursor.ended);
+        Ok(event.map(|event| (cursor.follow.name.clone(), event)))
     }
 
     async fn recover(&mut self, error: Error) {
-        self.feed = None;
+        self.response = None;
         let backoff = self.backoff.get_or_insert_with(|| self.client.backoff());
         if !(error.is_transient() && backoff.pause().await) {
-            let unended = self.places.drain(..).filter(|place| !place.ended);
-            self.last_words.extend(unended.map(|place| (place.follow.name, Err(error.clone()))));
+            let unended = self.cursors.drain(..).filter(|cursor| !cursor.ended);
+            self.final_errors
+                .extend(unended.map(|cursor| (cursor.follow.name, Err(error.clone()))));
             self.unended = 0;
         }
     }
 }
 
 /// The answer to one request, as it arrives.
-struct Feed {
-    link: Arc<Link>,
-    body: Body,
+struct TailResponse {
+    node: Arc<NodeClient>,
+    body: ResponseBody,
     arrived: Vec<u8>,
     taken: usize,
 }
 
-impl Feed {
-    async fn open(link: Arc<Link>, places: &[Place]) -> Result<Self, Error> {
+impl TailResponse {
+    async fn open(node: Arc<NodeClient>, cursors: &[TailCursor]) -> Result<Self, Error> {
         let mut request = Vec::new();
-        batch::encode(&Vec::from_iter(places.iter().map(|place| &place.follow)), &mut request);
+        batch::encode(&Vec::from_iter(cursors.iter().map(|cursor| &cursor.follow)), &mut request);
         let body =
-            link.open(Method::POST, "/v1/tail", request.into()).await.map_err(|f| f.error)?;
-        Ok(Self { link, body, arrived: Vec::new(), taken: 0 })
+            node.open(Method::POST, "/v1/tail", request.into()).await.map_err(|f| f.error)?;
+        Ok(Self { node, body, arrived: Vec::new(), taken: 0 })
     }
 
     async fn next(&mut self) -> Result<Delivery, Error> {
         loop {
             let mut rest = &self.arrived[self.taken..];
-            let delivery = Delivery::unframe(&mut rest).map_err(|e| self.link.broken(e).error)?;
+            let delivery =
+                Delivery::unframe(&mut rest).map_err(|e| self.node.mark_unreachable(e).error)?;
             self.taken = self.arrived.len() - rest.len();
             if let Some(delivery) = delivery {
                 return Ok(delivery);
             }
             self.arrived.drain(..std::mem::take(&mut self.taken));
-            if !self.link.receive(&mut self.body, &mut self.arrived).await.map_err(|f| f.error)? {
+            if !self.node.receive(&mut self.body, &mut self.arrived).await.map_err(|f| f.error)? {
                 return Err(Refusal::Unavailable.into());
             }
         }

@@ -4,20 +4,20 @@ use anyhow::Context;
 use clap::Args;
 use freshet_host::{Host, RealMachine};
 
-use crate::flags::Homes;
-use crate::store::{self, Access};
+use crate::flags::LocationFlags;
+use crate::store::{self, StoreUser};
 
 #[derive(Args)]
-pub struct AdoptCopy {
+pub struct AdoptCopyFlags {
     #[command(flatten)]
-    homes: Homes,
+    locations: LocationFlags,
 }
 
 #[tokio::main]
-pub async fn run(flags: AdoptCopy) -> anyhow::Result<()> {
-    let locations = flags.homes.resolve()?;
+pub async fn run(flags: AdoptCopyFlags) -> anyhow::Result<()> {
+    let locations = flags.locations.resolve()?;
     let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
-    let (store, name) = store::open(&locations, Access::Brief).await?;
+    let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let host = Host::new(RealMachine::on_current_runtime());
     freshet_node::adopt_copy(host, store, database, &name).await?;
     println!("The database now goes with {name}. Start nodes with the same --sql and --store.");

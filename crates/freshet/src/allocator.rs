@@ -5,10 +5,10 @@
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[cfg(target_os = "linux")]
-pub use linux::govern_pages;
+pub use linux::purge_near_memory_limit;
 
 #[cfg(not(target_os = "linux"))]
-pub async fn govern_pages(_memory_bytes: usize) {}
+pub async fn purge_near_memory_limit(_memory_bytes: usize) {}
 
 #[cfg(target_os = "linux")]
 mod linux {
@@ -26,7 +26,7 @@ mod linux {
     #[unsafe(export_name = "_rjem_malloc_conf")]
     static OPTIONS: &[u8; 36] = b"thp:never,oversize_threshold:131072\0";
 
-    pub async fn govern_pages(memory_bytes: usize) {
+    pub async fn purge_near_memory_limit(memory_bytes: usize) {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             if resident_bytes().is_some_and(|bytes| bytes > memory_bytes / 4 * 3) {

@@ -59,9 +59,9 @@ async fn load_config() -> SdkConfig {
 }
 
 /// `None` until the first attempt is over, and an error until one has succeeded.
-type Latest = Option<Result<Arc<AwsCredential>, String>>;
+type RefreshResult = Option<Result<Arc<AwsCredential>, String>>;
 
-async fn keep_refreshing(latest: watch::Sender<Latest>) {
+async fn keep_refreshing(latest: watch::Sender<RefreshResult>) {
     let mut expiry = None;
     let mut retry_wait = SHORTEST_WAIT;
     loop {
@@ -105,7 +105,7 @@ fn time_left(expiry: SystemTime) -> Duration {
 }
 
 #[derive(Debug)]
-struct LatestCredentials(watch::Receiver<Latest>);
+struct LatestCredentials(watch::Receiver<RefreshResult>);
 
 #[async_trait]
 impl CredentialProvider for LatestCredentials {

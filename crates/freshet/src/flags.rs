@@ -12,14 +12,14 @@ use freshet_node::NodeConfig;
 use sysinfo::System;
 
 use crate::logging::LogFormat;
-use crate::security::{Security, Side};
+use crate::security::{PortKind, SecurityFlags};
 
 const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
 const LOCAL_STORE: &str = "freshet-data/bucket";
 
 /// Where a cluster keeps its data.
 #[derive(Args)]
-pub struct Homes {
+pub struct LocationFlags {
     /// The database: postgres://... or sqlite:FILE [default: sqlite:freshet-data/meta.db]
     #[arg(long, env = "FRESHET_SQL", value_name = "URL", hide_env_values = true)]
     sql: Option<String>,
@@ -32,7 +32,7 @@ pub struct Homes {
     store_name: Option<String>,
 }
 
-/// [`Homes`] with the defaults filled in.
+/// [`LocationFlags`] with the defaults filled in.
 #[derive(Clone)]
 pub struct Locations {
     pub sql: String,
@@ -40,7 +40,7 @@ pub struct Locations {
     pub store_name: Option<String>,
 }
 
-impl Homes {
+impl LocationFlags {
     /// The database and the bucket. Half of a cluster's pair must not meet half of the local one.
     pub fn resolve(&self) -> anyhow::Result<Locations> {
         let (sql, store) = match (&self.sql, &self.store) {
@@ -57,9 +57,9 @@ impl Homes {
 }
 
 #[derive(Args)]
-pub struct Serve {
+pub struct ServeFlags {
     #[command(flatten)]
-    pub homes: Homes,
+    pub locations: LocationFlags,
 
     /// Where clients connect
     #[arg(long, env = "FRESHET_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:4437")]
@@ -127,10 +127,10 @@ pub struct Serve {
     idle_after: Duration,
 
     #[command(flatten)]
-    pub security: Security,
+    pub security: SecurityFlags,
 }
 
-impl Serve {
+impl ServeFlags {
     pub fn threads(&self) -> usize {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
@@ -142,7 +142,7 @@ impl Serve {
             "other nodes cannot dial {peers}; give --advertise HOST:PORT"
         );
         let peer_address = self.advertise.clone().unwrap_or_else(|| peers.to_string());
-        let scheme = self.security.scheme(Side::Clients);
+        let scheme = self.security.scheme(PortKind::Clients);
         let url = match (&self.url, peer_address.rsplit_once(':')) {
             (Some(url), _) => url.trim_end_matches('/').to_owned(),
             (None, Some((host, _))) if clients.ip().is_unspecified() => {

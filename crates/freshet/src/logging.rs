@@ -24,21 +24,23 @@ impl LogFormat {
             .from_env_lossy();
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
         // Libraries' details include request headers and the parameters of statements, so secrets.
-        let discreet = Targets::new()
+        let without_secrets = Targets::new()
             .with_target("freshet", LevelFilter::TRACE)
             .with_target("aws_", LevelFilter::ERROR)
             .with_default(LevelFilter::INFO);
         match self {
-            Self::Text => log.with_ansi(stderr().is_terminal()).finish().with(discreet).init(),
+            Self::Text => {
+                log.with_ansi(stderr().is_terminal()).finish().with(without_secrets).init()
+            }
             Self::Json => {
-                log.json().flatten_event(true).finish().with(discreet).init();
+                log.json().flatten_event(true).finish().with(without_secrets).init();
                 std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
             }
         }
     }
 
     /// Says why the process is about to end.
-    pub fn last_words(self, error: &anyhow::Error) {
+    pub fn log_fatal_error(self, error: &anyhow::Error) {
         match self {
             Self::Text => eprintln!("freshet: {error:#}"),
             Self::Json => tracing::error!("{error:#}"),

@@ -23,26 +23,26 @@ use clap::{CommandFactory, Parser, Subcommand};
 #[command(version, about, args_conflicts_with_subcommands = true)]
 struct Cli {
     #[command(subcommand)]
-    command: Option<Command>,
+    command: Option<TopLevelCommand>,
     #[command(flatten)]
-    serve: flags::Serve,
+    serve: flags::ServeFlags,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum TopLevelCommand {
     /// Run a node (the default)
-    Serve(Box<flags::Serve>),
+    Serve(Box<flags::ServeFlags>),
     #[command(flatten)]
-    Client(Box<cli::Command>),
+    Client(Box<cli::ClientCommand>),
     /// Make and retire the keys that sign tokens
     #[command(subcommand)]
-    Key(tokens::Key),
+    Key(tokens::KeyCommand),
     /// Print a signed token that allows some things for some time
-    Token(tokens::Token),
+    Token(tokens::TokenFlags),
     /// Check every checksum in the bucket and that no stream has a gap, and list what is unreferenced
-    Verify(verify::Verify),
+    Verify(verify::VerifyFlags),
     /// Make a cluster of its own out of a copy of a database and a copy of its bucket
-    AdoptCopy(adopt_copy::AdoptCopy),
+    AdoptCopy(adopt_copy::AdoptCopyFlags),
     /// Print a script that completes this command in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -51,26 +51,26 @@ fn main() -> ExitCode {
     let cli = Cli::try_parse().unwrap_or_else(|error| with_better_tip(error).exit());
     let log = match &cli.command {
         None => cli.serve.log_format,
-        Some(Command::Serve(flags)) => flags.log_format,
+        Some(TopLevelCommand::Serve(flags)) => flags.log_format,
         Some(_) => logging::LogFormat::Text,
     };
     log.start();
     let outcome = match cli.command {
         None => serve::run(cli.serve),
-        Some(Command::Serve(flags)) => serve::run(*flags),
-        Some(Command::Key(command)) => command.run(),
-        Some(Command::Token(flags)) => flags.run(),
-        Some(Command::Verify(flags)) => verify::run(flags),
-        Some(Command::AdoptCopy(flags)) => adopt_copy::run(flags),
-        Some(Command::Client(command)) => return cli::run(*command),
-        Some(Command::Completions { shell }) => {
+        Some(TopLevelCommand::Serve(flags)) => serve::run(*flags),
+        Some(TopLevelCommand::Key(command)) => command.run(),
+        Some(TopLevelCommand::Token(flags)) => flags.run(),
+        Some(TopLevelCommand::Verify(flags)) => verify::run(flags),
+        Some(TopLevelCommand::AdoptCopy(flags)) => adopt_copy::run(flags),
+        Some(TopLevelCommand::Client(command)) => return cli::run(*command),
+        Some(TopLevelCommand::Completions { shell }) => {
             return cli::print_completions(shell, Cli::command());
         }
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            log.last_words(&error);
+            log.log_fatal_error(&error);
             ExitCode::FAILURE
         }
     }

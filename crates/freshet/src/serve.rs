@@ -10,42 +10,43 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
-use crate::allocator::govern_pages;
-use crate::flags::{Locations, Serve};
+use crate::allocator::purge_near_memory_limit;
+use crate::flags::{Locations, ServeFlags};
 use crate::listen::{listen, use_all_allowed_files};
-use crate::security::Side;
-use crate::store::{self, Access};
+use crate::security::PortKind;
+use crate::store::{self, StoreUser};
 
-pub fn run(flags: Serve) -> anyhow::Result<()> {
+pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
     use_all_allowed_files();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(flags.threads())
         .thread_name("live")
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(live(flags));
+    let outcome = runtime.block_on(run_node(flags));
     // Nothing that is still running was promised to anybody.
     runtime.shutdown_background();
     outcome
 }
 
-async fn live(flags: Serve) -> anyhow::Result<()> {
+async fn run_node(flags: ServeFlags) -> anyhow::Result<()> {
     let mut stop = StopSignals::new()?;
-    let locations = flags.homes.resolve()?;
+    let locations = flags.locations.resolve()?;
     flags.security.check_exposure("--listen", flags.listen)?;
     flags.security.check_exposure("--admin-listen", flags.admin_listen)?;
-    let locks = flags.security.load()?;
+    let security = flags.security.load()?;
     let clients = listen(flags.listen, "--listen")?;
     let operators = listen(flags.admin_listen, "--admin-listen")?;
     let peers = listen(flags.peer_listen, "--peer-listen")?;
     let mut config = flags.config(clients.local_addr()?, peers.local_addr()?)?;
-    tokio::spawn(govern_pages(config.memory_bytes));
+    tokio::spawn(purge_near_memory_limit(config.memory_bytes));
     config.set_process_memory(config.memory_bytes);
     let url = config.url.clone();
-    let admin_url = format!("{}://{}", flags.security.scheme(Side::Admin), operators.local_addr()?);
-    let clients = locks.port(Side::Clients, clients, &config);
-    let operators = locks.port(Side::Admin, operators, &config);
-    let peers = locks.network(peers, &config.peer_address)?;
+    let admin_url =
+        format!("{}://{}", flags.security.scheme(PortKind::Admin), operators.local_addr()?);
+    let clients = security.port(PortKind::Clients, clients, &config);
+    let operators = security.port(PortKind::Admin, operators, &config);
+    let peers = security.network(peers, &config.peer_address)?;
 
     let admin = AdminServer::default();
     tokio::spawn(admin.clone().serve(operators));
@@ -55,7 +56,7 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
         () = stop.next() => return Ok(()),
     };
     let closing = CancellationToken::new();
-    let door = tokio::spawn(freshet_http::serve(clients, node.clone(), closing.clone()));
+    let server = tokio::spawn(freshet_http::serve(clients, node.clone(), closing.clone()));
     admin.joined(node.clone());
     info!("serving streams at {url}/v1/stream/{{name}}, and the console at {admin_url}");
     tokio::select! {
@@ -69,7 +70,7 @@ async fn live(flags: Serve) -> anyhow::Result<()> {
         // Clients are served all through the handover, while load balancers see `/ready` fail.
         node.drain().await;
         closing.cancel();
-        door.await?;
+        server.await?;
         node.leave().await;
         info!("left the cluster");
         Ok(())
@@ -91,15 +92,15 @@ async fn join(
     let host = Host::new(RealMachine::with_thread_pools(threads)?);
     // The store's connections belong to the lane on which it is opened.
     let sql = locations.sql.clone();
-    let store = async move { store::open(&locations, Access::Node).await };
+    let store = async move { store::open(&locations, StoreUser::Node).await };
     let (store, bucket_name) = host.spawn(ThreadPool::Store, store).await?;
-    let world = Environment {
+    let environment = Environment {
         store,
         host,
         network: peers,
         database: freshet_meta::open(&sql).await.context("cannot use --sql")?,
     };
-    Ok(Node::start(world, NodeConfig { bucket_name, ..config }).await?)
+    Ok(Node::start(environment, NodeConfig { bucket_name, ..config }).await?)
 }
 
 /// SIGTERM and SIGINT, caught from the moment this is made.

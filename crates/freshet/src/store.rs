@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use freshet_metrics::Metered;
-use freshet_storage::{Directory, ObjectStoreBackend, Store};
+use freshet_storage::{DirectoryStore, ObjectStoreBackend, Store};
 use object_store::aws::AmazonS3ConfigKey;
 
 use crate::flags::Locations;
@@ -16,29 +16,29 @@ use crate::{aws, bucket_name};
 const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Access {
+pub enum StoreUser {
     /// For a command, which leaves the upkeep of a directory to the nodes.
-    Brief,
+    Command,
     Node,
 }
 
 /// A store, and the [name](bucket_name) of its bucket.
-type Named = (Arc<dyn Store>, String);
+type NamedStore = (Arc<dyn Store>, String);
 
 /// Opens `s3://bucket/prefix` or a directory. Its background tasks run on the current runtime.
-pub async fn open(locations: &Locations, access: Access) -> anyhow::Result<Named> {
+pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<NamedStore> {
     let Locations { sql, store: location, store_name } = locations;
     let opened = match location.split_once("://") {
         Some(("s3", path)) => s3(path).await,
-        Some(("file", path)) => directory(path, sql, access).await,
-        None => directory(location, sql, access).await,
+        Some(("file", path)) => directory(path, sql, user).await,
+        None => directory(location, sql, user).await,
         Some(_) => bail!("give --store as s3://bucket/prefix or as a directory, not as {location}"),
     };
     let (store, name) = opened.context("cannot use --store")?;
     Ok((store, store_name.clone().unwrap_or(name)))
 }
 
-async fn s3(path: &str) -> anyhow::Result<Named> {
+async fn s3(path: &str) -> anyhow::Result<NamedStore> {
     let settings = aws::client_settings().await;
     let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
         .iter()
@@ -47,11 +47,11 @@ async fn s3(path: &str) -> anyhow::Result<Named> {
     Ok((Arc::new(Metered(ObjectStoreBackend::s3(settings, path)?)), name))
 }
 
-async fn directory(path: &str, sql: &str, access: Access) -> anyhow::Result<Named> {
+async fn directory(path: &str, sql: &str, user: StoreUser) -> anyhow::Result<NamedStore> {
     let name =
         bucket_name::of_directory(path.as_ref(), freshet_meta::sqlite_path(sql).map(Path::new))?;
-    let directory = Directory::new(path)?;
-    if access == Access::Node {
+    let directory = DirectoryStore::new(path)?;
+    if user == StoreUser::Node {
         // On a full disk, this makes the room that SQLite needs to open its file.
         maintain(&directory).await;
         tokio::spawn(keep_maintaining(directory.clone()));
@@ -59,14 +59,14 @@ async fn directory(path: &str, sql: &str, access: Access) -> anyhow::Result<Name
     Ok((Arc::new(Metered(directory)), name))
 }
 
-async fn keep_maintaining(directory: Directory) {
+async fn keep_maintaining(directory: DirectoryStore) {
     loop {
         tokio::time::sleep(MAINTAIN_EVERY).await;
         maintain(&directory).await;
     }
 }
 
-async fn maintain(directory: &Directory) {
+async fn maintain(directory: &DirectoryStore) {
     static WARNED: std::sync::Once = std::sync::Once::new();
     if let Err(error) = directory.maintain().await {
         WARNED.call_once(|| tracing::warn!(%error, "cannot look after the store's directory"));

@@ -14,7 +14,7 @@ use jsonwebtoken::jwk::{Jwk, JwkSet, ThumbprintHash};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 
 #[derive(Subcommand)]
-pub enum Key {
+pub enum KeyCommand {
     /// Make a key that signs tokens, and add its public half to the keys that nodes trust
     New {
         #[command(flatten)]
@@ -49,7 +49,7 @@ pub struct TrustedKeys {
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("grant").required(true).multiple(true)))]
-pub struct Token {
+pub struct TokenFlags {
     /// May read, tail and list these: `a/` is all under a, `a` is those and a itself, '*' is all
     #[arg(long, value_name = "SCOPE", group = "grant")]
     read: Vec<Scope>,
@@ -72,7 +72,7 @@ pub struct Token {
     signing: SigningKey,
 }
 
-impl Key {
+impl KeyCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::New { signing, trusted } => {
@@ -98,7 +98,7 @@ impl Key {
     }
 }
 
-impl Token {
+impl TokenFlags {
     pub fn run(self) -> anyhow::Result<()> {
         let Self { read, write, admin, metrics, subject, expires_in, signing } = self;
         let key = signing.read()?;

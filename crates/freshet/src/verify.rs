@@ -7,24 +7,24 @@ use freshet_host::{Host, RealMachine};
 use freshet_node::Verification;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::flags::Homes;
-use crate::store::{self, Access};
+use crate::flags::LocationFlags;
+use crate::store::{self, StoreUser};
 
 const STEPS: u64 = 1 << 20;
 
 #[derive(Args)]
-pub struct Verify {
+pub struct VerifyFlags {
     #[command(flatten)]
-    homes: Homes,
+    locations: LocationFlags,
     /// Print one line of JSON
     #[arg(long)]
     json: bool,
 }
 
 #[tokio::main]
-pub async fn run(flags: Verify) -> anyhow::Result<()> {
-    let locations = flags.homes.resolve()?;
-    let (store, name) = store::open(&locations, Access::Brief).await?;
+pub async fn run(flags: VerifyFlags) -> anyhow::Result<()> {
+    let locations = flags.locations.resolve()?;
+    let (store, name) = store::open(&locations, StoreUser::Command).await?;
     let database = freshet_meta::open_existing(&locations.sql).await.context("cannot use --sql")?;
     let host =
         Host::new(RealMachine::with_thread_pools(std::thread::available_parallelism()?.get())?);

@@ -44,29 +44,36 @@ impl Inventory {
     }
 
     /// `ledger` has everything and was taken after the inventory, and `map` is no older than that.
-    pub fn orphans(&self, ledger: &MetadataSnapshot, map: &ClusterMap) -> Orphans {
+    pub fn orphans(&self, snapshot: &MetadataSnapshot, map: &ClusterMap) -> Orphans {
         let mut orphans = Orphans::default();
-        self.judge_slots(ledger, map, &mut orphans);
+        self.find_orphaned_slots(snapshot, map, &mut orphans);
 
-        let referred: BTreeSet<_> = ledger.tables.iter().map(|row| row.key.object).collect();
+        let referred: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
         for listed in &self.runs {
             let Some(object) = keys::parse_run_object(&listed.key) else { continue };
-            let settled = ledger.epoch(object.node).is_none_or(|row| object.serial < row.floor);
+            let settled = snapshot.epoch(object.node).is_none_or(|row| object.serial < row.floor);
             if settled && !referred.contains(&object) {
                 orphans.delete.push(listed.key.clone());
             }
         }
 
-        let outdone = |mark: &ProgressMarker| {
-            self.markers.iter().any(|other| other != mark && other.covers(mark))
+        let is_superseded = |marker: &ProgressMarker| {
+            self.markers.iter().any(|other| other != marker && other.covers(marker))
         };
-        let spent =
-            self.markers.iter().filter(|mark| ledger.epoch(mark.node).is_none() || outdone(mark));
+        let spent = self
+            .markers
+            .iter()
+            .filter(|marker| snapshot.epoch(marker.node).is_none() || is_superseded(marker));
         orphans.delete.extend(spent.map(ProgressMarker::to_string));
         orphans
     }
 
-    fn judge_slots(&self, ledger: &MetadataSnapshot, map: &ClusterMap, orphans: &mut Orphans) {
+    fn find_orphaned_slots(
+        &self,
+        snapshot: &MetadataSnapshot,
+        map: &ClusterMap,
+        orphans: &mut Orphans,
+    ) {
         let mut logs = BTreeMap::<WalKeys, Vec<(BatchNo, &ListedObject)>>::new();
         for listed in &self.slots {
             if let Some((log, slot)) = WalKeys::parse_slot(&listed.key) {
@@ -76,7 +83,7 @@ impl Inventory {
         let needed = map.kept_logs();
         for (log, slots) in logs.into_iter().filter(|(log, _)| !needed.contains(&log.node)) {
             let key = |(_, listed): &(BatchNo, &ListedObject)| listed.key.clone();
-            if let Some(row) = ledger.epoch(log.node) {
+            if let Some(row) = snapshot.epoch(log.node) {
                 orphans.delete.extend(slots.iter().filter(|(slot, _)| *slot < row.trim).map(key));
                 continue;
             }

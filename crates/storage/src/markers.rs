@@ -57,7 +57,7 @@ impl ProgressMarker {
     /// Take the listing before the ledger that it is checked against.
     pub async fn list(bucket: &RetryingStore) -> Vec<Self> {
         let listed = bucket.with_priority(StorePriority::Recovery).list_all(keys::MARKERS).await;
-        listed.iter().filter_map(|mark| Self::parse(&mark.key)).collect()
+        listed.iter().filter_map(|marker| Self::parse(&marker.key)).collect()
     }
 
     pub async fn save(&self, bucket: &RetryingStore, manifests: &MarkerBody) {
@@ -80,13 +80,13 @@ impl ProgressMarker {
     }
 
     /// Whether the database has lost none of what this mark records. `map` is as far on as `ledger`.
-    pub fn is_passed_by(&self, ledger: &MetadataSnapshot, map: &ClusterMap) -> bool {
-        match self.generation.cmp(&ledger.generation()) {
+    pub fn is_passed_by(&self, snapshot: &MetadataSnapshot, map: &ClusterMap) -> bool {
+        match self.generation.cmp(&snapshot.generation()) {
             // The database passed this mark when it made its claim, or else nobody acted on it.
             Ordering::Less => true,
             Ordering::Equal => {
-                self.position <= ledger.end
-                    && ledger.epoch(self.node).is_none_or(|row| self.commits <= row.commits)
+                self.position <= snapshot.end
+                    && snapshot.epoch(self.node).is_none_or(|row| self.commits <= row.commits)
                     && !map.has_diverged_from(self.position, self.fingerprint)
             }
             // Another incarnation has used the bucket since.

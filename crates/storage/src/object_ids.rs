@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 
 pub struct ObjectIdAllocator {
     node: NodeEpoch,
-    state: Mutex<State>,
+    state: Mutex<AllocatorState>,
 }
 
-struct State {
+struct AllocatorState {
     next: u64,
     /// Where each open lease began.
     leases: BTreeSet<u64>,
@@ -35,7 +35,7 @@ impl ObjectIdAllocator {
     }
 
     fn starting_at(node: NodeEpoch, next: u64) -> Arc<Self> {
-        Arc::new(Self { node, state: Mutex::new(State { next, leases: BTreeSet::new() }) })
+        Arc::new(Self { node, state: Mutex::new(AllocatorState { next, leases: BTreeSet::new() }) })
     }
 
     pub fn lease(self: &Arc<Self>) -> Arc<ObjectIdLease> {

@@ -7,7 +7,7 @@ use freshet_core::stream::Origin;
 use freshet_core::{HashSeed, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::lsm::{Manifest, RunReader, Scan, Stream, decode_spans, load};
+use crate::lsm::{Manifest, RunReader, Scan, ScannedStream, decode_spans, load};
 use crate::{ReadError, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 32;
@@ -45,21 +45,24 @@ pub async fn shard(
     });
     let checks = streams.map_ok(|stream| check(run_reader.bucket(), stream));
     let mut checks = checks.try_buffer_unordered(PARALLEL_STREAMS).boxed();
-    let mut findings = ShardVerification::default();
+    let mut verification = ShardVerification::default();
     while let Some(found) = checks.try_next().await? {
-        findings.add(found);
+        verification.add(found);
     }
-    Ok(findings)
+    Ok(verification)
 }
 
-async fn check(bucket: &RetryingStore, stream: Stream) -> Result<ShardVerification, ReadError> {
+async fn check(
+    bucket: &RetryingStore,
+    stream: ScannedStream,
+) -> Result<ShardVerification, ReadError> {
     let stream_objects = stream.object_keys().into_iter().chain(stream.superseded).collect();
-    let mut findings = ShardVerification { stream_objects, ..ShardVerification::default() };
-    let Stream { name, hash, head, sources, .. } = stream;
+    let mut verification = ShardVerification { stream_objects, ..ShardVerification::default() };
+    let ScannedStream { name, hash, head, sources, .. } = stream;
     match head.origin {
-        Origin::Created { .. } => findings.streams = (!head.is_soft_deleted()).into(),
-        Origin::Deleted { .. } => return Ok(findings),
-        Origin::Earlier => findings.problems.push(format!("{name} was never created")),
+        Origin::Created { .. } => verification.streams = (!head.is_soft_deleted()).into(),
+        Origin::Deleted { .. } => return Ok(verification),
+        Origin::Earlier => verification.problems.push(format!("{name} was never created")),
     }
     // A fork's earlier records are its source's to show, and a source may have gaps between
     // anchors.
@@ -80,15 +83,16 @@ async fn check(bucket: &RetryingStore, stream: Stream) -> Result<ShardVerificati
         for span in decode_spans(&extent, &block)?.into_iter().flat_map(|span| kept.parts_of(span))
         {
             if span.first != next || span.timestamp < latest {
-                findings.problems.push(format!("{name} is out of order at record {next}"));
+                verification.problems.push(format!("{name} is out of order at record {next}"));
             }
             (next, latest) = (due_from(span.end()), span.timestamp);
-            findings.records += span.bodies.count();
-            findings.live_bytes += span.bodies.iter().map(|body| body.len() as u64).sum::<u64>();
+            verification.records += span.bodies.count();
+            verification.live_bytes +=
+                span.bodies.iter().map(|body| body.len() as u64).sum::<u64>();
         }
     }
     if next != head.next {
-        findings.problems.push(format!("{name} ends at {next}, and should at {}", head.next));
+        verification.problems.push(format!("{name} ends at {next}, and should at {}", head.next));
     }
-    Ok(findings)
+    Ok(verification)
 }

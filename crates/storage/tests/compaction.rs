@@ -139,9 +139,9 @@ impl Fixture {
         Self { store, run_reader, object_ids, manifest: Manifest { range, runs } }
     }
 
-    async fn merge_all(&mut self) {
+    async fn compact_all(&mut self) {
         let inputs = self.manifest.runs.clone();
-        let merge = Compaction {
+        let compaction = Compaction {
             run_reader: self.run_reader.clone(),
             lease: self.object_ids.lease(),
             seed: SEED,
@@ -151,7 +151,8 @@ impl Fixture {
             inputs: inputs.clone(),
             from_oldest: true,
         };
-        self.manifest = self.manifest.with(&inputs, Run::new(merge.run().await.unwrap().tables));
+        self.manifest =
+            self.manifest.with(&inputs, Run::new(compaction.run().await.unwrap().tables));
         self.run_reader.forget(inputs.iter().flat_map(Run::tables), |_| false);
     }
 
@@ -175,7 +176,7 @@ impl Fixture {
 #[tokio::test]
 async fn a_merge_holds_only_a_few_windows_of_each_input() {
     let mut shard = Fixture::new().await;
-    shard.merge_all().await;
+    shard.compact_all().await;
     assert!(shard.store.most_held_bytes.load(Relaxed) <= 2 * 8 * WINDOW_BYTES);
     shard.assert_whole().await;
 }
@@ -184,7 +185,7 @@ async fn a_merge_holds_only_a_few_windows_of_each_input() {
 async fn a_block_that_arrives_damaged_in_its_window_is_read_again() {
     let mut shard = Fixture::new().await;
     shard.store.garbles.store(true, Relaxed);
-    shard.merge_all().await;
+    shard.compact_all().await;
     shard.assert_whole().await;
 }
 
@@ -202,11 +203,11 @@ async fn nothing_stays_cached_of_a_table_that_is_forgotten() {
 #[tokio::test]
 async fn of_records_that_are_merged_again_only_the_directory_stays_at_hand() {
     let mut shard = Fixture::new().await;
-    shard.merge_all().await;
+    shard.compact_all().await;
     let bytes: u64 = shard.manifest.tables().map(Table::bytes).sum();
     assert!(shard.run_reader.cached_bytes() > bytes);
 
-    shard.merge_all().await;
+    shard.compact_all().await;
     assert!(shard.run_reader.cached_bytes() < bytes / 10);
     shard
         .store

@@ -111,7 +111,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     *store.down_until.lock() = store.host.now() + seconds(30);
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];
     let cache = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
-    let merge = Compaction {
+    let compaction = Compaction {
         run_reader: Arc::new(RunReader::new(bucket, cache)),
         lease,
         seed,
@@ -121,5 +121,5 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
         inputs: vec![Run::new(written.into_iter().map(|written| written.table).collect())],
         from_oldest: false,
     };
-    assert_eq!(merge.run().await.map(|merged| merged.tables.len()), Ok(1));
+    assert_eq!(compaction.run().await.map(|output| output.tables.len()), Ok(1));
 }

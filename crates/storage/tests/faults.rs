@@ -19,7 +19,7 @@ use freshet_storage::{ListedObject, ObjectStoreBackend, Put, RetryingStore, Stor
 use parking_lot::Mutex;
 
 const LOG: WalKeys = WalKeys { node: NodeEpoch(2), window: 4 };
-const MARK: ProgressMarker = ProgressMarker {
+const MARKER: ProgressMarker = ProgressMarker {
     generation: Generation(1),
     node: NodeEpoch(2),
     commits: 3,
@@ -81,15 +81,15 @@ fn bucket(quirk: impl Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static
 #[tokio::test(start_paused = true)]
 async fn a_mark_is_saved_although_its_first_write_meets_a_conflict() {
     let bucket = bucket_with_conflicts(1);
-    MARK.save(&bucket, &MarkerBody::default()).await;
-    assert_eq!(ProgressMarker::list(&bucket).await, [MARK]);
+    MARKER.save(&bucket, &MarkerBody::default()).await;
+    assert_eq!(ProgressMarker::list(&bucket).await, [MARKER]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_ignores_conditions_is_found_out() {
     let bucket = bucket(|_| Ok(Put::Overwrite));
-    MARK.save(&bucket, &MarkerBody::default()).await;
-    assert!(!MARK.is_safe_from_overwriting(&bucket).await);
+    MARKER.save(&bucket, &MarkerBody::default()).await;
+    assert!(!MARKER.is_safe_from_overwriting(&bucket).await);
 }
 
 #[tokio::test]
@@ -153,7 +153,7 @@ async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
     let recovery = async {
         ProgressMarker::list(&bucket).await;
         seal(&bucket).await.unwrap();
-        MARK.save(&bucket, &MarkerBody::default()).await;
+        MARKER.save(&bucket, &MarkerBody::default()).await;
     };
     assert_eq!(bucket.host().timeout(Duration::from_secs(10), recovery).await, Some(()));
 }

@@ -45,8 +45,8 @@ async fn orphans(
     let row =
         |&object| TableRow { key: TableKey { shard: NameHash(0), object }, table: Bytes::new() };
     let (epochs, tables) = (Vec::from_iter(epoch), referred.iter().map(row).collect());
-    let ledger = MetadataSnapshot { epochs, tables, ..MetadataSnapshot::default() };
-    Inventory::take(bucket).await.orphans(&ledger, &ClusterMap::default())
+    let snapshot = MetadataSnapshot { epochs, tables, ..MetadataSnapshot::default() };
+    Inventory::take(bucket).await.orphans(&snapshot, &ClusterMap::default())
 }
 
 fn objects() -> [ObjectId; 3] {

@@ -90,9 +90,9 @@ impl Writer {
 
 async fn finish(mut recovery: WalRecovery) -> (Vec<u64>, bool) {
     let mut numbers = Vec::new();
-    while let Some(stretch) = recovery.next_range(usize::MAX).await.unwrap() {
-        numbers.extend(stretch.batches.iter().flatten().map(number));
-        assert_eq!(numbers.last(), Some(&(stretch.end.0 - 1)));
+    while let Some(range) = recovery.next_range(usize::MAX).await.unwrap() {
+        numbers.extend(range.batches.iter().flatten().map(number));
+        assert_eq!(numbers.last(), Some(&(range.end.0 - 1)));
     }
     (numbers, recovery.outcome().is_err())
 }

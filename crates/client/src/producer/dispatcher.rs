@@ -17,9 +17,9 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::outbox::Outbox;
-use super::window::Window;
-use super::{ProducerConfig, Record};
+use super::stream_queue::StreamQueue;
+use super::window::CallWindow;
+use super::{ProducerConfig, QueuedRecord};
 use crate::{Client, Error};
 
 /// A call takes no more once it has this much. Several small ones keep more of a node's cores busy.
@@ -27,43 +27,43 @@ const CALL_ITEMS: usize = 1024;
 const CALL_BYTES: usize = 1 << 20;
 
 /// A node's URL. `None` stands for all owners that are unknown, and are reached through any node.
-type Owner = Option<String>;
+type OwnerUrl = Option<String>;
 
 /// The calls that are in flight to one node, and the streams that wait for the next.
 struct Destination {
-    window: Window,
+    window: CallWindow,
     queue: VecDeque<StreamName>,
 }
 
 struct SettledCall {
-    owner: Owner,
+    owner: OwnerUrl,
     took: Duration,
     items: Vec<Item>,
     results: Vec<Result<Answer, Error>>,
 }
 
-pub struct Pump {
+pub struct Dispatcher {
     client: Client,
     config: ProducerConfig,
     id: ProducerId,
     next_epoch: u64,
-    outboxes: HashMap<StreamName, Outbox>,
+    stream_queues: HashMap<StreamName, StreamQueue>,
     /// Every outbox that has something to send is among these, or in a destination's queue.
     lingering: Vec<StreamName>,
     /// Only those that have a call in flight.
-    destinations: HashMap<Owner, Destination>,
+    destinations: HashMap<OwnerUrl, Destination>,
     calls: JoinSet<SettledCall>,
 }
 
-impl Pump {
+impl Dispatcher {
     pub fn new(client: Client, config: ProducerConfig) -> Self {
         let id = format!("{:020x}", rand::random::<u128>() >> 48);
         let id = ProducerId::new(&id).expect("20 bytes fit");
-        let (outboxes, lingering, destinations, calls) = Default::default();
-        Self { client, config, id, next_epoch: 0, outboxes, lingering, destinations, calls }
+        let (stream_queues, lingering, destinations, calls) = Default::default();
+        Self { client, config, id, next_epoch: 0, stream_queues, lingering, destinations, calls }
     }
 
-    pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, Record)>) {
+    pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, QueuedRecord)>) {
         let (mut linger, mut arrivals) = (pin!(sleep(self.config.linger)), Vec::new());
         let mut open = true;
         loop {
@@ -87,19 +87,19 @@ impl Pump {
         }
     }
 
-    fn take(&mut self, name: StreamName, record: Record) {
+    fn take(&mut self, name: StreamName, record: QueuedRecord) {
         if self.config.halt_on_failure
             && let Some(error) = record.waiter.room.buffer.first_error()
         {
             return record.waiter.settle(Err(error));
         }
-        let outbox = self.outboxes.entry(name.clone()).or_insert_with(|| {
+        let stream_queue = self.stream_queues.entry(name.clone()).or_insert_with(|| {
             self.next_epoch += 1;
-            Outbox::new(self.next_epoch)
+            StreamQueue::new(self.next_epoch)
         });
-        let was_due = outbox.has_something_to_send();
-        outbox.push(record);
-        if !was_due && outbox.has_something_to_send() {
+        let was_due = stream_queue.has_something_to_send();
+        stream_queue.push(record);
+        if !was_due && stream_queue.has_something_to_send() {
             self.lingering.push(name);
         }
     }
@@ -110,7 +110,7 @@ impl Pump {
         for names in view.group(std::mem::take(&mut self.lingering), |name| name) {
             let owner = view.owner_url(&names[0]).map(str::to_owned);
             let mut destination = self.destinations.remove(&owner).unwrap_or_else(|| Destination {
-                window: Window::new(&self.config),
+                window: CallWindow::new(&self.config),
                 queue: VecDeque::new(),
             });
             destination.queue.extend(names);
@@ -120,7 +120,7 @@ impl Pump {
 
     /// Starts calls until the window is full or the queue is empty, and keeps `destination` if it
     /// is still in use.
-    fn fill(&mut self, owner: Owner, mut destination: Destination) {
+    fn fill(&mut self, owner: OwnerUrl, mut destination: Destination) {
         while destination.window.has_room() {
             let items = self.next_call(&mut destination.queue);
             if items.is_empty() {
@@ -130,7 +130,7 @@ impl Pump {
             let (client, owner) = (self.client.clone(), owner.clone());
             self.calls.spawn(async move {
                 let sent = Instant::now();
-                let results = client.settle(&items).await;
+                let results = client.send_to_owner(&items).await;
                 SettledCall { owner, took: sent.elapsed(), items, results }
             });
         }
@@ -146,15 +146,19 @@ impl Pump {
             && bytes < CALL_BYTES
             && let Some(name) = queue.pop_front()
         {
-            let Some(outbox) = self.outboxes.get_mut(&name) else { continue };
-            let Some((counter, bodies)) = outbox.next_append() else { continue };
-            if outbox.has_something_to_send() {
+            let Some(stream_queue) = self.stream_queues.get_mut(&name) else { continue };
+            let Some((counter, bodies)) = stream_queue.next_append() else { continue };
+            if stream_queue.has_something_to_send() {
                 queue.push_back(name.clone());
             }
             let op = Op::Append(Append {
                 content_type: self.config.content_type.clone(),
                 bodies,
-                stamp: Some(Stamp { producer: self.id.clone(), epoch: outbox.epoch, counter }),
+                stamp: Some(Stamp {
+                    producer: self.id.clone(),
+                    epoch: stream_queue.epoch,
+                    counter,
+                }),
                 or_create: self.config.or_create,
                 retention: self.config.retention,
                 ..Append::default()
@@ -169,15 +173,15 @@ impl Pump {
         for (Item { name, op }, result) in items.into_iter().zip(results) {
             // The outbox that sent the append may have failed since.
             if let Op::Append(Append { stamp: Some(stamp), .. }) = op
-                && let Entry::Occupied(mut outbox) = self.outboxes.entry(name)
-                && outbox.get().epoch == stamp.epoch
+                && let Entry::Occupied(mut stream_queue) = self.stream_queues.entry(name)
+                && stream_queue.get().epoch == stamp.epoch
             {
-                let was_due = outbox.get().has_something_to_send();
-                outbox.get_mut().answer(stamp.counter, result);
-                if outbox.get().is_empty() {
-                    outbox.remove();
-                } else if !was_due && outbox.get().has_something_to_send() {
-                    self.lingering.push(outbox.key().clone());
+                let was_due = stream_queue.get().has_something_to_send();
+                stream_queue.get_mut().answer(stamp.counter, result);
+                if stream_queue.get().is_empty() {
+                    stream_queue.remove();
+                } else if !was_due && stream_queue.get().has_something_to_send() {
+                    self.lingering.push(stream_queue.key().clone());
                 }
             }
         }

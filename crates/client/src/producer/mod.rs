@@ -1,7 +1,7 @@
 //! A producer: takes records for any number of streams, and stores each once and in order.
 
 mod dispatcher;
-mod outbox;
+mod stream_queue;
 mod window;
 
 use std::pin::Pin;
@@ -17,7 +17,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use self::dispatcher::Pump;
+use self::dispatcher::Dispatcher;
 use crate::{Client, Error};
 
 /// What a waiting record costs besides its bytes, if it has a stream to itself.
@@ -70,8 +70,8 @@ impl ProducerConfig {
 #[derive(Clone)]
 pub struct Producer {
     /// Bounded by the buffer, in which each record has room before it is sent here.
-    records: mpsc::UnboundedSender<(StreamName, Record)>,
-    buffer: Arc<Buffer>,
+    records: mpsc::UnboundedSender<(StreamName, QueuedRecord)>,
+    buffer: Arc<ProducerBuffer>,
     json: bool,
 }
 
@@ -79,10 +79,10 @@ impl Producer {
     pub(crate) fn start(client: Client, config: ProducerConfig) -> Self {
         let bytes = config.buffer_bytes.max(1);
         let room = Semaphore::new(bytes as usize);
-        let buffer = Arc::new(Buffer { bytes, room, first_error: Mutex::new(None) });
+        let buffer = Arc::new(ProducerBuffer { bytes, room, first_error: Mutex::new(None) });
         let (records, inbox) = mpsc::unbounded_channel();
         let json = config.content_type.is_json();
-        tokio::spawn(Pump::new(client, config).run(inbox));
+        tokio::spawn(Dispatcher::new(client, config).run(inbox));
         Self { records, buffer, json }
     }
 
@@ -99,8 +99,10 @@ impl Producer {
         let bytes = ((body.len() + RECORD_OVERHEAD_BYTES) as u32).min(self.buffer.bytes);
         self.buffer.room.acquire_many(bytes).await.expect("never closed").forget();
         let (reply, receipt) = oneshot::channel();
-        let room = Room { buffer: self.buffer.clone(), bytes };
-        _ = self.records.send((name.clone(), Record { body, waiter: Waiter { reply, room } }));
+        let room = BufferPermit { buffer: self.buffer.clone(), bytes };
+        _ = self
+            .records
+            .send((name.clone(), QueuedRecord { body, waiter: ReceiptSender { reply, room } }));
         Ok(Receipt(receipt))
     }
 
@@ -123,41 +125,41 @@ impl Future for Receipt {
     }
 }
 
-struct Buffer {
+struct ProducerBuffer {
     bytes: u32,
     room: Semaphore,
     first_error: Mutex<Option<Error>>,
 }
 
-impl Buffer {
+impl ProducerBuffer {
     fn first_error(&self) -> Option<Error> {
         self.first_error.lock().clone()
     }
 }
 
 /// A record's share of the buffer.
-struct Room {
-    buffer: Arc<Buffer>,
+struct BufferPermit {
+    buffer: Arc<ProducerBuffer>,
     bytes: u32,
 }
 
-impl Drop for Room {
+impl Drop for BufferPermit {
     fn drop(&mut self) {
         self.buffer.room.add_permits(self.bytes as usize);
     }
 }
 
-struct Record {
+struct QueuedRecord {
     body: Bytes,
-    waiter: Waiter,
+    waiter: ReceiptSender,
 }
 
-struct Waiter {
+struct ReceiptSender {
     reply: oneshot::Sender<Result<Seq, Error>>,
-    room: Room,
+    room: BufferPermit,
 }
 
-impl Waiter {
+impl ReceiptSender {
     fn settle(self, result: Result<Seq, Error>) {
         if let Err(error) = &result {
             self.room.buffer.first_error.lock().get_or_insert_with(|| error.clone());

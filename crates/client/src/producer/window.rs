@@ -11,7 +11,7 @@ use super::ProducerConfig;
 /// The narrowest window. With a second call in flight, a node has work while one awaits the store.
 const MIN_LIMIT: usize = 2;
 
-pub struct Window {
+pub struct CallWindow {
     /// A call counts until it is settled, so that its retries hold back new calls.
     in_flight: usize,
     limit: usize,
@@ -19,7 +19,7 @@ pub struct Window {
     slow_call: Duration,
 }
 
-impl Window {
+impl CallWindow {
     pub fn new(config: &ProducerConfig) -> Self {
         let max_limit = config.max_in_flight.max(1);
         Self { in_flight: 0, limit: max_limit, max_limit, slow_call: config.slow_call }
@@ -51,7 +51,7 @@ mod tests {
     use super::*;
 
     /// Fills the window, lets every call take `each`, and returns how many calls there were.
-    fn round_trip(window: &mut Window, each: Duration) -> usize {
+    fn round_trip(window: &mut CallWindow, each: Duration) -> usize {
         while window.has_room() {
             window.start_call();
         }
@@ -62,7 +62,7 @@ mod tests {
 
     #[test]
     fn the_window_narrows_at_once_for_a_slow_node_and_reopens_in_a_few_round_trips() {
-        let mut window = Window::new(&ProducerConfig::of(ContentType::JSON));
+        let mut window = CallWindow::new(&ProducerConfig::of(ContentType::JSON));
         let latencies_ms = [100, 900, 900, 100, 100, 100, 100, 100, 100];
         let widths = latencies_ms.map(|ms| round_trip(&mut window, Duration::from_millis(ms)));
         assert_eq!(widths, [32, 32, 2, 2, 4, 8, 16, 32, 32]);

@@ -14,7 +14,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 use super::failure::About;
 use super::input;
 use super::output::{count, progress};
-use super::streams::{One, SettingsFlags};
+use super::streams::{SettingsFlags, StreamFlags};
 
 /// Records that have been read and wait for room in the producer.
 const READ_AHEAD: usize = 64;
@@ -23,7 +23,7 @@ const UNSETTLED: usize = 1 << 17;
 
 #[derive(Args)]
 #[command(mut_group("settings", |group| group.requires("create")))]
-pub struct Append {
+pub struct AppendFlags {
     /// Create the stream if it does not exist, with the settings below
     #[arg(long)]
     create: bool,
@@ -33,19 +33,19 @@ pub struct Append {
     #[command(flatten)]
     settings: SettingsFlags,
     #[command(flatten)]
-    stream: One,
+    stream: StreamFlags,
 }
 
 /// The beginning of the input, as far as it is known to be durable.
 #[derive(Default)]
-struct Stored {
+struct StoredPrefix {
     records: u64,
     /// Other writers' records may lie among them.
     numbers: Option<Range<Seq>>,
 }
 
 pub async fn append(
-    Append { create, close, settings, stream: flags }: Append,
+    AppendFlags { create, close, settings, stream: flags }: AppendFlags,
 ) -> anyhow::Result<()> {
     let (name, client) = (&flags.name, flags.connection.open().await?);
     let stream = client.stream(name.as_str())?;
@@ -60,7 +60,7 @@ pub async fn append(
     let cut = if content_type.is_json() { input::values } else { input::lines };
     let config = ProducerConfig { halt_on_failure: true, ..ProducerConfig::of(content_type) };
 
-    let (bar, mut stored) = (bar(), Stored::default());
+    let (bar, mut stored) = (bar(), StoredPrefix::default());
     let ((records, inbox), (receipts, settling)) =
         (mpsc::channel(READ_AHEAD), mpsc::channel(UNSETTLED));
     let reader = tokio::task::spawn_blocking(move || {
@@ -105,7 +105,7 @@ async fn send(
 
 async fn settle(
     mut receipts: Receiver<(Receipt, usize)>,
-    stored: &mut Stored,
+    stored: &mut StoredPrefix,
     bar: &ProgressBar,
 ) -> Result<(), Error> {
     while let Some((receipt, bytes)) = receipts.recv().await {

@@ -7,22 +7,22 @@ use anyhow::{Context, Result};
 use clap::Args;
 use freshet_client::{Client, Config, Token, Trust};
 
-use super::failure::Failure;
+use super::failure::CommandFailure;
 
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
-pub struct Connection {
+pub struct ConnectionFlags {
     /// Any node, or a load balancer. Separate several with commas
     #[arg(long, env = "FRESHET_SERVER", value_name = "URL", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:4437", value_parser = url)]
     server: Vec<String>,
     #[command(flatten)]
-    terms: Terms,
+    common: CommonConnectionFlags,
 }
 
 /// What holds for the clients' port and the admin port alike.
 #[derive(Args)]
-pub struct Terms {
+pub struct CommonConnectionFlags {
     /// A token from `freshet token`, if the cluster asks for one
     #[arg(long, global = true, env = "FRESHET_TOKEN", hide_env_values = true)]
     token: Option<String>,
@@ -35,7 +35,7 @@ pub struct Terms {
     pub patience: Duration,
 }
 
-impl Terms {
+impl CommonConnectionFlags {
     /// Not parsed with the flags, whose errors repeat what they were given.
     pub fn token(&self) -> Result<Option<Token>> {
         Ok(self.token.as_deref().filter(|text| !text.is_empty()).map(str::parse).transpose()?)
@@ -49,15 +49,15 @@ impl Terms {
     }
 }
 
-impl Connection {
+impl ConnectionFlags {
     pub async fn open(&self) -> Result<Client> {
         let config = Config {
-            patience: self.terms.patience,
-            token: self.terms.token()?,
-            trust: self.terms.authority(|pem| Ok(Trust::only(pem)?))?.unwrap_or_default(),
+            patience: self.common.patience,
+            token: self.common.token()?,
+            trust: self.common.authority(|pem| Ok(Trust::only(pem)?))?.unwrap_or_default(),
             ..Config::default()
         };
-        Ok(Client::connect_with(&self.server, config).await.map_err(Failure::from)?)
+        Ok(Client::connect_with(&self.server, config).await.map_err(CommandFailure::from)?)
     }
 }
 

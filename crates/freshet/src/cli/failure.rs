@@ -7,7 +7,7 @@ use freshet_client::{Error, Refusal};
 
 /// The exit codes besides 0 for success and 2 for a mistake in the command line.
 #[derive(Clone, Copy, Debug)]
-pub enum Code {
+pub enum FailureCode {
     Other = 1,
     NotFound = 3,
     /// The stream or the cluster is not in a state that allows this.
@@ -21,23 +21,23 @@ pub enum Code {
 
 #[derive(Debug, thiserror::Error)]
 #[error("{advice}")]
-pub struct Failure {
-    code: Code,
+pub struct CommandFailure {
+    code: FailureCode,
     advice: String,
 }
 
-impl Code {
-    pub fn because(self, advice: impl Into<String>) -> Failure {
-        Failure { code: self, advice: advice.into() }
+impl FailureCode {
+    pub fn because(self, advice: impl Into<String>) -> CommandFailure {
+        CommandFailure { code: self, advice: advice.into() }
     }
 }
 
-impl Failure {
+impl CommandFailure {
     /// A port that speaks TLS, called without it, fails in several ways that are like any other's.
     pub fn unanswered(why: &str, flag: &str) -> Self {
         if why.contains("certificate") {
             let advice = "check the URL's host, and name its authority with --ca";
-            return Code::Other.because(format!("{why}; {advice}"));
+            return FailureCode::Other.because(format!("{why}; {advice}"));
         }
         let advice = match why.contains("Connection refused") {
             true => format!("start one with `freshet serve`, or name one with {flag}"),
@@ -45,63 +45,65 @@ impl Failure {
                 format!("check {flag}, which needs https:// if the node speaks TLS, and only then")
             }
         };
-        Code::Unavailable.because(format!("no node answered ({why}); {advice}"))
+        FailureCode::Unavailable.because(format!("no node answered ({why}); {advice}"))
     }
 
     pub fn rejected(status: u16, message: &str) -> Self {
         let message = message.trim().trim_start_matches("item 0: ");
         match status {
-            401 if message.contains("`Authorization") => Code::Denied.because(
+            401 if message.contains("`Authorization") => FailureCode::Denied.because(
                 "this cluster wants a token; set FRESHET_TOKEN to one from `freshet token`",
             ),
-            401 | 403 => Code::Denied.because(format!("{message} (give it in FRESHET_TOKEN)")),
-            404 => Code::NotFound.because(message),
-            409 | 410 => Code::Conflict.because(message),
-            429 | 503 => Code::Unavailable.because(message),
-            _ => Code::Other.because(format!("status {status}: {message}")),
+            401 | 403 => {
+                FailureCode::Denied.because(format!("{message} (give it in FRESHET_TOKEN)"))
+            }
+            404 => FailureCode::NotFound.because(message),
+            409 | 410 => FailureCode::Conflict.because(message),
+            429 | 503 => FailureCode::Unavailable.because(message),
+            _ => FailureCode::Other.because(format!("status {status}: {message}")),
         }
     }
 }
 
 /// The client's own words are for those who call it. These name commands and flags.
-impl From<Error> for Failure {
+impl From<Error> for CommandFailure {
     fn from(error: Error) -> Self {
         match error {
             Error::Refused(refusal) => refusal.into(),
             Error::Unreachable(why) => Self::unanswered(&why, "--server"),
-            Error::Rejected { status: 404, .. } => Code::Other
+            Error::Rejected { status: 404, .. } => FailureCode::Other
                 .because("that is not a port for streams; --server wants a node's --listen port"),
             Error::Rejected { status, message } => Self::rejected(status, &message),
-            other => Code::Other.because(other.to_string()),
+            other => FailureCode::Other.because(other.to_string()),
         }
     }
 }
 
-impl From<Refusal> for Failure {
+impl From<Refusal> for CommandFailure {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::NotFound => Code::NotFound
+            Refusal::NotFound => FailureCode::NotFound
                 .because("no such stream; `freshet ls` lists them, and `freshet create` makes one"),
-            Refusal::Exists => Code::Conflict.because(
+            Refusal::Exists => FailureCode::Conflict.because(
                 "it exists with other settings; `freshet info` shows them, and `freshet rm` frees the name",
             ),
             Refusal::Closed { .. } => {
-                Code::Conflict.because("the stream is closed for good; append to a new one")
+                FailureCode::Conflict.because("the stream is closed for good; append to a new one")
             }
-            Refusal::Trimmed { first } => Code::Conflict
+            Refusal::Trimmed { first } => FailureCode::Conflict
                 .because(format!("the records before {first} are gone; read --from {first}")),
-            Refusal::BeyondTail { next } => Code::Conflict
+            Refusal::BeyondTail { next } => FailureCode::Conflict
                 .because(format!("the stream's next record is {next}; give a number up to that")),
-            Refusal::Overloaded(_) | Refusal::Unavailable => Code::Unavailable.because(
+            Refusal::Overloaded(_) | Refusal::Unavailable => FailureCode::Unavailable.because(
                 "the stream is not available just now; see `freshet cluster status`, and try again",
             ),
-            Refusal::StoreFull => Code::Unavailable.because(refusal.to_string()),
-            Refusal::Unknown => Code::Unknown.because(
+            Refusal::StoreFull => FailureCode::Unavailable.because(refusal.to_string()),
+            Refusal::Unknown => FailureCode::Unknown.because(
                 "the cluster stopped answering, and the change may have been stored; \
                  look with `freshet info` before repeating it",
             ),
-            Refusal::Damaged(_) => Code::Other.because(refusal.to_string()),
-            other => Code::Conflict.because(other.to_string()),
+            Refusal::Damaged(_) => FailureCode::Other.because(refusal.to_string()),
+            other => FailureCode::Conflict.because(other.to_string()),
         }
     }
 }
@@ -113,7 +115,9 @@ pub trait About<T> {
 
 impl<T> About<T> for Result<T, Error> {
     fn about(self, subject: impl ToString) -> anyhow::Result<T> {
-        self.map_err(|error| anyhow::Error::new(Failure::from(error)).context(subject.to_string()))
+        self.map_err(|error| {
+            anyhow::Error::new(CommandFailure::from(error)).context(subject.to_string())
+        })
     }
 }
 
@@ -123,6 +127,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     _ = writeln!(io::stderr(), "freshet: {error:#}");
-    let code = error.downcast_ref().map_or(Code::Other, |failure: &Failure| failure.code);
+    let code =
+        error.downcast_ref().map_or(FailureCode::Other, |failure: &CommandFailure| failure.code);
     ExitCode::from(code as u8)
 }

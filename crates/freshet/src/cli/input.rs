@@ -26,7 +26,8 @@ pub fn lines(mut input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> 
 /// The same for JSON values, however they are spread over lines.
 pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> anyhow::Result<()> {
     let allowance = Cell::new(ALLOWANCE_BYTES);
-    let parser = serde_json::Deserializer::from_reader(Rationed { input, allowance: &allowance });
+    let parser =
+        serde_json::Deserializer::from_reader(LimitedReader { input, allowance: &allowance });
     for value in parser.into_iter::<Box<RawValue>>() {
         let spent = allowance.replace(ALLOWANCE_BYTES) == 0;
         let value: Box<str> = match value {
@@ -45,12 +46,12 @@ pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> any
 }
 
 /// Fails once the allowance is spent, so that an endless value does not fill the memory.
-struct Rationed<'a, R> {
+struct LimitedReader<'a, R> {
     input: R,
     allowance: &'a Cell<usize>,
 }
 
-impl<R: Read> Read for Rationed<'_, R> {
+impl<R: Read> Read for LimitedReader<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.allowance.get() == 0 {
             return Err(io::ErrorKind::FileTooLarge.into());

@@ -4,12 +4,12 @@ use clap::Args;
 use freshet_client::{ListedStream, StreamName};
 use serde_json::json;
 
-use super::connection::Connection;
-use super::failure::Failure;
-use super::output::Format;
+use super::connection::ConnectionFlags;
+use super::failure::CommandFailure;
+use super::output::OutputFormat;
 
 #[derive(Args)]
-pub struct List {
+pub struct ListFlags {
     /// Only the names that begin with this, such as chats/
     #[arg(default_value = "", hide_default_value = true)]
     prefix: String,
@@ -23,18 +23,18 @@ pub struct List {
     #[arg(short, long)]
     long: bool,
     #[command(flatten)]
-    format: Format,
+    format: OutputFormat,
     #[command(flatten)]
-    connection: Connection,
+    connection: ConnectionFlags,
 }
 
-pub async fn list(flags: List) -> anyhow::Result<()> {
+pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
     let client = flags.connection.open().await?;
     let (mut after, mut wanted) = (flags.after, flags.limit.unwrap_or(usize::MAX));
     let mut found_any = false;
     while wanted > 0 {
         let page = client.list(&flags.prefix, after, wanted).await;
-        let page = page.map_err(Failure::from)?;
+        let page = page.map_err(CommandFailure::from)?;
         found_any |= !page.streams.is_empty();
         wanted = wanted.saturating_sub(page.streams.len());
         for ListedStream { name, content_type, first, next, closed } in page.streams {

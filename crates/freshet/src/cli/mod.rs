@@ -17,40 +17,40 @@ use clap::Subcommand;
 pub use self::output::print_completions;
 
 #[derive(Subcommand)]
-pub enum Command {
+pub enum ClientCommand {
     /// Create a stream, unless it exists just so
-    Create(streams::Create),
+    Create(streams::CreateFlags),
     /// Append standard input to a stream: each line or JSON value is a record, stored exactly once
     #[command(override_usage = "COMMAND | freshet append [OPTIONS] <NAME>")]
-    Append(append::Append),
+    Append(append::AppendFlags),
     /// Print a stream's records, from the oldest
     #[command(alias = "cat")]
-    Read(read::Read),
+    Read(read::ReadFlags),
     /// Print a stream's last 10 records and each new one, until the stream is closed
     Tail {
         #[command(flatten)]
-        flags: read::Read,
+        flags: read::ReadFlags,
         /// Changes nothing, and is there for fingers that type `tail -f`
         #[arg(short = 'f', long = "follow", hide = true)]
         _follow: bool,
     },
     /// List streams, in the order of their names
     #[command(alias = "list")]
-    Ls(list::List),
+    Ls(list::ListFlags),
     /// Show a stream's settings and extent
-    Info(streams::One),
+    Info(streams::StreamFlags),
     /// End a stream for good, so that its readers know that nothing follows
-    Close(streams::One),
+    Close(streams::StreamFlags),
     /// Drop a stream's oldest records
-    Trim(streams::Trim),
+    Trim(streams::TrimFlags),
     /// Delete streams
     #[command(alias = "delete")]
-    Rm(streams::Remove),
+    Rm(streams::RemoveFlags),
     /// See the nodes, and say where shards go
-    Cluster(cluster::Cluster),
+    Cluster(cluster::ClusterFlags),
 }
 
-pub fn run(command: Command) -> ExitCode {
+pub fn run(command: ClientCommand) -> ExitCode {
     // Connections have a thread of their own, and stay alive while a slow pipe blocks this one.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
@@ -63,7 +63,7 @@ pub fn run(command: Command) -> ExitCode {
     outcome.map_or_else(|error| failure::report(&error), |()| ExitCode::SUCCESS)
 }
 
-impl Command {
+impl ClientCommand {
     async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Create(flags) => streams::create(flags).await,

@@ -13,13 +13,13 @@ use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::Value;
 
 #[derive(Args, Clone, Copy)]
-pub struct Format {
+pub struct OutputFormat {
     /// Print JSON, one value on each line
     #[arg(long, global = true)]
     pub json: bool,
 }
 
-impl Format {
+impl OutputFormat {
     /// Unlike `println!`, this does not panic when the pipe is closed.
     pub fn print(self, json: Value, text: impl Display) -> anyhow::Result<()> {
         Ok(if self.json { writeln!(stdout(), "{json}") } else { writeln!(stdout(), "{text}") }?)
@@ -38,7 +38,7 @@ pub fn progress(template: &str, length: Option<u64>) -> ProgressBar {
 }
 
 /// Resolves when nobody reads standard output any more, which a write might never find out.
-pub async fn abandoned() {
+pub async fn stdout_closed() {
     let watch = || {
         let out = stdout();
         // A pipe's errors are reported whether or not they are asked for.

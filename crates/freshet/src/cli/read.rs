@@ -13,11 +13,11 @@ use rustix::fs::{FileType, fstat};
 use serde_json::Value;
 
 use super::failure::About;
-use super::output::{abandoned, progress};
-use super::streams::{One, instant};
+use super::output::{progress, stdout_closed};
+use super::streams::{StreamFlags, instant};
 
 #[derive(Args)]
-pub struct Read {
+pub struct ReadFlags {
     /// Begin at the record with this number
     #[arg(long, value_name = "NUMBER", group = "start")]
     from: Option<u64>,
@@ -31,7 +31,7 @@ pub struct Read {
     #[arg(long, value_name = "COUNT")]
     limit: Option<u64>,
     #[command(flatten)]
-    stream: One,
+    stream: StreamFlags,
 }
 
 fn since(text: &str) -> Result<Timestamp, &'static str> {
@@ -42,7 +42,7 @@ fn since(text: &str) -> Result<Timestamp, &'static str> {
     Ok(Timestamp(0) + now.saturating_sub(ago))
 }
 
-pub async fn read(flags: Read) -> anyhow::Result<()> {
+pub async fn read(flags: ReadFlags) -> anyhow::Result<()> {
     let chunks = flags.stream.open().await?.replay(flags.start().unwrap_or(Start::Oldest));
     // Anywhere but in a file, the records may be on their way to the terminal that has the bar.
     let bar = if fstat(stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) {
@@ -53,15 +53,15 @@ pub async fn read(flags: Read) -> anyhow::Result<()> {
     flags.print(chunks, bar).await
 }
 
-pub async fn tail(flags: Read) -> anyhow::Result<()> {
+pub async fn tail(flags: ReadFlags) -> anyhow::Result<()> {
     let chunks = flags.stream.open().await?.tail(flags.start().unwrap_or(Start::Last(10)));
     tokio::select! {
         printed = flags.print(chunks, ProgressBar::hidden()) => printed,
-        () = abandoned() => Ok(()),
+        () = stdout_closed() => Ok(()),
     }
 }
 
-impl Read {
+impl ReadFlags {
     fn start(&self) -> Option<Start> {
         let at = self.from.map(|number| Start::At(Seq(number)));
         at.or(self.last.map(Start::Last)).or(self.since.map(Start::Time))
@@ -102,20 +102,20 @@ impl Read {
     }
 }
 
-struct Record<'a> {
+struct PrintedRecord<'a> {
     number: u64,
     timestamp: Timestamp,
     body: &'a [u8],
 }
 
-fn records(chunk: &Chunk) -> impl Iterator<Item = Record<'_>> {
+fn records(chunk: &Chunk) -> impl Iterator<Item = PrintedRecord<'_>> {
     chunk.spans.iter().flat_map(|span| {
         let numbered = (span.first.0..).zip(span.bodies.iter());
-        numbered.map(|(number, body)| Record { number, timestamp: span.timestamp, body })
+        numbered.map(|(number, body)| PrintedRecord { number, timestamp: span.timestamp, body })
     })
 }
 
-impl Record<'_> {
+impl PrintedRecord<'_> {
     /// On one line. In valid JSON a line can break only where that means nothing.
     fn write_value(&self, out: &mut impl Write) -> io::Result<()> {
         let lines = self.body.split(|byte| matches!(byte, b'\n' | b'\r'));

@@ -10,25 +10,25 @@ use freshet_client::{
 };
 use serde_json::{Value, json};
 
-use super::connection::Connection;
+use super::connection::ConnectionFlags;
 use super::failure::About;
-use super::output::{Format, count, progress, table, time};
+use super::output::{OutputFormat, count, progress, table, time};
 
 /// `rm` deletes this many with one call.
 const DELETES_AT_ONCE: usize = 1000;
 
 #[derive(Args)]
-pub struct One {
+pub struct StreamFlags {
     /// The stream, such as chats/42
     #[arg(value_parser = name)]
     pub name: StreamName,
     #[command(flatten)]
-    pub format: Format,
+    pub format: OutputFormat,
     #[command(flatten)]
-    pub connection: Connection,
+    pub connection: ConnectionFlags,
 }
 
-impl One {
+impl StreamFlags {
     pub async fn open(&self) -> anyhow::Result<Stream> {
         Ok(self.connection.open().await?.stream(self.name.as_str())?)
     }
@@ -106,7 +106,7 @@ fn future(text: &str) -> Result<Timestamp, &'static str> {
 }
 
 #[derive(Args)]
-pub struct Create {
+pub struct CreateFlags {
     #[command(flatten)]
     settings: SettingsFlags,
     /// Begin with this stream's settings and records, and copy none of them
@@ -116,11 +116,11 @@ pub struct Create {
     #[arg(long, value_name = "NUMBER", requires = "fork_of")]
     before: Option<u64>,
     #[command(flatten)]
-    stream: One,
+    stream: StreamFlags,
 }
 
 pub async fn create(
-    Create { settings, fork_of, before, stream: flags }: Create,
+    CreateFlags { settings, fork_of, before, stream: flags }: CreateFlags,
 ) -> anyhow::Result<()> {
     let (name, stream) = (&flags.name, flags.open().await?);
     let info = match fork_of {
@@ -135,7 +135,7 @@ pub async fn create(
     flags.format.print(describe(name, &info), text)
 }
 
-pub async fn info(flags: One) -> anyhow::Result<()> {
+pub async fn info(flags: StreamFlags) -> anyhow::Result<()> {
     let name = &flags.name;
     let info = flags.open().await?.info().await.about(name)?;
     let expires = match info.settings.expiry {
@@ -156,7 +156,7 @@ pub async fn info(flags: One) -> anyhow::Result<()> {
     flags.format.print(describe(name, &info), table(&rows.map(|(key, value)| [key.into(), value])))
 }
 
-pub async fn close(flags: One) -> anyhow::Result<()> {
+pub async fn close(flags: StreamFlags) -> anyhow::Result<()> {
     let name = &flags.name;
     let next = flags.open().await?.close().await.about(name)?;
     let text = format!("{name} is closed after {}", count(next.0, "record"));
@@ -164,16 +164,16 @@ pub async fn close(flags: One) -> anyhow::Result<()> {
 }
 
 #[derive(Args)]
-pub struct Trim {
+pub struct TrimFlags {
     #[command(flatten)]
-    cut: Cut,
+    cut: TrimPoint,
     #[command(flatten)]
-    stream: One,
+    stream: StreamFlags,
 }
 
 #[derive(Args)]
 #[group(required = true, multiple = false)]
-struct Cut {
+struct TrimPoint {
     /// Drop the records with lower numbers than this
     #[arg(long, value_name = "NUMBER")]
     before: Option<u64>,
@@ -182,7 +182,7 @@ struct Cut {
     keep: Option<u64>,
 }
 
-pub async fn trim(Trim { cut, stream: flags }: Trim) -> anyhow::Result<()> {
+pub async fn trim(TrimFlags { cut, stream: flags }: TrimFlags) -> anyhow::Result<()> {
     let (name, stream) = (&flags.name, flags.open().await?);
     let before = match cut.keep {
         Some(keep) => stream.info().await.about(name)?.next.0.saturating_sub(keep),
@@ -193,7 +193,7 @@ pub async fn trim(Trim { cut, stream: flags }: Trim) -> anyhow::Result<()> {
 }
 
 #[derive(Args)]
-pub struct Remove {
+pub struct RemoveFlags {
     /// The streams
     #[arg(required = true, value_parser = name)]
     names: Vec<StreamName>,
@@ -201,12 +201,14 @@ pub struct Remove {
     #[arg(short, long)]
     force: bool,
     #[command(flatten)]
-    format: Format,
+    format: OutputFormat,
     #[command(flatten)]
-    connection: Connection,
+    connection: ConnectionFlags,
 }
 
-pub async fn remove(Remove { names, force, format, connection }: Remove) -> anyhow::Result<()> {
+pub async fn remove(
+    RemoveFlags { names, force, format, connection }: RemoveFlags,
+) -> anyhow::Result<()> {
     let client = connection.open().await?;
     let ask = async |names: &[StreamName], op: Op| -> Vec<Result<Answer, Error>> {
         client.batch(names.iter().map(|name| Item { name: name.clone(), op: op.clone() })).await

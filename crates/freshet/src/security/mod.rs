@@ -21,7 +21,7 @@ use self::watch::watch;
 
 #[derive(Args)]
 #[command(next_help_heading = "Security")]
-pub struct Security {
+pub struct SecurityFlags {
     /// Ask every request for a token signed by one of these keys (see `freshet key`). Changes to
     /// the file take effect within seconds
     #[arg(long, env = "FRESHET_AUTH_KEYS", value_name = "FILE")]
@@ -47,7 +47,7 @@ pub struct Security {
     /// The ports that speak TLS [default: all three]
     #[arg(long, env = "FRESHET_TLS_PORTS", value_name = "PORTS", requires = "tls_cert")]
     #[arg(value_delimiter = ',')]
-    tls_ports: Vec<Side>,
+    tls_ports: Vec<PortKind>,
     /// The authorities that vouch for other nodes, in PEM [default: the system's]
     #[arg(long, env = "FRESHET_PEER_CA", value_name = "FILE", requires = "tls_cert")]
     peer_ca: Option<PathBuf>,
@@ -58,13 +58,13 @@ pub struct Security {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum Side {
+pub enum PortKind {
     Clients,
     Admin,
     Peers,
 }
 
-impl Security {
+impl SecurityFlags {
     /// Peers always prove that they know the cluster's secret, so their port may be anywhere.
     pub fn check_exposure(&self, flag: &str, address: SocketAddr) -> anyhow::Result<()> {
         let is_private = address.ip().to_canonical().is_loopback();
@@ -76,16 +76,16 @@ impl Security {
         Ok(())
     }
 
-    pub fn scheme(&self, side: Side) -> &'static str {
-        if self.encrypts(side) { "https" } else { "http" }
+    pub fn scheme(&self, kind: PortKind) -> &'static str {
+        if self.encrypts(kind) { "https" } else { "http" }
     }
 
-    fn encrypts(&self, side: Side) -> bool {
-        self.tls_cert.is_some() && (self.tls_ports.is_empty() || self.tls_ports.contains(&side))
+    fn encrypts(&self, kind: PortKind) -> bool {
+        self.tls_cert.is_some() && (self.tls_ports.is_empty() || self.tls_ports.contains(&kind))
     }
 
     /// Reads the files, and goes on watching them.
-    pub fn load(&self) -> anyhow::Result<Locks<'_>> {
+    pub fn load(&self) -> anyhow::Result<PortSecurity<'_>> {
         let keyring = self.auth_keys.clone().map(|keys| {
             let keyring = Arc::<Keyring>::default();
             let watched = keyring.clone();
@@ -93,7 +93,7 @@ impl Security {
         });
         let pair = self.tls_cert.clone().zip(self.tls_key.clone());
         let certificate = pair.map(|(chain, key)| Certificate::watch(chain, key));
-        Ok(Locks {
+        Ok(PortSecurity {
             flags: self,
             keyring: keyring.transpose()?,
             certificate: certificate.transpose()?,
@@ -102,15 +102,15 @@ impl Security {
 }
 
 /// The keys and the certificate, ready to be put on ports.
-pub struct Locks<'a> {
-    flags: &'a Security,
+pub struct PortSecurity<'a> {
+    flags: &'a SecurityFlags,
     keyring: Option<Arc<Keyring>>,
     certificate: Option<Arc<Certificate>>,
 }
 
-impl Locks<'_> {
-    pub fn port(&self, side: Side, listener: TcpListener, config: &NodeConfig) -> Port {
-        let tls = self.certificate(side).map(|it| it.settings(&["h2", "http/1.1"]));
+impl PortSecurity<'_> {
+    pub fn port(&self, kind: PortKind, listener: TcpListener, config: &NodeConfig) -> Port {
+        let tls = self.certificate(kind).map(|it| it.settings(&["h2", "http/1.1"]));
         // Without tokens, these two are all that keeps a web page out of its visitor's node.
         let (origins, hosts) = match self.keyring {
             Some(_) => (AllowedOrigins::Any, AllowedHosts::Any),
@@ -128,15 +128,21 @@ impl Locks<'_> {
         listener: TcpListener,
         advertised: &str,
     ) -> anyhow::Result<Arc<dyn Network>> {
-        let Some(certificate) = self.certificate(Side::Peers) else {
+        let Some(certificate) = self.certificate(PortKind::Peers) else {
             return Ok(Arc::new(Tcp::new(listener)?));
         };
         let roots = peers::roots(self.flags.peer_ca.as_deref()).context("cannot use --peer-ca")?;
         let name = self.flags.peer_name.clone();
-        Ok(Arc::new(peers::Tls::new(Tcp::new(listener)?, certificate, roots, name, advertised)?))
+        Ok(Arc::new(peers::TlsNetwork::new(
+            Tcp::new(listener)?,
+            certificate,
+            roots,
+            name,
+            advertised,
+        )?))
     }
 
-    fn certificate(&self, side: Side) -> Option<&Arc<Certificate>> {
-        self.certificate.as_ref().filter(|_| self.flags.encrypts(side))
+    fn certificate(&self, kind: PortKind) -> Option<&Arc<Certificate>> {
+        self.certificate.as_ref().filter(|_| self.flags.encrypts(kind))
     }
 }

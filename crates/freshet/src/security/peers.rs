@@ -27,7 +27,7 @@ const MOST_HANDSHAKES: usize = 1024;
 /// A peer is dialled several times a second.
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
-pub struct Tls {
+pub struct TlsNetwork {
     tcp: Tcp,
     acceptor: TlsAcceptor,
     connector: TlsConnector,
@@ -38,7 +38,7 @@ pub struct Tls {
     quiet_until: parking_lot::Mutex<Instant>,
 }
 
-impl Tls {
+impl TlsNetwork {
     /// Fails if this node would refuse its own certificate. Nodes that cannot reach each other
     /// take each other for dead, so it had better not join.
     pub fn new(
@@ -66,7 +66,8 @@ impl Tls {
         let (chain, name) = (certificate.chain(), tls.name_at(advertised)?);
         let now = UnixTime::now();
         if let Err(error) = verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now) {
-            let (why, advice) = (words(&error), "see --peer-ca, --peer-name and --tls-ports");
+            let (why, advice) =
+                (describe_tls_error(&error), "see --peer-ca, --peer-name and --tls-ports");
             bail!("other nodes would refuse this one, since {why}; {advice}");
         }
         Ok(tls)
@@ -77,22 +78,22 @@ impl Tls {
         self.name.clone().map_or_else(|| server_name(host), Ok)
     }
 
-    fn complain(&self, address: &str, error: &io::Error) {
+    fn warn_of_tls_error(&self, address: &str, error: &io::Error) {
         let (mut quiet_until, now) = (self.quiet_until.lock(), Instant::now());
         if error.kind() == io::ErrorKind::InvalidData && now >= *quiet_until {
             *quiet_until = now + COMPLAIN_EVERY;
-            tracing::warn!(%address, error = %words(error), "TLS with a peer fails");
+            tracing::warn!(%address, error = %describe_tls_error(error), "TLS with a peer fails");
         }
     }
 }
 
 #[async_trait]
-impl Network for Tls {
+impl Network for TlsNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         let socket = self.tcp.connect(address).await?;
         let handshake = self.connector.connect(self.name_at(address)?, socket);
         let encrypted = timeout(HANDSHAKE_WITHIN, handshake).await?;
-        Ok(Box::new(encrypted.inspect_err(|error| self.complain(address, error))?))
+        Ok(Box::new(encrypted.inspect_err(|error| self.warn_of_tls_error(address, error))?))
     }
 
     async fn accept(&self) -> io::Result<Connection> {
@@ -112,7 +113,7 @@ impl Network for Tls {
     }
 }
 
-fn words(error: &(dyn std::error::Error + 'static)) -> String {
+fn describe_tls_error(error: &(dyn std::error::Error + 'static)) -> String {
     explain_tls(error).map_or_else(|| error.to_string(), Into::into)
 }
 

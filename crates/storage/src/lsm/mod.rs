@@ -20,7 +20,7 @@ mod table;
 
 pub use manifest::{Manifest, Run};
 pub use reader::{CacheSizes, ListQuery, ListScan, RecordReader, RunReader};
-pub(crate) use scan::{Doubt, Scan, Source, Stream, load};
+pub(crate) use scan::{LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub use table::{
     BlockRef, Extent, Index, Part, Row, RowKey, StreamRef, Table, TableSizes, WrittenTable,
 };

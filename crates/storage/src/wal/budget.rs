@@ -18,7 +18,7 @@ pub struct RecoveryBudget {
 }
 
 /// One reader's part of a [`RecoveryBudget`], which goes back when this is dropped.
-pub(super) struct Reservation {
+pub(super) struct RecoveryReservation {
     budget: RecoveryBudget,
     parts: OwnedSemaphorePermit,
 }
@@ -34,15 +34,15 @@ impl RecoveryBudget {
     }
 
     /// Waits, in order of arrival, until some of the budget is free.
-    pub(super) async fn reserve(&self) -> Reservation {
+    pub(super) async fn reserve(&self) -> RecoveryReservation {
         let parts = self.parts.clone().acquire_owned().await.expect("it is never closed");
-        let mut reservation = Reservation { budget: self.clone(), parts };
+        let mut reservation = RecoveryReservation { budget: self.clone(), parts };
         reservation.grow();
         reservation
     }
 }
 
-impl Reservation {
+impl RecoveryReservation {
     pub fn bytes(&self) -> usize {
         self.parts.num_permits() * self.budget.part_bytes
     }
@@ -67,7 +67,7 @@ mod tests {
     fn readers_share_the_budget_and_the_rest_wait_their_turn() {
         let budget = RecoveryBudget::new(3200);
         let mut held: Vec<_> = std::iter::from_fn(|| budget.reserve().now_or_never()).collect();
-        let bytes: Vec<_> = held.iter().map(Reservation::bytes).collect();
+        let bytes: Vec<_> = held.iter().map(RecoveryReservation::bytes).collect();
         assert_eq!(bytes, [1600, 800, 400, 200, 100, 100]);
 
         let mut last = held.pop().unwrap();

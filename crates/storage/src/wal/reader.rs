@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::future::select;
 use futures::stream::FuturesUnordered;
 
-use super::budget::{RecoveryBudget, Reservation};
+use super::budget::{RecoveryBudget, RecoveryReservation};
 use super::object::{Contents, PREAMBLE_BYTES, declared_length, decode_batch};
 use crate::keys::WalKeys;
 use crate::store::retrying::READS_BEFORE_DAMAGE;
@@ -35,11 +35,11 @@ pub(super) enum Visit {
     Fence,
 }
 
-pub(super) struct LogReader {
+pub(super) struct WalReader {
     slots: Slots,
-    memory: Reservation,
+    memory: RecoveryReservation,
     /// Visits that have been begun, and whose results have not been taken in.
-    begun: FuturesUnordered<Task<Option<Found>>>,
+    begun: FuturesUnordered<Task<Option<FoundObject>>>,
     /// The first batch that has not been handed out. All that lies before it is forgotten.
     next: BatchNo,
     /// The first batch that, by all that has been read, the writer cannot have acknowledged.
@@ -47,8 +47,8 @@ pub(super) struct LogReader {
     /// The highest durable prefix that the writer is known to have stated.
     stated_end: BatchNo,
     /// The batches that some object covers.
-    batches: BTreeMap<BatchNo, Batch>,
-    /// The size of those that are [`Batch::Held`].
+    batches: BTreeMap<BatchNo, BufferedBatch>,
+    /// The size of those that are [`BufferedBatch::Held`].
     held_bytes: u64,
     /// The slots that are known to hold something, be it a fence.
     occupied: BTreeSet<BatchNo>,
@@ -62,26 +62,26 @@ pub(super) struct LogReader {
     denials: BTreeMap<BatchNo, Unreadable>,
 }
 
-enum Batch {
+enum BufferedBatch {
     /// A sound copy, still compressed.
-    Held(Source, Bytes),
+    Held(ObjectSource, Bytes),
     /// A sound copy was dropped to make room while an earlier batch was missing.
-    Evicted(Source),
+    Evicted(ObjectSource),
     /// Every copy so far is damaged.
     Damaged,
 }
 
 /// An object of the log whose length is known.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Source {
+struct ObjectSource {
     slot: BatchNo,
     bytes: u64,
 }
 
 /// What a read of an occupied slot gave: its contents, unless the object is too long for the read.
-type Found = (Source, Option<Contents>);
+type FoundObject = (ObjectSource, Option<Contents>);
 
-impl LogReader {
+impl WalReader {
     /// Waits for a part of the budget. The log is known not to end before `least_end`.
     pub async fn open(
         bucket: &RetryingStore,
@@ -157,22 +157,22 @@ impl LogReader {
 
     /// Whether the next batch is in memory.
     pub fn has_batch(&self) -> bool {
-        matches!(self.batches.get(&self.next), Some(Batch::Held(..)))
+        matches!(self.batches.get(&self.next), Some(BufferedBatch::Held(..)))
     }
 
     /// Whether [`fetch_known`](Self::fetch_known) has anything to fetch.
     pub fn has_known_objects(&self) -> bool {
         !self.oversized.is_empty()
-            || matches!(self.batches.get(&self.next), Some(Batch::Evicted(_)))
+            || matches!(self.batches.get(&self.next), Some(BufferedBatch::Evicted(_)))
     }
 
     /// Hands out the next batch, if it is in memory and sound.
     pub fn take_batch(&mut self) -> Option<Vec<Entry>> {
         let batch = self.batches.get_mut(&self.next)?;
-        let Batch::Held(_, frame) = batch else { return None };
+        let BufferedBatch::Held(_, frame) = batch else { return None };
         let entries = decode_batch(frame);
         self.held_bytes -= frame.len() as u64;
-        *batch = Batch::Damaged;
+        *batch = BufferedBatch::Damaged;
         entries.ok().inspect(|_| self.skip_batch())
     }
 
@@ -195,8 +195,8 @@ impl LogReader {
             return false;
         }
         for batch in self.batches.values_mut() {
-            if let Batch::Held(source, _) = batch {
-                *batch = Batch::Evicted(*source);
+            if let BufferedBatch::Held(source, _) = batch {
+                *batch = BufferedBatch::Evicted(*source);
             }
         }
         self.held_bytes = 0;
@@ -242,7 +242,7 @@ impl LogReader {
     pub async fn fetch_known(&mut self) -> bool {
         let mut room = self.room();
         let mut sources = BTreeSet::new();
-        let mut admit = |source: Source| {
+        let mut admit = |source: ObjectSource| {
             let fits = sources.is_empty() || source.bytes <= room;
             let is_admitted = fits && sources.len() < PARALLEL_READS as usize;
             if is_admitted && sources.insert(source) {
@@ -253,14 +253,14 @@ impl LogReader {
         for number in (self.next.0..).map(BatchNo) {
             match self.batches.get(&number) {
                 // It stays so only if its object can no longer be read.
-                Some(&Batch::Evicted(source)) if admit(source) => {
-                    self.batches.insert(number, Batch::Damaged);
+                Some(&BufferedBatch::Evicted(source)) if admit(source) => {
+                    self.batches.insert(number, BufferedBatch::Damaged);
                 }
                 _ => break,
             }
         }
         while let Some(first) = self.oversized.first_entry()
-            && admit(Source { slot: *first.key(), bytes: *first.get() })
+            && admit(ObjectSource { slot: *first.key(), bytes: *first.get() })
         {
             first.remove();
         }
@@ -273,7 +273,7 @@ impl LogReader {
 
     async fn absorb_all(
         &mut self,
-        mut reads: FuturesUnordered<impl Future<Output = Option<Found>>>,
+        mut reads: FuturesUnordered<impl Future<Output = Option<FoundObject>>>,
     ) {
         while let Some(read) = reads.next().await {
             if let Some((source, contents)) = read {
@@ -285,7 +285,7 @@ impl LogReader {
         }
     }
 
-    fn absorb(&mut self, source: Source, contents: Option<Contents>) {
+    fn absorb(&mut self, source: ObjectSource, contents: Option<Contents>) {
         self.occupied.insert(source.slot);
         if source.bytes > 0 {
             self.last_written = self.last_written.max(Some(source.slot));
@@ -303,11 +303,13 @@ impl LogReader {
                 self.end = self.end.max(durable);
                 self.stated_end = self.stated_end.max(durable);
                 for (number, frame) in batches.into_iter().filter(|(n, _)| *n >= self.next) {
-                    let batch = self.batches.entry(number).or_insert(Batch::Damaged);
-                    if let (Batch::Damaged | Batch::Evicted(_), Some(frame)) = (&batch, frame) {
+                    let batch = self.batches.entry(number).or_insert(BufferedBatch::Damaged);
+                    if let (BufferedBatch::Damaged | BufferedBatch::Evicted(_), Some(frame)) =
+                        (&batch, frame)
+                    {
                         self.held_bytes += frame.len() as u64;
                         // A slice would keep the whole object in memory, with all that it carries.
-                        *batch = Batch::Held(source, Bytes::copy_from_slice(&frame));
+                        *batch = BufferedBatch::Held(source, Bytes::copy_from_slice(&frame));
                     }
                 }
             }
@@ -324,7 +326,7 @@ struct Slots {
 
 impl Slots {
     /// Reads at most `limit` bytes. `None` if the slot is free.
-    async fn read(&self, slot: BatchNo, limit: u64) -> Option<Found> {
+    async fn read(&self, slot: BatchNo, limit: u64) -> Option<FoundObject> {
         let key = &self.log.slot(slot);
         self.until_sound(|| async move {
             let front = match self.bucket.try_get(key, limit, Some(limit)).await {
@@ -333,14 +335,14 @@ impl Slots {
             };
             let is_cut_short = |length: &u64| front.len() as u64 == limit && *length > limit;
             Some(match declared_length(&front).filter(is_cut_short) {
-                Some(bytes) => (Source { slot, bytes }, None),
+                Some(bytes) => (ObjectSource { slot, bytes }, None),
                 None => self.parse(slot, &front),
             })
         })
         .await
     }
 
-    async fn read_whole(&self, Source { slot, bytes }: Source) -> Option<Found> {
+    async fn read_whole(&self, ObjectSource { slot, bytes }: ObjectSource) -> Option<FoundObject> {
         let key = &self.log.slot(slot);
         self.until_sound(|| async move {
             match self.bucket.try_get(key, bytes, None).await {
@@ -353,25 +355,25 @@ impl Slots {
 
     /// Finds out by a listing what is in a slot that the store refuses to read. It may refuse free
     /// slots and fences too, and taking those for data would move the end of the log on for ever.
-    async fn list_denied(&self, slot: BatchNo, denial: Unreadable) -> Option<Found> {
+    async fn list_denied(&self, slot: BatchNo, denial: Unreadable) -> Option<FoundObject> {
         let folder = self.log.folder();
         let after = slot.0.checked_sub(1).map_or(folder.clone(), |it| self.log.slot(BatchNo(it)));
         let listed = self.bucket.list(&folder, &after..&self.log.slot(slot + 1)).await;
         let bytes = listed.first()?.bytes;
         let contents = if bytes == 0 { Contents::Fence } else { Contents::Denied(denial) };
-        Some((Source { slot, bytes }, Some(contents)))
+        Some((ObjectSource { slot, bytes }, Some(contents)))
     }
 
-    fn parse(&self, slot: BatchNo, object: &Bytes) -> Found {
-        let source = Source { slot, bytes: object.len() as u64 };
+    fn parse(&self, slot: BatchNo, object: &Bytes) -> FoundObject {
+        let source = ObjectSource { slot, bytes: object.len() as u64 };
         (source, Some(Contents::parse(self.log.node, slot, object)))
     }
 
     /// Repeats a read that shows damage, in case that happened on the way.
-    async fn until_sound<F: Future<Output = Option<Found>>>(
+    async fn until_sound<F: Future<Output = Option<FoundObject>>>(
         &self,
         read: impl Fn() -> F,
-    ) -> Option<Found> {
+    ) -> Option<FoundObject> {
         for _ in 1..READS_BEFORE_DAMAGE {
             match read().await? {
                 (_, Some(contents)) if contents.is_damaged() => {
@@ -385,7 +387,7 @@ impl Slots {
 
     /// A failover waits for the slowest of a whole window of fences. So each is sent twice, if the
     /// store has capacity to spare.
-    async fn fence(&self, slot: BatchNo, limit: u64) -> Found {
+    async fn fence(&self, slot: BatchNo, limit: u64) -> FoundObject {
         if !self.bucket.has_spare_capacity() {
             return self.fence_once(slot, limit).await;
         }
@@ -394,7 +396,7 @@ impl Slots {
         select(pin!(twins.0), pin!(twins.1)).await.factor_first().0
     }
 
-    async fn fence_once(&self, slot: BatchNo, limit: u64) -> Found {
+    async fn fence_once(&self, slot: BatchNo, limit: u64) -> FoundObject {
         let host = self.bucket.host();
         let mut backoff = Backoff::new(host, "a fence");
         while !self.bucket.put(&self.log.slot(slot), &[], Put::IfAbsent).await {
@@ -407,6 +409,6 @@ impl Slots {
                 None => backoff.wait("the slot is taken, but does not read back").await,
             }
         }
-        (Source { slot, bytes: 0 }, Some(Contents::Fence))
+        (ObjectSource { slot, bytes: 0 }, Some(Contents::Fence))
     }
 }

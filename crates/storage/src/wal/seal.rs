@@ -17,7 +17,7 @@ use freshet_host::{Event, Instant, Task, ThreadPool};
 
 use super::audit::last_written;
 use super::budget::RecoveryBudget;
-use super::reader::{LogReader, PARALLEL_READS, Visit};
+use super::reader::{PARALLEL_READS, Visit, WalReader};
 use crate::RetryingStore;
 use crate::keys::WalKeys;
 
@@ -52,18 +52,18 @@ pub struct BatchRange {
 /// The recovery of one log, from its trim point on.
 pub struct WalRecovery {
     sealed: SealedLog,
-    reader: LogReader,
+    reader: WalReader,
     /// The first slot that has never been visited.
     unvisited: BatchNo,
     /// Slots up to here are read before any more are fenced.
     horizon: BatchNo,
     /// The last batch whose absence was checked by a second look.
     rechecked: Option<BatchNo>,
-    listing: Listing,
+    listing: SurvivorListing,
 }
 
 /// The search for objects beyond the fences, which begins with the first of them.
-enum Listing {
+enum SurvivorListing {
     NotBegun,
     Running { last_slot: Task<Option<BatchNo>>, deadline: Instant },
     Over,
@@ -73,14 +73,14 @@ impl WalRecovery {
     /// Waits for a part of the budget, which it holds until it is dropped.
     pub async fn open(bucket: &RetryingStore, budget: &RecoveryBudget, sealed: SealedLog) -> Self {
         let reader =
-            LogReader::open(bucket, budget, sealed.log, sealed.trim, sealed.reported).await;
+            WalReader::open(bucket, budget, sealed.log, sealed.trim, sealed.reported).await;
         Self {
             sealed,
             unvisited: sealed.trim,
             horizon: reader.end() + READ_AHEAD,
             reader,
             rechecked: None,
-            listing: Listing::NotBegun,
+            listing: SurvivorListing::NotBegun,
         }
     }
 
@@ -142,7 +142,7 @@ impl WalRecovery {
 
     fn is_about_to_fence(&self) -> bool {
         let has_reading = self.reader.has_known_objects() || self.unvisited < self.reading_goal();
-        !has_reading && matches!(self.listing, Listing::NotBegun)
+        !has_reading && matches!(self.listing, SurvivorListing::NotBegun)
     }
 
     /// The slot that reading should reach. While the last slot visited is the writer's, the log
@@ -176,7 +176,7 @@ impl WalRecovery {
         let visits = free.map(|slot| (slot, Visit::Fence));
         let visits = visits.chain(beyond.map(|slot| (slot, Visit::Read))).collect();
         self.unvisited = self.unvisited.max(window_end).max(end + READ_AHEAD);
-        if matches!(self.listing, Listing::NotBegun) {
+        if matches!(self.listing, SurvivorListing::NotBegun) {
             self.listing = self.begin_listing();
         }
         self.reader.begin_visits(visits);
@@ -203,20 +203,20 @@ impl WalRecovery {
         self.reader.visit(free.map(|slot| (slot, Visit::Read)).collect()).await
     }
 
-    fn begin_listing(&self) -> Listing {
+    fn begin_listing(&self) -> SurvivorListing {
         let (bucket, log) = (self.reader.bucket().clone(), self.sealed.log);
         let from = self.unvisited;
         let last_slot = async move { last_written(&bucket, log, from).await };
         let host = self.reader.bucket().host();
         let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
-        Listing::Running { last_slot: host.spawn(ThreadPool::Compute, last_slot), deadline }
+        SurvivorListing::Running { last_slot: host.spawn(ThreadPool::Compute, last_slot), deadline }
     }
 
     /// Moves the horizon past any object that the listing shows beyond the slots visited.
     async fn consult_listing(&mut self) -> bool {
         let host = self.reader.bucket().host();
-        let listing = std::mem::replace(&mut self.listing, Listing::Over);
-        let Listing::Running { last_slot, deadline } = listing else { return false };
+        let listing = std::mem::replace(&mut self.listing, SurvivorListing::Over);
+        let SurvivorListing::Running { last_slot, deadline } = listing else { return false };
         if let Some(Some(last)) = host.timeout(deadline - host.now(), last_slot).await {
             self.horizon = self.horizon.max(last + 1);
         }
@@ -233,7 +233,7 @@ pub async fn read_finished(
     batches: Range<BatchNo>,
     mut take: impl FnMut(BatchNo, Option<Vec<Entry>>),
 ) {
-    let mut reader = LogReader::open(bucket, budget, log, batches.start, batches.end).await;
+    let mut reader = WalReader::open(bucket, budget, log, batches.start, batches.end).await;
     let mut unvisited = batches.start;
     while reader.next() < batches.end {
         let number = reader.next();

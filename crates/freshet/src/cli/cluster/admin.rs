@@ -11,9 +11,9 @@ use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
-use super::view::View;
-use crate::cli::connection::{Terms, url};
-use crate::cli::failure::{Code, Failure};
+use super::view::ClusterStatus;
+use crate::cli::connection::{CommonConnectionFlags, url};
+use crate::cli::failure::{CommandFailure, FailureCode};
 use crate::cli::output::progress;
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -27,21 +27,21 @@ pub struct AdminFlags {
     #[arg(default_value = "http://127.0.0.1:4438", value_parser = url)]
     admin: Vec<String>,
     #[command(flatten)]
-    terms: Terms,
+    common: CommonConnectionFlags,
 }
 
-pub struct Admin {
+pub struct AdminClient {
     flags: AdminFlags,
     http: reqwest::Client,
 }
 
-impl Admin {
+impl AdminClient {
     pub fn new(flags: AdminFlags) -> Result<Self> {
         let mut http = reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN);
-        if let Some(token) = flags.terms.token()? {
+        if let Some(token) = flags.common.token()? {
             http = http.default_headers([(AUTHORIZATION, token.header())].into_iter().collect());
         }
-        let named = flags.terms.authority(|pem| Ok(Certificate::from_pem_bundle(pem)?))?;
+        let named = flags.common.authority(|pem| Ok(Certificate::from_pem_bundle(pem)?))?;
         // A container may have no authorities of its own, which matters only if they are needed.
         let is_plain = flags.admin.iter().all(|url| url.starts_with("http:"));
         if named.is_some() || is_plain {
@@ -59,12 +59,16 @@ impl Admin {
         self.call(Method::POST, path).await.map(drop)
     }
 
-    pub async fn view(&self) -> Result<View> {
-        View::deserialize(self.get(&["cluster"]).await?).context(WRONG_PORT)
+    pub async fn view(&self) -> Result<ClusterStatus> {
+        ClusterStatus::deserialize(self.get(&["cluster"]).await?).context(WRONG_PORT)
     }
 
     /// Watches the cluster until `left` counts no more steps of the `task`.
-    pub async fn see_through(&self, task: &str, left: impl Fn(&View) -> Result<u64>) -> Result<()> {
+    pub async fn wait_until_done(
+        &self,
+        task: &str,
+        left: impl Fn(&ClusterStatus) -> Result<u64>,
+    ) -> Result<()> {
         let bar = progress("{spinner} {msg} {wide_bar} {pos} of {len}", None);
         bar.set_message(task.to_owned());
         let (mut most, mut least, mut advanced) = (0, u64::MAX, Instant::now());
@@ -75,9 +79,9 @@ impl Admin {
                 return Ok(());
             } else if left < least {
                 (least, advanced) = (left, Instant::now());
-            } else if advanced.elapsed() > self.flags.terms.patience {
+            } else if advanced.elapsed() > self.flags.common.patience {
                 let advice = "is stuck, and stays ordered; see `freshet cluster status`";
-                return Err(Code::Unavailable.because(format!("{task} {advice}")).into());
+                return Err(FailureCode::Unavailable.because(format!("{task} {advice}")).into());
             }
             most = most.max(left);
             bar.set_length(most);
@@ -88,24 +92,26 @@ impl Admin {
 
     /// Asks each node in turn, which is safe since every order may be given twice.
     async fn call(&self, method: Method, path: &[&str]) -> Result<String> {
-        let mut troubles = Vec::new();
+        let mut errors = Vec::new();
         for base in &self.flags.admin {
             match self.ask(base, method.clone(), path).await {
                 Ok((status, body)) if status.is_success() => return Ok(body),
                 Ok((StatusCode::SERVICE_UNAVAILABLE, why)) => {
-                    troubles.push(format!("{base}: {}", why.trim()));
+                    errors.push(format!("{base}: {}", why.trim()));
                 }
                 Ok((StatusCode::NOT_FOUND, _)) if method == Method::GET => {
-                    return Err(Code::Other.because(WRONG_PORT).into());
+                    return Err(FailureCode::Other.because(WRONG_PORT).into());
                 }
-                Ok((status, why)) => return Err(Failure::rejected(status.as_u16(), &why).into()),
-                Err(error) => troubles.push(match explain_tls(error.as_ref()) {
+                Ok((status, why)) => {
+                    return Err(CommandFailure::rejected(status.as_u16(), &why).into());
+                }
+                Err(error) => errors.push(match explain_tls(error.as_ref()) {
                     Some(why) => format!("{base}: {why}"),
                     None => format!("{base}: {}", error.root_cause()),
                 }),
             }
         }
-        Err(Failure::unanswered(&troubles.join("; "), "--admin").into())
+        Err(CommandFailure::unanswered(&errors.join("; "), "--admin").into())
     }
 
     async fn ask(&self, base: &str, method: Method, path: &[&str]) -> Result<(StatusCode, String)> {

@@ -9,23 +9,23 @@ use freshet_client::StreamName;
 use serde::Deserialize;
 use serde_json::json;
 
-use self::admin::{Admin, AdminFlags};
-use self::view::{Node, Shard, View};
-use super::failure::Code;
-use super::output::{Format, count};
+use self::admin::{AdminClient, AdminFlags};
+use self::view::{ClusterStatus, NodeStatus, ShardStatus};
+use super::failure::FailureCode;
+use super::output::{OutputFormat, count};
 
 #[derive(Args)]
-pub struct Cluster {
+pub struct ClusterFlags {
     #[command(subcommand)]
-    order: Order,
+    command: ClusterCommand,
     #[command(flatten)]
-    format: Format,
+    format: OutputFormat,
     #[command(flatten)]
     admin: AdminFlags,
 }
 
 #[derive(Subcommand)]
-enum Order {
+enum ClusterCommand {
     /// Show the nodes and their shards
     Status,
     /// Move every shard off a node. It goes on relaying, and takes none until it is weighed again
@@ -42,7 +42,7 @@ enum Order {
     /// Move a stream's shard to a node, and pin it there
     Move {
         #[command(flatten)]
-        which: Which,
+        selector: ShardSelector,
         /// The node's number, URL or host
         #[arg(long, value_name = "NODE")]
         to: String,
@@ -50,9 +50,9 @@ enum Order {
     /// Let the cluster place a shard that was moved
     Unpin {
         #[command(flatten)]
-        which: Which,
+        selector: ShardSelector,
         /// Every pinned shard
-        #[arg(long, group = "Which")]
+        #[arg(long, group = "ShardSelector")]
         all: bool,
     },
     /// Accept the loss that stopped a dead node's shards, unless its log is whole again, and serve them
@@ -65,13 +65,13 @@ enum Order {
     /// Give up, for good, whatever cannot be read in a shard's runs and stream objects
     AcceptLoss {
         #[command(flatten)]
-        which: Which,
+        selector: ShardSelector,
     },
 }
 
 #[derive(Args)]
 #[group(required = true, multiple = false)]
-struct Which {
+struct ShardSelector {
     /// A stream in the shard
     #[arg(value_parser = StreamName::new)]
     stream: Option<StreamName>,
@@ -80,45 +80,47 @@ struct Which {
     shard: Option<String>,
 }
 
-impl Which {
+impl ShardSelector {
     /// A hash in the shard. It stays right if the shard splits meanwhile.
-    async fn hash(self, admin: &Admin) -> Result<Option<String>> {
+    async fn hash(self, admin: &AdminClient) -> Result<Option<String>> {
         let Some(stream) = self.stream else { return Ok(self.shard.map(|it| it.to_lowercase())) };
         let mut place = admin.get(&["owner", stream.as_str()]).await?;
         Ok(Some(String::deserialize(place["hash"].take())?))
     }
 }
 
-pub async fn run(Cluster { order, format, admin }: Cluster) -> Result<()> {
-    let admin = &Admin::new(admin)?;
-    match order {
-        Order::Status => {
+pub async fn run(ClusterFlags { command, format, admin }: ClusterFlags) -> Result<()> {
+    let admin = &AdminClient::new(admin)?;
+    match command {
+        ClusterCommand::Status => {
             let status = admin.get(&["cluster"]).await?;
-            let view = View::deserialize(&status)?;
+            let view = ClusterStatus::deserialize(&status)?;
             format.print(status, view)
         }
-        Order::Drain { node } => weigh(admin, format, &node, 0).await,
-        Order::Weigh { node, weight } => weigh(admin, format, &node, weight).await,
-        Order::Move { which, to } => {
-            let hash = which.hash(admin).await?.context("name a stream or a shard")?;
+        ClusterCommand::Drain { node } => weigh(admin, format, &node, 0).await,
+        ClusterCommand::Weigh { node, weight } => weigh(admin, format, &node, weight).await,
+        ClusterCommand::Move { selector, to } => {
+            let hash = selector.hash(admin).await?.context("name a stream or a shard")?;
             pin(admin, format, &hash, &to).await
         }
-        Order::Unpin { which, .. } => unpin(admin, format, which.hash(admin).await?).await,
-        Order::Resume { node } => resume(admin, format, node).await,
-        Order::AcceptLoss { which } => {
-            let hash = which.hash(admin).await?.context("name a stream or a shard")?;
+        ClusterCommand::Unpin { selector, .. } => {
+            unpin(admin, format, selector.hash(admin).await?).await
+        }
+        ClusterCommand::Resume { node } => resume(admin, format, node).await,
+        ClusterCommand::AcceptLoss { selector } => {
+            let hash = selector.hash(admin).await?.context("name a stream or a shard")?;
             accept_loss(admin, format, &hash).await
         }
-        Order::Retry => retry(admin, format).await,
+        ClusterCommand::Retry => retry(admin, format).await,
     }
 }
 
-async fn weigh(admin: &Admin, format: Format, node: &str, weight: u16) -> Result<()> {
+async fn weigh(admin: &AdminClient, format: OutputFormat, node: &str, weight: u16) -> Result<()> {
     let view = admin.view().await?;
-    let Node { epoch, url, .. } = view.node(node)?;
+    let NodeStatus { epoch, url, .. } = view.node(node)?;
     let number = epoch.to_string();
     admin.post(&["weigh", &number, &weight.to_string()]).await?;
-    let left = |view: &View| {
+    let left = |view: &ClusterStatus| {
         let node = view.node(&number).context("the node's epoch has ended meanwhile")?;
         let unheard = u64::from(node.weight != weight);
         Ok(if weight == 0 { node.shards.max(unheard) } else { unheard })
@@ -127,57 +129,59 @@ async fn weigh(admin: &Admin, format: Format, node: &str, weight: u16) -> Result
         0 => ("draining", "is drained, and only relays".into()),
         _ => ("weighing", format!("has the weight {weight}")),
     };
-    admin.see_through(&format!("{task} node {epoch}"), left).await?;
+    admin.wait_until_done(&format!("{task} node {epoch}"), left).await?;
     let text = format!("node {epoch} ({url}) {done}");
     format.print(json!({ "node": epoch, "url": url, "weight": weight }), text)
 }
 
-async fn pin(admin: &Admin, format: Format, hash: &str, node: &str) -> Result<()> {
+async fn pin(admin: &AdminClient, format: OutputFormat, hash: &str, node: &str) -> Result<()> {
     let view = admin.view().await?;
-    let &Node { epoch, ref url, .. } = view.node(node)?;
+    let &NodeStatus { epoch, ref url, .. } = view.node(node)?;
     let number = epoch.to_string();
     admin.post(&["pin", hash, &number]).await?;
-    let left = |view: &View| {
+    let left = |view: &ClusterStatus| {
         if view.node(&number).map_or(0, |node| node.weight) == 0 {
             let advice = format!("node {epoch} has stopped taking shards; choose another");
-            return Err(Code::Conflict.because(advice).into());
+            return Err(FailureCode::Conflict.because(advice).into());
         }
-        let is_there = |shard: &Shard| shard.has_settled_on(epoch);
+        let is_there = |shard: &ShardStatus| shard.has_settled_on(epoch);
         Ok((!view.shard_of(hash).is_some_and(is_there)).into())
     };
-    admin.see_through(&format!("moving to node {epoch}"), left).await?;
+    admin.wait_until_done(&format!("moving to node {epoch}"), left).await?;
     let shard = view.shard_of(hash).map_or(hash, |shard| &shard.start);
     let text = format!("shard {shard} is on node {epoch} ({url}), and pinned there");
     format.print(json!({ "shard": shard, "node": epoch, "url": url }), text)
 }
 
 /// Without a hash, every shard.
-async fn unpin(admin: &Admin, format: Format, hash: Option<String>) -> Result<()> {
+async fn unpin(admin: &AdminClient, format: OutputFormat, hash: Option<String>) -> Result<()> {
     let view = admin.view().await?;
     let pinned = view.shards.iter().filter(|shard| shard.pin.is_some());
     let hashes = hash.map_or_else(|| pinned.map(|it| it.start.clone()).collect(), |it| vec![it]);
     for hash in &hashes {
         admin.post(&["unpin", hash]).await?;
     }
-    let pinned = |view: &View| {
+    let pinned = |view: &ClusterStatus| {
         let shards = hashes.iter().filter_map(|hash| view.shard_of(hash));
         Vec::from_iter(shards.filter(|it| it.pin.is_some()).map(|it| it.start.clone()))
     };
-    admin.see_through("unpinning", |view| Ok(pinned(view).len() as u64)).await?;
+    admin.wait_until_done("unpinning", |view| Ok(pinned(view).len() as u64)).await?;
     let freed = pinned(&view);
     let text = format!("unpinned {}", count(freed.len() as u64, "shard"));
     format.print(json!({ "unpinned": freed }), text)
 }
 
-async fn resume(admin: &Admin, format: Format, node: u64) -> Result<()> {
+async fn resume(admin: &AdminClient, format: OutputFormat, node: u64) -> Result<()> {
     admin.post(&["resume", &node.to_string()]).await?;
-    let left = |view: &View| Ok(view.stops().filter(|stop| stop.node_epoch == node).count() as u64);
-    admin.see_through(&format!("resuming the shards of node {node}"), left).await?;
+    let left = |view: &ClusterStatus| {
+        Ok(view.stops().filter(|stop| stop.node_epoch == node).count() as u64)
+    };
+    admin.wait_until_done(&format!("resuming the shards of node {node}"), left).await?;
     format.print(json!({ "resumed": node }), format_args!("the shards of node {node} are resumed"))
 }
 
 /// Returns once the order is in the log: whether an attempt survives shows only later.
-async fn retry(admin: &Admin, format: Format) -> Result<()> {
+async fn retry(admin: &AdminClient, format: OutputFormat) -> Result<()> {
     let jobs = Vec::from_iter(admin.view().await?.failed_jobs());
     admin.post(&["retry"]).await?;
     let text = format!("retrying {}; see `freshet cluster status`", jobs.join(", "));
@@ -185,7 +189,7 @@ async fn retry(admin: &Admin, format: Format) -> Result<()> {
 }
 
 /// Returns once the order is in the log, since a salvage reads the whole shard.
-async fn accept_loss(admin: &Admin, format: Format, hash: &str) -> Result<()> {
+async fn accept_loss(admin: &AdminClient, format: OutputFormat, hash: &str) -> Result<()> {
     let view = admin.view().await?;
     admin.post(&["accept-loss", hash]).await?;
     let shard = view.shard_of(hash).map_or(hash, |shard| &shard.start);

@@ -5,70 +5,70 @@ use std::fmt;
 
 use serde::Deserialize;
 
-use crate::cli::failure::{Code, Failure};
+use crate::cli::failure::{CommandFailure, FailureCode};
 use crate::cli::output::{count, table};
 
 #[derive(Deserialize)]
-pub struct View {
+pub struct ClusterStatus {
     balanced: bool,
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeStatus>,
     /// In the order of their hashes.
-    pub shards: Vec<Shard>,
-    quarantined: Vec<QuarantinedJob>,
-    overdue: Vec<OverdueAttempt>,
+    pub shards: Vec<ShardStatus>,
+    quarantined: Vec<QuarantineStatus>,
+    overdue: Vec<OverdueStatus>,
 }
 
 #[derive(Deserialize)]
-struct OverdueAttempt {
+struct OverdueStatus {
     job: String,
     node_epoch: u64,
     reason: String,
 }
 
 #[derive(Deserialize)]
-struct QuarantinedJob {
+struct QuarantineStatus {
     job: String,
     crashes: u64,
 }
 
 #[derive(Deserialize)]
-pub struct Node {
+pub struct NodeStatus {
     pub epoch: u64,
     pub url: String,
     pub weight: u16,
     pub shards: u64,
     sealed: bool,
-    failing_requests: Vec<FailingRequest>,
+    failing_requests: Vec<FailingRequestStatus>,
 }
 
 #[derive(Deserialize)]
-struct FailingRequest {
+struct FailingRequestStatus {
     key: String,
     error: String,
     seconds: u64,
 }
 
 #[derive(Deserialize)]
-pub struct Shard {
+pub struct ShardStatus {
     /// Always 16 hexadecimal digits, so that text compares as the hashes do.
     pub start: String,
     pub owner: Option<u64>,
     pub pin: Option<u64>,
     moving: bool,
-    pub stopped: Option<Stop>,
+    pub stopped: Option<StopStatus>,
     damage: Option<String>,
     #[serde(default)]
     salvaging: bool,
 }
 
 #[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Stop {
+pub struct StopStatus {
     pub node_epoch: u64,
     reason: String,
     retried: bool,
 }
 
-impl Shard {
+impl ShardStatus {
     /// Whether it is pinned to the node and will stay there. A move that was ordered before the pin
     /// still takes it away, and it then has to come back.
     pub fn has_settled_on(&self, node: u64) -> bool {
@@ -76,10 +76,10 @@ impl Shard {
     }
 }
 
-impl View {
+impl ClusterStatus {
     /// The live node that has this epoch, URL, `host:port` or host.
-    pub fn node(&self, name: &str) -> Result<&Node, Failure> {
-        let is_meant = |node: &&Node| {
+    pub fn node(&self, name: &str) -> Result<&NodeStatus, CommandFailure> {
+        let is_meant = |node: &&NodeStatus| {
             let address = node.url.split_once("://").map_or("", |(_, address)| address);
             let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
             [&node.epoch.to_string(), &node.url, address, host].contains(&name)
@@ -87,16 +87,16 @@ impl View {
         let advice = "`freshet cluster status` gives each one's number";
         match Vec::from_iter(self.nodes.iter().filter(|node| !node.sealed).filter(is_meant))[..] {
             [node] => Ok(node),
-            [] => Err(Code::NotFound.because(format!("{name} is no live node; {advice}"))),
-            _ => Err(Code::Other.because(format!("several nodes are at {name}; {advice}"))),
+            [] => Err(FailureCode::NotFound.because(format!("{name} is no live node; {advice}"))),
+            _ => Err(FailureCode::Other.because(format!("several nodes are at {name}; {advice}"))),
         }
     }
 
-    pub fn shard_of(&self, hash: &str) -> Option<&Shard> {
+    pub fn shard_of(&self, hash: &str) -> Option<&ShardStatus> {
         self.shards.iter().rfind(|shard| *shard.start <= *hash)
     }
 
-    pub fn stops(&self) -> impl Iterator<Item = &Stop> {
+    pub fn stops(&self) -> impl Iterator<Item = &StopStatus> {
         self.shards.iter().filter_map(|shard| shard.stopped.as_ref())
     }
 
@@ -107,21 +107,21 @@ impl View {
         stopped.chain(self.quarantined.iter().map(|it| it.job.clone())).collect()
     }
 
-    fn row(&self, node: &Node) -> [String; 6] {
+    fn row(&self, node: &NodeStatus) -> [String; 6] {
         let pinned = self.shards.iter().filter(|shard| shard.pin == Some(node.epoch)).count();
         let state = match node {
             _ if self.stops().any(|stop| stop.node_epoch == node.epoch) => "stopped",
-            Node { sealed: true, .. } => "being recovered",
-            Node { weight: 0, shards: 0, .. } => "drained",
-            Node { weight: 0, .. } => "draining",
+            NodeStatus { sealed: true, .. } => "being recovered",
+            NodeStatus { weight: 0, shards: 0, .. } => "drained",
+            NodeStatus { weight: 0, .. } => "draining",
             _ => "serving",
         };
-        let Node { epoch, url, weight, shards, .. } = node;
+        let NodeStatus { epoch, url, weight, shards, .. } = node;
         [epoch as &dyn ToString, url, weight, shards, &pinned, &state].map(ToString::to_string)
     }
 }
 
-impl fmt::Display for View {
+impl fmt::Display for ClusterStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut rows = vec![["NODE", "URL", "WEIGHT", "SHARDS", "PINNED", "STATE"].map(Into::into)];
         rows.extend(self.nodes.iter().map(|node| self.row(node)));
@@ -134,7 +134,7 @@ impl fmt::Display for View {
             0 => {}
             orphans => write!(f, "; {} without an owner", count(orphans as u64, "shard"))?,
         }
-        for Stop { node_epoch, reason, retried } in BTreeSet::from_iter(self.stops()) {
+        for StopStatus { node_epoch, reason, retried } in BTreeSet::from_iter(self.stops()) {
             write!(f, "\nthe shards of node {node_epoch} are stopped: {reason}")?;
             let advice = match retried {
                 true => {
@@ -147,12 +147,12 @@ impl fmt::Display for View {
             write!(f, "\n  {advice}")?;
             write!(f, "\n  `freshet cluster resume {node_epoch}` accepts the loss")?;
         }
-        for Node { epoch, failing_requests, .. } in &self.nodes {
-            for FailingRequest { key, error, seconds } in failing_requests {
+        for NodeStatus { epoch, failing_requests, .. } in &self.nodes {
+            for FailingRequestStatus { key, error, seconds } in failing_requests {
                 write!(f, "\nnode {epoch} has been trying {key} for {seconds} s: {error}")?;
             }
         }
-        for Shard { start, damage, salvaging, .. } in &self.shards {
+        for ShardStatus { start, damage, salvaging, .. } in &self.shards {
             if let Some(damage) = damage {
                 write!(f, "\nshard {start} is damaged: {damage}")?;
                 write!(
@@ -163,11 +163,11 @@ impl fmt::Display for View {
                 write!(f, "\nshard {start} is being salvaged")?;
             }
         }
-        for QuarantinedJob { job, crashes } in &self.quarantined {
+        for QuarantineStatus { job, crashes } in &self.quarantined {
             write!(f, "\n{job} is quarantined: {crashes} nodes died during it")?;
             write!(f, "\n  `freshet cluster retry` tries again, and loses nothing")?;
         }
-        for OverdueAttempt { job, node_epoch, reason } in &self.overdue {
+        for OverdueStatus { job, node_epoch, reason } in &self.overdue {
             write!(f, "\n{job} is overdue at node {node_epoch}: {reason}")?;
         }
         Ok(())
@@ -184,7 +184,7 @@ mod tests {
     fn a_shard_that_was_ordered_away_before_its_pin_has_not_settled() {
         for moving in [false, true] {
             let shard = json!({ "start": "0", "owner": 1, "pin": 1, "moving": moving });
-            assert_eq!(Shard::deserialize(shard).unwrap().has_settled_on(1), !moving);
+            assert_eq!(ShardStatus::deserialize(shard).unwrap().has_settled_on(1), !moving);
         }
     }
 }

@@ -11,7 +11,7 @@ use freshet_host::{Task, ThreadPool};
 
 use super::spill::{self, Spill, Spilled};
 use super::{Compaction, CompactionOutput};
-use crate::lsm::{Run, Scan, Stream, StreamRef, Table, TableWriter, WrittenTable};
+use crate::lsm::{Run, Scan, ScannedStream, StreamRef, Table, TableWriter, WrittenTable};
 use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.
@@ -26,7 +26,7 @@ pub(super) struct Output<'a> {
     /// Oldest first.
     spills: VecDeque<Spilling>,
     forgotten: LogicalTime,
-    merged: CompactionOutput,
+    output: CompactionOutput,
 }
 
 /// The stream has its row already, so that those after it need not wait in memory for the upload.
@@ -44,12 +44,16 @@ impl<'a> Output<'a> {
             writer: TableWriter::new(compaction.sizes),
             spills: VecDeque::new(),
             forgotten: compaction.inputs[0].tables()[0].forgotten,
-            merged: CompactionOutput::default(),
+            output: CompactionOutput::default(),
         }
     }
 
     /// Adds the stream that the scan returned last, with its producers.
-    pub async fn add_from(&mut self, scan: &mut Scan<'_>, stream: Stream) -> Result<(), ReadError> {
+    pub async fn add_from(
+        &mut self,
+        scan: &mut Scan<'_>,
+        stream: ScannedStream,
+    ) -> Result<(), ReadError> {
         let (name, hash, id) = (stream.name.clone(), stream.hash, stream.head.id);
         self.add(stream).await?;
         while let Some((producer, state)) = scan.next_producer().await? {
@@ -58,8 +62,8 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
-    async fn add(&mut self, mut stream: Stream) -> Result<(), ReadError> {
-        self.merged.retired.append(&mut stream.superseded);
+    async fn add(&mut self, mut stream: ScannedStream) -> Result<(), ReadError> {
+        self.output.retired.append(&mut stream.superseded);
         if self.compaction.from_oldest {
             // No older run is left for a tombstone to hide.
             if let Origin::Deleted { cleared } = stream.head.origin {
@@ -99,9 +103,9 @@ impl<'a> Output<'a> {
     }
 
     /// Leaves out a stream that a run beyond the inputs has deleted.
-    pub fn discard(&mut self, mut stream: Stream) {
-        self.merged.retired.extend(stream.object_keys());
-        self.merged.retired.append(&mut stream.superseded);
+    pub fn discard(&mut self, mut stream: ScannedStream) {
+        self.output.retired.extend(stream.object_keys());
+        self.output.retired.append(&mut stream.superseded);
     }
 
     /// Notes that a deletion before this moment may have left no tombstone.
@@ -109,8 +113,8 @@ impl<'a> Output<'a> {
         self.forgotten = self.forgotten.max(moment);
     }
 
-    pub fn note_what_is_due(&mut self, Stream { name, head, .. }: &Stream) {
-        let CompactionOutput { expired, ref_checks, .. } = &mut self.merged;
+    pub fn note_what_is_due(&mut self, ScannedStream { name, head, .. }: &ScannedStream) {
+        let CompactionOutput { expired, ref_checks, .. } = &mut self.output;
         let has_lapsed = head.next_deadline().is_some_and(|deadline| deadline <= self.now);
         if has_lapsed && expired.len() < MOST_EXPIRED {
             expired.push(name.clone());
@@ -127,7 +131,7 @@ impl<'a> Output<'a> {
         self.writer.records.reserve(bytes + bytes / 16);
     }
 
-    fn copy(&mut self, stream: Stream) -> Result<(), ReadError> {
+    fn copy(&mut self, stream: ScannedStream) -> Result<(), ReadError> {
         let kept = stream.head.kept();
         for source in stream.sources {
             match &source.block {
@@ -162,10 +166,10 @@ impl<'a> Output<'a> {
             && let Some(Spilling { row, task, .. }) = self.spills.pop_front()
         {
             let Spilled { extents, created, retired, damage } = task.await?;
-            self.merged.damage = self.merged.damage.take().or(damage);
+            self.output.damage = self.output.damage.take().or(damage);
             self.writer.place(row, extents);
-            self.merged.created.extend(created);
-            self.merged.retired.extend(retired);
+            self.output.created.extend(created);
+            self.output.retired.extend(retired);
         }
         Ok(())
     }
@@ -188,8 +192,8 @@ impl<'a> Output<'a> {
         } else {
             run_reader.admit_directory(&written);
         }
-        self.merged.created.push(written.table.object_key());
-        self.merged.tables.push(written.table);
+        self.output.created.push(written.table.object_key());
+        self.output.tables.push(written.table);
         Ok(())
     }
 
@@ -203,11 +207,11 @@ impl<'a> Output<'a> {
             failed => failed,
         };
         match finished {
-            Ok(()) => Ok(self.merged),
+            Ok(()) => Ok(self.output),
             Err(error) => {
                 while self.await_spills(VecDeque::is_empty).await.is_err() {}
-                self.compaction.run_reader.forget(&self.merged.tables, |_| false);
-                self.compaction.run_reader.bucket().delete(&self.merged.created).await;
+                self.compaction.run_reader.forget(&self.output.tables, |_| false);
+                self.compaction.run_reader.bucket().delete(&self.output.created).await;
                 Err(error)
             }
         }
@@ -215,12 +219,12 @@ impl<'a> Output<'a> {
 
     async fn end_run(&mut self) -> Result<(), ReadError> {
         // A run that holds nothing still has a table, to remember what has been forgotten.
-        if !self.writer.is_empty() || self.merged.tables.is_empty() {
+        if !self.writer.is_empty() || self.output.tables.is_empty() {
             self.end_table().await?;
         }
         let inputs = self.compaction.inputs.iter().flat_map(Run::tables);
         let obsoletes = inputs.filter_map(|table| table.obsoletes).min();
-        for table in &mut self.merged.tables {
+        for table in &mut self.output.tables {
             table.obsoletes = obsoletes.filter(|_| !self.compaction.from_oldest);
             table.forgotten = self.forgotten;
         }

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::output::Output;
 use super::{Compaction, CompactionOutput};
 use crate::ReadError;
-use crate::lsm::{Doubt, Extent, Scan, Source, Stream};
+use crate::lsm::{Extent, LostRowEffects, RecordSource, Scan, ScannedStream};
 
 /// How many sequence numbers a stream skips if its length is unknown. At a million records a
 /// second, one run would have to span twelve days to hold more.
@@ -46,11 +46,11 @@ impl Compaction {
         output.finish(added).await
     }
 
-    async fn drop_unreadable(&self, stream: &mut Stream) -> Result<(), ReadError> {
+    async fn drop_unreadable(&self, stream: &mut ScannedStream) -> Result<(), ReadError> {
         let (bucket, hash, id) =
             (&self.run_reader.bucket_for_compaction(), stream.hash, stream.head.id);
         let mut objects = stream.object_keys();
-        let check = |source: Source| async move {
+        let check = |source: RecordSource| async move {
             match source.clone().check(bucket, hash, id).await {
                 Err(error) if error.is_damage() => Ok(None),
                 checked => checked.map(|()| Some(source)),
@@ -67,7 +67,12 @@ impl Compaction {
 }
 
 /// Makes up for what lost rows did to the head, and says what could not be known.
-fn repair_head(stream: &mut Stream, doubt: Doubt, end: LogicalTime, now: Timestamp) -> Vec<String> {
+fn repair_head(
+    stream: &mut ScannedStream,
+    doubt: LostRowEffects,
+    end: LogicalTime,
+    now: Timestamp,
+) -> Vec<String> {
     let (head, mut losses) = (&mut stream.head, Vec::new());
     if head.origin == Origin::Earlier {
         head.origin = Origin::Created { settings: Settings::default(), cleared: end };
@@ -88,7 +93,7 @@ fn repair_head(stream: &mut Stream, doubt: Doubt, end: LogicalTime, now: Timesta
 
 /// Adds an extent for each stretch of records that the stream should have and does not, and returns
 /// those stretches.
-fn mark_holes(stream: &mut Stream) -> Vec<Range<Seq>> {
+fn mark_holes(stream: &mut ScannedStream) -> Vec<Range<Seq>> {
     let (head, mut holes) = (&stream.head, Vec::new());
     let (kept, mut next) = (head.kept(), head.fork_point());
     let sources = std::mem::take(&mut stream.sources).into_iter().map(Some);
@@ -97,7 +102,9 @@ fn mark_holes(stream: &mut Stream) -> Vec<Range<Seq>> {
         let (start, latest) =
             extent.map_or((head.next, head.touched), |it| (it.records.start, it.latest));
         for hole in kept.within(&(next..start)) {
-            stream.sources.push(Source { extent: Extent::lost(hole.clone(), latest), block: None });
+            stream
+                .sources
+                .push(RecordSource { extent: Extent::lost(hole.clone(), latest), block: None });
             holes.push(hole);
         }
         next = extent.map_or(next, |it| it.records.end.max(next));

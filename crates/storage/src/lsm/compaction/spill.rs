@@ -11,7 +11,9 @@ use freshet_host::Event;
 use futures::TryStreamExt;
 
 use super::Compaction;
-use crate::lsm::{Extent, Piece, RecordBlocks, Source, Stream, TableSizes, decode_spans, load};
+use crate::lsm::{
+    Extent, Piece, RecordBlocks, RecordSource, ScannedStream, TableSizes, decode_spans, load,
+};
 use crate::{ObjectIdLease, ReadError, RetryingStore, keys};
 
 /// Small objects are joined once a stream has this many, so that a byte is rewritten about twice
@@ -22,7 +24,7 @@ pub(super) struct Spill {
     bucket: RetryingStore,
     lease: Arc<ObjectIdLease>,
     sizes: TableSizes,
-    stream: Stream,
+    stream: ScannedStream,
     /// The stream objects to be rewritten, along with all that is still in tables.
     rewritten: BTreeSet<ObjectId>,
 }
@@ -39,11 +41,14 @@ pub(super) struct Spilled {
 
 /// Drops the extents that nobody can read. If the stream needs a new object, says which of
 /// its old ones go into that.
-pub(super) fn plan(compaction: &Compaction, stream: &mut Stream) -> Option<BTreeSet<ObjectId>> {
+pub(super) fn plan(
+    compaction: &Compaction,
+    stream: &mut ScannedStream,
+) -> Option<BTreeSet<ObjectId>> {
     let kept = stream.head.kept();
     let (mut in_tables, mut objects) = (0, BTreeMap::<ObjectId, u64>::new());
     let mut rewritten = BTreeSet::new();
-    for Source { extent, .. } in stream.sources.iter().filter(|it| !it.extent.is_lost()) {
+    for RecordSource { extent, .. } in stream.sources.iter().filter(|it| !it.extent.is_lost()) {
         match extent.object {
             None if kept.has_any(&extent.records) => in_tables += extent.bytes(),
             None => {}
@@ -64,13 +69,17 @@ pub(super) fn plan(compaction: &Compaction, stream: &mut Stream) -> Option<BTree
 }
 
 impl Spill {
-    pub fn new(compaction: &Compaction, stream: Stream, rewritten: BTreeSet<ObjectId>) -> Self {
+    pub fn new(
+        compaction: &Compaction,
+        stream: ScannedStream,
+        rewritten: BTreeSet<ObjectId>,
+    ) -> Self {
         let (bucket, lease) =
             (compaction.run_reader.bucket_for_compaction(), compaction.lease.clone());
         Self { bucket, lease, sizes: compaction.sizes, stream, rewritten }
     }
 
-    fn moves(&self, source: &Source) -> bool {
+    fn moves(&self, source: &RecordSource) -> bool {
         source.extent.object.is_none_or(|object| self.rewritten.contains(&object))
     }
 

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use super::RunReader;
-use super::cache::{Fetch, Place};
+use super::cache::{CacheKey, Fetch};
 use crate::lsm::{BlockRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
@@ -20,11 +20,11 @@ use crate::{ReadError, StorePriority};
 /// Adjacent blocks are fetched together up to this size.
 const COALESCED_BYTES: u64 = 4 << 20;
 /// More than this takes too long to decompress among the requests.
-const LIVE_LANE_BYTES: u64 = 128 << 10;
+const REQUEST_POOL_BYTES: u64 = 128 << 10;
 
 /// A block, and the object that it is in.
 #[derive(Clone)]
-pub(crate) struct Address {
+pub(crate) struct BlockAddress {
     pub key: Arc<str>,
     pub object: ObjectId,
     /// Where the block's own offset counts from.
@@ -32,7 +32,7 @@ pub(crate) struct Address {
     pub block: BlockRef,
 }
 
-impl Address {
+impl BlockAddress {
     pub fn in_table(table: &Table, block: BlockRef) -> Self {
         Self { key: table.object_key().into(), object: table.object, base: table.offset, block }
     }
@@ -42,13 +42,13 @@ impl Address {
         self.base.saturating_add(start)..self.base.saturating_add(end)
     }
 
-    fn place(&self) -> Place {
+    fn place(&self) -> CacheKey {
         (self.object, self.range().start)
     }
 }
 
 impl RunReader {
-    pub(crate) fn is_cached(&self, address: &Address) -> bool {
+    pub(crate) fn is_cached(&self, address: &BlockAddress) -> bool {
         self.blocks.get(address.place()).is_some()
     }
 
@@ -59,14 +59,14 @@ impl RunReader {
         block: BlockRef,
         priority: StorePriority,
     ) -> Fetch<Bytes> {
-        self.blocks(tenant, &[Address::in_table(table, block)], priority).remove(0)
+        self.blocks(tenant, &[BlockAddress::in_table(table, block)], priority).remove(0)
     }
 
     /// Starts fetching those of the blocks that are neither cached nor on their way.
     pub(crate) fn blocks(
         &self,
         tenant: Tenant,
-        addresses: &[Address],
+        addresses: &[BlockAddress],
         priority: StorePriority,
     ) -> Vec<Fetch<Bytes>> {
         self.in_use.store(true, Relaxed);
@@ -110,16 +110,16 @@ impl RunReader {
     /// Starts fetching adjacent blocks of one object.
     pub(super) fn fetch(
         &self,
-        group: Vec<Address>,
+        group: Vec<BlockAddress>,
         priority: StorePriority,
         requesters: Requesters,
     ) -> BoxFuture<'static, Result<Arc<[Bytes]>, ReadError>> {
         let range = group[0].range().start..group[group.len() - 1].range().end;
         let raw_bytes: u64 = group.iter().map(|address| u64::from(address.block.raw_bytes)).sum();
-        let lane =
-            if raw_bytes > LIVE_LANE_BYTES { ThreadPool::Compute } else { ThreadPool::Requests };
+        let pool =
+            if raw_bytes > REQUEST_POOL_BYTES { ThreadPool::Compute } else { ThreadPool::Requests };
         let bucket = self.bucket.with_priority(priority).on_behalf_of(requesters);
-        let fresh = self.fresh(group[0].object, range.clone());
+        let fresh = self.recent_writes(group[0].object, range.clone());
         let fetch = async move {
             let origin = group[0].block.range().start;
             let open = |bytes: Bytes| group.iter().map(|a| a.block.open(&bytes, origin)).collect();
@@ -128,6 +128,6 @@ impl RunReader {
                 None => bucket.read(&group[0].key, range, open).await,
             }
         };
-        self.bucket.host().spawn(lane, fetch).boxed()
+        self.bucket.host().spawn(pool, fetch).boxed()
     }
 }

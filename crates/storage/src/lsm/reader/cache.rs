@@ -18,17 +18,17 @@ const ENTRY_BYTES: u64 = 512;
 pub(crate) type Fetch<T> = Shared<BoxFuture<'static, Result<T, ReadError>>>;
 
 /// An object, and an offset in it.
-pub(super) type Place = (ObjectId, u64);
+pub(super) type CacheKey = (ObjectId, u64);
 
 pub(super) struct Cache<T> {
-    entries: quick_cache::sync::Cache<Place, (u32, Fetch<T>), Weigher, FixedState>,
+    entries: quick_cache::sync::Cache<CacheKey, (u32, Fetch<T>), Weigher, FixedState>,
     flights: Mutex<Flights<T>>,
 }
 
 /// The fetches that somebody is waiting for, whether or not the cache had room to admit or keep
 /// them. This is what makes a fetch single-flight.
 struct Flights<T> {
-    fetches: BTreeMap<Place, Flight<T>>,
+    fetches: BTreeMap<CacheKey, Flight<T>>,
     /// The number of fetches at which those that are over are next cleared out.
     prune_at: usize,
 }
@@ -73,12 +73,12 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
     }
 
     /// What is cached. Before fetching what is not, ask the [`Loader`].
-    pub fn get(&self, place: Place) -> Option<Fetch<T>> {
+    pub fn get(&self, place: CacheKey) -> Option<Fetch<T>> {
         self.entries.get(&place).map(|(_, fetch)| fetch).filter(has_not_failed)
     }
 
     /// The same, but only if it has arrived.
-    pub fn get_ready(&self, place: Place) -> Option<Fetch<T>> {
+    pub fn get_ready(&self, place: CacheKey) -> Option<Fetch<T>> {
         self.get(place).filter(|fetch| fetch.peek().is_some())
     }
 
@@ -86,18 +86,18 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
         Loader { cache: self, flights: self.flights.lock() }
     }
 
-    pub fn insert(&self, place: Place, bytes: u32, value: T) {
+    pub fn insert(&self, place: CacheKey, bytes: u32, value: T) {
         let fetch = future::ok(value).boxed().shared();
         // Only what has been polled can be peeked at.
         fetch.clone().now_or_never();
         self.entries.insert(place, (bytes, fetch));
     }
 
-    pub fn remove(&self, place: Place) {
+    pub fn remove(&self, place: CacheKey) {
         self.entries.remove(&place);
     }
 
-    pub fn retain(&self, stays: impl Fn(&Place) -> bool) {
+    pub fn retain(&self, stays: impl Fn(&CacheKey) -> bool) {
         self.entries.retain(|place, _| stays(place));
     }
 
@@ -109,13 +109,13 @@ impl<T: Clone + Send + Sync + 'static> Cache<T> {
 
 impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
     /// What is cached or on its way.
-    pub fn get(&self, place: Place) -> Option<Fetch<T>> {
+    pub fn get(&self, place: CacheKey) -> Option<Fetch<T>> {
         let in_flight = || self.flights.fetches.get(&place)?.fetch.upgrade().filter(has_not_failed);
         self.cache.get(place).or_else(in_flight)
     }
 
     /// The same, for a tenant that will wait for it. A GET that is still queued joins its queue too.
-    pub fn join(&self, place: Place, tenant: Tenant) -> Option<Fetch<T>> {
+    pub fn join(&self, place: CacheKey, tenant: Tenant) -> Option<Fetch<T>> {
         let fetch = self.get(place)?;
         if let Some(flight) = self.flights.fetches.get(&place) {
             flight.requesters.add(tenant);
@@ -126,7 +126,7 @@ impl<T: Clone + Send + Sync + 'static> Loader<'_, T> {
     /// Caches what `fetch` will bring, which is about `bytes`.
     pub fn expect(
         &mut self,
-        place: Place,
+        place: CacheKey,
         bytes: u32,
         requesters: Requesters,
         fetch: impl Future<Output = Result<T, ReadError>> + Send + 'static,
@@ -165,7 +165,7 @@ mod tests {
 
     #[test]
     fn a_failure_that_nobody_waited_for_is_not_kept_for_a_later_reader() {
-        let (cache, place) = (Cache::<()>::new(1 << 20), Place::default());
+        let (cache, place) = (Cache::<()>::new(1 << 20), CacheKey::default());
         let failure = future::err(ReadError::Unavailable("long ago".to_owned()));
         drop(cache.loader().expect(place, 1, Requesters::new(Tenant::DEFAULT), failure));
         assert!(cache.get(place).is_none());

@@ -7,7 +7,7 @@ use freshet_core::codec::DecodeError;
 use freshet_core::{Seq, Timestamp, portion};
 use futures::future::try_join_all;
 
-use super::{Address, RunReader};
+use super::{BlockAddress, RunReader};
 use crate::lsm::{Extent, Part, Row, RowKey, StreamRef, Table};
 use crate::{ReadError, StorePriority};
 
@@ -105,7 +105,7 @@ impl RunReader {
         loop {
             // About as many blocks at once as a full answer takes.
             let ahead = rest.iter().take_while(|(key, _)| !query.ends_before(key));
-            let ahead = ahead.map(|(_, block)| Address::in_table(table, *block));
+            let ahead = ahead.map(|(_, block)| BlockAddress::in_table(table, *block));
             let bytes = query.limit * Extent::MOST_BYTES;
             let addresses = Vec::from_iter(portion(ahead, bytes, |it| it.block.raw_bytes as usize));
             if addresses.is_empty() {

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{Shared, join_all, try_join_all};
 
 use super::cache::Fetch;
-use super::{Address, RunReader, back_to};
+use super::{BlockAddress, RunReader, back_to};
 use crate::lsm::{Index, Manifest, Part, Row, RowKey, Run, StreamRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
@@ -100,7 +100,8 @@ impl RunReader {
             let starts_by = |key: &str| index.blocks.partition_point(|(own, _)| **own <= *key);
             let blocks = &index.blocks[..starts_by(&last)];
             let blocks = blocks.iter().skip(starts_by(&first).saturating_sub(1));
-            let addresses = Vec::from_iter(blocks.map(|(_, it)| Address::in_table(table, *it)));
+            let addresses =
+                Vec::from_iter(blocks.map(|(_, it)| BlockAddress::in_table(table, *it)));
             for block in try_join_all(self.blocks(tenant, &addresses, StorePriority::Load)).await? {
                 for row in Row::all(&block) {
                     let row = row?;
@@ -192,7 +193,7 @@ impl RunReader {
         loader.join(table.place(), tenant).unwrap_or_else(|| {
             let requesters = Requesters::new(tenant);
             let fetch = self.fetch(
-                vec![Address::in_table(table, table.index)],
+                vec![BlockAddress::in_table(table, table.index)],
                 priority,
                 requesters.clone(),
             );

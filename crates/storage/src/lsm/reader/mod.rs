@@ -21,11 +21,11 @@ use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 
-pub(super) use self::blocks::Address;
+pub(super) use self::blocks::BlockAddress;
 use self::cache::Cache;
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 pub use self::list_scan::{ListQuery, ListScan};
-use self::recent_writes::Fresh;
+use self::recent_writes::RecentWrites;
 pub use self::record_reader::RecordReader;
 use super::{Index, Table, WrittenTable};
 use crate::{ReadError, RetryingStore, StorePriority};
@@ -47,7 +47,7 @@ pub struct RunReader {
     pub(super) sizes: CacheSizes,
     indexes: Cache<Arc<Index>>,
     blocks: Arc<Cache<Bytes>>,
-    fresh: Mutex<Fresh>,
+    recent_writes: Mutex<RecentWrites>,
     /// A block has been asked for, or an object written, since the last rest.
     in_use: AtomicBool,
     /// Has a permit for each byte of the blocks that readers may be waiting for.
@@ -59,8 +59,8 @@ impl RunReader {
         let (indexes, blocks) =
             (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
         let reading = FairQueue::new(sizes.reading_bytes.try_into().unwrap_or(u32::MAX));
-        let (fresh, in_use) = Default::default();
-        Self { bucket, sizes, indexes, blocks, fresh, in_use, reading }
+        let (recent_writes, in_use) = Default::default();
+        Self { bucket, sizes, indexes, blocks, recent_writes, in_use, reading }
     }
 
     pub fn bucket(&self) -> &RetryingStore {
@@ -73,14 +73,14 @@ impl RunReader {
     }
 
     pub fn cached_bytes(&self) -> u64 {
-        self.indexes.bytes() + self.blocks.bytes() + self.fresh.lock().bytes() as u64
+        self.indexes.bytes() + self.blocks.bytes() + self.recent_writes.lock().bytes() as u64
     }
 
     /// Lets go of all but the filters, if nothing has been used since the last call.
     pub fn release_if_idle(&self) {
         if !self.in_use.swap(false, Relaxed) {
             self.blocks.clear();
-            *self.fresh.lock() = Fresh::default();
+            *self.recent_writes.lock() = RecentWrites::default();
         }
     }
 
@@ -98,7 +98,7 @@ impl RunReader {
     fn keep(&self, WrittenTable { table, index, .. }: &WrittenTable, origin: u64, bytes: &Bytes) {
         self.in_use.store(true, Relaxed);
         self.indexes.insert(table.place(), table.index.raw_bytes, index.clone());
-        self.fresh.lock().insert(table.object, origin, bytes, self.sizes.fresh_bytes);
+        self.recent_writes.lock().insert(table.object, origin, bytes, self.sizes.fresh_bytes);
     }
 
     /// Lets go of all that is cached of these tables, but for objects that are still `in_use`.
@@ -112,7 +112,7 @@ impl RunReader {
         for table in tables {
             self.indexes.remove(table.place());
             if !in_use(table.object) {
-                self.fresh.lock().remove(table.object);
+                self.recent_writes.lock().remove(table.object);
             }
             let Range { start, end } = table.locate(0..table.bytes());
             ends.insert((table.object, start), (table.object, end));
@@ -122,8 +122,8 @@ impl RunReader {
     }
 
     /// A part of an object that this node wrote not long ago.
-    pub(super) fn fresh(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
-        self.fresh.lock().get(object, range)
+    pub(super) fn recent_writes(&self, object: ObjectId, range: Range<u64>) -> Option<Bytes> {
+        self.recent_writes.lock().get(object, range)
     }
 }
 

@@ -6,7 +6,7 @@
 use freshet_admission::Tenant;
 use futures::future::join_all;
 
-use super::{Address, RunReader};
+use super::{BlockAddress, RunReader};
 use crate::StorePriority;
 use crate::lsm::{Manifest, Run};
 
@@ -37,14 +37,16 @@ impl RunReader {
     }
 
     /// The run's directory blocks, unless there are over `most` or an index cannot be read.
-    async fn directory_of(&self, run: &Run, most: usize) -> Option<Vec<Address>> {
+    async fn directory_of(&self, run: &Run, most: usize) -> Option<Vec<BlockAddress>> {
         let mut blocks = Vec::new();
         for table in run.tables() {
             let index = self.index(Tenant::DEFAULT, table).await.ok()?;
             if blocks.len() + index.blocks.len() > most {
                 return None;
             }
-            blocks.extend(index.blocks.iter().map(|&(_, block)| Address::in_table(table, block)));
+            blocks.extend(
+                index.blocks.iter().map(|&(_, block)| BlockAddress::in_table(table, block)),
+            );
         }
         Some(blocks)
     }

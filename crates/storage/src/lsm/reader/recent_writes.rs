@@ -7,13 +7,13 @@ use bytes::Bytes;
 use freshet_core::ObjectId;
 
 #[derive(Default)]
-pub(super) struct Fresh {
+pub(super) struct RecentWrites {
     /// The end of each object, and where in it that begins.
     objects: BTreeMap<ObjectId, (u64, Bytes)>,
     bytes: usize,
 }
 
-impl Fresh {
+impl RecentWrites {
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -7,7 +7,7 @@ use freshet_admission::{FairPermit, Flow, Tenant};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
-use super::{Address, ExtentQuery, FoundExtents, back_to};
+use super::{BlockAddress, ExtentQuery, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority, keys};
 
@@ -92,7 +92,8 @@ impl<'a> RecordReader<'a> {
     async fn locate(&self, run_reader: &RunReader) -> Result<Vec<Located<'a>>, ReadError> {
         // A reader that is a little behind needs only the newest runs, which are still in memory.
         let tables: Vec<_> = self.manifest.tables_of(self.name.as_str()).collect();
-        let cold = tables.iter().rposition(|table| run_reader.fresh(table.object, 0..0).is_none());
+        let cold =
+            tables.iter().rposition(|table| run_reader.recent_writes(table.object, 0..0).is_none());
         let (older, newer) = tables.split_at(cold.map_or(0, |newest| newest + 1));
         let mut found = self.extents(run_reader, newer).await?;
         if !found.first().is_some_and(|found| self.begins_in(found)) {
@@ -155,12 +156,12 @@ impl<'a> RecordReader<'a> {
         back_to(lookups, |found| self.begins_in(found)).await
     }
 
-    fn addresses(&self, extents: &[Located]) -> Vec<Address> {
+    fn addresses(&self, extents: &[Located]) -> Vec<BlockAddress> {
         let address = |(table, extent): &Located| match extent.object {
-            None => Address::in_table(table, extent.block),
+            None => BlockAddress::in_table(table, extent.block),
             Some(object) => {
                 let key = keys::stream_object(self.hash, self.stream, object).into();
-                Address { key, object, base: 0, block: extent.block }
+                BlockAddress { key, object, base: 0, block: extent.block }
             }
         };
         extents.iter().map(address).collect()

@@ -9,10 +9,10 @@ use crate::lsm::Index;
 
 /// The stretches of one run's keys whose rows are lost, in order.
 #[derive(Clone, Default)]
-pub(super) struct LostRows(Vec<Gap>);
+pub(super) struct LostRows(Vec<LostKeyRange>);
 
 #[derive(Clone)]
-struct Gap {
+struct LostKeyRange {
     first: Box<str>,
     /// The first key beyond it, unless it reaches the end of the run.
     end: Option<Box<str>>,
@@ -22,20 +22,20 @@ struct Gap {
 
 impl LostRows {
     pub fn add(&mut self, first: Box<str>, end: Option<Box<str>>, index: Option<Arc<Index>>) {
-        self.0.push(Gap { first, end, index });
+        self.0.push(LostKeyRange { first, end, index });
     }
 
     /// Whether the head row of `name` may be among them.
     pub fn may_include(&self, name: &StreamName, seed: HashSeed) -> bool {
         let begun = self.0.partition_point(|gap| *gap.first <= *name.as_str());
-        self.0[..begun].last().is_some_and(|Gap { end, index, .. }| {
+        self.0[..begun].last().is_some_and(|LostKeyRange { end, index, .. }| {
             end.as_deref().is_none_or(|end| name.as_str() < end)
                 && index.as_ref().is_none_or(|index| index.filter.may_contain(seed.hash(name)))
         })
     }
 
     pub fn describe(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|Gap { first, end, .. }| match end {
+        self.0.iter().map(|LostKeyRange { first, end, .. }| match end {
             Some(end) => format!("one run's rows from {first:?} up to {end:?}"),
             None => format!("one run's rows from {first:?} on"),
         })
@@ -44,14 +44,14 @@ impl LostRows {
 
 /// What lost rows leave unknown of one stream, as its rows are added up from the oldest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Doubt {
+pub(crate) struct LostRowEffects {
     /// No row follows the lost one, which may therefore have deleted the stream.
     pub may_be_deleted: bool,
     /// No row with a write follows it, so the stream may have been longer than its rows say.
     pub may_be_longer: bool,
 }
 
-impl Doubt {
+impl LostRowEffects {
     pub(super) fn note_lost_row(&mut self) {
         *self = Self { may_be_deleted: true, may_be_longer: true };
     }

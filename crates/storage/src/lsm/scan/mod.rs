@@ -13,26 +13,26 @@ use freshet_core::stream::{ProducerId, ProducerState, StreamHead};
 use freshet_core::{HashRange, HashSeed, NameHash, StreamId, StreamName};
 use futures::future::try_join_all;
 
-pub(crate) use self::lost_rows::Doubt;
+pub(crate) use self::lost_rows::LostRowEffects;
 use self::lost_rows::LostRows;
 use self::source::Block;
-pub(crate) use self::source::{Source, load};
+pub(crate) use self::source::{RecordSource, load};
 use self::table_stream::TableStream;
 use super::{Index, Part, Row, RowKey, Run, RunReader, Table};
 use crate::store::retrying::BACKGROUND_PATIENCE;
 use crate::{ReadError, keys};
 
 /// What some runs add up to for one name, but for the producers that have rows of their own.
-pub(crate) struct Stream {
+pub(crate) struct ScannedStream {
     pub name: StreamName,
     pub hash: NameHash,
     pub head: StreamHead,
-    pub sources: Vec<Source>,
+    pub sources: Vec<RecordSource>,
     /// The stream objects of earlier streams of this name.
     pub superseded: Vec<String>,
 }
 
-impl Stream {
+impl ScannedStream {
     pub fn object_keys(&self) -> Vec<String> {
         let mut objects: Vec<_> = self
             .sources
@@ -68,7 +68,7 @@ pub(crate) struct Scan<'a> {
     /// The stream that was returned last, unless it has been deleted.
     current: Option<(StreamName, StreamId)>,
     /// What a lost row may have done to that stream.
-    doubt: Doubt,
+    doubt: LostRowEffects,
 }
 
 impl<'a> Scan<'a> {
@@ -114,11 +114,11 @@ impl<'a> Scan<'a> {
         };
         let mut cursors: Vec<_> = runs.iter().map(cursor).collect();
         try_join_all(cursors.iter_mut().map(Cursor::refill)).await?;
-        Ok(Self { cursors, current: None, doubt: Doubt::default() })
+        Ok(Self { cursors, current: None, doubt: LostRowEffects::default() })
     }
 
     /// What is unknown of the last stream because rows were skipped.
-    pub fn doubt(&self) -> Doubt {
+    pub fn doubt(&self) -> LostRowEffects {
         self.doubt
     }
 
@@ -128,15 +128,15 @@ impl<'a> Scan<'a> {
     }
 
     /// The next stream. Producers of the last one that have not been taken are skipped.
-    pub async fn next(&mut self) -> Result<Option<Stream>, ReadError> {
+    pub async fn next(&mut self) -> Result<Option<ScannedStream>, ReadError> {
         for cursor in &mut self.cursors {
             cursor.skip_to_head().await?;
         }
         let fronts = self.cursors.iter().enumerate();
         let fronts = fronts.filter_map(|(at, cursor)| Some((&cursor.rows.front()?.0, at)));
         let Some((name, _)) = fronts.min() else { return Ok(None) };
-        let (name, mut sum) = (name.clone(), None::<Stream>);
-        self.doubt = Doubt::default();
+        let (name, mut sum) = (name.clone(), None::<ScannedStream>);
+        self.doubt = LostRowEffects::default();
         for cursor in &mut self.cursors {
             let Some(stream) = cursor.take_stream(&name).await? else {
                 if cursor.lost.as_ref().is_some_and(|lost| lost.may_include(&name, cursor.seed)) {
@@ -199,20 +199,26 @@ struct Cursor<'a> {
 
 /// A row, by its kind.
 enum Decoded {
-    Head(Box<Stream>),
-    Extents(Vec<Source>),
+    Head(Box<ScannedStream>),
+    Extents(Vec<RecordSource>),
     Forks(Box<StreamHead>),
     Producer(StreamId, ProducerId, ProducerState),
 }
 
 impl Decoded {
     fn new(name: &StreamName, hash: NameHash, part: Part, row: Row) -> Result<Self, DecodeError> {
-        let source = |extent| Source { extent, block: None };
+        let source = |extent| RecordSource { extent, block: None };
         let sources = || Ok(row.extents()?.into_iter().map(source).collect());
         Ok(match part {
             Part::Head => {
                 let (name, head, sources) = (name.clone(), row.head()?, sources()?);
-                Self::Head(Box::new(Stream { name, hash, head, sources, superseded: Vec::new() }))
+                Self::Head(Box::new(ScannedStream {
+                    name,
+                    hash,
+                    head,
+                    sources,
+                    superseded: Vec::new(),
+                }))
             }
             Part::Extents { .. } => Self::Extents(sources()?),
             Part::Forks(_) => Self::Forks(Box::new(row.head()?)),
@@ -236,8 +242,8 @@ struct OpenTable<'a> {
 
 impl<'a> Cursor<'a> {
     /// Takes the head row of `name` and its pages, if they come next.
-    async fn take_stream(&mut self, name: &StreamName) -> Result<Option<Stream>, ReadError> {
-        let mut stream: Option<Stream> = None;
+    async fn take_stream(&mut self, name: &StreamName) -> Result<Option<ScannedStream>, ReadError> {
+        let mut stream: Option<ScannedStream> = None;
         loop {
             let belongs = |(own, row): &mut (StreamName, Decoded)| match row {
                 Decoded::Head(_) => stream.is_none() && own == name,
@@ -368,7 +374,7 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
-    async fn add_blocks(&mut self, sources: &mut [Source]) -> Result<(), ReadError> {
+    async fn add_blocks(&mut self, sources: &mut [RecordSource]) -> Result<(), ReadError> {
         let Some(OpenTable { records: Some(records), last_block, .. }) = &mut self.open else {
             return Ok(());
         };

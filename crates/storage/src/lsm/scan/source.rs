@@ -17,7 +17,7 @@ const PARALLEL_READS: usize = 8;
 
 /// An extent, with its block if that is in a table whose records have been read.
 #[derive(Clone)]
-pub(crate) struct Source {
+pub(crate) struct RecordSource {
     pub extent: Extent,
     pub block: Option<Arc<Block>>,
 }
@@ -43,7 +43,7 @@ impl Block {
     }
 }
 
-impl Source {
+impl RecordSource {
     /// Reads and decodes the records, to find out whether that can be done.
     pub async fn check(
         self,
@@ -65,9 +65,9 @@ pub(crate) fn load(
     bucket: &RetryingStore,
     hash: NameHash,
     stream: StreamId,
-    sources: Vec<Source>,
+    sources: Vec<RecordSource>,
 ) -> BoxStream<'_, Result<(Extent, Bytes), ReadError>> {
-    let fetch = move |group: Vec<Source>| async move {
+    let fetch = move |group: Vec<RecordSource>| async move {
         let blocks = match (&group[0].block, group[0].extent.object) {
             (Some(block), _) => vec![block.clone()],
             (None, None) => unreachable!("the scan was opened without records"),
@@ -87,18 +87,18 @@ pub(crate) fn load(
                 bucket.host().spawn(ThreadPool::Compute, read).await?
             }
         };
-        let open = |(source, block): (Source, Arc<Block>)| Ok((source.extent, block.raw()?));
+        let open = |(source, block): (RecordSource, Arc<Block>)| Ok((source.extent, block.raw()?));
         Ok::<_, ReadError>(stream::iter(group.into_iter().zip(blocks).map(open)))
     };
     stream::iter(neighbours(sources)).map(fetch).buffered(PARALLEL_READS).try_flatten().boxed()
 }
 
 /// Groups the extents that one GET can fetch. Those in tables need none, and stay alone.
-fn neighbours(sources: Vec<Source>) -> Vec<Vec<Source>> {
-    let mut groups: Vec<Vec<Source>> = Vec::new();
+fn neighbours(sources: Vec<RecordSource>) -> Vec<Vec<RecordSource>> {
+    let mut groups: Vec<Vec<RecordSource>> = Vec::new();
     for source in sources.into_iter().filter(|source| !source.extent.is_lost()) {
         let object = source.extent.object;
-        let joins = |group: &&mut Vec<Source>| {
+        let joins = |group: &&mut Vec<RecordSource>| {
             object.is_some() && group[0].extent.object == object && group.len() < BLOCKS_PER_READ
         };
         match groups.last_mut().filter(joins) {
@@ -155,7 +155,7 @@ mod tests {
             within: 0..1,
         };
         let begin = |_| {
-            let sources = vec![Source { extent: extent.clone(), block: None }];
+            let sources = vec![RecordSource { extent: extent.clone(), block: None }];
             let mut loads = load(&bucket, NameHash(1), StreamId::default(), sources);
             assert!(loads.next().now_or_never().is_none());
             loads

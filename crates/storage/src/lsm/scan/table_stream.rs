@@ -28,9 +28,10 @@ impl<'a> TableStream<'a> {
     /// Starts fetching at once.
     pub fn new(run_reader: &'a RunReader, table: &'a Table, part: Range<u64>) -> Self {
         let (window, ahead) = Default::default();
-        let mut reel = Self { run_reader, table, window, origin: part.start, ahead, unasked: part };
-        reel.ask_ahead();
-        reel
+        let mut stream =
+            Self { run_reader, table, window, origin: part.start, ahead, unasked: part };
+        stream.ask_ahead();
+        stream
     }
 
     /// A block as it is stored, checked. It is a copy, so that it keeps no window in memory.
@@ -74,7 +75,7 @@ impl<'a> TableStream<'a> {
         let (bytes, range) = (part.end - part.start, self.table.locate(part));
         let whole = move |window: Bytes| (window.len() as u64 == bytes).then_some(window);
         if let Some(window) =
-            self.run_reader.fresh(self.table.object, range.clone()).and_then(whole)
+            self.run_reader.recent_writes(self.table.object, range.clone()).and_then(whole)
         {
             return future::ok(window).boxed();
         }

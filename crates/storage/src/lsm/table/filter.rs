@@ -15,7 +15,7 @@ pub(crate) struct Filter(Option<BinaryFuse16>);
 
 /// A filter as it is encoded. One that admits every name has no fingerprints.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct StoredFilter {
+pub(crate) struct StoredFilter {
     seed: u64,
     segment_length: u32,
     segment_count_length: u32,

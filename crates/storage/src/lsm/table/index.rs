@@ -14,7 +14,7 @@ pub struct Index {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Stored<'a> {
+struct StoredIndex<'a> {
     filter: StoredFilter,
     #[serde(borrow)]
     blocks: Vec<(&'a str, BlockRef)>,
@@ -36,7 +36,7 @@ impl Index {
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let stored = Stored {
+        let stored = StoredIndex {
             filter: self.filter.to_stored(),
             blocks: self.blocks.iter().map(|(first, block)| (&**first, *block)).collect(),
         };
@@ -46,7 +46,7 @@ impl Index {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let Stored { filter, blocks } = codec::decode(bytes)?;
+        let StoredIndex { filter, blocks } = codec::decode(bytes)?;
         let blocks = blocks.into_iter().map(|(first, block)| (first.into(), block)).collect();
         Ok(Self { filter: Filter::from_stored(filter)?, blocks })
     }

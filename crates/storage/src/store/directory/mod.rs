@@ -24,26 +24,29 @@ use crate::{ListedObject, Put, Space, Store, StoreError, keys};
 
 /// Cheap to clone. Several processes may share one directory.
 #[derive(Clone)]
-pub struct Directory {
-    files: Arc<Files>,
+pub struct DirectoryStore {
+    files: Arc<DirectoryFiles>,
     /// Its blocking threads do the I/O, whoever makes the request.
     runtime: Handle,
 }
 
-struct Files {
+struct DirectoryFiles {
     root: PathBuf,
     staging: Staging,
     space: DiskSpace,
 }
 
-impl Directory {
+impl DirectoryStore {
     /// Needs a tokio runtime.
     pub fn new(root: impl AsRef<Path>) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         let private = root.join(".freshet");
         let staging = Staging::new(private.join("staging"));
         let space = DiskSpace::new(private);
-        Ok(Self { files: Arc::new(Files { root, staging, space }), runtime: Handle::current() })
+        Ok(Self {
+            files: Arc::new(DirectoryFiles { root, staging, space }),
+            runtime: Handle::current(),
+        })
     }
 
     /// Deletes the uploads of processes that have died, and looks at the free space. A node does
@@ -59,7 +62,7 @@ impl Directory {
 
     async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Files) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&DirectoryFiles) -> io::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
         let files = self.files.clone();
         let done = self.runtime.spawn_blocking(move || work(&files)).await;
@@ -73,7 +76,7 @@ impl Directory {
     }
 }
 
-impl Files {
+impl DirectoryFiles {
     fn get(&self, key: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let Some(file) = unless_missing(File::open(self.root.join(key)))? else { return Ok(None) };
         let end = range.end.min(file.metadata()?.len());
@@ -110,7 +113,7 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 #[async_trait]
-impl Store for Directory {
+impl Store for DirectoryStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
         let path = self.files.root.join(key);
         let stored = self.run(move |files| files.staging.store(&path, &body, mode)).await?;
@@ -147,7 +150,7 @@ mod tests {
     #[tokio::test]
     async fn a_directory_keeps_the_contract_of_a_store_and_is_made_only_by_a_put() {
         let parent = tempfile::tempdir().unwrap();
-        let store = Directory::new(parent.path().join("bucket")).unwrap();
+        let store = DirectoryStore::new(parent.path().join("bucket")).unwrap();
         store.maintain().await.unwrap();
         assert_eq!(store.get("log/1/a", None).await, Err(StoreError::NotFound));
         assert_eq!(store.list("log/", "".."~").await, Ok(Vec::new()));

@@ -21,9 +21,9 @@ const LONGEST_ERROR_CHARS: usize = 400;
 
 /// By key and not by request, since some callers give up soon and ask again.
 #[derive(Default)]
-pub(super) struct FailingKeys(BTreeMap<String, Failures>);
+pub(super) struct FailingKeys(BTreeMap<String, KeyFailures>);
 
-struct Failures {
+struct KeyFailures {
     first: Instant,
     last: Instant,
     error: StoreError,
@@ -34,7 +34,7 @@ impl FailingKeys {
         self.forget_idle(now);
         let first = self.0.remove(key).map_or(now, |earlier| earlier.first);
         if self.0.len() < MOST_TRACKED {
-            self.0.insert(key.to_owned(), Failures { first, last: now, error: error.clone() });
+            self.0.insert(key.to_owned(), KeyFailures { first, last: now, error: error.clone() });
         }
     }
 
@@ -43,7 +43,7 @@ impl FailingKeys {
     }
 
     /// The keys that have failed for longest come first.
-    fn in_order(&mut self, now: Instant) -> Vec<(&String, &Failures)> {
+    fn in_order(&mut self, now: Instant) -> Vec<(&String, &KeyFailures)> {
         self.forget_idle(now);
         let mut failing = Vec::from_iter(&self.0);
         failing.sort_by_key(|(_, failures)| failures.first);
@@ -61,7 +61,7 @@ impl RetryingStore {
         let (mut failing, now) = (self.failing.lock(), self.host.now());
         let failing = failing.in_order(now).into_iter();
         let overdue = failing.filter(|(_, it)| it.last - it.first >= REPORT_AFTER);
-        let describe = |(key, failures): (&String, &Failures)| FailingRequest {
+        let describe = |(key, failures): (&String, &KeyFailures)| FailingRequest {
             key: key.clone(),
             error: failures.error.to_string().chars().take(LONGEST_ERROR_CHARS).collect(),
             lasted: now - failures.first,

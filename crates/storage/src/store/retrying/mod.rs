@@ -33,11 +33,11 @@ pub struct RetryingStore {
     priority: StorePriority,
     requesters: Requesters,
     controller: Arc<CongestionController>,
-    health: Arc<Mutex<Health>>,
+    health: Arc<Mutex<StoreHealth>>,
     failing: Arc<Mutex<FailingKeys>>,
 }
 
-struct Health {
+struct StoreHealth {
     /// When the first request since the last answer was sent.
     waiting_since: Option<Instant>,
     /// How long a small GET is given before it is hedged.
@@ -47,7 +47,7 @@ struct Health {
 impl RetryingStore {
     /// Its requests are of the class [`StorePriority::Load`], and are the node's own.
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
-        let health = Health { waiting_since: None, hedge_after: Duration::from_millis(200) };
+        let health = StoreHealth { waiting_since: None, hedge_after: Duration::from_millis(200) };
         let controller = CongestionController::new(host.clone());
         let (health, failing) = (Arc::new(health.into()), Arc::default());
         let requesters = Requesters::new(Tenant::DEFAULT);

@@ -9,7 +9,7 @@ use freshet_core::Seq;
 use freshet_core::codec::DecodeError;
 use freshet_host::Event;
 
-use super::congestion::Request;
+use super::congestion::StoreRequest;
 use super::{RetryingStore, Unreadable};
 use crate::{ListedObject, Store, StoreError, keys};
 
@@ -54,7 +54,7 @@ impl RetryingStore {
     /// The whole object, however long that takes. `bytes` is a guess at its size.
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
         let call = |store| get_if_present(store, key.to_owned(), None);
-        self.insist(key, Request::GetUpTo(bytes), call).await
+        self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await
     }
 
     /// The whole object, or with a `limit` no more than its first bytes. It waits for as long as
@@ -65,7 +65,7 @@ impl RetryingStore {
         bytes: u64,
         limit: Option<u64>,
     ) -> Result<Option<Bytes>, Unreadable> {
-        let (request, range) = (Request::GetUpTo(bytes), limit.map(|limit| 0..limit));
+        let (request, range) = (StoreRequest::GetUpTo(bytes), limit.map(|limit| 0..limit));
         match self.get_or_diagnose(key, range, request, Duration::MAX).await {
             Err(ReadError::Unreadable(object)) => Err(object),
             found => Ok(found.expect("its patience has no end")),
@@ -84,7 +84,7 @@ impl RetryingStore {
         }
         let patience =
             if self.priority.is_background() { BACKGROUND_PATIENCE } else { READ_PATIENCE };
-        let request = Request::Get(range.end - range.start);
+        let request = StoreRequest::Get(range.end - range.start);
         for _ in 0..READS_BEFORE_DAMAGE {
             let found = self.get_or_diagnose(key, Some(range.clone()), request, patience).await?;
             match check(found.ok_or_else(|| ReadError::Gone(key.to_owned()))?) {
@@ -100,7 +100,7 @@ impl RetryingStore {
             let [folder, start, end] = [folder, keys.start, keys.end].map(str::to_owned);
             async move { store.list(&folder, &start..&end).await }
         };
-        self.insist(folder, Request::Compute, call).await
+        self.retry_forever(folder, StoreRequest::Bulk, call).await
     }
 
     pub(crate) async fn list_all(&self, folder: &str) -> Vec<ListedObject> {

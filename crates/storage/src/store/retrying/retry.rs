@@ -11,7 +11,7 @@ use freshet_host::{Backoff, Event, Instant, Task, ThreadPool};
 use futures::future::{self, Either, FutureExt, select, select_all};
 use tokio::sync::oneshot;
 
-use super::congestion::Request;
+use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
 use crate::{Store, StoreError};
 
@@ -25,10 +25,10 @@ const THROTTLED_LOG_PAUSE: Duration = Duration::from_millis(800);
 
 impl RetryingStore {
     /// Makes attempts until one succeeds, however long that takes. `key` is the object or the folder.
-    pub(super) async fn insist<T, F>(
+    pub(super) async fn retry_forever<T, F>(
         &self,
         key: &str,
-        request: Request,
+        request: StoreRequest,
         call: impl FnMut(Arc<dyn Store>) -> F,
     ) -> T
     where
@@ -43,7 +43,7 @@ impl RetryingStore {
     pub(super) async fn retry<T, F>(
         &self,
         key: &str,
-        request: Request,
+        request: StoreRequest,
         gives_up: impl Fn(&StoreError) -> bool,
         mut call: impl FnMut(Arc<dyn Store>) -> F,
     ) -> Result<T, StoreError>
@@ -97,7 +97,7 @@ impl RetryingStore {
     /// part of the window.
     async fn attempt<T>(
         self,
-        request: Request,
+        request: StoreRequest,
         since: Instant,
         repeats: u32,
         call: impl Future<Output = Result<T, StoreError>>,
@@ -113,7 +113,7 @@ impl RetryingStore {
             future::pending().await
         };
         let sent = self.host.now();
-        let call = self.watch_for_silence(!matches!(request, Request::Compute), call);
+        let call = self.watch_for_silence(!matches!(request, StoreRequest::Bulk), call);
         let result = select(pin!(call), pin!(watch)).await.factor_first().0;
         permit.finish(result.as_ref().err());
         if hedge_after.is_some_and(|delay| self.host.now() - sent < delay) {
@@ -124,10 +124,10 @@ impl RetryingStore {
 
     /// Timeouts double, though not so far that a failover would be slow to notice a store's return.
     /// A lost read is cheap to repeat, and a tail may be waiting for it.
-    fn timeout_factor(&self, request: Request, repeats: u32) -> u32 {
+    fn timeout_factor(&self, request: StoreRequest, repeats: u32) -> u32 {
         match request {
             _ if self.priority == StorePriority::GarbageCollection => 8 << repeats.min(3),
-            Request::Get(_) => 1,
+            StoreRequest::Get(_) => 1,
             _ => 1 << repeats.min(2),
         }
     }
@@ -145,8 +145,8 @@ impl RetryingStore {
     }
 
     /// Only a GET of a known size that somebody waits for is hedged.
-    fn hedge_after(&self, request: Request) -> Option<Duration> {
-        let Request::Get(bytes) = request else { return None };
+    fn hedge_after(&self, request: StoreRequest) -> Option<Duration> {
+        let StoreRequest::Get(bytes) = request else { return None };
         // At 40 MB/s, half of what one request to S3 usually gets.
         let transfer = Duration::from_nanos(bytes.saturating_mul(25));
         (!self.priority.is_background()).then(|| self.health.lock().hedge_after + transfer)

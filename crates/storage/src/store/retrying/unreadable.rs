@@ -13,7 +13,7 @@ use bytes::Bytes;
 use freshet_core::Generation;
 use freshet_host::Backoff;
 
-use super::congestion::Request;
+use super::congestion::StoreRequest;
 use super::read::get_if_present;
 use super::{ReadError, RetryingStore};
 use crate::{StoreError, keys};
@@ -38,13 +38,13 @@ impl RetryingStore {
         &self,
         key: &str,
         range: Option<Range<u64>>,
-        request: Request,
+        request: StoreRequest,
         patience: Duration,
     ) -> Result<Option<Bytes>, ReadError> {
         // Time in this node's own queue, as behind the cold loads of a failover, is not the store's.
-        let first_setback = OnceLock::new();
+        let first_failure = OnceLock::new();
         let is_late =
-            || self.host.now() - *first_setback.get_or_init(|| self.host.now()) >= patience;
+            || self.host.now() - *first_failure.get_or_init(|| self.host.now()) >= patience;
         let get = async |key: &str, range: Option<Range<u64>>, request| {
             let gives_up = |error: &_| matches!(error, StoreError::Denied(_)) || is_late();
             let call = |store| get_if_present(store, key.to_owned(), range.clone());
@@ -58,7 +58,7 @@ impl RetryingStore {
                 Err(StoreError::Denied(error)) => error,
                 found => return found.map_err(unavailable),
             };
-            match get(&keys::claim(Generation(1)), None, Request::GetUpTo(0)).await {
+            match get(&keys::claim(Generation(1)), None, StoreRequest::GetUpTo(0)).await {
                 Ok(_) => denials += 1,
                 Err(error) if is_late() => return Err(unavailable(error)),
                 Err(error) => {

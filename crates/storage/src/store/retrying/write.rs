@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_core::ObjectId;
 
-use super::congestion::Request;
+use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
 use crate::{ObjectIdLease, Put, Store, StoreError, keys};
 
@@ -26,7 +26,7 @@ impl RetryingStore {
                 }
             }
         };
-        self.insist(key, put_of(body), call).await
+        self.retry_forever(key, put_of(body), call).await
     }
 
     /// Stores `body` as a new object. Every attempt has an ID of its own, so one that did not count
@@ -44,7 +44,7 @@ impl RetryingStore {
             let (key, body) = (key_of(object), body.to_vec());
             async move { store.put(&key, body, Put::Overwrite).await.map(|()| object) }
         };
-        let stored = self.insist("a new object", put_of(body), call).await;
+        let stored = self.retry_forever("a new object", put_of(body), call).await;
 
         // One that lands after this falls to the next sweep.
         let strays = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
@@ -68,7 +68,7 @@ impl RetryingStore {
                     }
                 }
             };
-            this.insist(&keys[0], Request::Compute, call).await;
+            this.retry_forever(&keys[0], StoreRequest::Bulk, call).await;
         }
     }
 
@@ -87,6 +87,6 @@ impl RetryingStore {
     }
 }
 
-fn put_of(body: &[Bytes]) -> Request {
-    Request::Put(body.iter().map(|part| part.len() as u64).sum())
+fn put_of(body: &[Bytes]) -> StoreRequest {
+    StoreRequest::Put(body.iter().map(|part| part.len() as u64).sum())
 }

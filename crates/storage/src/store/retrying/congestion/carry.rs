@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
-use super::cut::Cut;
+use super::cut::LimitCut;
 
 /// About what a healthy store's objects carry at the default rate of PUTs.
 const USUAL_BATCHES: f64 = 4.0;
@@ -17,11 +17,12 @@ const USUAL_BATCHES: f64 = 4.0;
 const RECOVERY: Duration = Duration::from_secs(11);
 
 #[derive(Default)]
-pub(super) struct CarryLimit(Option<Cut>);
+pub(super) struct CarryLimit(Option<LimitCut>);
 
 impl CarryLimit {
     pub fn batches(&self, now: Instant) -> f64 {
-        let growth = |cut: Cut| USUAL_BATCHES * (now - cut.at).div_duration_f64(RECOVERY).powi(2);
+        let growth =
+            |cut: LimitCut| USUAL_BATCHES * (now - cut.at).div_duration_f64(RECOVERY).powi(2);
         self.0.map_or(f64::INFINITY, |cut| cut.to + growth(cut))
     }
 
@@ -35,6 +36,6 @@ impl CarryLimit {
     }
 
     pub fn halve(&mut self, now: Instant) {
-        self.0 = Some(Cut { at: now, to: self.batches(now).min(USUAL_BATCHES) / 2.0 });
+        self.0 = Some(LimitCut { at: now, to: self.batches(now).min(USUAL_BATCHES) / 2.0 });
     }
 }

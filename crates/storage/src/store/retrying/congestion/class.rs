@@ -8,26 +8,26 @@ use freshet_host::Instant;
 use tokio::sync::oneshot;
 
 use super::latency::longest_transfer;
-use super::pacer::Pacer;
-use super::policy::{Policy, REQUEST_BYTES};
-use super::queue::{AttemptId, Queue};
+use super::pacer::RatePacer;
+use super::policy::{ClassPolicy, REQUEST_BYTES};
+use super::queue::{AttemptId, AttemptQueue};
 use super::signal::DelaySignal;
-use super::window::Window;
+use super::window::CongestionWindow;
 use crate::StorePriority;
 
-pub(super) struct Class {
-    policy: Policy,
+pub(super) struct PriorityClass {
+    policy: ClassPolicy,
     pub signal: DelaySignal,
-    pub window: Window,
-    pub pacer: Pacer,
-    pub queue: Queue<(Attempt, oneshot::Sender<()>)>,
+    pub window: CongestionWindow,
+    pub pacer: RatePacer,
+    pub queue: AttemptQueue<(AttemptPlan, oneshot::Sender<()>)>,
     /// With the moment at which each was sent.
-    in_flight: BTreeMap<AttemptId, (Attempt, Instant)>,
+    in_flight: BTreeMap<AttemptId, (AttemptPlan, Instant)>,
     in_flight_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Attempt {
+pub(super) struct AttemptPlan {
     pub body_bytes: u64,
     /// `None` if its latency says nothing of congestion.
     pub late_after: Option<Duration>,
@@ -35,7 +35,7 @@ pub(super) struct Attempt {
     pub timeout: Duration,
 }
 
-impl Attempt {
+impl AttemptPlan {
     /// While there is a `queueing_delay`, an attempt is far more likely to be slow than lost.
     pub fn timeout_given(&self, queueing_delay: Option<Duration>) -> Duration {
         let extra = |delay| delay * 2 + longest_transfer(self.body_bytes);
@@ -47,15 +47,15 @@ impl Attempt {
     }
 }
 
-impl Class {
+impl PriorityClass {
     pub fn new(priority: StorePriority) -> Self {
-        let policy = Policy::of(priority);
+        let policy = ClassPolicy::of(priority);
         Self {
             policy,
             signal: DelaySignal::default(),
-            window: Window::new(policy),
-            pacer: Pacer::new(policy),
-            queue: Queue::new(policy.order),
+            window: CongestionWindow::new(policy),
+            pacer: RatePacer::new(policy),
+            queue: AttemptQueue::new(policy.order),
             in_flight: BTreeMap::new(),
             in_flight_bytes: 0,
         }
@@ -67,7 +67,7 @@ impl Class {
 
     /// How many attempts have been in flight for long enough to be late.
     pub fn late(&self, now: Instant) -> usize {
-        let is_late = |(attempt, sent): &&(Attempt, Instant)| {
+        let is_late = |(attempt, sent): &&(AttemptPlan, Instant)| {
             attempt.late_after.is_some_and(|limit| now - *sent > limit)
         };
         self.in_flight.values().filter(is_late).count()
@@ -76,7 +76,7 @@ impl Class {
     pub fn enqueue(
         &mut self,
         id: AttemptId,
-        attempt: Attempt,
+        attempt: AttemptPlan,
         requesters: &[Tenant],
     ) -> oneshot::Receiver<()> {
         let (admit, admitted) = oneshot::channel();

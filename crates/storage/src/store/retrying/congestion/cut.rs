@@ -8,12 +8,12 @@ use freshet_host::Instant;
 const RECENT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Cut {
+pub(super) struct LimitCut {
     pub at: Instant,
     pub to: f64,
 }
 
-impl Cut {
+impl LimitCut {
     /// As in TCP CUBIC, growth goes by the time since the cut, slowly at first and then fast: by
     /// a seventh in 1 s, threefold in 3 s, and a thousandfold in 6 s.
     pub fn limit(&self, now: Instant) -> f64 {

@@ -12,7 +12,7 @@ const MOST_TIME_PER_BYTE: Duration = Duration::from_micros(20);
 const HIGHEST_BASELINE: Duration = Duration::from_millis(300);
 const SAMPLES: usize = 16;
 
-pub(super) struct Latency {
+pub(super) struct LatencyEstimator {
     /// A low estimate of the lower quartile of small requests. The minimum, which LEDBAT uses,
     /// says too little about a store whose own latency spreads over a factor of five.
     baseline: Duration,
@@ -21,13 +21,13 @@ pub(super) struct Latency {
     time_per_byte: Duration,
 }
 
-impl Default for Latency {
+impl Default for LatencyEstimator {
     fn default() -> Self {
         Self { baseline: HIGHEST_BASELINE, samples: Vec::new(), time_per_byte: TIME_PER_BYTE }
     }
 }
 
-impl Latency {
+impl LatencyEstimator {
     /// A request that takes longer than this is late.
     pub fn late_after(&self, bytes: u64) -> Duration {
         self.baseline * 2 + Duration::from_millis(30) + times(TIME_PER_BYTE, bytes)

@@ -26,8 +26,8 @@ use freshet_host::{Event, Host, Instant, ThreadPool};
 use parking_lot::{Mutex, MutexGuard};
 
 use self::carry::CarryLimit;
-use self::class::{Attempt, Class};
-use self::latency::Latency;
+use self::class::{AttemptPlan, PriorityClass};
+use self::latency::LatencyEstimator;
 use self::queue::AttemptId;
 pub(crate) use self::queue::Requesters;
 use crate::{StoreError, StorePriority};
@@ -41,13 +41,13 @@ const MOST_DELAY: Duration = Duration::from_millis(1500);
 
 /// What the controller needs to know of a request. Sizes are in bytes.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Request {
+pub(super) enum StoreRequest {
     Put(u64),
     Get(u64),
     /// A GET whose size is only a generous guess.
     GetUpTo(u64),
     /// A LIST or a bulk delete. Either can take half a minute on a store that is not congested.
-    Compute,
+    Bulk,
 }
 
 /// What the store can take of this node's log just now.
@@ -67,15 +67,15 @@ pub struct LogCapacity {
 
 pub(super) struct CongestionController {
     host: Host,
-    state: Mutex<State>,
+    state: Mutex<CongestionState>,
 }
 
-struct State {
+struct CongestionState {
     /// In the order of [`StorePriority::ALL`].
-    classes: [Class; StorePriority::ALL.len()],
+    classes: [PriorityClass; StorePriority::ALL.len()],
     carry: CarryLimit,
-    puts: Latency,
-    gets: Latency,
+    puts: LatencyEstimator,
+    gets: LatencyEstimator,
     /// A moving average of how late the log's requests are.
     log_delay: Duration,
     round_began: Instant,
@@ -84,22 +84,22 @@ struct State {
 }
 
 /// One attempt's place in the queue of its class, and then in the window.
-pub(super) struct Permit {
+pub(super) struct AttemptPermit {
     controller: Arc<CongestionController>,
     priority: StorePriority,
-    request: Request,
+    request: StoreRequest,
     id: AttemptId,
-    attempt: Attempt,
+    attempt: AttemptPlan,
     sent: Instant,
 }
 
 impl CongestionController {
     pub fn new(host: Host) -> Arc<Self> {
-        let state = State {
-            classes: StorePriority::ALL.map(Class::new),
+        let state = CongestionState {
+            classes: StorePriority::ALL.map(PriorityClass::new),
             carry: CarryLimit::default(),
-            puts: Latency::default(),
-            gets: Latency::default(),
+            puts: LatencyEstimator::default(),
+            gets: LatencyEstimator::default(),
             log_delay: Duration::ZERO,
             round_began: host.now(),
             serial: 0,
@@ -113,9 +113,9 @@ impl CongestionController {
         self: &Arc<Self>,
         priority: StorePriority,
         requesters: &Requesters,
-        request: Request,
+        request: StoreRequest,
         since: Instant,
-    ) -> Permit {
+    ) -> AttemptPermit {
         let mut requesters = requesters.subscribe();
         let (mut permit, mut admitted) = {
             let (mut state, now) = self.current();
@@ -128,7 +128,7 @@ impl CongestionController {
                 self.host.detach_on(ThreadPool::Store, self.clone().dispatch_while_any_wait());
             }
             let controller = self.clone();
-            (Permit { controller, priority, request, id, attempt, sent: now }, admitted)
+            (AttemptPermit { controller, priority, request, id, attempt, sent: now }, admitted)
         };
         loop {
             tokio::select! {
@@ -166,7 +166,7 @@ impl CongestionController {
     }
 
     /// The state, brought up to date. An idle node needs no timer for that.
-    fn current(&self) -> (MutexGuard<'_, State>, Instant) {
+    fn current(&self) -> (MutexGuard<'_, CongestionState>, Instant) {
         let mut state = self.state.lock();
         let now = self.host.now();
         if now - state.round_began >= ROUND && state.end_round(now) {
@@ -188,8 +188,8 @@ impl CongestionController {
     }
 }
 
-impl State {
-    fn class(&mut self, priority: StorePriority) -> &mut Class {
+impl CongestionState {
+    fn class(&mut self, priority: StorePriority) -> &mut PriorityClass {
         &mut self.classes[priority as usize]
     }
 
@@ -197,17 +197,17 @@ impl State {
         self.carry.was_cut_recently(now).then_some(self.log_delay)
     }
 
-    fn plan(&self, request: Request) -> Attempt {
+    fn plan(&self, request: StoreRequest) -> AttemptPlan {
         let (latency, body_bytes, likely_bytes) = match request {
-            Request::Put(bytes) => (&self.puts, bytes, bytes),
-            Request::Get(bytes) => (&self.gets, bytes, bytes),
-            Request::GetUpTo(bytes) => (&self.gets, 0, bytes),
-            Request::Compute => (&self.gets, 0, 0),
+            StoreRequest::Put(bytes) => (&self.puts, bytes, bytes),
+            StoreRequest::Get(bytes) => (&self.gets, bytes, bytes),
+            StoreRequest::GetUpTo(bytes) => (&self.gets, 0, bytes),
+            StoreRequest::Bulk => (&self.gets, 0, 0),
         };
         let late_after = latency.late_after(likely_bytes);
-        Attempt {
+        AttemptPlan {
             body_bytes,
-            late_after: (!matches!(request, Request::Compute)).then_some(late_after),
+            late_after: (!matches!(request, StoreRequest::Bulk)).then_some(late_after),
             timeout: latency.timeout(likely_bytes),
         }
     }
@@ -217,8 +217,8 @@ impl State {
         let rounds = (now - self.round_began).div_duration_f64(ROUND);
         self.round_began = now;
         let delay = self.queueing_delay(now);
-        let verdicts = self.classes.each_mut().map(|class| class.end_round(now, rounds, delay));
-        let is_congested = |priority| verdicts[priority as usize];
+        let congested = self.classes.each_mut().map(|class| class.end_round(now, rounds, delay));
+        let is_congested = |priority| congested[priority as usize];
         let Some(foremost) = StorePriority::ALL.into_iter().find(|&it| is_congested(it)) else {
             return false;
         };
@@ -238,7 +238,7 @@ impl State {
     }
 }
 
-impl Permit {
+impl AttemptPermit {
     /// Waits until the attempt may have been lost, with `factor` times the usual timeout.
     pub async fn timed_out(&self, factor: u32) {
         let host = &self.controller.host;
@@ -273,14 +273,14 @@ impl Permit {
             state.log_delay = (state.log_delay * 3 + delay) / 4;
         }
         match self.request {
-            Request::Put(bytes) => state.puts.learn(bytes, took),
-            Request::Get(bytes) => state.gets.learn(bytes, took),
-            Request::GetUpTo(_) | Request::Compute => {}
+            StoreRequest::Put(bytes) => state.puts.learn(bytes, took),
+            StoreRequest::Get(bytes) => state.gets.learn(bytes, took),
+            StoreRequest::GetUpTo(_) | StoreRequest::Bulk => {}
         }
     }
 }
 
-impl Drop for Permit {
+impl Drop for AttemptPermit {
     fn drop(&mut self) {
         let mut state = self.controller.state.lock();
         let class = state.class(self.priority);

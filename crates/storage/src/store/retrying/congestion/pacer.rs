@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
-use super::cut::Cut;
-use super::policy::Policy;
+use super::cut::LimitCut;
+use super::policy::ClassPolicy;
 use crate::StoreError;
 
 /// A verdict takes this many outcomes.
@@ -15,26 +15,26 @@ const OUTCOMES: u32 = 8;
 /// Turns that went unused for this long may still be taken. Timers are no finer than that.
 const BURST: Duration = Duration::from_millis(40);
 
-pub(super) struct Pacer {
-    policy: Policy,
+pub(super) struct RatePacer {
+    policy: ClassPolicy,
     /// Of the requests a second.
-    cut: Option<Cut>,
+    cut: Option<LimitCut>,
     next_turn: Instant,
     /// The last cut was for an outage, which says nothing of the rate that the store can take.
     in_slow_start: bool,
-    tally: Tally,
+    tally: OutcomeCounts,
 }
 
 #[derive(Default)]
-struct Tally {
+struct OutcomeCounts {
     since: Option<Instant>,
     accepted: u32,
     throttled: u32,
     failed: u32,
 }
 
-impl Pacer {
-    pub fn new(policy: Policy) -> Self {
+impl RatePacer {
+    pub fn new(policy: ClassPolicy) -> Self {
         let (next_turn, tally) = Default::default();
         Self { policy, cut: None, next_turn, in_slow_start: false, tally }
     }
@@ -82,16 +82,18 @@ impl Pacer {
 
     /// Slows down to the rate that the store accepted, if it throttled too many or accepted none.
     pub fn end_round(&mut self, now: Instant) {
-        let Tally { since: Some(since), accepted, throttled, failed } = self.tally else { return };
+        let OutcomeCounts { since: Some(since), accepted, throttled, failed } = self.tally else {
+            return;
+        };
         if accepted + throttled + failed < OUTCOMES {
             return;
         }
-        self.tally = Tally::default();
+        self.tally = OutcomeCounts::default();
         let borne = f64::from(accepted) * self.policy.attempts_per_accept;
         if accepted == 0 || f64::from(accepted + throttled) > borne {
             let rate = f64::from(accepted) / (now - since).max(super::ROUND).as_secs_f64();
             self.in_slow_start = accepted == 0 && self.was_cut_recently(now);
-            self.cut = Some(Cut { at: now, to: rate.max(self.policy.least_rate) });
+            self.cut = Some(LimitCut { at: now, to: rate.max(self.policy.least_rate) });
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What each priority class may ask of the store, at best and at worst.
 
-use super::queue::Order;
+use super::queue::QueueOrder;
 use crate::StorePriority;
 
 const KIB: u64 = 1 << 10;
@@ -11,7 +11,7 @@ const UNLIMITED: u64 = 1 << 50;
 pub(super) const REQUEST_BYTES: u64 = 8 * KIB;
 
 #[derive(Clone, Copy)]
-pub(super) struct Policy {
+pub(super) struct ClassPolicy {
     /// The window of a class that has not been using more, in bytes.
     pub initial_window: u64,
     /// No cut takes the window below this, so no class starves.
@@ -23,10 +23,10 @@ pub(super) struct Policy {
     /// The attempts for each accepted one that are borne without slowing down. Classes that
     /// somebody waits for bear more, since some stores throttle at random, whatever the rate.
     pub attempts_per_accept: f64,
-    pub order: Order,
+    pub order: QueueOrder,
 }
 
-impl Policy {
+impl ClassPolicy {
     pub fn of(priority: StorePriority) -> Self {
         use StorePriority::*;
         let (initial_window, least_requests, most_requests, least_rate) = match priority {
@@ -46,7 +46,7 @@ impl Policy {
             most_requests,
             least_rate,
             attempts_per_accept: if is_awaited { 1.5 } else { 1.1 },
-            order: if priority == Log { Order::NewestFirst } else { Order::OldestFirst },
+            order: if priority == Log { QueueOrder::NewestFirst } else { QueueOrder::OldestFirst },
         }
     }
 }

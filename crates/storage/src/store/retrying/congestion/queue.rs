@@ -1,5 +1,5 @@
 //! The attempts of one class that wait to be sent, served round robin by tenant (Nagle's fair
-//! queueing), and each tenant's in the class's [`Order`].
+//! queueing), and each tenant's in the class's [`QueueOrder`].
 //!
 //! Tenants that want the same block share one GET. So an attempt may be in several tenants' queues,
 //! and is sent at the first of their turns. Otherwise a tenant would wait behind another's flood
@@ -38,22 +38,22 @@ impl Requesters {
 
 /// Which of a tenant's attempts is sent next.
 #[derive(Clone, Copy)]
-pub(super) enum Order {
+pub(super) enum QueueOrder {
     OldestFirst,
     /// For the log, whose newest object carries the batches of the older ones. Once it has landed
     /// they need not be sent, whereas each of them would take a turn and make one batch durable.
     NewestFirst,
 }
 
-pub(super) struct Queue<T> {
-    order: Order,
+pub(super) struct AttemptQueue<T> {
+    order: QueueOrder,
     waiting: BTreeMap<AttemptId, (T, Vec<Tenant>)>,
     by_tenant: BTreeMap<Tenant, BTreeSet<AttemptId>>,
     last_served: Tenant,
 }
 
-impl<T> Queue<T> {
-    pub fn new(order: Order) -> Self {
+impl<T> AttemptQueue<T> {
+    pub fn new(order: QueueOrder) -> Self {
         let (waiting, by_tenant) = Default::default();
         Self { order, waiting, by_tenant, last_served: Tenant::DEFAULT }
     }
@@ -80,8 +80,8 @@ impl<T> Queue<T> {
         let later = self.by_tenant.range((Excluded(self.last_served), Unbounded));
         let (&tenant, ids) = later.chain(&self.by_tenant).next()?;
         let id = *match self.order {
-            Order::OldestFirst => ids.first()?,
-            Order::NewestFirst => ids.last()?,
+            QueueOrder::OldestFirst => ids.first()?,
+            QueueOrder::NewestFirst => ids.last()?,
         };
         self.last_served = tenant;
         Some((id, self.remove(id)?))

@@ -2,23 +2,23 @@
 
 use freshet_host::Instant;
 
-use super::cut::Cut;
-use super::policy::Policy;
+use super::cut::LimitCut;
+use super::policy::ClassPolicy;
 
 /// Slow start takes a window no further than this, in bytes.
 const LARGEST: f64 = 128e6;
 
-pub(super) struct Window {
-    policy: Policy,
-    cut: Option<Cut>,
+pub(super) struct CongestionWindow {
+    policy: ClassPolicy,
+    cut: Option<LimitCut>,
     /// Follows the use of the window, so that a burst begins with a slow start (RFC 7661).
     ceiling: f64,
     /// The most bytes in flight of late.
     peak: f64,
 }
 
-impl Window {
-    pub fn new(policy: Policy) -> Self {
+impl CongestionWindow {
+    pub fn new(policy: ClassPolicy) -> Self {
         let ceiling = policy.initial_window as f64;
         Self { policy, cut: None, ceiling, peak: 0.0 }
     }
@@ -62,6 +62,6 @@ impl Window {
     }
 
     fn cut_to(&mut self, at: Instant, bytes: f64) {
-        self.cut = Some(Cut { at, to: bytes.max(self.policy.least_window as f64) });
+        self.cut = Some(LimitCut { at, to: bytes.max(self.policy.least_window as f64) });
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use freshet_core::Bodies;
 use freshet_core::stream::{Answer, Refusal};
 
-use super::{Record, Waiter};
+use super::{QueuedRecord, ReceiptSender};
 use crate::Error;
 
 /// A stream remembers the numbers of this many of a producer's appends, so a retry gets its own.
@@ -16,29 +16,29 @@ const WINDOW: usize = 32;
 /// An append takes no more records once it has this much.
 const APPEND_BYTES: usize = 256 << 10;
 
-pub struct Outbox {
+pub struct StreamQueue {
     pub epoch: u64,
     /// Not yet part of an append.
-    records: Vec<Record>,
+    records: Vec<QueuedRecord>,
     /// From the oldest append that is not settled, whose counter is `front`.
-    appends: VecDeque<Pending>,
+    appends: VecDeque<PendingAppend>,
     front: u64,
 }
 
 /// An append's records are fixed for good, as its counter stands for them.
-struct Pending {
+struct PendingAppend {
     bodies: Bodies,
-    waiters: Vec<Waiter>,
-    state: State,
+    waiters: Vec<ReceiptSender>,
+    state: AppendState,
 }
 
-enum State {
+enum AppendState {
     /// `leading` says that every earlier append had been acknowledged by then.
     Sent {
         leading: bool,
     },
     /// It arrived before its predecessor, and goes again once that is acknowledged.
-    Early,
+    OutOfOrder,
     /// It is to go with the next call that has room.
     Due,
     Stored,
@@ -46,7 +46,7 @@ enum State {
     Failed(Error),
 }
 
-impl Outbox {
+impl StreamQueue {
     pub fn new(epoch: u64) -> Self {
         Self {
             epoch,
@@ -56,7 +56,7 @@ impl Outbox {
         }
     }
 
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, record: QueuedRecord) {
         self.records.push(record);
     }
 
@@ -69,19 +69,21 @@ impl Outbox {
     }
 
     fn first_due(&self) -> Option<usize> {
-        self.appends.iter().position(|append| matches!(append.state, State::Due))
+        self.appends.iter().position(|append| matches!(append.state, AppendState::Due))
     }
 
     fn has_room(&self) -> bool {
-        let well = |append: &Pending| matches!(append.state, State::Sent { .. } | State::Stored);
-        self.appends.len() < WINDOW && self.appends.iter().all(well)
+        let is_unimpeded = |append: &PendingAppend| {
+            matches!(append.state, AppendState::Sent { .. } | AppendState::Stored)
+        };
+        self.appends.len() < WINDOW && self.appends.iter().all(is_unimpeded)
     }
 
     /// The counter and the records of the append that is to be sent now, if any may be.
     pub fn next_append(&mut self) -> Option<(u64, Bodies)> {
         let index = self.first_due().or_else(|| self.join_records())?;
         let append = &mut self.appends[index];
-        append.state = State::Sent { leading: index == 0 };
+        append.state = AppendState::Sent { leading: index == 0 };
         Some((self.front + index as u64, append.bodies.clone()))
     }
 
@@ -91,7 +93,7 @@ impl Outbox {
             return None;
         }
         let mut bytes = 0;
-        let fits = |record: &&Record| {
+        let fits = |record: &&QueuedRecord| {
             let had_room = bytes < APPEND_BYTES;
             bytes += record.body.len();
             had_room && bytes <= Bodies::MAX_APPEND_BYTES
@@ -100,7 +102,7 @@ impl Outbox {
         let (bodies, waiters): (Vec<_>, _) =
             self.records.drain(..count).map(|record| (record.body, record.waiter)).unzip();
         let bodies = Bodies::new(&bodies).expect("records are checked when they are taken");
-        self.appends.push_back(Pending { bodies, waiters, state: State::Due });
+        self.appends.push_back(PendingAppend { bodies, waiters, state: AppendState::Due });
         Some(self.appends.len() - 1)
     }
 
@@ -113,27 +115,35 @@ impl Outbox {
                 for (waiter, place) in append.waiters.drain(..).zip(0..) {
                     waiter.settle(first.clone().map(|first| first + place));
                 }
-                State::Stored
+                AppendState::Stored
             }
-            Ok(_) => State::Failed(Error::UNKNOWN),
+            Ok(_) => AppendState::Failed(Error::UNKNOWN),
             Err(Error::Refused(Refusal::ProducerGap { .. } | Refusal::EpochStartsLate)) => {
                 match append.state {
                     // Only a later stream of the same name can have forgotten what it acknowledged.
-                    State::Sent { leading: true } => State::Failed(Refusal::NotFound.into()),
-                    _ => State::Early,
+                    AppendState::Sent { leading: true } => {
+                        AppendState::Failed(Refusal::NotFound.into())
+                    }
+                    _ => AppendState::OutOfOrder,
                 }
             }
-            Err(error) => State::Failed(error),
+            Err(error) => AppendState::Failed(error),
         };
-        while self.appends.pop_front_if(|append| matches!(append.state, State::Stored)).is_some() {
+        while self
+            .appends
+            .pop_front_if(|append| matches!(append.state, AppendState::Stored))
+            .is_some()
+        {
             self.front += 1;
         }
-        let is_early = |append: &Pending| matches!(append.state, State::Early);
-        if self.appends.front().is_some_and(is_early) {
-            let early = self.appends.iter_mut().filter(|append| is_early(append));
-            early.for_each(|append| append.state = State::Due);
+        let is_out_of_order =
+            |append: &PendingAppend| matches!(append.state, AppendState::OutOfOrder);
+        if self.appends.front().is_some_and(is_out_of_order) {
+            let out_of_order = self.appends.iter_mut().filter(|append| is_out_of_order(append));
+            out_of_order.for_each(|append| append.state = AppendState::Due);
         }
-        if let Some(Pending { state: State::Failed(error), .. }) = self.appends.front() {
+        if let Some(PendingAppend { state: AppendState::Failed(error), .. }) = self.appends.front()
+        {
             let error = error.clone();
             let sent = self.appends.drain(..).flat_map(|append| append.waiters);
             let unsent = self.records.drain(..).map(|record| record.waiter);
@@ -152,29 +162,30 @@ mod tests {
     use tokio::sync::{Semaphore, oneshot};
 
     use super::*;
-    use crate::producer::{Buffer, Receipt, Room};
+    use crate::producer::{BufferPermit, ProducerBuffer, Receipt};
 
-    fn push(outbox: &mut Outbox) -> Receipt {
-        let buffer = Buffer { bytes: 1, room: Semaphore::new(0), first_error: None.into() };
+    fn push(queue: &mut StreamQueue) -> Receipt {
+        let buffer = ProducerBuffer { bytes: 1, room: Semaphore::new(0), first_error: None.into() };
         let (reply, receipt) = oneshot::channel();
-        let waiter = Waiter { reply, room: Room { buffer: Arc::new(buffer), bytes: 1 } };
-        outbox.push(Record { body: "x".into(), waiter });
+        let waiter =
+            ReceiptSender { reply, room: BufferPermit { buffer: Arc::new(buffer), bytes: 1 } };
+        queue.push(QueuedRecord { body: "x".into(), waiter });
         Receipt(receipt)
     }
 
-    fn sent(outbox: &mut Outbox) -> Vec<u64> {
-        std::iter::from_fn(|| outbox.next_append()).map(|(counter, _)| counter).collect()
+    fn sent(queue: &mut StreamQueue) -> Vec<u64> {
+        std::iter::from_fn(|| queue.next_append()).map(|(counter, _)| counter).collect()
     }
 
     /// An outbox with `N` appends of one record in flight.
-    fn flying<const N: usize>() -> (Outbox, [Receipt; N]) {
-        let mut outbox = Outbox::new(0);
+    fn flying<const N: usize>() -> (StreamQueue, [Receipt; N]) {
+        let mut queue = StreamQueue::new(0);
         let receipts = std::array::from_fn(|counter| {
-            let receipt = push(&mut outbox);
-            assert_eq!(sent(&mut outbox), [counter as u64]);
+            let receipt = push(&mut queue);
+            assert_eq!(sent(&mut queue), [counter as u64]);
             receipt
         });
-        (outbox, receipts)
+        (queue, receipts)
     }
 
     fn stored(at: u64) -> Result<Answer, Error> {
@@ -189,54 +200,54 @@ mod tests {
 
     #[test]
     fn the_window_moves_only_with_its_oldest_append() {
-        let (mut outbox, _) = flying::<WINDOW>();
-        push(&mut outbox);
-        outbox.answer(1, stored(1));
-        assert!(sent(&mut outbox).is_empty());
-        outbox.answer(0, stored(0));
-        assert_eq!(sent(&mut outbox), [WINDOW as u64]);
+        let (mut queue, _) = flying::<WINDOW>();
+        push(&mut queue);
+        queue.answer(1, stored(1));
+        assert!(sent(&mut queue).is_empty());
+        queue.answer(0, stored(0));
+        assert_eq!(sent(&mut queue), [WINDOW as u64]);
     }
 
     #[test]
     fn appends_that_overtook_go_again_after_their_predecessor_and_before_new_ones() {
-        let (mut outbox, _) = flying::<3>();
-        outbox.answer(2, gap());
-        outbox.answer(1, gap());
-        push(&mut outbox);
-        assert!(sent(&mut outbox).is_empty());
-        outbox.answer(0, stored(0));
-        assert_eq!(sent(&mut outbox), [1, 2, 3]);
+        let (mut queue, _) = flying::<3>();
+        queue.answer(2, gap());
+        queue.answer(1, gap());
+        push(&mut queue);
+        assert!(sent(&mut queue).is_empty());
+        queue.answer(0, stored(0));
+        assert_eq!(sent(&mut queue), [1, 2, 3]);
     }
 
     #[test]
     fn an_append_that_goes_again_takes_in_none_of_the_records_that_came_since() {
-        let (mut outbox, _) = flying::<2>();
-        outbox.answer(1, gap());
-        push(&mut outbox);
-        push(&mut outbox);
-        outbox.answer(0, stored(0));
-        assert_eq!(outbox.next_append(), Some((1, Bodies::new(&["x"]).unwrap())));
-        assert_eq!(outbox.next_append(), Some((2, Bodies::new(&["x", "x"]).unwrap())));
+        let (mut queue, _) = flying::<2>();
+        queue.answer(1, gap());
+        push(&mut queue);
+        push(&mut queue);
+        queue.answer(0, stored(0));
+        assert_eq!(queue.next_append(), Some((1, Bodies::new(&["x"]).unwrap())));
+        assert_eq!(queue.next_append(), Some((2, Bodies::new(&["x", "x"]).unwrap())));
     }
 
     #[test]
     fn a_failure_takes_the_later_records_with_it_and_spares_the_earlier() {
-        let (mut outbox, receipts) = flying::<3>();
+        let (mut queue, receipts) = flying::<3>();
         let closed = Error::from(Refusal::Closed { next: Seq(8) });
-        outbox.answer(1, Err(closed.clone()));
-        outbox.answer(0, stored(7));
+        queue.answer(1, Err(closed.clone()));
+        queue.answer(0, stored(7));
         let results = receipts.map(|receipt| receipt.now_or_never().unwrap());
         assert_eq!(results, [Ok(Seq(7)), Err(closed.clone()), Err(closed)]);
-        assert!(outbox.is_empty());
+        assert!(queue.is_empty());
     }
 
     #[test]
     fn a_stream_that_was_replaced_is_not_retried_for_ever() {
-        let (mut outbox, [_, second]) = flying::<2>();
-        outbox.answer(0, stored(0));
-        outbox.answer(1, gap());
-        assert_eq!(sent(&mut outbox), [1]);
-        outbox.answer(1, gap());
+        let (mut queue, [_, second]) = flying::<2>();
+        queue.answer(0, stored(0));
+        queue.answer(1, gap());
+        assert_eq!(sent(&mut queue), [1]);
+        queue.answer(1, gap());
         assert_eq!(second.now_or_never(), Some(Err(Refusal::NotFound.into())));
     }
 }

@@ -15,7 +15,7 @@ use hyper::body::Incoming;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 
-use crate::connection::{Connection, Endpoint, SILENCE, StreamSlot};
+use crate::connection::{Http2Connection, NodeEndpoint, SILENCE, StreamSlot};
 use crate::{Config, Error, Token};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,35 +23,35 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// running. A tail counts only until its answer begins.
 const MAX_UNANSWERED: usize = 1024;
 
-pub struct Link {
-    endpoint: Endpoint,
+pub struct NodeClient {
+    endpoint: NodeEndpoint,
     token: Option<Token>,
     /// There is more than one only if tails have filled the first.
-    connections: Mutex<Vec<Connection>>,
+    connections: Mutex<Vec<Http2Connection>>,
     window: Semaphore,
     answering: AtomicBool,
 }
 
 /// The body of a successful response, as it arrives.
-pub struct Body {
+pub struct ResponseBody {
     frames: Incoming,
     _slot: StreamSlot,
 }
 
 /// A request that brought no answer.
-pub struct Failure {
+pub struct RequestFailure {
     pub error: Error,
     /// The node may have acted on it.
     pub in_doubt: bool,
 }
 
-impl Link {
+impl NodeClient {
     pub fn new(url: &str, config: &Config) -> Option<Self> {
         let uri = url.parse::<Uri>().ok()?.into_parts();
         let scheme = uri.scheme.filter(|scheme| [Scheme::HTTP, Scheme::HTTPS].contains(scheme))?;
         let tls = (scheme == Scheme::HTTPS).then(|| config.trust.clone());
         Some(Self {
-            endpoint: Endpoint { address: uri.authority?, tls },
+            endpoint: NodeEndpoint { address: uri.authority?, tls },
             token: config.token.clone(),
             connections: Mutex::default(),
             window: Semaphore::new(MAX_UNANSWERED),
@@ -68,7 +68,12 @@ impl Link {
     }
 
     /// Makes a batch call, and returns the body of a successful response as it arrives.
-    pub async fn open(&self, method: Method, path: &str, body: Bytes) -> Result<Body, Failure> {
+    pub async fn open(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<ResponseBody, RequestFailure> {
         self.send(method, path, &[(CONTENT_TYPE.as_str(), MEDIA_TYPE)], body).await
     }
 
@@ -79,7 +84,7 @@ impl Link {
         path: &str,
         headers: &[(&str, &str)],
         body: Bytes,
-    ) -> Result<Body, Failure> {
+    ) -> Result<ResponseBody, RequestFailure> {
         let scheme = if self.is_encrypted() { Scheme::HTTPS } else { Scheme::HTTP };
         let mut request = (headers.iter())
             .fold(Request::builder(), |request, &(name, value)| request.header(name, value))
@@ -87,7 +92,7 @@ impl Link {
             .uri(format!("{scheme}://{}{path}", self.endpoint.address))
             .header("prefer", format!("wait={}", SILENCE.as_secs()))
             .body(Full::new(body))
-            .map_err(|error| Failure {
+            .map_err(|error| RequestFailure {
                 error: Error::Rejected { status: 400, message: error.to_string() },
                 in_doubt: false,
             })?;
@@ -96,9 +101,9 @@ impl Link {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }
         let slot = self.within(CONNECT_TIMEOUT, self.reserve()).await;
-        let mut slot = slot.map_err(|failure| Failure { in_doubt: false, ..failure })?;
+        let mut slot = slot.map_err(|failure| RequestFailure { in_doubt: false, ..failure })?;
         let (head, frames) = self.within(SILENCE, slot.send(request)).await?.into_parts();
-        let body = Body { frames, _slot: slot };
+        let body = ResponseBody { frames, _slot: slot };
         self.answering.store(true, Relaxed);
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {
             return Ok(body);
@@ -117,53 +122,62 @@ impl Link {
             }
             500.. => Refusal::Unavailable.into(),
             status => {
-                let message = self.whole(body).await.unwrap_or_default();
+                let message = self.read_to_end(body).await.unwrap_or_default();
                 Error::Rejected { status, message: String::from_utf8_lossy(&message).into() }
             }
         };
-        Err(Failure { error, in_doubt })
+        Err(RequestFailure { error, in_doubt })
     }
 
-    pub async fn call(&self, method: Method, path: &str, body: Bytes) -> Result<Vec<u8>, Failure> {
-        self.whole(self.open(method, path, body).await?).await
+    pub async fn call(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Vec<u8>, RequestFailure> {
+        self.read_to_end(self.open(method, path, body).await?).await
     }
 
     /// Adds the next piece of `body` to `bytes`, or says that there is none.
-    pub async fn receive(&self, body: &mut Body, bytes: &mut Vec<u8>) -> Result<bool, Failure> {
+    pub async fn receive(
+        &self,
+        body: &mut ResponseBody,
+        bytes: &mut Vec<u8>,
+    ) -> Result<bool, RequestFailure> {
         let frame = self.within(SILENCE, async { body.frames.frame().await.transpose() }).await?;
         let piece = frame.and_then(|frame| frame.into_data().ok());
         Ok(piece.map(|piece| bytes.extend_from_slice(&piece)).is_some())
     }
 
-    async fn whole(&self, mut body: Body) -> Result<Vec<u8>, Failure> {
+    async fn read_to_end(&self, mut body: ResponseBody) -> Result<Vec<u8>, RequestFailure> {
         let mut bytes = Vec::new();
         while self.receive(&mut body, &mut bytes).await? {}
         Ok(bytes)
     }
 
     /// Keeps requests away from the node until it has answered again.
-    pub fn broken(&self, why: impl Display) -> Failure {
+    pub fn mark_unreachable(&self, why: impl Display) -> RequestFailure {
         self.answering.store(false, Relaxed);
         let error = Error::Unreachable(format!("{}: {why}", self.endpoint.address));
-        Failure { error, in_doubt: true }
+        RequestFailure { error, in_doubt: true }
     }
 
     async fn within<T, E: Display>(
         &self,
         limit: Duration,
         step: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, Failure> {
-        let done = timeout(limit, step).await.map_err(|_| self.broken("timed out"))?;
-        done.map_err(|error| self.broken(error))
+    ) -> Result<T, RequestFailure> {
+        let done = timeout(limit, step).await.map_err(|_| self.mark_unreachable("timed out"))?;
+        done.map_err(|error| self.mark_unreachable(error))
     }
 
     async fn reserve(&self) -> std::io::Result<StreamSlot> {
         let mut connections = self.connections.lock().await;
         connections.retain(|connection| !connection.is_closed());
-        if let Some(slot) = connections.iter().find_map(Connection::reserve) {
+        if let Some(slot) = connections.iter().find_map(Http2Connection::reserve) {
             return Ok(slot);
         }
-        let connection = Connection::open(&self.endpoint).await?;
+        let connection = Http2Connection::open(&self.endpoint).await?;
         let slot = connection.reserve().expect("a new connection is empty");
         connections.push(connection);
         Ok(slot)
