@@ -10,6 +10,7 @@ pub mod lsm;
 pub mod markers;
 mod object_ids;
 mod store;
+mod timing;
 pub mod verify;
 pub mod wal;
 

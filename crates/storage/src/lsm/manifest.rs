@@ -1,7 +1,6 @@
 //! A shard's list of runs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_core::codec::{DecodeError, Versioned};
 use freshet_core::stream::TailState;
@@ -9,9 +8,7 @@ use freshet_core::{HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
 
 use super::Table;
-
-/// A shard whose newest run is older than this has no active streams.
-const ACTIVE_WITHIN: Duration = Duration::from_secs(60);
+use crate::timing;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
@@ -72,7 +69,9 @@ impl Manifest {
 
     /// Whether the shard has been written to lately.
     pub fn is_active(&self, now: Timestamp) -> bool {
-        self.runs.last().is_some_and(|newest| now < newest.0[0].written + ACTIVE_WITHIN)
+        self.runs
+            .last()
+            .is_some_and(|newest| now < newest.0[0].written + timing::SHARD_ACTIVE_WITHIN)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -3,7 +3,6 @@
 use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,9 +16,7 @@ use object_store::{
 };
 use tokio::runtime::Handle;
 
-use crate::{ListedObject, Put, Store, StoreError};
-
-const LONGEST_REQUEST: Duration = Duration::from_secs(600);
+use crate::{ListedObject, Put, Store, StoreError, timing};
 
 pub struct ObjectStoreBackend {
     objects: Arc<dyn ObjectStore>,
@@ -43,7 +40,7 @@ impl ObjectStoreBackend {
         // Callers retry and time out by themselves, since only they know what that means.
         let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let client = AmazonS3ConfigKey::Client;
-        let longest = format!("{}s", LONGEST_REQUEST.as_secs());
+        let longest = format!("{}s", timing::LONGEST_STORE_REQUEST.as_secs());
         let builder = builder
             .with_bucket_name(bucket)
             .with_retry(once)

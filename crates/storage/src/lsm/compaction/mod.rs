@@ -1,6 +1,7 @@
 //! Compaction: several runs of a shard become one, and large streams get objects of their own.
 
 mod damage;
+mod ordinary;
 mod output;
 mod salvage;
 mod spill;
@@ -11,9 +12,8 @@ use std::sync::Arc;
 use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{HashRange, HashSeed, StreamName};
 
-use self::output::Output;
 pub use self::tiers::{DueCompaction, Tiers};
-use crate::lsm::{Run, RunReader, Scan, Table, TableSizes};
+use crate::lsm::{Run, RunReader, Table, TableSizes};
 use crate::{ObjectIdLease, ReadError};
 
 pub struct Compaction {
@@ -44,21 +44,4 @@ pub struct CompactionOutput {
     pub ref_checks: Vec<ForkRefCheck>,
     /// Why some stream object that was due to be rewritten was left as it is.
     pub damage: Option<ReadError>,
-}
-
-impl Compaction {
-    /// However large the inputs, it holds only a few windows of each, one table, and some spills.
-    pub async fn run(&self) -> Result<CompactionOutput, ReadError> {
-        let mut scan =
-            Scan::open(&self.run_reader, self.seed, self.range, &self.inputs, true).await?;
-        let mut output = Output::new(self);
-        let added = async {
-            while let Some(stream) = scan.next().await? {
-                output.add_from(&mut scan, stream).await?;
-            }
-            Ok(())
-        };
-        let added = added.await;
-        output.finish(added).await
-    }
 }

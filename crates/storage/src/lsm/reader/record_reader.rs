@@ -1,7 +1,6 @@
 //! Reading a stream's records out of runs and stream objects.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use freshet_admission::{FairPermit, Flow, Tenant};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
@@ -9,7 +8,7 @@ use futures::future::try_join_all;
 
 use super::{BlockAddress, ExtentQuery, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
-use crate::{ReadError, StorePriority, keys};
+use crate::{ReadError, StorePriority, keys, timing};
 
 /// Enough in flight to keep 400 MB/s coming from a store that takes 150 ms to answer.
 const READ_AHEAD_BYTES: usize = 64 << 20;
@@ -17,8 +16,6 @@ const READ_AHEAD_BYTES: usize = 64 << 20;
 const MOST_BLOCKS: usize = 64;
 /// Reads that return no more than this are a flow of their own, or they would wait behind replays.
 const SHORT_BYTES: usize = 256 << 10;
-/// A reader is refused while it still listens, so that no queue is worked off for nobody.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
 
 pub struct RecordReader<'a> {
     pub tenant: Tenant,
@@ -83,7 +80,7 @@ impl<'a> RecordReader<'a> {
         let own_bytes: usize = extents.iter().map(|(_, extent)| extent.bytes()).sum();
         let flow = Flow { tenant: self.tenant, class: (own_bytes > SHORT_BYTES).into() };
         let turn = run_reader.reading.acquire(flow, block_bytes.fold(0, u32::saturating_add));
-        let turn = run_reader.bucket().host().timeout(LONGEST_WAIT, turn).await;
+        let turn = run_reader.bucket().host().timeout(timing::READ_MEMORY_WAIT, turn).await;
         turn.ok_or_else(|| ReadError::Unavailable("too many reads are waiting for it".to_owned()))
     }
 

@@ -19,8 +19,7 @@ use self::source::Block;
 pub(crate) use self::source::{RecordSource, load};
 use self::table_stream::TableStream;
 use super::{Index, Part, Row, RowKey, Run, RunReader, Table};
-use crate::store::retrying::BACKGROUND_PATIENCE;
-use crate::{ReadError, keys};
+use crate::{ReadError, keys, timing};
 
 /// What some runs add up to for one name, but for the producers that have rows of their own.
 pub(crate) struct ScannedStream {
@@ -337,7 +336,7 @@ impl<'a> Cursor<'a> {
         async move {
             // The fetch is shared with loads, and gives up when they must. A scan can wait longer.
             let host = run_reader.bucket().host();
-            let deadline = host.now() + BACKGROUND_PATIENCE;
+            let deadline = host.now() + timing::BACKGROUND_READ_PATIENCE;
             let index = loop {
                 match fetch.await {
                     Err(ReadError::Unavailable(_)) if host.now() < deadline => {

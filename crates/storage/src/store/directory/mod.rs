@@ -4,6 +4,7 @@
 //! for a full disk ([`space`]). Nothing is created before the first PUT, so a directory that turns
 //! out to be the wrong one, or an empty mount point, is left as it was.
 
+mod missing;
 mod space;
 mod staging;
 
@@ -18,6 +19,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::runtime::Handle;
 
+use self::missing::unless_missing;
 use self::space::DiskSpace;
 use self::staging::Staging;
 use crate::{ListedObject, Put, Space, Store, StoreError, keys};
@@ -102,13 +104,6 @@ impl DirectoryFiles {
 
     fn delete(&self, key: &str) -> io::Result<()> {
         unless_missing(fs::remove_file(self.root.join(key))).map(drop)
-    }
-}
-
-fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use super::unless_missing;
+use super::missing::unless_missing;
 use crate::Space;
 
 /// For checkpoints, the database, and the appends between two looks at the disk.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tempfile::Builder;
 
-use super::unless_missing;
+use super::missing::unless_missing;
 use crate::Put;
 
 pub(super) struct Staging {

@@ -1,18 +1,12 @@
 //! The requests that keep failing, so that an operator can be told what a node is waiting for.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use freshet_core::cluster::FailingRequest;
 use freshet_host::Instant;
 
-use super::RetryingStore;
-use crate::StoreError;
+use crate::{StoreError, timing};
 
-/// Requests for an object are reported once they have had nothing but failures for this long.
-const REPORT_AFTER: Duration = Duration::from_secs(10);
-/// With no further failure for this long, nobody is taken to be trying any more.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
 /// In an outage every request fails, and the first few tell as much as all.
 const MOST_TRACKED: usize = 64;
 /// These go into every heartbeat.
@@ -51,16 +45,13 @@ impl FailingKeys {
     }
 
     fn forget_idle(&mut self, now: Instant) {
-        self.0.retain(|_, failures| now - failures.last < FORGET_AFTER);
+        self.0.retain(|_, failures| now - failures.last < timing::FORGET_FAILING_AFTER);
     }
-}
 
-impl RetryingStore {
-    /// A few of the objects for which requests have long had nothing but failures.
-    pub fn failing_requests(&self) -> Vec<FailingRequest> {
-        let (mut failing, now) = (self.failing.lock(), self.host.now());
-        let failing = failing.in_order(now).into_iter();
-        let overdue = failing.filter(|(_, it)| it.last - it.first >= REPORT_AFTER);
+    /// Describes the few keys whose requests have been failing for longest.
+    pub fn report(&mut self, now: Instant) -> Vec<FailingRequest> {
+        let failing = self.in_order(now).into_iter();
+        let overdue = failing.filter(|(_, it)| it.last - it.first >= timing::REPORT_FAILING_AFTER);
         let describe = |(key, failures): (&String, &KeyFailures)| FailingRequest {
             key: key.clone(),
             error: failures.error.to_string().chars().take(LONGEST_ERROR_CHARS).collect(),
@@ -69,11 +60,8 @@ impl RetryingStore {
         overdue.take(MOST_REPORTED).map(describe).collect()
     }
 
-    /// The key and the error of the request that has been failing for longest, of those whose keys
-    /// begin with `prefix`.
-    pub fn longest_failing(&self, prefix: &str) -> Option<String> {
-        let mut failing = self.failing.lock();
-        let mut failing = failing.in_order(self.host.now()).into_iter();
+    pub fn longest_failing(&mut self, prefix: &str, now: Instant) -> Option<String> {
+        let mut failing = self.in_order(now).into_iter();
         let (key, failures) = failing.find(|(key, _)| key.starts_with(prefix))?;
         Some(format!("{key}: {}", failures.error))
     }

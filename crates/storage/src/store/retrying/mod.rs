@@ -1,6 +1,7 @@
 //! The store made dependable: congestion control, retries and hedges around its single attempts.
 
 mod congestion;
+mod error;
 mod failing;
 mod priority;
 mod read;
@@ -12,18 +13,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_admission::Tenant;
+use freshet_core::cluster::FailingRequest;
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 
 use self::congestion::CongestionController;
 pub use self::congestion::LogCapacity;
 pub(crate) use self::congestion::Requesters;
+pub use self::error::{ReadError, Unreadable};
 use self::failing::FailingKeys;
 pub use self::priority::StorePriority;
-pub use self::read::ReadError;
-pub(crate) use self::read::{BACKGROUND_PATIENCE, READS_BEFORE_DAMAGE};
-pub use self::unreadable::Unreadable;
-use crate::{Space, Store, StoreError};
+pub(crate) use self::read::READS_BEFORE_DAMAGE;
+use crate::{Space, Store, StoreError, timing};
 
 /// A node's handle on the store, for requests of one priority class. Cheap to clone.
 #[derive(Clone)]
@@ -47,7 +48,7 @@ struct StoreHealth {
 impl RetryingStore {
     /// Its requests are of the class [`StorePriority::Load`], and are the node's own.
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
-        let health = StoreHealth { waiting_since: None, hedge_after: Duration::from_millis(200) };
+        let health = StoreHealth { waiting_since: None, hedge_after: timing::INITIAL_HEDGE_DELAY };
         let controller = CongestionController::new(host.clone());
         let (health, failing) = (Arc::new(health.into()), Arc::default());
         let requesters = Requesters::new(Tenant::DEFAULT);
@@ -84,6 +85,17 @@ impl RetryingStore {
     /// For how long requests have gone out and no answer has come back.
     pub fn stalled(&self) -> Duration {
         self.health.lock().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)
+    }
+
+    /// The few objects whose requests have been failing for longest, for the node's heartbeat.
+    pub fn failing_requests(&self) -> Vec<FailingRequest> {
+        self.failing.lock().report(self.host.now())
+    }
+
+    /// The key and the error of the request that has been failing for longest, of those whose keys
+    /// begin with `prefix`.
+    pub fn longest_failing(&self, prefix: &str) -> Option<String> {
+        self.failing.lock().longest_failing(prefix, self.host.now())
     }
 
     /// Keeps [`Self::stalled`] up to date. The wait for a call that a healthy store may take long

@@ -5,50 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_core::Seq;
-use freshet_core::codec::DecodeError;
 use freshet_host::Event;
 
 use super::congestion::StoreRequest;
-use super::{RetryingStore, Unreadable};
-use crate::{ListedObject, Store, StoreError, keys};
+use super::unreadable::get_if_present;
+use super::{ReadError, RetryingStore, Unreadable};
+use crate::{ListedObject, Store, keys, timing};
 
-/// A reader that has had nothing but failures for this long is told so.
-const READ_PATIENCE: Duration = Duration::from_secs(5);
-/// The same for background work, which wastes all that it has done by giving up.
-pub(crate) const BACKGROUND_PATIENCE: Duration = Duration::from_secs(60);
 /// Bits can flip on the way, too. Only bytes that are wrong this often are wrong at rest.
 pub(crate) const READS_BEFORE_DAMAGE: usize = 4;
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ReadError {
-    /// The reader's manifest is out of date, or else the object has been lost.
-    #[error("{0} is missing from the bucket")]
-    Gone(String),
-    #[error("{0}")]
-    Damaged(String),
-    #[error(transparent)]
-    Unreadable(#[from] Unreadable),
-    #[error("the store does not answer: {0}")]
-    Unavailable(String),
-    /// An operator has accepted the loss of these records.
-    #[error("records {} to {} are lost", .0.start, .0.end)]
-    Lost(Range<Seq>),
-}
-
-impl ReadError {
-    /// Whether the bytes are wrong, missing or out of reach at rest, so that asking again would not
-    /// help until somebody has mended the object.
-    pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Gone(_) | Self::Damaged(_) | Self::Unreadable(_))
-    }
-}
-
-impl From<DecodeError> for ReadError {
-    fn from(error: DecodeError) -> Self {
-        Self::Damaged(format!("a block passes its checksum, but {error}"))
-    }
-}
 
 impl RetryingStore {
     /// The whole object, however long that takes. `bytes` is a guess at its size.
@@ -82,8 +47,11 @@ impl RetryingStore {
         if range.is_empty() {
             return Err(ReadError::Damaged(format!("no block can lie at {range:?} of {key}")));
         }
-        let patience =
-            if self.priority.is_background() { BACKGROUND_PATIENCE } else { READ_PATIENCE };
+        let patience = if self.priority.is_background() {
+            timing::BACKGROUND_READ_PATIENCE
+        } else {
+            timing::READ_PATIENCE
+        };
         let request = StoreRequest::Get(range.end - range.start);
         for _ in 0..READS_BEFORE_DAMAGE {
             let found = self.get_or_diagnose(key, Some(range.clone()), request, patience).await?;
@@ -108,24 +76,13 @@ impl RetryingStore {
     }
 }
 
-pub(super) async fn get_if_present(
-    store: Arc<dyn Store>,
-    key: String,
-    range: Option<Range<u64>>,
-) -> Result<Option<Bytes>, StoreError> {
-    match store.get(&key, range).await {
-        Err(StoreError::NotFound) => Ok(None),
-        found => found.map(Some),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use freshet_host::{Host, RealMachine};
     use parking_lot::Mutex;
 
     use super::*;
-    use crate::Put;
+    use crate::{Put, StoreError};
 
     /// A store that answers GETs as a function of the key and of how many it has had, this one
     /// included. The function returns `None` to lose the request.
@@ -193,7 +150,7 @@ mod tests {
             bucket.read("last", 0..5, Some).await
         };
         assert_eq!(futures::join!(ahead, last).1, Ok(Bytes::from("block")));
-        assert!(bucket.host.now().0 > READ_PATIENCE);
+        assert!(bucket.host.now().0 > timing::READ_PATIENCE);
     }
 
     #[tokio::test(start_paused = true)]

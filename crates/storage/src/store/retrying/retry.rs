@@ -13,15 +13,12 @@ use tokio::sync::oneshot;
 
 use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
-use crate::{Store, StoreError};
+use crate::{Store, StoreError, timing};
 
 /// Of one request. The oldest attempt stays, as the nearest to its end if the store is slow.
 const MOST_ATTEMPTS_AT_ONCE: usize = 3;
 /// One GET in this many is slow enough to be hedged.
 const HEDGE_ONE_IN: u32 = 32;
-/// The few PUTs that a throttling store allows are better spent on the next objects, which carry a
-/// refused one's batch along with their own. By the end of this pause, one has usually landed.
-const THROTTLED_LOG_PAUSE: Duration = Duration::from_millis(800);
 
 impl RetryingStore {
     /// Makes attempts until one succeeds, however long that takes. `key` is the object or the folder.
@@ -84,7 +81,7 @@ impl RetryingStore {
             repeats += u32::from(is_overdue);
             pause = match error {
                 StoreError::Throttled(_) if self.priority == StorePriority::Log => {
-                    let carried = self.host.sleep_about(THROTTLED_LOG_PAUSE);
+                    let carried = self.host.sleep_about(timing::THROTTLED_WAL_PAUSE);
                     backoff.wait(error).then(|()| carried).boxed()
                 }
                 _ => backoff.wait(error),
@@ -147,8 +144,7 @@ impl RetryingStore {
     /// Only a GET of a known size that somebody waits for is hedged.
     fn hedge_after(&self, request: StoreRequest) -> Option<Duration> {
         let StoreRequest::Get(bytes) = request else { return None };
-        // At 40 MB/s, half of what one request to S3 usually gets.
-        let transfer = Duration::from_nanos(bytes.saturating_mul(25));
+        let transfer = timing::transfer(timing::HEDGE_PER_BYTE, bytes);
         (!self.priority.is_background()).then(|| self.health.lock().hedge_after + transfer)
     }
 
@@ -157,7 +153,7 @@ impl RetryingStore {
         let delay = &mut self.health.lock().hedge_after;
         let leap = *delay / 32;
         let wanted = if was_slow { *delay + leap } else { *delay - leap / HEDGE_ONE_IN };
-        *delay = wanted.clamp(Duration::from_millis(10), Duration::from_millis(500));
+        *delay = wanted.clamp(timing::SHORTEST_HEDGE_DELAY, timing::LONGEST_HEDGE_DELAY);
     }
 }
 

@@ -6,7 +6,7 @@
 //! Nothing is remembered, so the next read of an object that has been mended succeeds.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,22 +14,12 @@ use freshet_core::Generation;
 use freshet_host::Backoff;
 
 use super::congestion::StoreRequest;
-use super::read::get_if_present;
-use super::{ReadError, RetryingStore};
-use crate::{StoreError, keys};
+use super::{ReadError, RetryingStore, Unreadable};
+use crate::{Store, StoreError, keys};
 
 /// While new credentials spread through a store, it may deny requests at random. At worst, when it
 /// denies half, that looks like an unreadable object for one read in 4 to the power of this.
 const DENIALS_BEFORE_UNREADABLE: u32 = 8;
-
-/// An object that the store refuses to give, though it gives others. It may still be whole.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{key} cannot be read: {error}")]
-pub struct Unreadable {
-    pub key: String,
-    /// The store's latest answer.
-    pub error: String,
-}
 
 impl RetryingStore {
     /// A GET that ends with the bytes, with `None` if the object is absent, with
@@ -70,5 +60,16 @@ impl RetryingStore {
                 return Err(Unreadable { key: key.to_owned(), error }.into());
             }
         }
+    }
+}
+
+pub(super) async fn get_if_present(
+    store: Arc<dyn Store>,
+    key: String,
+    range: Option<Range<u64>>,
+) -> Result<Option<Bytes>, StoreError> {
+    match store.get(&key, range).await {
+        Err(StoreError::NotFound) => Ok(None),
+        found => found.map(Some),
     }
 }

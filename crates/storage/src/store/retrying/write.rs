@@ -1,14 +1,13 @@
 //! Writing and deleting. None of it is ever given up, but for a probe.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::ObjectId;
 
 use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
-use crate::{ObjectIdLease, Put, Store, StoreError, keys};
+use crate::{ObjectIdLease, Put, Store, StoreError, keys, timing};
 
 /// The most that S3 takes.
 const KEYS_PER_DELETE: usize = 1000;
@@ -79,7 +78,7 @@ impl RetryingStore {
             let key = keys::probe(self.host.random());
             let put = self.store.put(&key, Vec::new(), Put::Overwrite);
             let put = self.watch_for_silence(true, put);
-            if self.host.timeout(Duration::from_secs(1), put).await == Some(Ok(())) {
+            if self.host.timeout(timing::PROBE_TIMEOUT, put).await == Some(Ok(())) {
                 return true;
             }
         }

@@ -5,24 +5,22 @@
 //! congestion and grows back with the square of the time. So it stays low between one
 //! checkpoint and the next if each of those meets congestion.
 
-use std::time::Duration;
-
 use freshet_host::Instant;
 
 use super::cut::LimitCut;
+use crate::timing;
 
 /// About what a healthy store's objects carry at the default rate of PUTs.
 const USUAL_BATCHES: f64 = 4.0;
-/// The time in which the limit grows from nothing to the usual.
-const RECOVERY: Duration = Duration::from_secs(11);
 
 #[derive(Default)]
 pub(super) struct CarryLimit(Option<LimitCut>);
 
 impl CarryLimit {
     pub fn batches(&self, now: Instant) -> f64 {
-        let growth =
-            |cut: LimitCut| USUAL_BATCHES * (now - cut.at).div_duration_f64(RECOVERY).powi(2);
+        let growth = |cut: LimitCut| {
+            USUAL_BATCHES * (now - cut.at).div_duration_f64(timing::CARRY_REGROWTH).powi(2)
+        };
         self.0.map_or(f64::INFINITY, |cut| cut.to + growth(cut))
     }
 

@@ -1,11 +1,8 @@
 //! A limit that was lowered, and how it grows back.
 
-use std::time::Duration;
-
 use freshet_host::Instant;
 
-/// For how long after a cut the store still counts as the bottleneck.
-const RECENT: Duration = Duration::from_secs(2);
+use crate::timing;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LimitCut {
@@ -22,6 +19,6 @@ impl LimitCut {
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
-        now - self.at < RECENT
+        now - self.at < timing::CUT_IS_RECENT_FOR
     }
 }

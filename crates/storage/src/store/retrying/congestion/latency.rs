@@ -2,14 +2,10 @@
 
 use std::time::Duration;
 
+use crate::timing;
+
 /// The latency of a request up to this size says little of bandwidth.
 const SMALL_BYTES: u64 = 256 << 10;
-/// 10 MB/s, an eighth of what one request to S3 usually gets.
-const TIME_PER_BYTE: Duration = Duration::from_nanos(100);
-/// 50 KB/s.
-const MOST_TIME_PER_BYTE: Duration = Duration::from_micros(20);
-/// The baseline begins here, and no overload can teach it more.
-const HIGHEST_BASELINE: Duration = Duration::from_millis(300);
 const SAMPLES: usize = 16;
 
 pub(super) struct LatencyEstimator {
@@ -23,19 +19,25 @@ pub(super) struct LatencyEstimator {
 
 impl Default for LatencyEstimator {
     fn default() -> Self {
-        Self { baseline: HIGHEST_BASELINE, samples: Vec::new(), time_per_byte: TIME_PER_BYTE }
+        Self {
+            baseline: timing::HIGHEST_BASELINE,
+            samples: Vec::new(),
+            time_per_byte: timing::TRANSFER_PER_BYTE,
+        }
     }
 }
 
 impl LatencyEstimator {
     /// A request that takes longer than this is late.
     pub fn late_after(&self, bytes: u64) -> Duration {
-        self.baseline * 2 + Duration::from_millis(30) + times(TIME_PER_BYTE, bytes)
+        self.baseline * 2
+            + timing::LATENESS_MARGIN
+            + timing::transfer(timing::TRANSFER_PER_BYTE, bytes)
     }
 
     /// An attempt that takes longer than this may have been lost.
     pub fn timeout(&self, bytes: u64) -> Duration {
-        Duration::from_secs(1) + times(self.time_per_byte, bytes)
+        timing::ATTEMPT_TIMEOUT + timing::transfer(self.time_per_byte, bytes)
     }
 
     /// Learns from a request that was answered.
@@ -43,7 +45,8 @@ impl LatencyEstimator {
         if bytes > SMALL_BYTES {
             let transfer = took.saturating_sub(self.late_after(0));
             let wanted = transfer.mul_f64(3.0 / bytes as f64).max(self.time_per_byte * 15 / 16);
-            self.time_per_byte = wanted.clamp(TIME_PER_BYTE, MOST_TIME_PER_BYTE);
+            self.time_per_byte =
+                wanted.clamp(timing::TRANSFER_PER_BYTE, timing::LONGEST_TRANSFER_PER_BYTE);
             return;
         }
         self.samples.push(took);
@@ -58,18 +61,15 @@ impl LatencyEstimator {
     /// the store's own latency, and yet a store that has become slower for good is accepted.
     fn follow(&mut self, quartile: Duration) {
         let fall = self.baseline.saturating_sub(quartile) / 4;
-        let rise = quartile.saturating_sub(self.baseline).min(Duration::from_millis(50)) / 128;
+        let rise =
+            quartile.saturating_sub(self.baseline).min(timing::LARGEST_BASELINE_EXCESS) / 128;
         self.baseline = (self.baseline + rise - fall)
             .min(quartile * 2)
-            .clamp(Duration::from_millis(10), HIGHEST_BASELINE);
+            .clamp(timing::LOWEST_BASELINE, timing::HIGHEST_BASELINE);
     }
 }
 
 /// The longest that these bytes are expected to take, however congested the store is.
 pub(super) fn longest_transfer(bytes: u64) -> Duration {
-    times(MOST_TIME_PER_BYTE, bytes)
-}
-
-fn times(per_byte: Duration, bytes: u64) -> Duration {
-    Duration::from_nanos((per_byte.as_nanos() as u64).saturating_mul(bytes))
+    timing::transfer(timing::LONGEST_TRANSFER_PER_BYTE, bytes)
 }

@@ -30,14 +30,7 @@ use self::class::{AttemptPlan, PriorityClass};
 use self::latency::LatencyEstimator;
 use self::queue::AttemptId;
 pub(crate) use self::queue::Requesters;
-use crate::{StoreError, StorePriority};
-
-/// Windows and rates are cut at most this often, so that one cut can take effect before the next.
-const ROUND: Duration = Duration::from_millis(250);
-/// How often the queues are looked at while requests wait and none ends.
-const DISPATCH_EVERY: Duration = Duration::from_millis(20);
-/// The most queueing delay that one request can testify to.
-const MOST_DELAY: Duration = Duration::from_millis(1500);
+use crate::{StoreError, StorePriority, timing};
 
 /// What the controller needs to know of a request. Sizes are in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -169,7 +162,7 @@ impl CongestionController {
     fn current(&self) -> (MutexGuard<'_, CongestionState>, Instant) {
         let mut state = self.state.lock();
         let now = self.host.now();
-        if now - state.round_began >= ROUND && state.end_round(now) {
+        if now - state.round_began >= timing::CONGESTION_ROUND && state.end_round(now) {
             self.host.note(Event::StoreCongested);
         }
         (state, now)
@@ -177,7 +170,7 @@ impl CongestionController {
 
     async fn dispatch_while_any_wait(self: Arc<Self>) {
         loop {
-            self.host.sleep(DISPATCH_EVERY).await;
+            self.host.sleep(timing::DISPATCH_EVERY).await;
             let (mut state, now) = self.current();
             state.classes.iter_mut().for_each(|class| class.dispatch(now));
             if state.classes.iter().all(|class| class.waiting() == 0) {
@@ -214,7 +207,7 @@ impl CongestionState {
 
     /// Cuts the windows that must make way, and says whether there were any.
     fn end_round(&mut self, now: Instant) -> bool {
-        let rounds = (now - self.round_began).div_duration_f64(ROUND);
+        let rounds = (now - self.round_began).div_duration_f64(timing::CONGESTION_ROUND);
         self.round_began = now;
         let delay = self.queueing_delay(now);
         let congested = self.classes.each_mut().map(|class| class.end_round(now, rounds, delay));
@@ -251,7 +244,7 @@ impl AttemptPermit {
             if now - self.sent >= self.attempt.timeout_given(delay) {
                 return;
             }
-            host.sleep(ROUND).await;
+            host.sleep(timing::CONGESTION_ROUND).await;
         }
     }
 
@@ -269,7 +262,7 @@ impl AttemptPermit {
             class.pacer.pause_until(now + took.min(self.attempt.timeout));
         }
         if self.priority == StorePriority::Log {
-            let delay = took.saturating_sub(late_after).min(MOST_DELAY);
+            let delay = took.saturating_sub(late_after).min(timing::LONGEST_DELAY_SAMPLE);
             state.log_delay = (state.log_delay * 3 + delay) / 4;
         }
         match self.request {

@@ -8,12 +8,10 @@ use freshet_host::Instant;
 
 use super::cut::LimitCut;
 use super::policy::ClassPolicy;
-use crate::StoreError;
+use crate::{StoreError, timing};
 
 /// A verdict takes this many outcomes.
 const OUTCOMES: u32 = 8;
-/// Turns that went unused for this long may still be taken. Timers are no finer than that.
-const BURST: Duration = Duration::from_millis(40);
 
 pub(super) struct RatePacer {
     policy: ClassPolicy,
@@ -49,7 +47,7 @@ impl RatePacer {
     }
 
     pub fn take_turn(&mut self, now: Instant) {
-        let earliest = Instant(now.0.saturating_sub(BURST));
+        let earliest = Instant(now.0.saturating_sub(timing::PACER_BURST));
         self.next_turn = self.next_turn.max(earliest) + self.interval(now);
     }
 
@@ -91,7 +89,8 @@ impl RatePacer {
         self.tally = OutcomeCounts::default();
         let borne = f64::from(accepted) * self.policy.attempts_per_accept;
         if accepted == 0 || f64::from(accepted + throttled) > borne {
-            let rate = f64::from(accepted) / (now - since).max(super::ROUND).as_secs_f64();
+            let rate =
+                f64::from(accepted) / (now - since).max(timing::CONGESTION_ROUND).as_secs_f64();
             self.in_slow_start = accepted == 0 && self.was_cut_recently(now);
             self.cut = Some(LimitCut { at: now, to: rate.max(self.policy.least_rate) });
         }

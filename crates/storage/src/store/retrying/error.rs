@@ -1,0 +1,46 @@
+//! The ways in which a read of stored data can fail.
+
+use std::ops::Range;
+
+use freshet_core::Seq;
+use freshet_core::codec::DecodeError;
+
+/// Why a read failed, after its retries.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The reader's manifest is out of date, or else the object has been lost.
+    #[error("{0} is missing from the bucket")]
+    Gone(String),
+    #[error("{0}")]
+    Damaged(String),
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
+    #[error("the store does not answer: {0}")]
+    Unavailable(String),
+    /// An operator has accepted the loss of these records.
+    #[error("records {} to {} are lost", .0.start, .0.end)]
+    Lost(Range<Seq>),
+}
+
+impl ReadError {
+    /// Whether the bytes are wrong, missing or out of reach at rest, so that asking again would not
+    /// help until somebody has mended the object.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Gone(_) | Self::Damaged(_) | Self::Unreadable(_))
+    }
+}
+
+impl From<DecodeError> for ReadError {
+    fn from(error: DecodeError) -> Self {
+        Self::Damaged(format!("a block passes its checksum, but {error}"))
+    }
+}
+
+/// An object that the store refuses to give, though it gives others. It may still be whole.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{key} cannot be read: {error}")]
+pub struct Unreadable {
+    pub key: String,
+    /// The store's latest answer.
+    pub error: String,
+}

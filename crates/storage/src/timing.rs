@@ -1,0 +1,95 @@
+//! The timers of requests to the store: timeouts, hedges and congestion control.
+
+use std::time::Duration;
+
+// Timeouts
+
+/// The base of an attempt's timeout, after which a second attempt is sent beside it. It is several
+/// times a healthy store's latency. The transfer time of the body is added.
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout of each PUT that tests whether the store works. The object is empty.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The HTTP client's own timeout. It is only a backstop, since [`crate::RetryingStore`] times
+/// attempts itself and lets slow ones run on.
+pub const LONGEST_STORE_REQUEST: Duration = Duration::from_secs(600);
+/// How long a read that somebody waits for is retried, from its first failure.
+pub const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a background read is retried. It is longer because a compaction that gives up wastes
+/// all that it has done.
+pub const BACKGROUND_READ_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a read waits for memory for its blocks. It is refused while its client still waits, so
+/// that the node does not work through a queue of abandoned reads.
+pub const READ_MEMORY_WAIT: Duration = Duration::from_secs(3);
+/// The pause before a throttled WAL object is sent again. The few PUTs that the store allows are
+/// better spent on later objects, which carry its batch too. One has usually landed by then.
+pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);
+
+// Hedged GETs
+
+/// The delay before a small GET is hedged, until it has adapted to the store's latency.
+pub const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// The least hedge delay, so that a very fast store's jitter causes no hedges.
+pub const SHORTEST_HEDGE_DELAY: Duration = Duration::from_millis(10);
+/// The greatest hedge delay, so that a hedge still comes well before the timeout.
+pub const LONGEST_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The hedge delay added for each byte: 40 MB/s, half of what one request to S3 usually gets.
+pub const HEDGE_PER_BYTE: Duration = Duration::from_nanos(25);
+
+// The latency estimate
+
+/// The transfer time allowed for each byte before a request is late: 10 MB/s, an eighth of what one
+/// request to S3 usually gets.
+pub const TRANSFER_PER_BYTE: Duration = Duration::from_nanos(100);
+/// The most transfer time that a timeout allows for each byte on a congested store: 50 KB/s.
+pub const LONGEST_TRANSFER_PER_BYTE: Duration = Duration::from_micros(20);
+/// What a request may take beyond twice the baseline latency before it is late. It absorbs jitter
+/// when the baseline is low.
+pub const LATENESS_MARGIN: Duration = Duration::from_millis(30);
+/// The least baseline latency, so that a very fast store's jitter is not taken for congestion.
+pub const LOWEST_BASELINE: Duration = Duration::from_millis(10);
+/// The initial and the greatest baseline latency, so that a lasting overload never looks normal.
+pub const HIGHEST_BASELINE: Duration = Duration::from_millis(300);
+/// The most by which a measurement above the baseline counts, so that a long queue raises the
+/// baseline no faster than a short one.
+pub const LARGEST_BASELINE_EXCESS: Duration = Duration::from_millis(50);
+
+// Congestion control
+
+/// The least time between two cuts of a window or a rate, so that one takes effect before the next.
+pub const CONGESTION_ROUND: Duration = Duration::from_millis(250);
+/// How long after a cut the store still counts as the bottleneck. It spans several rounds, so that
+/// hedges do not come back between one cut and the next.
+pub const CUT_IS_RECENT_FOR: Duration = Duration::from_secs(2);
+/// How often the queues are checked while requests wait and none ends. Pacing is no finer than this.
+pub const DISPATCH_EVERY: Duration = Duration::from_millis(20);
+/// How long a pacer's unused turns can still be taken, to make up for the coarse dispatch timer.
+pub const PACER_BURST: Duration = Duration::from_millis(40);
+/// The most queueing delay that one request counts for, so that an outlier cannot skew the average.
+pub const LONGEST_DELAY_SAMPLE: Duration = Duration::from_millis(1500);
+/// The time in which the carry limit grows from nothing to its usual value. It spans about two
+/// checkpoints, so the limit stays low if each checkpoint meets congestion.
+pub const CARRY_REGROWTH: Duration = Duration::from_secs(11);
+
+// Reports and prefetching
+
+/// How long an object's requests must fail before operators are told, so that blips go unreported.
+pub const REPORT_FAILING_AFTER: Duration = Duration::from_secs(10);
+/// How long an object's failures are remembered after the last one. By then nobody is retrying.
+pub const FORGET_FAILING_AFTER: Duration = Duration::from_secs(30);
+/// A shard whose newest run is older than this has no active streams, so nothing is prefetched.
+pub const SHARD_ACTIVE_WITHIN: Duration = Duration::from_secs(60);
+
+// A GET is hedged, and a request is late, before either times out. A read outlasts a lost attempt.
+const _: () = assert!(LONGEST_HEDGE_DELAY.as_millis() < ATTEMPT_TIMEOUT.as_millis());
+const _: () = assert!(
+    2 * HIGHEST_BASELINE.as_millis() + LATENESS_MARGIN.as_millis() < ATTEMPT_TIMEOUT.as_millis()
+);
+const _: () = assert!(ATTEMPT_TIMEOUT.as_millis() < READ_PATIENCE.as_millis());
+// Otherwise the pacer would lose turns between two dispatches.
+const _: () = assert!(DISPATCH_EVERY.as_millis() <= PACER_BURST.as_millis());
+const _: () = assert!(CONGESTION_ROUND.as_millis() < CUT_IS_RECENT_FOR.as_millis());
+
+/// The time that `bytes` take at `per_byte` each.
+pub fn transfer(per_byte: Duration, bytes: u64) -> Duration {
+    Duration::from_nanos((per_byte.as_nanos() as u64).saturating_mul(bytes))
+}
