@@ -7,83 +7,80 @@ use freshet_core::stream::{Answer, Op, Outcome, Refusal};
 use futures::future::join_all;
 use http::Method;
 
+use crate::Error;
+use crate::cluster::ClusterHandle;
 use crate::node_client::{NodeClient, RequestFailure};
-use crate::{Client, Error};
 
 /// More than all of an item but its records can take: a name, a content type, a stamp and so on.
 const ITEM_BYTES: usize = 1400;
 
-impl Client {
-    /// Does each item and returns their results, in order. One stream's changes are done in order
-    /// too, but nothing is atomic: each succeeds or fails alone.
-    ///
-    /// An item is retried only if that can neither store it twice nor put it after a later one.
-    pub async fn batch(&self, items: impl IntoIterator<Item = Item>) -> Vec<Result<Answer, Error>> {
-        let (mut results, mut valid) = (Vec::new(), Vec::new());
-        for (index, item) in items.into_iter().enumerate() {
-            match batch::check_op(&item.op) {
-                Ok(()) => valid.push((index, item)),
-                Err(invalid) => results.push((index, Err(invalid.into()))),
-            }
+/// Checks the items, sends each owner its share, and returns the results in the items' order.
+pub async fn send(
+    cluster: &ClusterHandle,
+    items: impl IntoIterator<Item = Item>,
+) -> Vec<Result<Answer, Error>> {
+    let (mut results, mut valid) = (Vec::new(), Vec::new());
+    for (index, item) in items.into_iter().enumerate() {
+        match batch::check_op(&item.op) {
+            Ok(()) => valid.push((index, item)),
+            Err(invalid) => results.push((index, Err(invalid.into()))),
         }
-        let groups = Vec::from_iter(self.router.view().group(valid, |(_, item)| &item.name));
-        let settled = join_all(groups.into_iter().map(|group| async {
-            let (indexes, items): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-            indexes.into_iter().zip(self.send_to_owner(&items).await)
-        }));
-        results.extend(settled.await.into_iter().flatten());
-        results.sort_by_key(|(index, _)| *index);
-        results.into_iter().map(|(_, result)| result).collect()
     }
+    let groups = Vec::from_iter(cluster.router.view().group(valid, |(_, item)| &item.name));
+    let settled = join_all(groups.into_iter().map(|group| async {
+        let (indexes, items): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+        indexes.into_iter().zip(send_to_owner(cluster, &items).await)
+    }));
+    results.extend(settled.await.into_iter().flatten());
+    results.sort_by_key(|(index, _)| *index);
+    results.into_iter().map(|(_, result)| result).collect()
+}
 
-    /// Does valid items that have one owner, in as many requests as it takes, one after another.
-    pub(crate) async fn send_to_owner(&self, mut items: &[Item]) -> Vec<Result<Answer, Error>> {
-        let mut results = Vec::with_capacity(items.len());
-        while !items.is_empty() {
-            let (request, rest) = items.split_at(items_that_fit(items));
-            results.extend(self.send_with_retries(request).await);
-            items = rest;
-        }
-        results
+/// Does valid items that have one owner, in as many requests as it takes, one after another.
+pub async fn send_to_owner(
+    cluster: &ClusterHandle,
+    mut items: &[Item],
+) -> Vec<Result<Answer, Error>> {
+    let mut results = Vec::with_capacity(items.len());
+    while !items.is_empty() {
+        let (request, rest) = items.split_at(items_that_fit(items));
+        results.extend(send_with_retries(cluster, request).await);
+        items = rest;
     }
+    results
+}
 
-    async fn send_with_retries(
-        &self,
-        items: &[Item],
-    ) -> impl Iterator<Item = Result<Answer, Error>> {
-        let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
-        let (mut backoff, mut failed) = (self.backoff(), None);
-        loop {
-            let open =
-                Vec::from_iter(entries.iter().filter(|entry| entry.open).map(|entry| entry.item));
-            let node = self.router.view().pick(&open[0].name, failed.as_ref());
-            let answers = exchange(&node, &open).await;
-            let sent = entries.iter_mut().filter(|entry| entry.open);
-            match answers {
-                Ok(outcomes) => {
-                    sent.zip(outcomes).for_each(|(entry, outcome)| entry.answer(outcome))
-                }
-                Err(failure) => sent.for_each(|entry| entry.fail(&failure)),
-            }
-            keep_order(&mut entries);
-            let Some(first) = entries.iter().find(|entry| entry.open) else {
-                if !entries
-                    .iter()
-                    .any(|entry| entry.result.as_ref().is_err_and(Error::is_transient))
-                {
-                    backoff.succeed();
-                }
-                break;
-            };
-            // Any other node would only relay to the one that is overloaded.
-            failed = (!matches!(first.result, Err(Error::Refused(Refusal::Overloaded(_)))))
-                .then_some(node);
-            if !backoff.pause().await {
-                break;
-            }
+async fn send_with_retries(
+    cluster: &ClusterHandle,
+    items: &[Item],
+) -> impl Iterator<Item = Result<Answer, Error>> {
+    let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
+    let (mut backoff, mut failed) = (cluster.backoff(), None);
+    loop {
+        let open =
+            Vec::from_iter(entries.iter().filter(|entry| entry.open).map(|entry| entry.item));
+        let node = cluster.router.view().pick(&open[0].name, failed.as_ref());
+        let answers = exchange(&node, &open).await;
+        let sent = entries.iter_mut().filter(|entry| entry.open);
+        match answers {
+            Ok(outcomes) => sent.zip(outcomes).for_each(|(entry, outcome)| entry.answer(outcome)),
+            Err(failure) => sent.for_each(|entry| entry.fail(&failure)),
         }
-        entries.into_iter().map(BatchEntry::finish)
+        keep_order(&mut entries);
+        let Some(first) = entries.iter().find(|entry| entry.open) else {
+            if !entries.iter().any(|entry| entry.result.as_ref().is_err_and(Error::is_transient)) {
+                backoff.succeed();
+            }
+            break;
+        };
+        // Any other node would only relay to the one that is overloaded.
+        failed =
+            (!matches!(first.result, Err(Error::Refused(Refusal::Overloaded(_))))).then_some(node);
+        if !backoff.pause().await {
+            break;
+        }
     }
+    entries.into_iter().map(BatchEntry::finish)
 }
 
 /// How many of `items` fit in one request.

@@ -1,44 +1,18 @@
 //! The handle on a cluster, from which every call starts.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use freshet_core::StreamName;
+use freshet_core::batch::Item;
+use freshet_core::listing::{ListPage, ListedStream};
+use freshet_core::stream::{Answer, Chunk, Start};
+use futures::stream::BoxStream;
 
-use crate::retry::{CallBackoff, RetryBudget};
-use crate::router::OwnerRouter;
-use crate::{Error, Producer, ProducerConfig, Stream, Token, Trust};
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// How long a call is retried for, and how long a tail may go without a working connection.
-    /// The time that a record spends in a producer's queue does not count.
-    pub patience: Duration,
-    /// Whether to go straight to owners, rather than only to the URLs that were given.
-    pub direct: bool,
-    /// Sent with every request, for a cluster that asks for one.
-    pub token: Option<Token>,
-    /// Whose certificates are believed at `https://` URLs.
-    pub trust: Trust,
-}
-
-impl Default for Config {
-    fn default() -> Self {
-        Self {
-            patience: Duration::from_secs(60),
-            direct: true,
-            token: None,
-            trust: Trust::default(),
-        }
-    }
-}
+use crate::cluster::ClusterHandle;
+use crate::{Config, Error, Producer, ProducerConfig, Stream, batch, listing, tail};
 
 /// A connection to a cluster. Cheap to clone, and needs a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) router: Arc<OwnerRouter>,
-    retry_budget: Arc<RetryBudget>,
-    patience: Duration,
+    cluster: ClusterHandle,
 }
 
 impl Client {
@@ -52,21 +26,51 @@ impl Client {
         config: Config,
     ) -> Result<Self, Error> {
         let urls = urls.into_iter().map(Into::into).collect();
-        let router = Arc::new(OwnerRouter::connect(urls, &config).await?);
-        Ok(Self { router, retry_budget: Arc::new(RetryBudget::new()), patience: config.patience })
+        Ok(Self { cluster: ClusterHandle::connect(urls, &config).await? })
     }
 
     /// A handle on the stream called `name`, which need not exist yet. Nothing is sent.
     pub fn stream(&self, name: &str) -> Result<Stream, Error> {
-        Ok(Stream::new(self.clone(), StreamName::new(name)?))
+        Ok(Stream::new(self.cluster.clone(), StreamName::new(name)?))
     }
 
     /// Starts a producer, which appends to any number of streams, each record exactly once.
     pub fn producer(&self, config: ProducerConfig) -> Producer {
-        Producer::start(self.clone(), config)
+        Producer::start(self.cluster.clone(), config)
     }
 
-    pub(crate) fn backoff(&self) -> CallBackoff {
-        CallBackoff::new(self.retry_budget.clone(), self.patience)
+    /// Does each item and returns their results, in order. One stream's changes are done in order
+    /// too, but nothing is atomic: each succeeds or fails alone.
+    ///
+    /// An item is retried only if that can neither store it twice nor put it after a later one.
+    pub async fn batch(&self, items: impl IntoIterator<Item = Item>) -> Vec<Result<Answer, Error>> {
+        batch::send(&self.cluster, items).await
+    }
+
+    /// Tails each stream from its own position. A stream's first chunk comes at once, perhaps with
+    /// no records; its last is a final chunk or an error. The tail ends when every stream has.
+    ///
+    /// No record is repeated or missed when a node fails. Nothing is read while nobody polls.
+    pub fn tail(
+        &self,
+        streams: impl IntoIterator<Item = (StreamName, Start)>,
+    ) -> BoxStream<'static, (StreamName, Result<Chunk, Error>)> {
+        tail::start(&self.cluster, streams)
+    }
+
+    /// One page of up to `limit` streams whose names begin with `prefix` and sort after `after`.
+    /// A page may be short, or empty: the listing ends when `next_after` is `None`.
+    pub async fn list(
+        &self,
+        prefix: &str,
+        after: Option<StreamName>,
+        limit: usize,
+    ) -> Result<ListPage, Error> {
+        listing::page(&self.cluster, prefix, after, limit).await
+    }
+
+    /// Every stream whose name begins with `prefix`, in order, fetched a page at a time.
+    pub fn list_all(&self, prefix: &str) -> BoxStream<'static, Result<ListedStream, Error>> {
+        listing::all(&self.cluster, prefix)
     }
 }

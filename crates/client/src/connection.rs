@@ -26,22 +26,11 @@ use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
-use crate::Trust;
+use crate::{Trust, timing};
 
 /// The most requests that are open on one connection. It is below a node's limit, beyond which
 /// hyper would queue a request unsent while its timeout ran.
 const MAX_STREAMS: usize = 1024;
-/// How long a node may say nothing about a request. It may hold one for 10 s, and sends something
-/// on a tail every 5 s.
-pub const SILENCE: Duration = Duration::from_secs(15);
-/// After this much silence with a request open, hyper sends a ping.
-const PING_AFTER: Duration = Duration::from_millis(500);
-/// After this much, the ping is overdue and we dial a second connection.
-const PROBE_AFTER: Duration = Duration::from_secs(1);
-/// After this much on both connections, the node counts as frozen. That is a little after its
-/// peers have sealed it, and before its shards have new owners.
-const FROZEN_AFTER: Duration = Duration::from_millis(2250);
-const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// What a tail that nobody reads can pile up here.
 const WINDOW_BYTES: u32 = 4 << 20;
 /// As large as can be, so that such tails do not stall the calls that share their connection.
@@ -117,14 +106,14 @@ impl FrozenNodeDetector {
         // Counted in checks and not read off the clock, so that a pause of this process is no silence.
         let mut silence = Duration::ZERO;
         let mut probe = JoinSet::new();
-        while silence < FROZEN_AFTER && Arc::strong_count(&self.free_streams) > 1 {
-            sleep(CHECK_EVERY).await;
-            silence += CHECK_EVERY;
+        while silence < timing::FROZEN_AFTER && Arc::strong_count(&self.free_streams) > 1 {
+            sleep(timing::CHECK_SILENCE_EVERY).await;
+            silence += timing::CHECK_SILENCE_EVERY;
             let is_idle = self.free_streams.available_permits() == MAX_STREAMS;
             if self.heard.swap(false, Relaxed) || is_idle {
                 silence = Duration::ZERO;
                 probe.shutdown().await;
-            } else if silence >= PROBE_AFTER && probe.is_empty() {
+            } else if silence >= timing::PROBE_AFTER && probe.is_empty() {
                 probe.spawn(keep_open(self.endpoint.clone(), self.heard.clone()));
             }
         }
@@ -157,8 +146,8 @@ async fn dial(
         InspectReader::new(socket, move |bytes| _ = heard.fetch_or(!bytes.is_empty(), Relaxed));
     let (sender, connection) = Builder::new(tasks.clone())
         .timer(TokioTimer::new())
-        .keep_alive_interval(PING_AFTER)
-        .keep_alive_timeout(SILENCE)
+        .keep_alive_interval(timing::PING_AFTER)
+        .keep_alive_timeout(timing::RESPONSE_TIMEOUT)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(256 << 10)

@@ -6,41 +6,43 @@ use freshet_core::{Seq, StreamName};
 use http::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
-use crate::{Error, Stream};
+use crate::Error;
+use crate::cluster::ClusterHandle;
 
 /// Slashes stay, since a proxy may refuse them escaped.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/');
 
-impl Stream {
-    /// Creates the stream with the settings of `source`, and its records numbered below `before`:
-    /// by default, all that it has. None is copied. It is no error if the fork exists just so.
-    pub async fn fork_from(&self, source: &StreamName, before: Option<Seq>) -> Result<(), Error> {
-        let path = |name: &StreamName| {
-            format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED))
-        };
-        let (own, source) = (path(self.name()), path(source));
-        let offset = before.map(|Seq(number)| format!("{number:016}_{:016}", 0));
-        let mut headers = vec![("stream-forked-from", source.as_str())];
-        headers.extend(offset.as_deref().map(|offset| ("stream-fork-offset", offset)));
+/// Creates `name` as a fork of `source`, retrying after transient failures.
+pub async fn create(
+    cluster: &ClusterHandle,
+    name: &StreamName,
+    source: &StreamName,
+    before: Option<Seq>,
+) -> Result<(), Error> {
+    let path =
+        |name: &StreamName| format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED));
+    let (own, source) = (path(name), path(source));
+    let offset = before.map(|Seq(number)| format!("{number:016}_{:016}", 0));
+    let mut headers = vec![("stream-forked-from", source.as_str())];
+    headers.extend(offset.as_deref().map(|offset| ("stream-fork-offset", offset)));
 
-        let (mut backoff, mut failed, mut in_doubt) = (self.client.backoff(), None, false);
-        loop {
-            let node = self.client.router.view().pick(self.name(), failed.as_ref());
-            let sent = node.send(Method::PUT, &own, &headers, Bytes::new()).await;
-            let Err(failure) = sent else { break };
-            in_doubt |= failure.in_doubt;
-            match failure.error {
-                Error::Rejected { status: 404, .. } => return Err(Refusal::NotFound.into()),
-                // Only the stream's own answer can end a doubt, and a token is checked before that.
-                Error::Rejected { status: 401 | 403, .. } if in_doubt => {
-                    return Err(Error::UNKNOWN);
-                }
-                error if !error.is_transient() => return Err(error),
-                _ if backoff.pause().await => failed = Some(node),
-                error => return Err(if in_doubt { Error::UNKNOWN } else { error }),
+    let (mut backoff, mut failed, mut in_doubt) = (cluster.backoff(), None, false);
+    loop {
+        let node = cluster.router.view().pick(name, failed.as_ref());
+        let sent = node.send(Method::PUT, &own, &headers, Bytes::new()).await;
+        let Err(failure) = sent else { break };
+        in_doubt |= failure.in_doubt;
+        match failure.error {
+            Error::Rejected { status: 404, .. } => return Err(Refusal::NotFound.into()),
+            // Only the stream's own answer can end a doubt, and a token is checked before that.
+            Error::Rejected { status: 401 | 403, .. } if in_doubt => {
+                return Err(Error::UNKNOWN);
             }
+            error if !error.is_transient() => return Err(error),
+            _ if backoff.pause().await => failed = Some(node),
+            error => return Err(if in_doubt { Error::UNKNOWN } else { error }),
         }
-        backoff.succeed();
-        Ok(())
     }
+    backoff.succeed();
+    Ok(())
 }

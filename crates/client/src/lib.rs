@@ -26,6 +26,8 @@
 
 mod batch;
 mod client;
+mod cluster;
+mod config;
 mod connection;
 mod credentials;
 mod error;
@@ -38,6 +40,7 @@ mod retry;
 mod router;
 mod stream;
 mod tail;
+mod timing;
 
 pub use freshet_core::batch::{Invalid, Item};
 pub use freshet_core::listing::{ListPage, ListedStream};
@@ -47,7 +50,8 @@ pub use freshet_core::stream::{
 };
 pub use freshet_core::{Bodies, Seq, Span, StreamName, Timestamp};
 
-pub use self::client::{Client, Config};
+pub use self::client::Client;
+pub use self::config::Config;
 pub use self::credentials::{Token, Trust};
 pub use self::error::Error;
 pub use self::handshake::explain_tls;

@@ -15,10 +15,9 @@ use hyper::body::Incoming;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 
-use crate::connection::{Http2Connection, NodeEndpoint, SILENCE, StreamSlot};
-use crate::{Config, Error, Token};
+use crate::connection::{Http2Connection, NodeEndpoint, StreamSlot};
+use crate::{Config, Error, Token, timing};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most requests that wait for this node's answer. Further ones wait here, with no timeout
 /// running. A tail counts only until its answer begins.
 const MAX_UNANSWERED: usize = 1024;
@@ -90,7 +89,7 @@ impl NodeClient {
             .fold(Request::builder(), |request, &(name, value)| request.header(name, value))
             .method(method)
             .uri(format!("{scheme}://{}{path}", self.endpoint.address))
-            .header("prefer", format!("wait={}", SILENCE.as_secs()))
+            .header("prefer", format!("wait={}", timing::RESPONSE_TIMEOUT.as_secs()))
             .body(Full::new(body))
             .map_err(|error| RequestFailure {
                 error: Error::Rejected { status: 400, message: error.to_string() },
@@ -100,9 +99,10 @@ impl NodeClient {
         if let Some(token) = &self.token {
             request.headers_mut().insert(AUTHORIZATION, token.header());
         }
-        let slot = self.within(CONNECT_TIMEOUT, self.reserve()).await;
+        let slot = self.within(timing::CONNECT_TIMEOUT, self.reserve()).await;
         let mut slot = slot.map_err(|failure| RequestFailure { in_doubt: false, ..failure })?;
-        let (head, frames) = self.within(SILENCE, slot.send(request)).await?.into_parts();
+        let (head, frames) =
+            self.within(timing::RESPONSE_TIMEOUT, slot.send(request)).await?.into_parts();
         let body = ResponseBody { frames, _slot: slot };
         self.answering.store(true, Relaxed);
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {
@@ -144,7 +144,9 @@ impl NodeClient {
         body: &mut ResponseBody,
         bytes: &mut Vec<u8>,
     ) -> Result<bool, RequestFailure> {
-        let frame = self.within(SILENCE, async { body.frames.frame().await.transpose() }).await?;
+        let frame = self
+            .within(timing::RESPONSE_TIMEOUT, async { body.frames.frame().await.transpose() })
+            .await?;
         let piece = frame.and_then(|frame| frame.into_data().ok());
         Ok(piece.map(|piece| bytes.extend_from_slice(&piece)).is_some())
     }

@@ -10,15 +10,12 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+use crate::timing;
 
 /// The tokens that a retry takes. A success earns one.
 const RETRY_TOKENS: usize = 10;
 /// The most tokens that can be saved, which is what a client starts with.
 const MAX_TOKENS: usize = 100 * RETRY_TOKENS;
-/// How often a retry may go without tokens, so that a client finds out when the trouble is over.
-const FREE_RETRY_EVERY: Duration = Duration::from_millis(100);
 
 /// A token bucket that all of a client's retries draw from.
 pub struct RetryBudget {
@@ -28,7 +25,7 @@ pub struct RetryBudget {
 
 impl RetryBudget {
     pub fn new() -> Self {
-        let mut free_retries = interval(FREE_RETRY_EVERY);
+        let mut free_retries = interval(timing::FREE_RETRY_EVERY);
         free_retries.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self { tokens: Semaphore::new(MAX_TOKENS), free_retries: Mutex::new(free_retries) }
     }
@@ -59,7 +56,7 @@ pub struct CallBackoff {
 impl CallBackoff {
     pub fn new(budget: Arc<RetryBudget>, patience: Duration) -> Self {
         let deadline = Instant::now() + patience;
-        Self { budget, pause: FIRST_PAUSE, deadline, has_retried: false }
+        Self { budget, pause: timing::FIRST_RETRY_PAUSE, deadline, has_retried: false }
     }
 
     /// Waits for the next attempt, or says that there is to be none.
@@ -71,7 +68,7 @@ impl CallBackoff {
             return false;
         }
         sleep(self.pause.mul_f64(rand::random_range(0.5..1.5))).await;
-        self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+        self.pause = (self.pause * 2).min(timing::LONGEST_RETRY_PAUSE);
         _ = timeout_at(self.deadline, self.budget.withdraw()).await;
         self.has_retried = true;
         true
@@ -106,7 +103,9 @@ mod tests {
             while backoff.pause().await {
                 retries += 1;
             }
-            assert!((PATIENCE..PATIENCE + 2 * LONGEST_PAUSE).contains(&start.elapsed()));
+            assert!(
+                (PATIENCE..PATIENCE + 2 * timing::LONGEST_RETRY_PAUSE).contains(&start.elapsed())
+            );
             retries
         }));
         let retries: usize = retries.await.into_iter().sum();
@@ -123,7 +122,7 @@ mod tests {
         join_all((0..50).map(|_| budget.withdraw())).await;
         assert_eq!(start.elapsed(), Duration::ZERO);
         join_all((0..2).map(|_| budget.withdraw())).await;
-        assert_eq!(start.elapsed(), FREE_RETRY_EVERY);
+        assert_eq!(start.elapsed(), timing::FREE_RETRY_EVERY);
     }
 
     #[tokio::test(start_paused = true)]
@@ -134,6 +133,6 @@ mod tests {
             backoff.succeed();
         }))
         .await;
-        assert!(start.elapsed() < 2 * FIRST_PAUSE);
+        assert!(start.elapsed() < 2 * timing::FIRST_RETRY_PAUSE);
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::StreamName;
@@ -16,9 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::node_client::NodeClient;
-use crate::{Config, Error};
-
-const REFRESH_EVERY: Duration = Duration::from_secs(2);
+use crate::{Config, Error, timing};
 
 pub struct OwnerRouter {
     view: Arc<Mutex<Arc<RoutingTable>>>,
@@ -144,7 +141,7 @@ async fn fetch_routes(link: &NodeClient) -> Result<Routes, Error> {
 async fn refresh(shared: Arc<Mutex<Arc<RoutingTable>>>, direct: bool) -> Infallible {
     let mut probes = JoinSet::new();
     loop {
-        sleep(REFRESH_EVERY).await;
+        sleep(timing::REFRESH_ROUTES_EVERY).await;
         let view = shared.lock().clone();
         while probes.try_join_next().is_some() {}
         if probes.is_empty() {

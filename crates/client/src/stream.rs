@@ -9,18 +9,19 @@ use freshet_core::{Bodies, Seq, StreamName};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::{Client, Error};
+use crate::cluster::ClusterHandle;
+use crate::{Error, batch, fork, tail};
 
 /// A handle on one stream. Cheap to clone.
 #[derive(Clone)]
 pub struct Stream {
-    pub(crate) client: Client,
+    cluster: ClusterHandle,
     name: StreamName,
 }
 
 impl Stream {
-    pub(crate) fn new(client: Client, name: StreamName) -> Self {
-        Self { client, name }
+    pub(crate) fn new(cluster: ClusterHandle, name: StreamName) -> Self {
+        Self { cluster, name }
     }
 
     pub fn name(&self) -> &StreamName {
@@ -31,6 +32,12 @@ impl Stream {
     /// stream already exists just so.
     pub async fn create(&self, settings: impl Into<Settings>) -> Result<Info, Error> {
         self.describe(Op::Create(Create { settings: settings.into(), ..Create::default() })).await
+    }
+
+    /// Creates the stream with the settings of `source`, and its records numbered below `before`:
+    /// by default, all that it has. None is copied. It is no error if the fork exists just so.
+    pub async fn fork_from(&self, source: &StreamName, before: Option<Seq>) -> Result<(), Error> {
+        fork::create(&self.cluster, &self.name, source, before).await
     }
 
     pub async fn info(&self) -> Result<Info, Error> {
@@ -108,7 +115,7 @@ impl Stream {
 
     /// Reads from `from` on and waits for more, until the stream is closed or an error ends it.
     pub fn tail(&self, from: Start) -> BoxStream<'static, Result<Chunk, Error>> {
-        self.client.tail([(self.name.clone(), from)]).map(|(_, chunk)| chunk).boxed()
+        tail::start(&self.cluster, [(self.name.clone(), from)]).map(|(_, chunk)| chunk).boxed()
     }
 
     /// Ends the doubt about a change that cannot be sent again, if its effect shows.
@@ -124,6 +131,6 @@ impl Stream {
     }
 
     async fn call(&self, op: Op) -> Result<Answer, Error> {
-        self.client.batch([Item { name: self.name.clone(), op }]).await.remove(0)
+        batch::send(&self.cluster, [Item { name: self.name.clone(), op }]).await.remove(0)
     }
 }

@@ -10,34 +10,30 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use http::Method;
 
+use crate::Error;
+use crate::cluster::ClusterHandle;
 use crate::node_client::{NodeClient, ResponseBody};
 use crate::retry::CallBackoff;
-use crate::{Client, Error};
 
 type TailEvent = (StreamName, Result<Chunk, Error>);
 
-impl Client {
-    /// Tails each stream from its own position. A stream's first chunk comes at once, perhaps with
-    /// no records; its last is a final chunk or an error. The tail ends when every stream has.
-    ///
-    /// No record is repeated or missed when a node fails. Nothing is read while nobody polls.
-    pub fn tail(
-        &self,
-        streams: impl IntoIterator<Item = (StreamName, Start)>,
-    ) -> BoxStream<'static, TailEvent> {
-        let cursor =
-            |(name, from)| TailCursor { follow: Follow { name, from }, id: None, ended: false };
-        let mut tails = Vec::new();
-        for group in self.router.view().group(streams.into_iter().map(cursor), |p| &p.follow.name) {
-            for cursors in group.chunks(MAX_ITEMS) {
-                let next = |mut tail: TailRequest| async { Some((tail.next().await?, tail)) };
-                tails.push(
-                    stream::unfold(TailRequest::new(self.clone(), cursors.to_vec()), next).boxed(),
-                );
-            }
+/// Starts one request for each owner's streams, and interleaves what they deliver.
+pub fn start(
+    cluster: &ClusterHandle,
+    streams: impl IntoIterator<Item = (StreamName, Start)>,
+) -> BoxStream<'static, TailEvent> {
+    let cursor =
+        |(name, from)| TailCursor { follow: Follow { name, from }, id: None, ended: false };
+    let mut tails = Vec::new();
+    for group in cluster.router.view().group(streams.into_iter().map(cursor), |p| &p.follow.name) {
+        for cursors in group.chunks(MAX_ITEMS) {
+            let next = |mut tail: TailRequest| async { Some((tail.next().await?, tail)) };
+            tails.push(
+                stream::unfold(TailRequest::new(cluster.clone(), cursors.to_vec()), next).boxed(),
+            );
         }
-        stream::select_all(tails).boxed()
     }
+    stream::select_all(tails).boxed()
 }
 
 /// How far one stream has been read.
@@ -70,7 +66,7 @@ impl TailCursor {
 
 /// The streams that share one request.
 struct TailRequest {
-    client: Client,
+    cluster: ClusterHandle,
     cursors: Vec<TailCursor>,
     unended: usize,
     response: Option<TailResponse>,
@@ -82,9 +78,9 @@ struct TailRequest {
 }
 
 impl TailRequest {
-    fn new(client: Client, cursors: Vec<TailCursor>) -> Self {
+    fn new(cluster: ClusterHandle, cursors: Vec<TailCursor>) -> Self {
         let (unended, final_errors) = (cursors.len(), VecDeque::new());
-        Self { client, cursors, unended, response: None, node: None, backoff: None, final_errors }
+        Self { cluster, cursors, unended, response: None, node: None, backoff: None, final_errors }
     }
 
     async fn next(&mut self) -> Option<TailEvent> {
@@ -103,7 +99,7 @@ impl TailRequest {
             Some(response) => response,
             None => {
                 self.cursors.retain(|cursor| !cursor.ended);
-                let view = self.client.router.view();
+                let view = self.cluster.router.view();
                 let node = view.pick(&self.cursors[0].follow.name, self.node.as_ref());
                 self.node = Some(node.clone());
                 self.response.insert(TailResponse::open(node, &self.cursors).await?)
@@ -128,7 +124,7 @@ impl TailRequest {
 
     async fn recover(&mut self, error: Error) {
         self.response = None;
-        let backoff = self.backoff.get_or_insert_with(|| self.client.backoff());
+        let backoff = self.backoff.get_or_insert_with(|| self.cluster.backoff());
         if !(error.is_transient() && backoff.pause().await) {
             let unended = self.cursors.drain(..).filter(|cursor| !cursor.ended);
             self.final_errors

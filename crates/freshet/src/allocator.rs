@@ -13,9 +13,8 @@ pub async fn purge_near_memory_limit(_memory_bytes: usize) {}
 #[cfg(target_os = "linux")]
 mod linux {
     use std::ptr::null_mut;
-    use std::time::Duration;
 
-    const LOOK_EVERY: Duration = Duration::from_millis(200);
+    use crate::timing;
 
     /// No huge pages: giving back any part of one splits it, so they soon save little, while Linux
     /// goes on filling in the holes with memory that the allocator does not know it has.
@@ -28,7 +27,7 @@ mod linux {
 
     pub async fn purge_near_memory_limit(memory_bytes: usize) {
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
+            tokio::time::sleep(timing::CHECK_MEMORY_EVERY).await;
             if resident_bytes().is_some_and(|bytes| bytes > memory_bytes / 4 * 3) {
                 give_back_freed_pages();
             }

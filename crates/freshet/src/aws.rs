@@ -20,13 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-/// Between two refreshes, whether or not the first succeeded.
-const SHORTEST_WAIT: Duration = Duration::from_secs(1);
-/// The same. Keys that never expire are read again this often, in case their file has changed.
-const LONGEST_WAIT: Duration = Duration::from_secs(300);
-/// After a failure.
-const LONGEST_RETRY_WAIT: Duration = Duration::from_secs(10);
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::timing;
 
 /// The settings of the S3 client. Starts the task that refreshes its credentials.
 pub async fn client_settings() -> AmazonS3Builder {
@@ -63,18 +57,18 @@ type RefreshResult = Option<Result<Arc<AwsCredential>, String>>;
 
 async fn keep_refreshing(latest: watch::Sender<RefreshResult>) {
     let mut expiry = None;
-    let mut retry_wait = SHORTEST_WAIT;
+    let mut retry_wait = timing::SHORTEST_CREDENTIALS_REFRESH;
     loop {
         let wait = match fetch().await {
             Ok(fresh) => {
                 expiry = fresh.expiry();
-                retry_wait = SHORTEST_WAIT;
+                retry_wait = timing::SHORTEST_CREDENTIALS_REFRESH;
                 latest.send_replace(Some(Ok(Arc::new(AwsCredential {
                     key_id: fresh.access_key_id().to_owned(),
                     secret_key: fresh.secret_access_key().to_owned(),
                     token: fresh.session_token().map(str::to_owned),
                 }))));
-                LONGEST_WAIT
+                timing::LONGEST_CREDENTIALS_REFRESH
             }
             Err(error) => {
                 let error = format!("{error:#}");
@@ -84,20 +78,20 @@ async fn keep_refreshing(latest: watch::Sender<RefreshResult>) {
                 if !matches!(*latest.borrow(), Some(Ok(_))) {
                     latest.send_replace(Some(Err(error)));
                 }
-                retry_wait = LONGEST_RETRY_WAIT.min(retry_wait * 2);
+                retry_wait = timing::LONGEST_CREDENTIALS_RETRY.min(retry_wait * 2);
                 retry_wait
             }
         };
         // A provider may return the same credentials until shortly before they expire, so the
         // attempts come closer together as that time nears.
         let wait = expiry.map_or(wait, |expiry| wait.min(time_left(expiry) / 3));
-        sleep(wait.max(SHORTEST_WAIT)).await;
+        sleep(wait.max(timing::SHORTEST_CREDENTIALS_REFRESH)).await;
     }
 }
 
 async fn fetch() -> anyhow::Result<Credentials> {
     let chain = load_config().await.credentials_provider().context("there is no provider")?;
-    Ok(timeout(REFRESH_TIMEOUT, chain.provide_credentials()).await??)
+    Ok(timeout(timing::CREDENTIALS_TIMEOUT, chain.provide_credentials()).await??)
 }
 
 fn time_left(expiry: SystemTime) -> Duration {

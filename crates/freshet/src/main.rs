@@ -11,6 +11,7 @@ mod logging;
 mod security;
 mod serve;
 mod store;
+mod timing;
 mod tokens;
 mod verify;
 

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use freshet_metrics::Metered;
@@ -10,10 +9,7 @@ use freshet_storage::{DirectoryStore, ObjectStoreBackend, Store};
 use object_store::aws::AmazonS3ConfigKey;
 
 use crate::flags::Locations;
-use crate::{aws, bucket_name};
-
-/// How often a directory's free space is measured.
-const MAINTAIN_EVERY: Duration = Duration::from_millis(100);
+use crate::{aws, bucket_name, timing};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum StoreUser {
@@ -61,7 +57,7 @@ async fn directory(path: &str, sql: &str, user: StoreUser) -> anyhow::Result<Nam
 
 async fn keep_maintaining(directory: DirectoryStore) {
     loop {
-        tokio::time::sleep(MAINTAIN_EVERY).await;
+        tokio::time::sleep(timing::MAINTAIN_DIRECTORY_EVERY).await;
         maintain(&directory).await;
     }
 }

@@ -17,10 +17,13 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::ProducerConfig;
+use super::buffer::QueuedRecord;
 use super::stream_queue::StreamQueue;
 use super::window::CallWindow;
-use super::{ProducerConfig, QueuedRecord};
-use crate::{Client, Error};
+use crate::Error;
+use crate::batch::send_to_owner;
+use crate::cluster::ClusterHandle;
 
 /// A call takes no more once it has this much. Several small ones keep more of a node's cores busy.
 const CALL_ITEMS: usize = 1024;
@@ -43,7 +46,7 @@ struct SettledCall {
 }
 
 pub struct Dispatcher {
-    client: Client,
+    cluster: ClusterHandle,
     config: ProducerConfig,
     id: ProducerId,
     next_epoch: u64,
@@ -56,11 +59,11 @@ pub struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(client: Client, config: ProducerConfig) -> Self {
+    pub fn new(cluster: ClusterHandle, config: ProducerConfig) -> Self {
         let id = format!("{:020x}", rand::random::<u128>() >> 48);
         let id = ProducerId::new(&id).expect("20 bytes fit");
         let (stream_queues, lingering, destinations, calls) = Default::default();
-        Self { client, config, id, next_epoch: 0, stream_queues, lingering, destinations, calls }
+        Self { cluster, config, id, next_epoch: 0, stream_queues, lingering, destinations, calls }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, QueuedRecord)>) {
@@ -89,7 +92,7 @@ impl Dispatcher {
 
     fn take(&mut self, name: StreamName, record: QueuedRecord) {
         if self.config.halt_on_failure
-            && let Some(error) = record.waiter.room.buffer.first_error()
+            && let Some(error) = record.waiter.permit.buffer.first_error()
         {
             return record.waiter.settle(Err(error));
         }
@@ -106,7 +109,7 @@ impl Dispatcher {
 
     /// Queues the streams that have lingered, each at its owner's window.
     fn enqueue(&mut self) {
-        let view = self.client.router.view();
+        let view = self.cluster.router.view();
         for names in view.group(std::mem::take(&mut self.lingering), |name| name) {
             let owner = view.owner_url(&names[0]).map(str::to_owned);
             let mut destination = self.destinations.remove(&owner).unwrap_or_else(|| Destination {
@@ -127,10 +130,10 @@ impl Dispatcher {
                 break;
             }
             destination.window.start_call();
-            let (client, owner) = (self.client.clone(), owner.clone());
+            let (cluster, owner) = (self.cluster.clone(), owner.clone());
             self.calls.spawn(async move {
                 let sent = Instant::now();
-                let results = client.send_to_owner(&items).await;
+                let results = send_to_owner(&cluster, &items).await;
                 SettledCall { owner, took: sent.elapsed(), items, results }
             });
         }

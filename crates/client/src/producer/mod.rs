@@ -1,5 +1,7 @@
 //! A producer: takes records for any number of streams, and stores each once and in order.
 
+mod buffer;
+mod config;
 mod dispatcher;
 mod stream_queue;
 mod window;
@@ -7,64 +9,22 @@ mod window;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::batch::check_record;
-use freshet_core::stream::{ContentType, Expiry, Retention};
 use freshet_core::{Seq, StreamName};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use self::buffer::{BufferPermit, ProducerBuffer, QueuedRecord, ReceiptSender};
+pub use self::config::ProducerConfig;
 use self::dispatcher::Dispatcher;
-use crate::{Client, Error};
+use crate::Error;
+use crate::cluster::ClusterHandle;
 
 /// What a waiting record costs besides its bytes, if it has a stream to itself.
 const RECORD_OVERHEAD_BYTES: usize = 1024;
-
-#[derive(Clone, Debug)]
-pub struct ProducerConfig {
-    pub content_type: ContentType,
-    /// Create the streams that do not exist, with this expiry.
-    pub or_create: Option<Expiry>,
-    /// For the streams that it creates.
-    pub retention: Option<Retention>,
-    /// How long a record waits for others to share its request.
-    pub linger: Duration,
-    /// How many calls may be in flight to one node. Records queue behind them, and then go together.
-    pub max_in_flight: usize,
-    /// A call that takes longer shows a backlog at its node, and fewer are then kept in flight. It
-    /// should be well above an append's usual latency.
-    pub slow_call: Duration,
-    /// How much may be unacknowledged before [`Producer::append`] waits.
-    pub buffer_bytes: u32,
-    /// Once a record has failed, fail every later one until [`Producer::flush`] has reported it,
-    /// so that none is stored behind a hole.
-    pub halt_on_failure: bool,
-}
-
-impl ProducerConfig {
-    /// For streams of this type, which must exist.
-    pub fn of(content_type: ContentType) -> Self {
-        let (linger, buffer_bytes) = (Duration::from_millis(5), 64 << 20);
-        Self {
-            content_type,
-            or_create: None,
-            retention: None,
-            linger,
-            max_in_flight: 32,
-            slow_call: Duration::from_millis(500),
-            buffer_bytes,
-            halt_on_failure: false,
-        }
-    }
-
-    /// Creates a stream with its first record.
-    pub fn or_create(self, expiry: Expiry) -> Self {
-        Self { or_create: Some(expiry), ..self }
-    }
-}
 
 /// Cheap to clone. When the last clone is dropped, what it has taken is still sent.
 #[derive(Clone)]
@@ -76,13 +36,13 @@ pub struct Producer {
 }
 
 impl Producer {
-    pub(crate) fn start(client: Client, config: ProducerConfig) -> Self {
+    pub(crate) fn start(cluster: ClusterHandle, config: ProducerConfig) -> Self {
         let bytes = config.buffer_bytes.max(1);
         let room = Semaphore::new(bytes as usize);
         let buffer = Arc::new(ProducerBuffer { bytes, room, first_error: Mutex::new(None) });
         let (records, inbox) = mpsc::unbounded_channel();
         let json = config.content_type.is_json();
-        tokio::spawn(Dispatcher::new(client, config).run(inbox));
+        tokio::spawn(Dispatcher::new(cluster, config).run(inbox));
         Self { records, buffer, json }
     }
 
@@ -99,10 +59,10 @@ impl Producer {
         let bytes = ((body.len() + RECORD_OVERHEAD_BYTES) as u32).min(self.buffer.bytes);
         self.buffer.room.acquire_many(bytes).await.expect("never closed").forget();
         let (reply, receipt) = oneshot::channel();
-        let room = BufferPermit { buffer: self.buffer.clone(), bytes };
+        let permit = BufferPermit { buffer: self.buffer.clone(), bytes };
         _ = self
             .records
-            .send((name.clone(), QueuedRecord { body, waiter: ReceiptSender { reply, room } }));
+            .send((name.clone(), QueuedRecord { body, waiter: ReceiptSender { reply, permit } }));
         Ok(Receipt(receipt))
     }
 
@@ -122,48 +82,5 @@ impl Future for Receipt {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.0.poll_unpin(context).map(|reply| reply.unwrap_or(Err(Error::UNKNOWN)))
-    }
-}
-
-struct ProducerBuffer {
-    bytes: u32,
-    room: Semaphore,
-    first_error: Mutex<Option<Error>>,
-}
-
-impl ProducerBuffer {
-    fn first_error(&self) -> Option<Error> {
-        self.first_error.lock().clone()
-    }
-}
-
-/// A record's share of the buffer.
-struct BufferPermit {
-    buffer: Arc<ProducerBuffer>,
-    bytes: u32,
-}
-
-impl Drop for BufferPermit {
-    fn drop(&mut self) {
-        self.buffer.room.add_permits(self.bytes as usize);
-    }
-}
-
-struct QueuedRecord {
-    body: Bytes,
-    waiter: ReceiptSender,
-}
-
-struct ReceiptSender {
-    reply: oneshot::Sender<Result<Seq, Error>>,
-    room: BufferPermit,
-}
-
-impl ReceiptSender {
-    fn settle(self, result: Result<Seq, Error>) {
-        if let Err(error) = &result {
-            self.room.buffer.first_error.lock().get_or_insert_with(|| error.clone());
-        }
-        _ = self.reply.send(result);
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use freshet_core::Bodies;
 use freshet_core::stream::{Answer, Refusal};
 
-use super::{QueuedRecord, ReceiptSender};
+use super::buffer::{QueuedRecord, ReceiptSender};
 use crate::Error;
 
 /// A stream remembers the numbers of this many of a producer's appends, so a retry gets its own.
@@ -162,13 +162,14 @@ mod tests {
     use tokio::sync::{Semaphore, oneshot};
 
     use super::*;
-    use crate::producer::{BufferPermit, ProducerBuffer, Receipt};
+    use crate::producer::Receipt;
+    use crate::producer::buffer::{BufferPermit, ProducerBuffer};
 
     fn push(queue: &mut StreamQueue) -> Receipt {
         let buffer = ProducerBuffer { bytes: 1, room: Semaphore::new(0), first_error: None.into() };
         let (reply, receipt) = oneshot::channel();
         let waiter =
-            ReceiptSender { reply, room: BufferPermit { buffer: Arc::new(buffer), bytes: 1 } };
+            ReceiptSender { reply, permit: BufferPermit { buffer: Arc::new(buffer), bytes: 1 } };
         queue.push(QueuedRecord { body: "x".into(), waiter });
         Receipt(receipt)
     }

@@ -3,7 +3,6 @@
 use std::fmt::Display;
 use std::io::{self, Write, stdout};
 use std::process::ExitCode;
-use std::time::Duration;
 
 use clap::Args;
 use clap_complete::Shell;
@@ -11,6 +10,8 @@ use freshet_client::Timestamp;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde_json::Value;
+
+use crate::timing;
 
 #[derive(Args, Clone, Copy)]
 pub struct OutputFormat {
@@ -32,7 +33,7 @@ pub fn progress(template: &str, length: Option<u64>) -> ProgressBar {
     let bar = length.map_or_else(ProgressBar::no_length, ProgressBar::new);
     let bar = bar.with_style(style).with_finish(ProgressFinish::AndClear);
     if !bar.is_hidden() {
-        bar.enable_steady_tick(Duration::from_millis(100));
+        bar.enable_steady_tick(timing::REDRAW_PROGRESS_EVERY);
     }
     bar
 }

@@ -3,7 +3,6 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use async_trait::async_trait;
@@ -21,11 +20,9 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::certificate::Certificate;
+use crate::timing;
 
-const HANDSHAKE_WITHIN: Duration = Duration::from_secs(2);
 const MOST_HANDSHAKES: usize = 1024;
-/// A peer is dialled several times a second.
-const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 pub struct TlsNetwork {
     tcp: Tcp,
@@ -81,7 +78,7 @@ impl TlsNetwork {
     fn warn_of_tls_error(&self, address: &str, error: &io::Error) {
         let (mut quiet_until, now) = (self.quiet_until.lock(), Instant::now());
         if error.kind() == io::ErrorKind::InvalidData && now >= *quiet_until {
-            *quiet_until = now + COMPLAIN_EVERY;
+            *quiet_until = now + timing::WARN_OF_PEER_TLS_EVERY;
             tracing::warn!(%address, error = %describe_tls_error(error), "TLS with a peer fails");
         }
     }
@@ -92,7 +89,7 @@ impl Network for TlsNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         let socket = self.tcp.connect(address).await?;
         let handshake = self.connector.connect(self.name_at(address)?, socket);
-        let encrypted = timeout(HANDSHAKE_WITHIN, handshake).await?;
+        let encrypted = timeout(timing::PEER_TLS_HANDSHAKE_TIMEOUT, handshake).await?;
         Ok(Box::new(encrypted.inspect_err(|error| self.warn_of_tls_error(address, error))?))
     }
 
@@ -105,7 +102,7 @@ impl Network for TlsNetwork {
                     return Ok(connection);
                 },
                 socket = self.tcp.accept(), if handshakes.len() < MOST_HANDSHAKES => {
-                    let handshake = timeout(HANDSHAKE_WITHIN, self.acceptor.accept(socket?));
+                    let handshake = timeout(timing::PEER_TLS_HANDSHAKE_TIMEOUT, self.acceptor.accept(socket?));
                     handshakes.spawn(async { Some(Box::new(handshake.await.ok()?.ok()?) as _) });
                 }
             }

@@ -2,13 +2,11 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
 use tracing::{info, warn};
 
-/// Polling also sees a file that was swapped through a link, as Kubernetes does it.
-const READ_EVERY: Duration = Duration::from_secs(1);
+use crate::timing;
 
 /// Gives `take` the files' contents now, and again whenever they change. Only this first time is a
 /// failure an error. Later it is logged once, and whatever was taken last stays in force.
@@ -21,7 +19,7 @@ pub fn watch<const N: usize>(
     let mut seen = Some(first);
     std::thread::Builder::new().name("files".into()).spawn(move || {
         loop {
-            std::thread::sleep(READ_EVERY);
+            std::thread::sleep(timing::RELOAD_FILES_EVERY);
             let contents = read(&paths);
             if contents.as_ref().ok() == seen.as_ref() {
                 continue;

@@ -1,7 +1,5 @@
 //! The admin port, as the command line calls it.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use clap::Args;
 use freshet_client::explain_tls;
@@ -15,9 +13,7 @@ use super::view::ClusterStatus;
 use crate::cli::connection::{CommonConnectionFlags, url};
 use crate::cli::failure::{CommandFailure, FailureCode};
 use crate::cli::output::progress;
-
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+use crate::timing;
 
 #[derive(Args)]
 #[command(next_help_heading = "Connection")]
@@ -37,7 +33,7 @@ pub struct AdminClient {
 
 impl AdminClient {
     pub fn new(flags: AdminFlags) -> Result<Self> {
-        let mut http = reqwest::Client::builder().no_proxy().timeout(ANSWER_WITHIN);
+        let mut http = reqwest::Client::builder().no_proxy().timeout(timing::ADMIN_REQUEST_TIMEOUT);
         if let Some(token) = flags.common.token()? {
             http = http.default_headers([(AUTHORIZATION, token.header())].into_iter().collect());
         }
@@ -86,7 +82,7 @@ impl AdminClient {
             most = most.max(left);
             bar.set_length(most);
             bar.set_position(most - left);
-            sleep(LOOK_EVERY).await;
+            sleep(timing::POLL_CLUSTER_EVERY).await;
         }
     }
 

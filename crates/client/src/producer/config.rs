@@ -1,0 +1,50 @@
+//! The settings of a producer.
+
+use std::time::Duration;
+
+use freshet_core::stream::{ContentType, Expiry, Retention};
+
+use crate::timing;
+
+/// What a [`crate::Producer`] appends to, and how it batches and pipelines.
+#[derive(Clone, Debug)]
+pub struct ProducerConfig {
+    pub content_type: ContentType,
+    /// Create the streams that do not exist, with this expiry.
+    pub or_create: Option<Expiry>,
+    /// For the streams that it creates.
+    pub retention: Option<Retention>,
+    /// How long a record waits for others to share its request.
+    pub linger: Duration,
+    /// How many calls may be in flight to one node. Records queue behind them, and then go together.
+    pub max_in_flight: usize,
+    /// A call that takes longer shows a backlog at its node, and fewer are then kept in flight. It
+    /// should be well above an append's usual latency.
+    pub slow_call: Duration,
+    /// How much may be unacknowledged before [`Producer::append`] waits.
+    pub buffer_bytes: u32,
+    /// Once a record has failed, fail every later one until [`Producer::flush`] has reported it,
+    /// so that none is stored behind a hole.
+    pub halt_on_failure: bool,
+}
+
+impl ProducerConfig {
+    /// For streams of this type, which must exist.
+    pub fn of(content_type: ContentType) -> Self {
+        Self {
+            content_type,
+            or_create: None,
+            retention: None,
+            linger: timing::DEFAULT_LINGER,
+            max_in_flight: 32,
+            slow_call: timing::DEFAULT_SLOW_CALL,
+            buffer_bytes: 64 << 20,
+            halt_on_failure: false,
+        }
+    }
+
+    /// Creates a stream with its first record.
+    pub fn or_create(self, expiry: Expiry) -> Self {
+        Self { or_create: Some(expiry), ..self }
+    }
+}

@@ -1,0 +1,37 @@
+//! The timers of the process around a node, and of the command line. The defaults of flags are in
+//! the flags' own declarations.
+
+use std::time::Duration;
+
+/// How often resident memory is compared with its limit. It can grow by much within a second.
+#[cfg(target_os = "linux")]
+pub const CHECK_MEMORY_EVERY: Duration = Duration::from_millis(200);
+/// How often a directory store's free space is measured. The appends between two measurements must
+/// fit in its headroom.
+pub const MAINTAIN_DIRECTORY_EVERY: Duration = Duration::from_millis(100);
+/// How often the files of keys and certificates are read. `--auth-keys` promises that a change takes
+/// effect within seconds.
+pub const RELOAD_FILES_EVERY: Duration = Duration::from_secs(1);
+
+/// The timeout of a TLS handshake with a peer, so that a silent caller does not keep its place.
+pub const PEER_TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least time between two warnings of failed TLS, since a peer is dialled several times a second.
+pub const WARN_OF_PEER_TLS_EVERY: Duration = Duration::from_secs(10);
+
+/// The least time between two requests for AWS credentials, however soon they expire.
+pub const SHORTEST_CREDENTIALS_REFRESH: Duration = Duration::from_secs(1);
+/// The most time between two requests for AWS credentials. Keys that never expire are read again
+/// this often, in case their file has changed.
+pub const LONGEST_CREDENTIALS_REFRESH: Duration = Duration::from_secs(300);
+/// The cap on the backoff after a failed request for credentials, so that a provider's return is
+/// noticed soon.
+pub const LONGEST_CREDENTIALS_RETRY: Duration = Duration::from_secs(10);
+/// The timeout of one request for credentials, which may try a chain of providers.
+pub const CREDENTIALS_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long `freshet cluster` waits for one admin port, before it tries the next.
+pub const ADMIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often `freshet cluster` checks whether a change is done, so that it returns promptly.
+pub const POLL_CLUSTER_EVERY: Duration = Duration::from_millis(100);
+/// How often a progress bar is redrawn, so that its spinner turns while nothing else moves.
+pub const REDRAW_PROGRESS_EVERY: Duration = Duration::from_millis(100);
