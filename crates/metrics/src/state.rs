@@ -74,7 +74,7 @@ impl Page {
         let help = "Shards whose compaction is working around damage, or salvaging them.";
         self.gauge("cluster_damaged_shards", help, damaged as f64);
         let help = "Recoveries, adoptions and compactions that are held back for crashing nodes.";
-        self.gauge("cluster_quarantined_jobs", help, map.quarantined().count() as f64);
+        self.gauge("cluster_quarantined_jobs", help, map.jobs().quarantined().count() as f64);
     }
 
     fn events(&self, host: &Host) {

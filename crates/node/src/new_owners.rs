@@ -2,7 +2,7 @@
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{
-    Command, Heartbeats, Job, NewOwner, Plan, failure_detector, placement,
+    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement,
 };
 
 use crate::context::NodeContext;
@@ -15,14 +15,14 @@ impl NodeContext {
         let mut fit = failure_detector::fit_nodes(&map, survey);
         fit.remove(&node);
         // The heirs of a deferred log must read it, which a node that hangs in its recovery cannot.
-        if map.must_defer(node) {
-            let hung = map.overdue().filter(|&(job, ..)| job == Job::Recovery(node));
+        if map.jobs().must_defer(node) {
+            let hung = map.jobs().overdue().filter(|&(job, ..)| job == Job::Recovery(node));
             let others = &fit - &hung.map(|(_, hung, _)| hung).collect();
             if !others.is_empty() {
                 fit = others;
             }
         }
-        let may_choose = map.is_live(node) || !map.is_mass_failure();
+        let may_choose = map.is_live(node) || !failover::is_mass_failure(&map);
         let shards =
             map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
         placement::choose_owners(&map, survey, &fit, 1, shards)

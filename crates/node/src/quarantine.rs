@@ -131,11 +131,11 @@ impl Quarantine {
     /// for its [`Isolation`], and until the map grants it the attempt. `None` means that it is
     /// suspended, or that another node has its last attempt.
     pub async fn declare(&self, context: &NodeContext, jobs: Vec<Job>) -> Option<Attempt> {
-        let suspect = jobs.iter().copied().find(|&job| context.map().is_suspect(job));
+        let suspect = jobs.iter().copied().find(|&job| context.map().jobs().is_suspect(job));
         let mut isolation = match suspect {
-            Some(job) if context.map().is_suspended(job) => return None,
+            Some(job) if context.map().jobs().is_suspended(job) => return None,
             Some(job) => {
-                let retries = context.map().retries(job);
+                let retries = context.map().jobs().retries(job);
                 Some(self.isolation.admit(job, retries).await)
             }
             None => None,
@@ -155,7 +155,7 @@ impl Quarantine {
         };
         if let Some(job) = suspect {
             let map = context.map_watcher.reach(propose(context, &begun).await).await;
-            return map.is_attempting(node, job).then_some(attempt);
+            return map.jobs().is_attempting(node, job).then_some(attempt);
         }
         if !attempt.jobs.is_empty() {
             let _ = context.metadata.propose(&begun).await;
@@ -211,12 +211,12 @@ impl Quarantine {
     ) -> Option<Attempt> {
         let job = Job::Recovery(sealed);
         // A process recovers its own epoch only once, and there is no risk without shards.
-        let is_own = sealed == *self.epoch.lock() && context.map().gap(job).is_none();
+        let is_own = sealed == *self.epoch.lock() && context.map().jobs().gap(job).is_none();
         if is_own || context.map().shards_of(sealed).next().is_none() {
             return self.declare(context, Vec::new()).await;
         }
         while context.map().members.contains_key(&sealed) {
-            if context.map().allows_attempt(job)
+            if context.map().jobs().allows_attempt(job)
                 && let Some(attempt) = self.declare(context, vec![job]).await
             {
                 return Some(attempt);
@@ -242,17 +242,18 @@ impl Quarantine {
         let mut retry_at = BTreeMap::<_, Instant>::new();
         loop {
             let is_needed =
-                |map: &ClusterMap| !retry_at.is_empty() || map.suspended().next().is_some();
+                |map: &ClusterMap| !retry_at.is_empty() || map.jobs().suspended().next().is_some();
             let map = context.map_watcher.wait_for(is_needed).await;
             let now = context.host.now();
-            let failures = |job| (map.crashes(job), map.gap_stops(job));
-            retry_at.retain(|&(job, then), _| map.is_suspended(job) && failures(job) == then);
-            for job in map.suspended() {
+            let failures = |job| (map.jobs().crashes(job), map.jobs().gap_stops(job));
+            retry_at
+                .retain(|&(job, then), _| map.jobs().is_suspended(job) && failures(job) == then);
+            for job in map.jobs().suspended() {
                 retry_at.entry((job, failures(job))).or_insert_with(|| {
                     let retry_after = retry_after(&map, job);
-                    if map.is_quarantined(job) {
-                        tracing::error!(?retry_after, "{}", map.explain_quarantine(job));
-                    } else if map.gap_stops(job).is_none() {
+                    if map.jobs().is_quarantined(job) {
+                        tracing::error!(?retry_after, "{}", map.jobs().explain_quarantine(job));
+                    } else if map.jobs().gap_stops(job).is_none() {
                         tracing::warn!(?retry_after, "nodes have died during {job}");
                     }
                     now + retry_after
@@ -288,8 +289,8 @@ fn retry_after(map: &ClusterMap, job: Job) -> Duration {
     let doubled = |(first, longest): (Duration, Duration), times| {
         first.saturating_mul(2u32.saturating_pow(times)).min(longest)
     };
-    let retries = map.retries(job);
-    match (map.gap_stops(job), retries.checked_sub(RETRIES_BEFORE_QUARANTINE)) {
+    let retries = map.jobs().retries(job);
+    match (map.jobs().gap_stops(job), retries.checked_sub(RETRIES_BEFORE_QUARANTINE)) {
         (Some(stops), _) => doubled(STOPPED_RETRY_AFTER, stops.saturating_sub(1)),
         (None, Some(times)) => doubled(QUARANTINED_RETRY_AFTER, times),
         (None, None) => RETRY_AFTER[retries as usize],

@@ -1,10 +1,12 @@
-//! The failure detector: when to seal a node. A wrong suspicion costs time and never data, so this
-//! is only policy.
+//! The failure detector, which decides when to seal a node. Sealing a healthy node costs time but
+//! never data, so nothing here is needed for safety.
 //!
 //! A seal makes work for the survivors, so it must be likely to help. Being busy is never a cause:
 //! all evidence is gathered on threads that client load cannot delay. A node that is gone is sealed
-//! at once, however many are. One that is alive but impaired must stay so for longer when others
-//! are in trouble too, and such seals are limited in rate across the cluster.
+//! at once, however many are. A node that is alive but impaired must stay so for longer when others
+//! are in trouble too, and such seals are rate-limited across the cluster. As in SWIM, a node whose
+//! heartbeats are late is probed directly; as in Lifeguard, an observer allows for its own ill
+//! health.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -34,36 +36,39 @@ pub fn dead_after_refusals(map: &ClusterMap, refusals: usize) -> Duration {
     }
 }
 
-/// What one node has seen for itself.
+/// The first-hand evidence of the node that is running the failure detector.
 #[derive(Clone, Debug, Default)]
 pub struct Observer {
     pub node: NodeEpoch,
-    /// For how long its own heartbeats have got through without a break. Silence from before
-    /// that does not count, or the end of an outage of the database would seal everyone.
+    /// How long the observer's own heartbeats have reached the database without a break. Other
+    /// nodes' silence from before that does not count, or the end of a database outage would seal
+    /// every node.
     pub in_contact: Duration,
-    /// For how long the store has answered its probes while others were stalled.
+    /// How long the store has answered the observer's probes while other nodes reported stalls.
     pub store_healthy: Duration,
-    /// Peers at whose address nobody listens, or somebody else does.
+    /// Peers whose address refuses connections, or is answered by a different node.
     pub refused: BTreeSet<NodeEpoch>,
     /// Nodes whose heartbeats are late, but that have not failed a probe.
     pub maybe_alive: BTreeSet<NodeEpoch>,
-    /// How many nodes anybody has sealed within the [`timing::SEAL_RATE_WINDOW`].
+    /// How many nodes have been sealed, by any node, within [`timing::SEAL_RATE_WINDOW`].
     pub recent_seals: usize,
 }
 
+/// Why a node is to be sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SealCause {
-    /// Its process is gone.
+    /// The node's process is gone.
     Dead,
-    /// It is paused, or cut off from the database.
+    /// The node is paused, or cut off from the database.
     Silent,
-    /// It is cut off from the store, which works.
+    /// The node is cut off from the store, although the store works for others.
     Stalled,
-    /// It is cut off from its peers.
+    /// The node is cut off from its peers.
     Isolated,
 }
 
-/// The live nodes that have missed several heartbeats, for an observer that is so long `in_contact`.
+/// The live nodes that have missed several heartbeats while the observer was
+/// [`in_contact`](Observer::in_contact).
 pub fn late_nodes(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
@@ -74,50 +79,53 @@ pub fn late_nodes(
     late.map(|(&node, _)| node).filter(|&node| map.is_live(node)).collect()
 }
 
-/// How many live nodes were beating at the survey, or have joined since.
+/// How many live nodes have a recent heartbeat, or joined after `heartbeats` was read.
 pub fn count_heartbeating(map: &ClusterMap, heartbeats: &Heartbeats) -> usize {
     let Some(newest) = heartbeats.keys().next_back() else { return 0 };
-    let is_beating = |node| {
+    let is_heartbeating = |node| {
         heartbeats.get(&node).is_some_and(|it| it.age < timing::late_after(map.members.len()))
     };
-    map.live().filter(|&(node, _)| node > *newest || is_beating(node)).count()
+    map.live().filter(|&(node, _)| node > *newest || is_heartbeating(node)).count()
 }
 
-/// The nodes to seal now.
+/// The nodes to seal now: all that are gone, and as many impaired ones as the rate limit allows.
 pub fn suspects(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     observer: &Observer,
 ) -> Vec<(NodeEpoch, SealCause)> {
-    let evidence = Evidence::new(map, heartbeats, observer);
+    let health = ClusterHealth::new(map, heartbeats, observer);
     let nodes = || map.live().filter_map(|(node, _)| Some((node, heartbeats.get(&node)?)));
-    let gone = nodes().filter_map(|(node, beat)| Some((node, evidence.of_death(node, beat)?)));
+    let gone =
+        nodes().filter_map(|(node, heartbeat)| Some((node, health.fatal_cause(node, heartbeat)?)));
     let mut suspects: BTreeMap<_, _> = gone.collect();
 
     let allowed = (map.members.len() / 3).max(2);
     let allowed = allowed.saturating_sub(observer.recent_seals + suspects.len());
     let living = nodes().filter(|(node, _)| !suspects.contains_key(node));
-    let impaired = living.filter_map(|(node, beat)| Some((node, evidence.of_a_cut(node, beat)?)));
+    let impaired =
+        living.filter_map(|(node, heartbeat)| Some((node, health.impairment(node, heartbeat)?)));
     suspects.extend(impaired.take(allowed).collect::<Vec<_>>());
     suspects.into_iter().collect()
 }
 
-/// What one survey says of the whole cluster.
-struct Evidence<'a> {
+/// The evidence about all nodes, from one reading of the heartbeats.
+struct ClusterHealth<'a> {
     map: &'a ClusterMap,
     heartbeats: &'a Heartbeats,
     observer: &'a Observer,
     isolated: Option<NodeEpoch>,
-    /// Several nodes are in trouble, so the store or the database is the likelier cause. Recovering
-    /// those nodes would add to its load, and their new owners would fare no better.
+    /// Whether several nodes are in trouble, which makes the store or the database the likelier
+    /// cause. Recovering those nodes would add to its load, and the shards' new owners would fare
+    /// no better.
     is_widespread: bool,
 }
 
-impl<'a> Evidence<'a> {
+impl<'a> ClusterHealth<'a> {
     fn new(map: &'a ClusterMap, heartbeats: &'a Heartbeats, observer: &'a Observer) -> Self {
         let is_troubled = |node| {
             observer.maybe_alive.contains(node)
-                || heartbeats.get(node).is_some_and(|beat| beat.report.may_be_stalled())
+                || heartbeats.get(node).is_some_and(|heartbeat| heartbeat.report.may_be_stalled())
         };
         let troubled = map.members.iter().filter(|(node, m)| m.sealed || is_troubled(node));
         let is_widespread = troubled.count() > (map.members.len() / 2).min(2);
@@ -132,8 +140,8 @@ impl<'a> Evidence<'a> {
         timing::silent_after(self.map.members.len())
     }
 
-    /// Why the node is held to be gone: dead, paused or cut off from everything.
-    fn of_death(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<SealCause> {
+    /// The reason to consider the node gone: dead, paused, or cut off from everything.
+    fn fatal_cause(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<SealCause> {
         let (Observer { refused, maybe_alive, .. }, silence) =
             (self.observer, self.silence(heartbeat));
         if node == self.observer.node {
@@ -147,40 +155,50 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// Why a node that may be alive is held to be cut off from something that it needs.
-    fn of_a_cut(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<SealCause> {
-        let patience = if self.is_widespread { WIDESPREAD_TROUBLE_TIMEOUT } else { Duration::ZERO };
+    /// The reason to consider a node that may be alive cut off from the database, the store or its
+    /// peers.
+    fn impairment(&self, node: NodeEpoch, heartbeat: &Heartbeat) -> Option<SealCause> {
+        let min_duration =
+            if self.is_widespread { WIDESPREAD_TROUBLE_TIMEOUT } else { Duration::ZERO };
         let is_other = node != self.observer.node;
-        if is_other && self.silence(heartbeat) > self.silent_after().max(patience) {
+        if is_other && self.silence(heartbeat) > self.silent_after().max(min_duration) {
             Some(SealCause::Silent)
-        } else if is_other && self.is_cut_from_store(node, &heartbeat.report, patience) {
+        } else if is_other && self.is_cut_from_store(node, &heartbeat.report, min_duration) {
             self.map.shards_of(node).next().map(|_| SealCause::Stalled)
         } else {
             (self.isolated == Some(node)).then_some(SealCause::Isolated)
         }
     }
 
-    fn is_cut_from_store(&self, node: NodeEpoch, report: &NodeReport, patience: Duration) -> bool {
-        // After a long outage of the store, each node has a pile of requests to get through first.
+    fn is_cut_from_store(
+        &self,
+        node: NodeEpoch,
+        report: &NodeReport,
+        min_duration: Duration,
+    ) -> bool {
+        // After a long outage of the store, each node needs time to work through its queued
+        // requests.
         let outage = report.stalled.max(report.log_lag);
         let grace = (outage / 4).clamp(STORE_STALL_TIMEOUT / 2, STORE_STALL_TIMEOUT * 2)
             + heartbeat_interval(self.map);
-        // A store that is short of bandwidth holds up every log, and a seal would not help that.
+        // A store that is short of bandwidth delays every node's WAL, and a seal would not help.
         let others_are_prompt = || {
             let mut others = self.heartbeats.iter().filter(|&(&other, _)| other != node);
             others.all(|(_, heartbeat)| heartbeat.report.log_lag < STORE_STALL_TIMEOUT)
         };
-        self.observer.store_healthy > grace.max(patience)
-            && (report.stalled > STORE_STALL_TIMEOUT.max(patience)
+        self.observer.store_healthy > grace.max(min_duration)
+            && (report.stalled > STORE_STALL_TIMEOUT.max(min_duration)
                 || report.log_lag > WAL_STUCK_TIMEOUT && others_are_prompt())
     }
 }
 
-/// Whether `node` can be given shards: it beats, reaches the store, and is in no broken pair.
+/// The nodes that can be given shards: each has a recent heartbeat, reaches the store, and is not
+/// blamed for a partition.
 pub fn fit_nodes(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoch> {
     let late_after = timing::late_after(map.members.len());
-    // Of a broken pair, the one that is worse off is unfit. The other may be all that is left.
-    let blames = blames(map, heartbeats);
+    // Of two nodes that cannot reach each other, only one is unfit. The other may be all that is
+    // left.
+    let partition_blame = partition_blame(map, heartbeats);
     let fit = |node: &NodeEpoch| {
         heartbeats.get(node).is_some_and(|heartbeat| {
             let report = &heartbeat.report;
@@ -189,51 +207,56 @@ pub fn fit_nodes(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeSet<NodeEpoc
     };
     map.live()
         .map(|(node, _)| node)
-        .filter(|node| fit(node) && !blames.contains_key(node))
+        .filter(|node| fit(node) && !partition_blame.contains_key(node))
         .collect()
 }
 
-/// The owner of shards that is to blame for the most broken pairs.
+/// The node that is blamed for the most broken pairs, among nodes that own shards.
 fn most_isolated(map: &ClusterMap, heartbeats: &Heartbeats) -> Option<NodeEpoch> {
-    let mut blames = blames(map, heartbeats);
-    blames.retain(|&node, _| map.shards_of(node).next().is_some());
-    blames.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
+    let mut partition_blame = partition_blame(map, heartbeats);
+    partition_blame.retain(|&node, _| map.shards_of(node).next().is_some());
+    partition_blame.into_iter().max_by_key(|&(_, count)| count).map(|(node, _)| node)
 }
 
+/// Two nodes, the older first.
 type Pair = (NodeEpoch, NodeEpoch);
 
-/// Pairs of beating nodes of which one has a complaint about the other.
-fn pairs(
+/// The pairs of nodes that are both alive, and of which one lists the other in `complaints`.
+fn complaining_pairs(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     complaints: fn(&NodeReport) -> &[NodeEpoch],
 ) -> BTreeSet<Pair> {
-    // A beat shows that a node is alive only if it is later than its peers' loss of it. Otherwise
-    // whoever has lost several neighbours at once would be the one to blame.
+    // A heartbeat shows that a node is alive only if it is more recent than the peers' loss of
+    // contact. Otherwise a node whose neighbours died together would be blamed for a partition.
     let recent = timing::recently_alive_within(map.members.len());
-    let beats = |node| map.is_live(node) && heartbeats.get(&node).is_some_and(|h| h.age < recent);
-    let pairs = heartbeats.iter().flat_map(|(&node, heartbeat)| {
+    let is_alive =
+        |node| map.is_live(node) && heartbeats.get(&node).is_some_and(|h| h.age < recent);
+    let complaining_pairs = heartbeats.iter().flat_map(|(&node, heartbeat)| {
         complaints(&heartbeat.report).iter().map(move |&peer| (node.min(peer), node.max(peer)))
     });
-    pairs.filter(|&(older, younger)| beats(older) && beats(younger)).collect()
+    complaining_pairs.filter(|&(older, younger)| is_alive(older) && is_alive(younger)).collect()
 }
 
-/// For how many broken pairs each node is to blame.
+/// For how many *broken pairs* each node is blamed: pairs of living nodes that cannot reach each
+/// other.
 ///
-/// It is the one in more pairs, or else the younger: a node that is sealed comes back as the
-/// youngest, and so cannot go on to bring the others down. Pairs that are only in doubt count too,
-/// since those of one cut are reported one by one, and each would be blamed on the wrong node.
-fn blames(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
-    let broken = pairs(map, heartbeats, |report| &report.unreachable);
-    let doubted = pairs(map, heartbeats, |report| &report.doubted);
-    let counts = tally(broken.union(&doubted).flat_map(|&(older, younger)| [older, younger]));
+/// The blame falls on the node that is in more pairs, or else on the younger: a sealed node rejoins
+/// as the youngest, and so cannot go on to get the others sealed. Pairs that are only in doubt
+/// count towards "more pairs", since the pairs of one partition are reported one by one, and the
+/// first would otherwise be blamed on the wrong node.
+fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
+    let broken = complaining_pairs(map, heartbeats, |report| &report.unreachable);
+    let doubted = complaining_pairs(map, heartbeats, |report| &report.doubted);
+    let counts =
+        count_occurrences(broken.union(&doubted).flat_map(|&(older, younger)| [older, younger]));
     let blame = |&(older, younger): &Pair| {
         if counts[&older] > counts[&younger] { older } else { younger }
     };
-    tally(broken.iter().map(blame))
+    count_occurrences(broken.iter().map(blame))
 }
 
-fn tally(nodes: impl Iterator<Item = NodeEpoch>) -> BTreeMap<NodeEpoch, usize> {
+fn count_occurrences(nodes: impl Iterator<Item = NodeEpoch>) -> BTreeMap<NodeEpoch, usize> {
     let mut counts = BTreeMap::new();
     nodes.for_each(|node| *counts.entry(node).or_default() += 1);
     counts

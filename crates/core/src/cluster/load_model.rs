@@ -1,24 +1,30 @@
-//! How much each shard weighs, and how much each node bears.
+//! The balancer's estimate of the load of each shard and each node, in requests a second.
+//!
+//! A shard's load is its reported traffic, plus a base load in proportion to its range. A node's
+//! *level* is the load of its shards divided by its weight, and balance means equal levels.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::placement::rendezvous_score;
+use super::rendezvous::rendezvous_score;
 use super::{ClusterMap, Heartbeats, Plan, Shard, ShardLoad};
 use crate::{NameHash, NodeEpoch};
 
-/// What a fair share of the hashes weighs even when nobody writes. Traffic far below this moves
-/// no shard, since a move makes its streams wait and no node is busy enough for that to pay.
-const RESTING_OPS_PER_S: f64 = 10_000.0;
+/// The base load of one node's fair share of the hashes. Traffic far below this moves no shard,
+/// since a move delays the shard's streams and no node is busy enough for that to pay.
+const BASE_OPS_PER_S: f64 = 10_000.0;
 
-/// The load of every shard, and of every node that can take more.
+/// The load of every shard, and of every node that can be given shards. A shard that is planned to
+/// move counts at its destination.
 pub(super) struct LoadModel<'a> {
     map: &'a ClusterMap,
     reported: BTreeMap<NameHash, ShardLoad>,
     pub nodes: BTreeMap<NodeEpoch, NodeLoad>,
-    /// The nodes of each weight, by load. Only the first of each can be the lightest.
-    ranks: BTreeMap<u16, BTreeSet<(i64, NodeEpoch)>>,
+    /// The candidate nodes of each weight, ordered by load. Only the first of each weight can be
+    /// the lightest.
+    by_weight: BTreeMap<u16, BTreeSet<(i64, NodeEpoch)>>,
 }
 
+/// A node's weight, and the total load of its shards.
 #[derive(Clone, Copy)]
 pub(super) struct NodeLoad {
     pub weight: u16,
@@ -26,6 +32,7 @@ pub(super) struct NodeLoad {
 }
 
 impl NodeLoad {
+    /// The node's load for each unit of its weight.
     pub fn level(self) -> f64 {
         self.load as f64 / f64::from(self.weight)
     }
@@ -39,7 +46,7 @@ impl<'a> LoadModel<'a> {
             map,
             reported: reported.map(|load| (load.shard, *load)).collect(),
             nodes: nodes.map(|(node, m)| (node, NodeLoad { weight: m.weight, load: 0 })).collect(),
-            ranks: BTreeMap::new(),
+            by_weight: BTreeMap::new(),
         };
         for shard in map.shards() {
             let load = load_model.load_of(shard);
@@ -50,42 +57,49 @@ impl<'a> LoadModel<'a> {
             }
         }
         for (&node, node_load) in &load_model.nodes {
-            load_model.ranks.entry(node_load.weight).or_default().insert((node_load.load, node));
+            load_model
+                .by_weight
+                .entry(node_load.weight)
+                .or_default()
+                .insert((node_load.load, node));
         }
         load_model
     }
 
-    /// Keeps only `count` nodes in the running, drawn by `occasion`.
-    pub fn shortlist(&mut self, count: usize, occasion: u64) {
-        let mut lots: Vec<_> =
-            self.nodes.keys().map(|&node| rendezvous_score(node, occasion)).collect();
-        if count < lots.len() {
-            let (_, &mut first_out, _) = lots.select_nth_unstable(count);
-            for rank in self.ranks.values_mut() {
-                rank.retain(|&(_, node)| rendezvous_score(node, occasion) < first_out);
+    /// Narrows the candidates for placement to the `count` nodes with the lowest rendezvous scores
+    /// for `key`.
+    pub fn shortlist(&mut self, count: usize, key: u64) {
+        let mut scores: Vec<_> =
+            self.nodes.keys().map(|&node| rendezvous_score(node, key)).collect();
+        if count < scores.len() {
+            let (_, &mut first_out, _) = scores.select_nth_unstable(count);
+            for same_weight in self.by_weight.values_mut() {
+                same_weight.retain(|&(_, node)| rendezvous_score(node, key) < first_out);
             }
         }
     }
 
+    /// The load that the shard's owner has reported, or zero.
     pub fn reported(&self, shard: &Shard) -> ShardLoad {
         self.reported.get(&shard.id()).copied().unwrap_or_default()
     }
 
-    /// A shard's range, as a part of one node's fair range.
+    /// The shard's range, as a fraction of one node's fair range.
     pub fn width_of(&self, shard: &Shard) -> f64 {
         shard.range.share() * self.nodes.len() as f64
     }
 
     pub fn load_of(&self, shard: &Shard) -> i64 {
-        let resting = (self.width_of(shard) * RESTING_OPS_PER_S).ceil() as i64;
-        resting + i64::from(self.reported(shard).ops_per_s)
+        let base = (self.width_of(shard) * BASE_OPS_PER_S).ceil() as i64;
+        base + i64::from(self.reported(shard).ops_per_s)
     }
 
     pub fn total(&self) -> f64 {
         self.map.shards().iter().map(|shard| self.load_of(shard)).sum::<i64>() as f64
     }
 
-    /// The level of each node if there were `count` like these. It is infinite if there are that many.
+    /// The level that every node would have if the cluster had `count` nodes of the present average
+    /// weight. It is infinite if the cluster already has that many.
     pub fn level_among(&self, count: usize) -> f64 {
         if self.nodes.is_empty() || self.nodes.len() >= count {
             return f64::INFINITY;
@@ -94,10 +108,10 @@ impl<'a> LoadModel<'a> {
         self.total() / (weights / self.nodes.len() as f64 * count as f64)
     }
 
-    /// The node that would be least loaded with `extra` on it, and how loaded that is.
+    /// The candidate whose level would be lowest with `extra` load added, and that level.
     pub fn lightest(&self, extra: i64) -> Option<(NodeEpoch, f64)> {
-        let levels = self.ranks.iter().filter_map(|(&weight, rank)| {
-            let &(load, node) = rank.first()?;
+        let levels = self.by_weight.iter().filter_map(|(&weight, same_weight)| {
+            let &(load, node) = same_weight.first()?;
             Some((node, NodeLoad { weight, load: load + extra }.level()))
         });
         levels.min_by(|a, b| a.1.total_cmp(&b.1))
@@ -105,12 +119,13 @@ impl<'a> LoadModel<'a> {
 
     pub fn add(&mut self, node: NodeEpoch, load: i64) {
         let Some(node_load) = self.nodes.get_mut(&node) else { return };
-        let rank = self.ranks.entry(node_load.weight).or_default();
-        rank.remove(&(node_load.load, node));
+        let same_weight = self.by_weight.entry(node_load.weight).or_default();
+        same_weight.remove(&(node_load.load, node));
         node_load.load += load;
-        rank.insert((node_load.load, node));
+        same_weight.insert((node_load.load, node));
     }
 
+    /// Adds the shard's load to the lightest candidate, and returns that node.
     pub fn place(&mut self, shard: &Shard) -> Option<NodeEpoch> {
         let load = self.load_of(shard);
         let (node, _) = self.lightest(load)?;

@@ -1,198 +1,76 @@
-//! The cluster map: the nodes, the shards, and which has which. It does not grow with streams.
+//! The cluster map: the state machine that the command log replicates.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Serialize};
 
-use super::fingerprint::Fingerprints;
-use super::log_damage::AuditedLog;
-use super::quarantine::{Attempts, DeferredLog, Job};
+use super::command::{Command, RecoveryOutcome};
+use super::fingerprint::{Fingerprint, Fingerprints};
+use super::member::{self, FinishedLog, Member, Members};
+use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
+use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
+use super::shard_table::ShardTable;
+use super::wal_audit::WalAudits;
 use crate::codec::Versioned;
-use crate::{BatchNo, HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
+use crate::{LogPosition, NameHash, NodeEpoch};
 
-/// A new cluster has 2 to the power of this many shards.
-const FIRST_SPLITS: u32 = 4;
+/// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
+/// resolve its in-doubt writes, so the list need only cover the nodes that fail together.
+const REMEMBERED_LOGS: usize = 256;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The cluster's nodes and shards, and which node owns which shard. Its size does not depend on the
+/// number of streams.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// The last command that has been applied.
+    /// The position of the last command that has been applied.
     pub position: LogPosition,
-    /// The node epochs that have joined and are not finished. Every change copies the map, so its
-    /// versions share them.
-    pub members: BTreeMap<NodeEpoch, Arc<Member>>,
-    /// In order, and covering every hash.
-    #[serde(deserialize_with = "covering")]
-    pub(super) shards: Vec<Shard>,
-    pub(super) fingerprints: Fingerprints,
-    /// The latest few, newest first.
-    pub(super) finished: VecDeque<FinishedLog>,
-    /// The jobs that are running, or that have failed.
-    pub(super) attempts: BTreeMap<Job, Attempts>,
-    pub(super) unaudited: BTreeMap<NodeEpoch, AuditedLog>,
-    /// Each with what its audit found. It stays until an operator accepts the loss.
-    pub(super) failed_audits: BTreeMap<NodeEpoch, (AuditedLog, String)>,
-}
-
-/// Every look-up relies on this, so a map from the database or a peer is held to it.
-fn covering<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D::Error> {
-    let shards = Vec::<Shard>::deserialize(deserializer)?;
-    let end = shards.iter().try_fold(0, |next, &Shard { range, .. }| {
-        let follows = u128::from(range.start.0) == next && range.start <= range.last;
-        follows.then_some(u128::from(range.last.0) + 1)
-    });
-    if end == Some(1 << 64) { Ok(shards) } else { Err(de::Error::custom("hashes lack a shard")) }
+    pub members: Members,
+    shards: ShardTable,
+    fingerprints: Fingerprints,
+    /// The WALs of the latest nodes to be finished, newest first.
+    finished: VecDeque<FinishedLog>,
+    jobs: JobTable,
+    audits: WalAudits,
 }
 
 impl Versioned for ClusterMap {
     const VERSION: u8 = 4;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    /// Where clients reach the node.
-    pub url: String,
-    /// Where its peers do.
-    pub peer_address: String,
-    /// Its share of the load, against the others'. A node of weight 0 only relays.
-    pub weight: u16,
-    /// How far past the durable prefix it may write: the number of fences that stop it.
-    pub window: u16,
-    pub sealed: bool,
-}
-
-/// The log of a node epoch that has been recovered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FinishedLog {
+/// The damage to a WAL for which a shard is *stopped*: not served, because records may be missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StopReason<'a> {
+    /// The writer of the damaged WAL.
     pub node: NodeEpoch,
-    pub window: u16,
-    /// Every batch before this one is part of its streams, and no other.
-    pub end: BatchNo,
+    pub reason: &'a str,
+    /// Whether restoring the WAL's objects would put the shard back in service. It would not after
+    /// a failed audit, since the streams have gone on without the lost records.
+    pub is_retried: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shard {
-    pub range: HashRange,
-    pub epoch: StreamEpoch,
-    pub ownership: Ownership,
-    /// What the owner has been asked to do with it.
-    pub plan: Option<Plan>,
-    /// Where an operator wants it, whatever the load. Always a live node that has weight.
-    pub pin: Option<NodeEpoch>,
-    /// Its last owner was sealed while holding it, so its data may be what killed that node.
-    pub inherited: bool,
-    /// A log that must be replayed into its runs before it is served.
-    pub deferred: Option<Box<DeferredLog>>,
-    pub damage: Option<Box<Damage>>,
-}
-
-/// The state of a shard of whose runs or stream objects some part cannot be read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Damage {
-    /// Compaction has met this, and works around it.
-    Found(String),
-    /// An operator accepted the loss in this epoch. The shard is salvaged in a later one, so that no
-    /// head that was loaded before the loss is still in memory.
-    Accepted(StreamEpoch),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ownership {
-    Free,
-    Owned(NodeEpoch),
-    /// Its adoption has failed, so it is given to no node until that is retried.
-    Suspended,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Plan {
-    Move(NodeEpoch),
-    Split,
-}
-
-impl Shard {
-    pub fn new(range: HashRange, epoch: StreamEpoch, ownership: Ownership) -> Self {
-        Self {
-            range,
-            epoch,
-            ownership,
-            plan: None,
-            pin: None,
-            inherited: false,
-            deferred: None,
-            damage: None,
-        }
-    }
-
-    pub fn id(&self) -> NameHash {
-        self.range.start
-    }
-
-    pub fn owner(&self) -> Option<NodeEpoch> {
-        match self.ownership {
-            Ownership::Owned(node) => Some(node),
-            Ownership::Free | Ownership::Suspended => None,
-        }
-    }
-
-    /// The epoch in which an operator accepted a loss that has yet to be salvaged.
-    pub fn loss_accepted_in(&self) -> Option<StreamEpoch> {
-        match self.damage.as_deref()? {
-            Damage::Accepted(epoch) => Some(*epoch),
-            Damage::Found(_) => None,
-        }
-    }
-
-    /// Whether it is planned to move to one of these nodes.
-    pub fn is_moving_to_one_of(&self, nodes: &BTreeSet<NodeEpoch>) -> bool {
-        matches!(self.plan, Some(Plan::Move(to)) if nodes.contains(&to))
-    }
-
-    pub fn is_at_its_pin(&self) -> bool {
-        self.pin.is_some() && self.pin == self.owner()
-    }
-}
-
-impl Default for ClusterMap {
-    fn default() -> Self {
-        let ranges = (0..FIRST_SPLITS).fold(vec![HashRange::ALL], |ranges, _| {
-            ranges.into_iter().filter_map(HashRange::halves).flatten().collect()
-        });
-        let free = |range| Shard::new(range, StreamEpoch(0), Ownership::Free);
-        let shards = ranges.into_iter().map(free).collect();
-        Self {
-            position: LogPosition(0),
-            members: BTreeMap::new(),
-            shards,
-            fingerprints: Fingerprints::default(),
-            finished: VecDeque::new(),
-            attempts: BTreeMap::new(),
-            unaudited: BTreeMap::new(),
-            failed_audits: BTreeMap::new(),
-        }
-    }
-}
-
+/// Queries.
 impl ClusterMap {
+    /// All shards, in the order of their ranges.
     pub fn shards(&self) -> &[Shard] {
         &self.shards
     }
 
     pub fn shard_of(&self, hash: NameHash) -> &Shard {
-        &self.shards[self.index_of(hash)]
-    }
-
-    pub(super) fn index_of(&self, hash: NameHash) -> usize {
-        self.shards.partition_point(|shard| shard.range.last < hash)
+        self.shards.containing(hash)
     }
 
     pub fn shards_of(&self, node: NodeEpoch) -> impl Iterator<Item = &Shard> {
         self.shards.iter().filter(move |shard| shard.owner() == Some(node))
     }
 
+    pub fn free_shards(&self) -> impl Iterator<Item = &Shard> + Clone {
+        self.shards.iter().filter(|shard| shard.ownership == Ownership::Free)
+    }
+
     /// Whether `node` has joined and has not been sealed.
     pub fn is_live(&self, node: NodeEpoch) -> bool {
-        self.members.get(&node).is_some_and(|member| !member.sealed)
+        member::is_live(&self.members, node)
     }
 
     /// Whether `node` is live and does more than relay.
@@ -200,6 +78,7 @@ impl ClusterMap {
         self.is_live(node) && self.members[&node].weight > 0
     }
 
+    /// The live nodes, oldest first.
     pub fn live(&self) -> impl Iterator<Item = (NodeEpoch, &Member)> + Clone {
         self.members
             .iter()
@@ -207,12 +86,253 @@ impl ClusterMap {
             .map(|(&node, member)| (node, &**member))
     }
 
-    /// The node that does the cluster's chores. No promise depends on there being only one.
+    /// The number of nodes, live or sealed, that own shards.
+    pub fn count_owners(&self) -> usize {
+        BTreeSet::from_iter(self.shards.iter().filter_map(Shard::owner)).len()
+    }
+
+    /// The oldest live node, which runs the cluster-wide tasks, such as balancing. There is no
+    /// election: two nodes may both act as coordinator for a moment, and that is safe.
     pub fn coordinator(&self) -> Option<NodeEpoch> {
         self.live().next().map(|(node, _)| node)
     }
 
+    /// The state of recoveries, adoptions and compactions.
+    pub fn jobs(&self) -> JobStatus<'_> {
+        self.jobs.status(&self.members, &self.shards)
+    }
+
+    /// The sealed nodes that await recovery, except where that is suspended or has found a gap.
+    pub fn to_recover(&self) -> impl Iterator<Item = NodeEpoch> {
+        let jobs = self.jobs();
+        let sealed = self.members.iter().filter(|(_, member)| member.sealed);
+        let can_succeed = move |job| !jobs.is_suspended(job) && jobs.unaccepted_gap(job).is_none();
+        sealed.map(|(&node, _)| node).filter(move |&node| can_succeed(Job::Recovery(node)))
+    }
+
+    /// Whether a sealed node awaits its recovery, or a shard an owner.
+    pub fn is_failing_over(&self) -> bool {
+        self.to_recover().next().is_some() || self.free_shards().next().is_some()
+    }
+
+    /// Where the WAL of `node` ends, if the node was recovered recently.
     pub fn finished_log(&self, node: NodeEpoch) -> Option<FinishedLog> {
         self.finished.iter().find(|log| log.node == node).copied()
+    }
+
+    pub fn unaudited_logs(&self) -> impl Iterator<Item = FinishedLog> {
+        self.audits.pending()
+    }
+
+    /// The finished nodes whose WALs the garbage collector must not delete yet.
+    pub fn kept_logs(&self) -> BTreeSet<NodeEpoch> {
+        let deferred = self.shards.iter().filter_map(|shard| Some(shard.deferred.as_ref()?.node));
+        self.audits.writers().chain(deferred).collect()
+    }
+
+    pub fn stop_reason(&self, shard: &Shard) -> Option<StopReason<'_>> {
+        let gap = |job, node| {
+            let reason = &self.jobs().unaccepted_gap(job)?.reason;
+            Some(StopReason { node, reason, is_retried: true })
+        };
+        let failed_audit = || {
+            let (node, reason) = self.audits.failure_covering(shard.id())?;
+            Some(StopReason { node, reason, is_retried: false })
+        };
+        (shard.owner().and_then(|owner| gap(Job::Recovery(owner), owner)))
+            .or_else(|| gap(Job::Adoption(shard.id()), shard.deferred.as_ref()?.node))
+            .or_else(failed_audit)
+    }
+
+    /// Whether damage to the WAL of `node` has stopped any shard.
+    pub fn has_stopped(&self, node: NodeEpoch) -> bool {
+        let mut stops = self.shards.iter().filter_map(|shard| self.stop_reason(shard));
+        stops.any(|stop| stop.node == node)
+    }
+
+    /// A message for the shard's clients, if damage or a quarantine keeps it from being served.
+    pub fn outage(&self, shard: &Shard) -> Option<String> {
+        if let Some(stop) = self.stop_reason(shard) {
+            return Some(stop.reason.to_owned());
+        }
+        let job = match &shard.ownership {
+            Ownership::Suspended => Job::Adoption(shard.id()),
+            Ownership::Owned(node) => Job::Recovery(*node),
+            Ownership::Free => return None,
+        };
+        self.jobs().is_quarantined(job).then(|| self.jobs().explain_quarantine(job))
+    }
+
+    /// The fingerprint of the commands that have been applied.
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprints.latest()
+    }
+
+    /// The fingerprint at `position`, unless the map has not got there or no longer remembers it.
+    pub fn fingerprint_at(&self, position: LogPosition) -> Option<Fingerprint> {
+        self.fingerprints.ago(self.position.0.checked_sub(position.0)?)
+    }
+
+    /// Whether this map is known to have had a different fingerprint at `position`.
+    pub fn has_diverged_from(&self, position: LogPosition, fingerprint: Fingerprint) -> bool {
+        self.fingerprint_at(position).is_some_and(|own| own != fingerprint)
+    }
+}
+
+/// The state machine's transitions.
+impl ClusterMap {
+    /// Applies the next command of the log. The result depends only on the map and the command.
+    pub fn apply(&mut self, command: Command) {
+        self.position = self.position + 1;
+        self.fingerprints.extend(&command.to_bytes());
+        match command {
+            Command::Join(member) => {
+                self.members.insert(NodeEpoch(self.position.0), member.into());
+            }
+            Command::SetWeight { node, weight } => {
+                self.members.entry(node).and_modify(|member| Arc::make_mut(member).weight = weight);
+                if weight == 0 {
+                    self.shards.unpin(node);
+                }
+            }
+            Command::Seal(node) => self.seal(node),
+            Command::Finish { node, new_owners, outcome, .. } => {
+                self.finish(node, outcome, &new_owners);
+            }
+            Command::Release { node, shards, new_owners } => {
+                self.release(node, &shards, &new_owners);
+            }
+            Command::Split { node, shards } => self.shards.split(node, &shards, &self.members),
+            Command::Assign(new_owners) => self.shards.assign(&new_owners, &self.members),
+            Command::ChangePlans(changes) => {
+                for change in changes {
+                    self.shards.change_plan(change, &self.members);
+                }
+            }
+            Command::Resume(node) => self.resume(node),
+            Command::Pin { shard, node } => {
+                if node.is_none_or(|node| self.takes_shards(node)) {
+                    self.shards.containing_mut(shard).pin = node;
+                }
+            }
+            Command::Jobs(event, jobs) => {
+                for job in jobs {
+                    self.jobs.record(&event, job, &self.members, &mut self.shards);
+                }
+            }
+            Command::Replayed { node, shard, gap } => self.replayed(node, shard, gap),
+            Command::ReportDamage { node, shard, damage } => {
+                if let Some(shard) = self.shards.owned_mut(node, shard, &self.members)
+                    && shard.loss_accepted_in().is_none()
+                {
+                    shard.damage = damage.map(|reason| Damage::Found(reason).into());
+                }
+            }
+            Command::AcceptLoss(hash) => {
+                let shard = self.shards.containing_mut(hash);
+                let epoch = shard.loss_accepted_in().unwrap_or(shard.epoch);
+                shard.damage = Some(Damage::Accepted(epoch).into());
+            }
+            Command::Salvaged(hash) => self.shards.containing_mut(hash).damage = None,
+            Command::Audited(logs) => {
+                for (node, damage) in logs {
+                    self.audits.record_result(node, damage);
+                }
+            }
+        }
+    }
+
+    fn seal(&mut self, node: NodeEpoch) {
+        self.members.entry(node).and_modify(|member| Arc::make_mut(member).sealed = true);
+        for shard in self.shards.iter_mut() {
+            shard.plan.take_if(|plan| *plan == Plan::Move(node));
+        }
+        self.shards.unpin(node);
+    }
+
+    fn finish(&mut self, node: NodeEpoch, outcome: RecoveryOutcome, new_owners: &[NewOwner]) {
+        if self.is_live(node) {
+            return;
+        }
+        let Some(member) = self.members.remove(&node) else { return };
+        if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = outcome {
+            let log = FinishedLog { node, window: member.window, end };
+            if matches!(outcome, RecoveryOutcome::Ends(_)) {
+                self.finished.truncate(REMEMBERED_LOGS - 1);
+                self.finished.push_front(log);
+            }
+            // If an operator has accepted a loss, an audit would only report that loss again.
+            if self.jobs().accepted_end(Job::Recovery(node)).is_none() {
+                let ranges = self.shards_of(node).map(|shard| shard.range).collect();
+                self.audits.schedule(log, ranges);
+            }
+        }
+        self.jobs.remove(Job::Recovery(node));
+        for id in Vec::from_iter(self.shards_of(node).map(Shard::id)) {
+            let ownership = self.jobs().ownerless_state(id);
+            let shard = self.shards.containing_mut(id);
+            shard.ownership = ownership;
+            shard.plan = None;
+            shard.inherited = true;
+            // A shard that still awaits an earlier WAL was never served, so is not in this one.
+            if let (&RecoveryOutcome::Deferred { trim, end }, None) = (&outcome, &shard.deferred) {
+                let log =
+                    DeferredLog { node, window: member.window, trim, end, epoch: shard.epoch };
+                shard.deferred = Some(log.into());
+            }
+        }
+        self.shards.assign(new_owners, &self.members);
+    }
+
+    fn release(&mut self, node: NodeEpoch, ids: &[NameHash], new_owners: &[NewOwner]) {
+        for &id in ids {
+            if let Some(shard) = self.shards.owned_mut(node, id, &self.members) {
+                shard.ownership = Ownership::Free;
+                shard.plan = None;
+                shard.inherited = false;
+            }
+        }
+        self.shards.assign(new_owners, &self.members);
+    }
+
+    fn replayed(&mut self, node: NodeEpoch, id: NameHash, gap: Option<WalGap>) {
+        let Some(shard) = self.shards.owned_mut(node, id, &self.members) else { return };
+        let job = Job::Adoption(id);
+        if let Some(gap) = gap {
+            shard.ownership = Ownership::Suspended;
+            shard.plan = None;
+            self.jobs.record(&JobEvent::Stopped(node, gap), job, &self.members, &mut self.shards);
+        } else {
+            shard.deferred = None;
+            self.jobs.forget_gap(job);
+        }
+    }
+
+    /// Accepts the losses that have been reported so far in the WAL of `node`, and no others.
+    fn resume(&mut self, node: NodeEpoch) {
+        self.audits.accept_loss(node);
+        let awaits_log = |shard: &&Shard| shard.deferred.as_ref().is_some_and(|it| it.node == node);
+        let replays = self.shards.iter().filter(awaits_log).map(|it| Job::Adoption(it.id()));
+        for job in Vec::from_iter(replays.chain([Job::Recovery(node)])) {
+            self.jobs.accept_gap(job, &self.members, &mut self.shards);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(sealed: &[u64]) -> ClusterMap {
+        let mut map = ClusterMap::default();
+        sealed.iter().for_each(|&node| map.apply(Command::Seal(NodeEpoch(node))));
+        map
+    }
+
+    #[test]
+    fn a_log_that_grew_back_by_other_commands_has_diverged() {
+        let lost = after(&[1, 2, 3]);
+        assert!(!after(&[1, 2, 3, 4]).has_diverged_from(lost.position, lost.fingerprint()));
+        assert!(after(&[1, 9, 3, 4]).has_diverged_from(lost.position, lost.fingerprint()));
     }
 }

@@ -1,19 +1,32 @@
-//! Who owns what: the cluster map, the commands that change it, and the choice of those commands.
+//! The control plane without its I/O: which node owns which shard, and how that changes.
+//!
+//! It is a replicated state machine. The database holds a log of [`Command`]s, and every node applies
+//! them in order to its own copy of the [`ClusterMap`]. The choice of commands is policy, and is
+//! kept apart as pure functions of the map and the nodes' [`Heartbeats`]:
+//!
+//! - [`failure_detector`] decides which nodes to seal;
+//! - [`failover`] decides which node recovers a sealed node's WAL;
+//! - [`placement`] decides where shards go, and which are split.
 
 mod command;
 pub mod failover;
 pub mod failure_detector;
 mod fingerprint;
 mod load_model;
-mod log_damage;
 mod map;
+mod member;
 pub mod placement;
 mod quarantine;
+mod rendezvous;
 mod report;
+mod shard;
+mod shard_table;
+mod wal_audit;
 
-pub use command::{Command, NewOwner, PlanChange, RecoveryOutcome};
+pub use command::{Command, RecoveryOutcome};
 pub use fingerprint::Fingerprint;
-pub use log_damage::{StopReason, WalGap};
-pub use map::{ClusterMap, Damage, FinishedLog, Member, Ownership, Plan, Shard};
-pub use quarantine::{DeferredLog, Job, JobEvent, RETRIES_BEFORE_QUARANTINE};
+pub use map::{ClusterMap, StopReason};
+pub use member::{FinishedLog, Member};
+pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap};
 pub use report::{FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
+pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard};

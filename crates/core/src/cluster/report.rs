@@ -1,4 +1,4 @@
-//! What each node says of itself in its heartbeat.
+//! Heartbeats: what each node reports about itself through the database.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,31 +9,36 @@ use crate::codec::Versioned;
 use crate::timing::{STORE_STALL_TIMEOUT, WAL_STUCK_TIMEOUT};
 use crate::{BatchNo, NameHash, NodeEpoch};
 
+/// The payload of a heartbeat: the node's health for the failure detector, and its load for the
+/// balancer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
-    /// The node has tried its neighbours, so `unreachable` means something.
+    /// Whether the node has tried to reach its neighbours yet. Until it has, an empty `unreachable`
+    /// means nothing.
     pub settled: bool,
     /// Peers that have not answered for a while.
     pub unreachable: Vec<NodeEpoch>,
-    /// Those that are well on their way to that.
+    /// Peers that have been silent for a shorter time, and will be `unreachable` if that goes on.
     pub doubted: Vec<NodeEpoch>,
     /// For how long the store has answered none of the node's requests, its probes included.
     pub stalled: Duration,
-    /// For how long its oldest batch has been waiting to become durable.
+    /// How long the node's oldest WAL batch has been waiting to become durable.
     pub log_lag: Duration,
-    /// It is working off a backlog, or was a moment ago, so moves for balance should spare it.
+    /// Whether the node has a backlog, or had one a moment ago. The balancer spares such nodes.
     pub behind: bool,
-    /// Its durable prefix, which tells a sealer about where the log ends.
+    /// The node's durable prefix. It tells a recovery roughly where the WAL ends.
     pub durable: BatchNo,
+    /// The load of each shard that the node owns.
     pub loads: Vec<ShardLoad>,
-    /// Shards that are planned to come to the node, and for which it has filled its caches.
+    /// The shards that are planned to move to the node, and for which it has warmed its caches.
     pub ready_for: Vec<NameHash>,
-    /// For the operator alone: no decision rests on it.
+    /// Store requests that keep failing. They are shown to operators, and no decision rests on
+    /// them.
     pub failing: Vec<FailingRequest>,
 }
 
 impl NodeReport {
-    /// Whether the node is on its way to being suspected for its trouble with the store.
+    /// Whether the node shows early signs of a stall, well before it could be sealed for one.
     pub fn may_be_stalled(&self) -> bool {
         self.stalled > STORE_STALL_TIMEOUT / 3
             || self.log_lag > WAL_STUCK_TIMEOUT - STORE_STALL_TIMEOUT * 2
@@ -44,27 +49,29 @@ impl Versioned for NodeReport {
     const VERSION: u8 = 5;
 }
 
+/// The traffic and the size of one shard, as its owner measures them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLoad {
     pub shard: NameHash,
     /// Requests a second, averaged over some seconds. Large ones count as several.
     pub ops_per_s: u32,
-    /// What a merge of all of its runs would read.
+    /// The bytes that a full compaction of the shard would read.
     pub run_bytes: u64,
 }
 
-/// A request to the store that a node keeps making in vain.
+/// A request to the store that has failed on every retry so far.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailingRequest {
     pub key: String,
-    /// The latest.
+    /// The error of the latest attempt.
     pub error: String,
     pub lasted: Duration,
 }
 
+/// A node's latest report, and its age.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Heartbeat {
-    /// By the database's clock.
+    /// The time since the report was written, by the database's clock.
     pub age: Duration,
     pub report: NodeReport,
 }

@@ -136,12 +136,12 @@ fn damaged_shards_go_to_nobody_and_an_operator_accepts_only_the_loss_that_was_re
     map.apply(Command::Seal(node));
     map.apply(stopped(5));
     map.apply(Command::Assign(new_owners.clone()));
-    assert!(map.has_stopped(node) && map.is_suspended(job));
+    assert!(map.has_stopped(node) && map.jobs().is_suspended(job));
     assert_eq!(map.shards_of(node).count(), new_owners.len());
 
     map.apply(Command::Resume(node));
     map.apply(stopped(5));
-    assert!(!map.has_stopped(node) && map.allows_attempt(job));
+    assert!(!map.has_stopped(node) && map.jobs().allows_attempt(job));
     map.apply(stopped(4));
     assert!(map.has_stopped(node));
 }

@@ -56,7 +56,7 @@ fn retries_that_are_ordered_twice_allow_one_attempt() {
     (0..3).for_each(|_| _ = adopt_and_die(&mut map, None));
     (0..2).for_each(|_| map.apply(Command::Jobs(JobEvent::Retried, vec![ADOPTION])));
     adopt_and_die(&mut map, None);
-    assert_eq!((map.crashes(ADOPTION), map.is_suspended(ADOPTION)), (4, true));
+    assert_eq!((map.jobs().crashes(ADOPTION), map.jobs().is_suspended(ADOPTION)), (4, true));
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn the_last_attempt_at_a_recovery_goes_to_one_node() {
     let begin = |map: &mut ClusterMap| {
         let node = join(map);
         map.apply(Command::Jobs(JobEvent::Begun(node), vec![job]));
-        map.is_attempting(node, job).then_some(node)
+        map.jobs().is_attempting(node, job).then_some(node)
     };
     for node in [(); 3].map(|()| begin(&mut map).unwrap()) {
         map.apply(Command::Seal(node));
@@ -85,10 +85,10 @@ fn an_overdue_attempt_is_shown_and_lets_one_more_begin() {
     for event in [JobEvent::Stopped(first, gap(3)), JobEvent::Retried, JobEvent::Begun(first)] {
         map.apply(Command::Jobs(event, vec![job]));
     }
-    assert!(!map.allows_attempt(job));
+    assert!(!map.jobs().allows_attempt(job));
 
     map.apply(Command::Jobs(JobEvent::Overdue(first, "slow".into()), vec![job]));
-    assert_eq!(Vec::from_iter(map.overdue()), [(job, first, "slow")]);
+    assert_eq!(Vec::from_iter(map.jobs().overdue()), [(job, first, "slow")]);
     map.apply(Command::Jobs(JobEvent::Begun(second), vec![job]));
-    assert!(map.is_attempting(second, job) && !map.allows_attempt(job));
+    assert!(map.jobs().is_attempting(second, job) && !map.jobs().allows_attempt(job));
 }

@@ -53,9 +53,11 @@ pub async fn cluster(State(admin): State<AdminServer>) -> Result<Json<Value>, Pr
             "failing_requests": Value::from_iter(failing),
         })
     });
-    let quarantined =
-        map.quarantined().map(|job| json!({ "job": job.to_string(), "crashes": map.crashes(job) }));
-    let overdue = map.overdue().map(
+    let quarantined = map
+        .jobs()
+        .quarantined()
+        .map(|job| json!({ "job": job.to_string(), "crashes": map.jobs().crashes(job) }));
+    let overdue = map.jobs().overdue().map(
         |(job, node, reason)| json!({ "job": job.to_string(), "node_epoch": node, "reason": reason }),
     );
     Ok(Json(json!({

@@ -24,7 +24,7 @@ pub async fn resume(
 /// Gives every quarantined or stopped job one more attempt.
 pub async fn retry(State(admin): State<AdminServer>) -> Result<StatusCode, Problem> {
     let node = admin.node()?;
-    let jobs = Vec::from_iter(node.map().failed());
+    let jobs = Vec::from_iter(node.map().jobs().failed());
     if jobs.is_empty() {
         return Err(Problem::not_found(
             "nothing is quarantined, or stopped in a way that a retry could end",

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{
-    ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, failure_detector, placement,
+    ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, failover, failure_detector,
+    placement,
 };
 use freshet_core::{LogPosition, NameHash};
 use freshet_host::{Event, Instant};
@@ -28,7 +29,7 @@ const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// The command that gives owners to the shards that are free, or in a mass failure, names the heirs
 /// of those that soon will be.
 fn rehome(map: &ClusterMap, survey: &Heartbeats, expected: usize) -> Option<Command> {
-    if !map.is_mass_failure() {
+    if !failover::is_mass_failure(map) {
         return None;
     }
     let fit = failure_detector::fit_nodes(map, survey);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::failover::MAX_CONCURRENT_RECOVERIES;
+use freshet_core::cluster::failover::{self, MAX_CONCURRENT_RECOVERIES};
 use freshet_core::cluster::{ClusterMap, Job};
 use freshet_host::{Instant, Task, ThreadPool};
 
@@ -56,20 +56,22 @@ impl Recoveries {
         // A suspended recovery may stay so for days, and must not take up room.
         for (&node, sealed) in &mut self.sealed {
             let job = Job::Recovery(node);
-            sealed.running.take_if(|_| map.is_suspended(job) && !map.is_attempting(self.own, job));
+            sealed.running.take_if(|_| {
+                map.jobs().is_suspended(job) && !map.jobs().is_attempting(self.own, job)
+            });
         }
         let begun = self.sealed.values().filter_map(|sealed| Some(sealed.running.as_ref()?.0));
         let recent = begun.clone().filter(|&at| now - at < COUNTS_FOR).count();
-        let share = map.share_of_recoveries(expected_nodes);
+        let share = failover::share_of_recoveries(map, expected_nodes);
         let mut room = share.saturating_sub(recent).min(MAX_CONCURRENT_RECOVERIES - begun.count());
 
         for (&node, sealed) in self.sealed.iter_mut().filter(|(_, it)| it.running.is_none()) {
-            let claims = map.live_attempts(Job::Recovery(node));
-            if claims != sealed.claims.0 || !map.allows_attempt(Job::Recovery(node)) {
+            let claims = map.jobs().live_attempts(Job::Recovery(node));
+            if claims != sealed.claims.0 || !map.jobs().allows_attempt(Job::Recovery(node)) {
                 sealed.claims = (claims, now);
             } else if room > 0
                 && (sealed.sealed_here && claims == 0
-                    || map.is_turn_to_recover(self.own, node, now - sealed.claims.1))
+                    || failover::is_turn_to_recover(map, self.own, node, now - sealed.claims.1))
             {
                 room -= 1;
                 let task = host.spawn(ThreadPool::Compute, recover(self.context.clone(), node));

@@ -49,16 +49,16 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
         let sealed = SealedLog {
             log: WalKeys { node, window: member.window },
             trim: row.trim,
-            reported: map.gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
+            reported: map.jobs().gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
             report_age: beat.map(|beat| beat.age).unwrap_or_default(),
         };
         let replay = WalReplay {
             sealed,
             lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
-            may_end_at: map.accepted_end(job),
-            had_gap: map.unaccepted_gap(job).is_some(),
+            may_end_at: map.jobs().accepted_end(job),
+            had_gap: map.jobs().unaccepted_gap(job).is_some(),
         };
-        if map.must_defer(node) {
+        if map.jobs().must_defer(node) {
             let (_, end) = replay.checkpoint(context, Scope::Nothing).await?;
             (Vec::new(), RecoveryOutcome::Deferred { trim: row.trim, end })
         } else {

@@ -138,7 +138,7 @@ async fn a_log_that_is_restored_much_later_is_replayed_at_once_by_a_retry_or_a_r
         assert_eq!(log.rig.keys("runs/").await, runs, "retries leave nothing behind");
 
         log.restore(2..3).await;
-        let (since, retry) = (log.rig.host.now(), heir.map().failed().collect());
+        let (since, retry) = (log.rig.host.now(), heir.map().jobs().failed().collect());
         let order = match is_resume {
             true => Command::Resume(log.node),
             false => Command::Jobs(JobEvent::Retried, retry),

@@ -24,7 +24,8 @@ fn share_of(node: &Node) -> f64 {
 }
 
 fn recoveries_of(node: &Node, map: &ClusterMap) -> usize {
-    let is_own = |&sealed: &_| map.is_attempting(node.epoch().unwrap(), Job::Recovery(sealed));
+    let is_own =
+        |&sealed: &_| map.jobs().is_attempting(node.epoch().unwrap(), Job::Recovery(sealed));
     map.to_recover().filter(is_own).count()
 }
 
@@ -54,7 +55,7 @@ async fn the_recoveries_and_the_shards_of_a_lost_zone_are_spread_over_the_surviv
     rig.until("the seals", async || lost.iter().all(|&node| !steward.map().is_live(node))).await;
     drop(seals);
     let sealed = rig.host.now();
-    let is_claimed = |&node| steward.map().live_attempts(Job::Recovery(node)) > 0;
+    let is_claimed = |&node| steward.map().jobs().live_attempts(Job::Recovery(node)) > 0;
     rig.until("the claims", async || lost.iter().all(is_claimed)).await;
     assert!(rig.host.now() - sealed < Duration::from_millis(1200));
     let most = survivors.iter().map(|(node, _)| recoveries_of(node, &steward.map())).max();

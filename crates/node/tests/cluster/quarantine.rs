@@ -163,13 +163,15 @@ impl Supervisor {
     async fn supervise_until_quarantine(&mut self) -> Job {
         let is_quiet = |map: &ClusterMap| {
             let mut shards = map.shards().iter();
-            map.quarantined().next().is_some()
+            map.jobs().quarantined().next().is_some()
                 && shards.all(|it| map.outage(it).is_some() || it.deferred.is_none())
         };
         self.supervise_until(|this| this.nodes.iter().all(|it| is_quiet(&it.0.map()))).await;
         let calm_until = self.rig.host.now() + Duration::from_secs(10);
         self.supervise_until(|this| this.rig.host.now() > calm_until).await;
-        let [job] = Vec::from_iter(self.node().map().quarantined())[..] else { panic!("not one") };
+        let [job] = Vec::from_iter(self.node().map().jobs().quarantined())[..] else {
+            panic!("not one")
+        };
         job
     }
 
@@ -184,9 +186,9 @@ impl Supervisor {
     }
 
     async fn retry(&mut self, job: Job) {
-        let retries = self.node().map().retries(job);
+        let retries = self.node().map().jobs().retries(job);
         self.node().propose(Command::Jobs(JobEvent::Retried, vec![job])).await.unwrap();
-        self.supervise_until(|this| this.node().map().retries(job) != retries).await;
+        self.supervise_until(|this| this.node().map().jobs().retries(job) != retries).await;
     }
 
     /// Acknowledges the poison, and a record of every other stream in the same batch.
@@ -230,7 +232,7 @@ async fn an_innocent_log_that_was_deferred_is_served_within_ten_seconds_of_the_l
     cluster.set(Trigger::Nothing);
     let is_replaying = |node: Node| {
         let (map, epoch) = (node.map(), node.epoch().unwrap());
-        map.shards().iter().any(|shard| map.is_attempting(epoch, Job::Adoption(shard.id())))
+        map.shards().iter().any(|shard| map.jobs().is_attempting(epoch, Job::Adoption(shard.id())))
     };
     cluster.supervise_until(|this| is_replaying(this.node())).await;
     cluster.restart_all().await;
@@ -318,7 +320,7 @@ async fn deaths_from_an_outside_cause_keep_sound_shards_out_for_under_a_minute()
     let mut rig = Rig::new();
     let (job, names) = kill_recoverers(&mut rig, 7).await;
     let healthy = rig.try_start().await.unwrap();
-    rig.until("the quarantine", async || healthy.map().is_quarantined(job)).await;
+    rig.until("the quarantine", async || healthy.map().jobs().is_quarantined(job)).await;
     let outage = until_all_are_served(&rig, &healthy, &names).await;
     assert!(outage < Duration::from_secs(40), "{outage:?}");
 }
@@ -332,7 +334,7 @@ async fn an_attempt_that_hangs_names_its_object_and_a_healthy_node_takes_over() 
         overdue == job && why.starts_with("log/1-32/") && why.ends_with("timed out")
     };
     let since = rig.host.now();
-    rig.until("the report", async || hung.map().overdue().any(says_why)).await;
+    rig.until("the report", async || hung.map().jobs().overdue().any(says_why)).await;
     let healthy = rig.try_start().await.unwrap();
     until_all_are_served(&rig, &healthy, &names).await;
     assert!(rig.host.now() - since < Duration::from_secs(25));
@@ -400,7 +402,7 @@ async fn a_compaction_that_crashes_nodes_is_quarantined_while_its_shard_serves_a
 
     cluster.set(Trigger::Nothing);
     cluster.retry(job).await;
-    cluster.supervise_until(|this| this.node().map().crashes(job) == 0).await;
+    cluster.supervise_until(|this| this.node().map().jobs().crashes(job) == 0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -425,7 +427,7 @@ async fn nodes_that_die_again_and_again_between_jobs_get_nothing_quarantined() {
         cluster.restart_all().await;
         cluster.append_to_bystanders(counter).await;
         let map = cluster.node().map();
-        assert!(map.shards().iter().all(|it| !map.is_suspect(Job::Adoption(it.id()))));
+        assert!(map.shards().iter().all(|it| !map.jobs().is_suspect(Job::Adoption(it.id()))));
     }
 }
 

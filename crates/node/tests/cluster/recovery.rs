@@ -182,8 +182,11 @@ async fn a_sealer_that_is_sealed_alive_does_not_count_as_a_crash() {
     let sealed = sealer.epoch().unwrap();
     rig.seal(sealed).await;
 
-    let has_begun_again =
-        || sealer.epoch().is_some_and(|now| now > sealed && sealer.map().is_attempting(now, job));
+    let has_begun_again = || {
+        sealer
+            .epoch()
+            .is_some_and(|now| now > sealed && sealer.map().jobs().is_attempting(now, job))
+    };
     rig.until("a second attempt", async || has_begun_again()).await;
-    rig.until("the report", async || sealer.map().crashes(job) == 0).await;
+    rig.until("the report", async || sealer.map().jobs().crashes(job) == 0).await;
 }

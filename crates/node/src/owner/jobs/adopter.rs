@@ -28,7 +28,7 @@ impl Owner {
             // This loading is not declared, so it is left out where nodes have died already.
             let planned = planned.filter(|shard| {
                 let jobs = shard.owner().map(Job::Recovery).into_iter();
-                jobs.chain([Job::Adoption(shard.id())]).all(|job| map.crashes(job) == 0)
+                jobs.chain([Job::Adoption(shard.id())]).all(|job| map.jobs().crashes(job) == 0)
             });
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
             let news: Vec<_> = expected.iter().filter(|s| !known.contains(s)).cloned().collect();
@@ -61,7 +61,7 @@ impl Owner {
                 |shard: &&Shard| holdings.find(shard.id()).is_none() && begun.insert(shard.id());
             let arrived: Vec<_> = map.shards_of(self.epoch).filter(is_new).cloned().collect();
             let (suspects, others): (Vec<_>, Vec<_>) = arrived.into_iter().partition(|shard| {
-                shard.deferred.is_some() || map.is_suspect(Job::Adoption(shard.id()))
+                shard.deferred.is_some() || map.jobs().is_suspect(Job::Adoption(shard.id()))
             });
             let groups = suspects.into_iter().map(|shard| vec![shard]).chain([others]);
             for shards in groups.filter(|shards| !shards.is_empty()) {

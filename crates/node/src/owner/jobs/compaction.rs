@@ -112,7 +112,7 @@ impl CompactionJob {
         let (map, shard) = (context.map(), self.owned.id());
         let job = Job::Compaction { shard, from };
         let is_inherited = map.shard_of(shard).inherited && from.epoch < self.owned.epoch;
-        let is_risky = is_inherited || map.crashes(job) > 0;
+        let is_risky = is_inherited || map.jobs().crashes(job) > 0;
         context.quarantine.declare(context, Vec::from_iter(is_risky.then_some(job))).await
     }
 

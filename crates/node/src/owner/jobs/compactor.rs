@@ -122,7 +122,7 @@ impl Owner {
         let (context, manifest, map) = (&self.context, &owned.manifest, self.context.map());
         // Whatever has crashed nodes was written before this owner's time.
         let tenure = LogicalTime { epoch: owned.epoch, batch: BatchNo(0) };
-        let suspended = map.has_suspended_compaction(owned.id()).then_some(tenure);
+        let suspended = map.jobs().has_suspended_compaction(owned.id()).then_some(tenure);
         let claimed = claims.iter().filter(|claim| claim.range == owned.range());
         let busy = claimed.map(|claim| claim.through).chain(suspended).max();
         let shard = map.shard_of(owned.id());
@@ -149,7 +149,9 @@ impl Owner {
     fn end_futile_salvages(&self, holdings: &[OwnedShard]) {
         let map = self.context.map();
         let is_quarantined = |id| {
-            map.quarantined().any(|job| matches!(job, Job::Compaction { shard, .. } if shard == id))
+            map.jobs()
+                .quarantined()
+                .any(|job| matches!(job, Job::Compaction { shard, .. } if shard == id))
         };
         let is_futile = |it: &&OwnedShard| it.manifest.runs.is_empty() || is_quarantined(it.id());
         for shard in holdings.iter().filter(is_futile).map(OwnedShard::id) {

@@ -32,8 +32,8 @@ impl Owner {
                 report_age: Duration::ZERO,
             },
             lease: held.clone(),
-            may_end_at: map.accepted_end(job).or(Some(log.end)),
-            had_gap: map.unaccepted_gap(job).is_some(),
+            may_end_at: map.jobs().accepted_end(job).or(Some(log.end)),
+            had_gap: map.jobs().unaccepted_gap(job).is_some(),
         };
         let scope = Scope::Only(Shard { epoch: log.epoch, ..shard.clone() });
         let replay = async move { replay.checkpoint(&context, scope).await };

@@ -1,0 +1,49 @@
+//! The cluster's members.
+//!
+//! A node epoch passes through three states. It is *live* once it has joined. It is *sealed* once it
+//! has been declared failed, and can then commit nothing, as after BookKeeper's ledger fencing. It is
+//! *finished*, and no longer a member, once another node has recovered its write-ahead log (WAL).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchNo, NodeEpoch};
+
+/// The live and the sealed nodes. Every command copies the map, so its versions share each member.
+pub type Members = BTreeMap<NodeEpoch, Arc<Member>>;
+
+/// A node epoch that has joined and is not finished.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The URL at which clients reach the node.
+    pub url: String,
+    /// The address at which other nodes reach it.
+    pub peer_address: String,
+    /// The node's share of the load, relative to the other nodes'. At weight 0 it only relays.
+    pub weight: u16,
+    /// How many WAL slots past its durable prefix the node may write, and so how many slots a
+    /// recovery must fence to stop it.
+    pub window: u16,
+    pub sealed: bool,
+}
+
+/// Where the WAL of a finished node ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishedLog {
+    pub node: NodeEpoch,
+    /// The node's [`Member::window`].
+    pub window: u16,
+    /// Every batch before this one has taken effect, and no other batch ever will.
+    pub end: BatchNo,
+}
+
+pub fn is_live(members: &Members, node: NodeEpoch) -> bool {
+    members.get(&node).is_some_and(|member| !member.sealed)
+}
+
+/// Whether `node` is sealed and not yet finished.
+pub fn is_sealed(members: &Members, node: NodeEpoch) -> bool {
+    members.get(&node).is_some_and(|member| member.sealed)
+}

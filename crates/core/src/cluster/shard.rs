@@ -1,0 +1,133 @@
+//! One shard's entry in the cluster map.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
+
+/// The streams whose names hash into one range: the unit of ownership, handoff and compaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    pub range: HashRange,
+    /// Rises by one each time the shard is given an owner.
+    pub epoch: StreamEpoch,
+    pub ownership: Ownership,
+    /// The move or split that the owner has been asked to carry out.
+    pub plan: Option<Plan>,
+    /// The node on which an operator wants the shard, whatever the load. It is live and has weight.
+    pub pin: Option<NodeEpoch>,
+    /// Whether the last owner was sealed while it had the shard, whose data may have crashed it.
+    pub inherited: bool,
+    /// A WAL that must be replayed into the shard's runs before the shard is served.
+    pub deferred: Option<Box<DeferredLog>>,
+    pub damage: Option<Box<Damage>>,
+}
+
+/// Whether a shard has an owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ownership {
+    Free,
+    /// The owner may be sealed: it keeps its shards until its WAL has been recovered.
+    Owned(NodeEpoch),
+    /// The shard's adoption has failed, so the shard is given to no node until that job is retried.
+    Suspended,
+}
+
+/// What a shard's owner is asked to do with the shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Plan {
+    /// Hand the shard off to this node.
+    Move(NodeEpoch),
+    /// Split the shard's range in half.
+    Split,
+}
+
+/// Sets or withdraws a shard's plan. It is a compare-and-set: it has no effect unless the shard
+/// still has this range and this epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanChange {
+    pub range: HashRange,
+    pub epoch: StreamEpoch,
+    pub plan: Option<Plan>,
+}
+
+/// The node that is to own a shard next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewOwner {
+    pub shard: NameHash,
+    pub node: NodeEpoch,
+}
+
+/// A fenced WAL whose entries for a shard are not in the shard's runs yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferredLog {
+    /// The WAL's writer.
+    pub node: NodeEpoch,
+    pub window: u16,
+    /// The first batch to replay.
+    pub trim: BatchNo,
+    /// The batch after the last one to replay.
+    pub end: BatchNo,
+    /// The shard's epoch while the WAL was written. It orders the replayed runs among the others.
+    pub epoch: StreamEpoch,
+}
+
+/// The state of a shard that has an unreadable run or stream object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Damage {
+    /// Compaction has met the damage that this message describes, and works around it.
+    Found(String),
+    /// An operator accepted the loss in this epoch. The shard is salvaged in a later epoch, so that
+    /// no stream head that was loaded before the loss is still in memory.
+    Accepted(StreamEpoch),
+}
+
+impl Shard {
+    pub fn new(range: HashRange, epoch: StreamEpoch, ownership: Ownership) -> Self {
+        Self {
+            range,
+            epoch,
+            ownership,
+            plan: None,
+            pin: None,
+            inherited: false,
+            deferred: None,
+            damage: None,
+        }
+    }
+
+    /// The first hash of the range. After a split, the lower half keeps it.
+    pub fn id(&self) -> NameHash {
+        self.range.start
+    }
+
+    pub fn owner(&self) -> Option<NodeEpoch> {
+        match self.ownership {
+            Ownership::Owned(node) => Some(node),
+            Ownership::Free | Ownership::Suspended => None,
+        }
+    }
+
+    /// The epoch in which an operator accepted a loss that has yet to be salvaged.
+    pub fn loss_accepted_in(&self) -> Option<StreamEpoch> {
+        match self.damage.as_deref()? {
+            Damage::Accepted(epoch) => Some(*epoch),
+            Damage::Found(_) => None,
+        }
+    }
+
+    /// Whether the shard is planned to move to one of these nodes.
+    pub fn is_moving_to_one_of(&self, nodes: &BTreeSet<NodeEpoch>) -> bool {
+        matches!(self.plan, Some(Plan::Move(to)) if nodes.contains(&to))
+    }
+
+    pub fn is_at_its_pin(&self) -> bool {
+        self.pin.is_some() && self.pin == self.owner()
+    }
+
+    /// The change that sets this shard's plan, provided that the shard stays as it is now.
+    pub fn plan_change(&self, plan: Option<Plan>) -> PlanChange {
+        PlanChange { range: self.range, epoch: self.epoch, plan }
+    }
+}
