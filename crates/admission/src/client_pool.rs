@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::{Notify, oneshot};
 
-use crate::eviction::{Demand, Holder, evict_for};
+use crate::eviction::{Holder, UnmetDemand, evict_for};
 use crate::{MemoryPermit, MemoryPool, Priority, Tenant};
 
 /// How often waiters are looked at. Freeing memory is on every request's path, so it wakes nobody.
@@ -24,21 +24,21 @@ const EVICT_EVERY: Duration = Duration::from_millis(50);
 const SLACK_DIVISOR: usize = 16;
 /// A tenant's waiters may ask for this many times the pool in all. Even if its clients all stall, the
 /// pool turns over once a second, so the last of them is served within 10 s.
-const POOLFULS_QUEUED: usize = 8;
+const MAX_QUEUED_POOL_SIZES: usize = 8;
 /// How long work that cannot be refused rests, if so much is queued already.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// How far the pool may be overdrawn before that alone evicts: by the largest request.
 const OVERDRAFT_BYTES: usize = 10 << 20;
 
 pub struct ClientPool {
-    shared: Arc<Shared>,
-    _server: Task<()>,
+    inner: Arc<ClientPoolInner>,
+    _granter: Task<()>,
 }
 
-struct Shared {
+struct ClientPoolInner {
     host: Host,
     memory: Arc<MemoryPool>,
-    queues: Mutex<BTreeMap<(Tenant, Priority), Queue>>,
+    queues: Mutex<BTreeMap<(Tenant, Priority), MemoryWaiters>>,
     /// Lets the usual request skip the lock on `queues`.
     has_waiters: AtomicBool,
     holders: Mutex<Slab<(u64, Weak<dyn Holder>)>>,
@@ -47,25 +47,25 @@ struct Shared {
 }
 
 #[derive(Default)]
-struct Queue {
-    waiters: VecDeque<Waiter>,
+struct MemoryWaiters {
+    waiters: VecDeque<MemoryWaiter>,
     bytes: usize,
 }
 
-struct Waiter {
+struct MemoryWaiter {
     bytes: usize,
     grant: oneshot::Sender<MemoryPermit>,
 }
 
 /// A holder's place among those that may be evicted, which it leaves by dropping this.
 pub struct Registration {
-    shared: Arc<Shared>,
+    inner: Arc<ClientPoolInner>,
     key: usize,
 }
 
 impl ClientPool {
     pub(crate) fn new(host: &Host, limit_bytes: usize) -> Self {
-        let shared = Arc::new(Shared {
+        let inner = Arc::new(ClientPoolInner {
             host: host.clone(),
             memory: MemoryPool::new(limit_bytes),
             queues: Mutex::default(),
@@ -74,11 +74,14 @@ impl ClientPool {
             registrations: AtomicU64::new(0),
             ran_short: Notify::new(),
         });
-        Self { _server: host.spawn(ThreadPool::Requests, shared.clone().serve()), shared }
+        Self {
+            _granter: host.spawn(ThreadPool::Requests, inner.clone().grant_and_evict_forever()),
+            inner,
+        }
     }
 
     pub fn memory(&self) -> &Arc<MemoryPool> {
-        &self.shared.memory
+        &self.inner.memory
     }
 
     /// Whether the tenant could take memory now, without passing a waiter of its own.
@@ -123,15 +126,15 @@ impl ClientPool {
             if let Some(permit) = self.take(tenant, bytes, priority).await {
                 return permit;
             }
-            self.shared.host.sleep_about(RETRY_AFTER).await;
+            self.inner.host.sleep_about(RETRY_AFTER).await;
         }
     }
 
     /// Counts memory that is in use already. If the pool is far overdrawn, holders are evicted.
     pub fn charge(&self, tenant: Tenant, bytes: usize) -> MemoryPermit {
         let permit = self.memory().charge(tenant, bytes);
-        if self.shared.overdraft().is_some() {
-            self.shared.ran_short.notify_one();
+        if self.inner.overdraft().is_some() {
+            self.inner.ran_short.notify_one();
         }
         permit
     }
@@ -140,14 +143,14 @@ impl ClientPool {
     /// file descriptors.
     pub fn evict_some(&self) {
         let shortfall_bytes = self.memory().used() / SLACK_DIVISOR;
-        self.shared.evict(&Demand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes });
+        self.inner.evict(&UnmetDemand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes });
     }
 
     pub fn register(&self, holder: Weak<dyn Holder>) -> Registration {
-        let serial = self.shared.registrations.fetch_add(1, Relaxed);
+        let serial = self.inner.registrations.fetch_add(1, Relaxed);
         Registration {
-            key: self.shared.holders.lock().insert((serial, holder)),
-            shared: self.shared.clone(),
+            key: self.inner.holders.lock().insert((serial, holder)),
+            inner: self.inner.clone(),
         }
     }
 
@@ -157,27 +160,27 @@ impl ClientPool {
         bytes: usize,
         priority: Priority,
     ) -> Option<oneshot::Receiver<MemoryPermit>> {
-        let mut queues = self.shared.queues.lock();
+        let mut queues = self.inner.queues.lock();
         let queue = queues.entry((tenant, priority)).or_default();
-        if queue.bytes > POOLFULS_QUEUED * self.memory().limit() {
+        if queue.bytes > MAX_QUEUED_POOL_SIZES * self.memory().limit() {
             return None;
         }
         let (grant, granted) = oneshot::channel();
         queue.bytes += bytes;
-        queue.waiters.push_back(Waiter { bytes, grant });
-        self.shared.has_waiters.store(true, Relaxed);
-        self.shared.ran_short.notify_one();
+        queue.waiters.push_back(MemoryWaiter { bytes, grant });
+        self.inner.has_waiters.store(true, Relaxed);
+        self.inner.ran_short.notify_one();
         Some(granted)
     }
 
     fn has_queue(&self, tenant: Tenant, priority: Priority) -> bool {
-        let Shared { queues, has_waiters, .. } = &*self.shared;
+        let ClientPoolInner { queues, has_waiters, .. } = &*self.inner;
         has_waiters.load(Relaxed) && queues.lock().contains_key(&(tenant, priority))
     }
 }
 
-impl Shared {
-    async fn serve(self: Arc<Self>) {
+impl ClientPoolInner {
+    async fn grant_and_evict_forever(self: Arc<Self>) {
         let host = &self.host;
         let mut next_eviction = host.now();
         loop {
@@ -190,7 +193,7 @@ impl Shared {
             if now >= next_eviction {
                 next_eviction = now + EVICT_EVERY;
                 if !self.evict(&demand) {
-                    self.queues.lock().retain(|(_, priority), _| !priority.is_lasting);
+                    self.queues.lock().retain(|(_, priority), _| !priority.is_long_lived);
                 }
             }
             host.sleep(GRANT_EVERY).await;
@@ -199,7 +202,7 @@ impl Shared {
 
     /// Serves the waiters for whom there is room, those of the lightest tenants first. Returns the
     /// most modest demand that is left.
-    fn grant(&self) -> Option<Demand> {
+    fn grant(&self) -> Option<UnmetDemand> {
         let mut queues = self.queues.lock();
         let mut in_order = Vec::from_iter(queues.iter_mut());
         in_order.sort_by_cached_key(|((tenant, _), _)| self.memory.held_by(*tenant));
@@ -212,30 +215,31 @@ impl Shared {
 
     fn grant_from(
         &self,
-        queue: &mut Queue,
+        queue: &mut MemoryWaiters,
         (tenant, priority): (Tenant, Priority),
-    ) -> Option<Demand> {
-        let shortfall = |waiter: &Waiter| self.memory.shortfall(tenant, waiter.bytes, priority);
+    ) -> Option<UnmetDemand> {
+        let shortfall =
+            |waiter: &MemoryWaiter| self.memory.shortfall(tenant, waiter.bytes, priority);
         while let Some(waiter) =
             queue.waiters.pop_front_if(|it| shortfall(it) == 0 || it.grant.is_closed())
         {
             queue.bytes -= waiter.bytes;
             let _ = waiter.grant.send(self.memory.charge(tenant, waiter.bytes));
         }
-        queue.waiters.front().map(|waiter| Demand {
+        queue.waiters.front().map(|waiter| UnmetDemand {
             held_bytes: self.memory.held_by(tenant),
             wanted_bytes: waiter.bytes,
             shortfall_bytes: shortfall(waiter) + self.memory.limit() / SLACK_DIVISOR,
         })
     }
 
-    fn overdraft(&self) -> Option<Demand> {
+    fn overdraft(&self) -> Option<UnmetDemand> {
         let shortfall_bytes = self.memory.used().saturating_sub(self.memory.limit());
-        let demand = Demand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes };
+        let demand = UnmetDemand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes };
         (shortfall_bytes > OVERDRAFT_BYTES).then_some(demand)
     }
 
-    fn evict(&self, demand: &Demand) -> bool {
+    fn evict(&self, demand: &UnmetDemand) -> bool {
         // The lock is let go first, since the last reference to a holder unregisters it.
         let holders = Vec::from_iter(self.holders.lock().iter().map(|(_, it)| it.clone()));
         evict_for(
@@ -249,6 +253,6 @@ impl Shared {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.shared.holders.lock().remove(self.key);
+        self.inner.holders.lock().remove(self.key);
     }
 }

@@ -26,7 +26,7 @@ pub trait Holder: Send + Sync {
 }
 
 /// Memory that a tenant wants and cannot have yet.
-pub(crate) struct Demand {
+pub(crate) struct UnmetDemand {
     /// What the tenant has already.
     pub held_bytes: usize,
     pub wanted_bytes: usize,
@@ -34,7 +34,7 @@ pub(crate) struct Demand {
     pub shortfall_bytes: usize,
 }
 
-struct Candidate {
+struct EvictionCandidate {
     holder: Arc<dyn Holder>,
     tenant: Tenant,
     serial: u64,
@@ -44,7 +44,7 @@ struct Candidate {
 
 /// What one tenant has in the pool.
 #[derive(Default)]
-struct Usage {
+struct TenantUsage {
     bytes: usize,
     idle_bytes: usize,
     idle_holders: usize,
@@ -57,12 +57,12 @@ struct Usage {
 /// Any other gives way only to a tenant that will have under half as much, so that two tenants
 /// never take turns in evicting each other.
 pub(crate) fn evict_for(
-    demand: &Demand,
+    demand: &UnmetDemand,
     holders: impl Iterator<Item = (u64, Arc<dyn Holder>)>,
     pool: &MemoryPool,
     now: Instant,
 ) -> bool {
-    let mut tenants = BTreeMap::<Tenant, Usage>::new();
+    let mut tenants = BTreeMap::<Tenant, TenantUsage>::new();
     let mut candidates = Vec::new();
     for (serial, holder) in holders {
         let (tenant, bytes) = holder.usage();
@@ -71,9 +71,9 @@ pub(crate) fn evict_for(
         usage.bytes = pool.held_by(tenant);
         usage.idle_bytes += idle_for.map_or(0, |_| bytes);
         usage.idle_holders += usize::from(idle_for.is_some());
-        candidates.push(Candidate { holder, tenant, serial, bytes, idle_for });
+        candidates.push(EvictionCandidate { holder, tenant, serial, bytes, idle_for });
     }
-    let is_stalled = |candidate: &Candidate| {
+    let is_stalled = |candidate: &EvictionCandidate| {
         let usage = &tenants[&candidate.tenant];
         // One that is small beside its tenant's others is not the trouble, however old it is.
         let is_small = 2 * candidate.bytes * usage.idle_holders < usage.idle_bytes;

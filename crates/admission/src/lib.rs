@@ -23,7 +23,7 @@ pub use eviction::Holder;
 pub use patience::Patience;
 pub use pool::{MemoryPermit, MemoryPool, Priority};
 pub use queue::{FairPermit, FairQueue, Flow, QueuePlace};
-pub use scheduler::{Schedule, Scheduler, cost};
+pub use scheduler::{LongWork, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
 
 /// What the clients of one port compete for.

@@ -14,22 +14,22 @@ use crate::Tenant;
 pub struct Priority {
     /// What the tenant gets of a pool that it has to itself, in 256ths.
     fraction: u8,
-    pub(crate) is_lasting: bool,
+    pub(crate) is_long_lived: bool,
 }
 
 impl Priority {
     /// For a pool that is not divided between tenants.
-    pub const MAX: Self = Self { fraction: u8::MAX, is_lasting: false };
+    pub const MAX: Self = Self { fraction: u8::MAX, is_long_lived: false };
 
     pub const fn fraction(numerator: usize, denominator: usize) -> Self {
         assert!(numerator < denominator, "a part of the pool must stay free");
-        Self { fraction: (256 * numerator / denominator) as u8, is_lasting: false }
+        Self { fraction: (256 * numerator / denominator) as u8, is_long_lived: false }
     }
 
     /// The same for memory that is held for as long as a client likes, such as a tail's. It must fit
     /// whole, and never gets the last eighth of the pool, however many tenants ask.
-    pub const fn lasting(self) -> Self {
-        Self { is_lasting: true, ..self }
+    pub const fn long_lived(self) -> Self {
+        Self { is_long_lived: true, ..self }
     }
 }
 
@@ -70,7 +70,7 @@ impl MemoryPool {
     pub(crate) fn shortfall(&self, tenant: Tenant, bytes: usize, priority: Priority) -> usize {
         let fraction = u64::from(priority.fraction);
         let headroom = (self.held_by(tenant) as u64 * (256 - fraction) / fraction) as usize + 1;
-        let reserve = if priority.is_lasting { self.limit / 8 + bytes } else { 0 };
+        let reserve = if priority.is_long_lived { self.limit / 8 + bytes } else { 0 };
         (self.used() + headroom + reserve).saturating_sub(self.limit)
     }
 

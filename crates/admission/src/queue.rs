@@ -32,24 +32,24 @@ pub struct FairQueue {
     /// Free permits. The last waiter to be served may overdraw them, so that no cost is too large.
     /// While this is positive nobody waits, and permits are taken without the lock.
     available: AtomicI64,
-    state: Mutex<State>,
+    state: Mutex<FairQueueState>,
 }
 
 /// A waiter's start on the virtual clock, and a serial number that breaks ties.
 type Position = (u64, u64);
 
 #[derive(Debug, Default)]
-struct State {
+struct FairQueueState {
     /// The virtual clock: the start of the waiter that was served last.
     clock: u64,
     /// Where the queued work of each flow ends.
     ends: BTreeMap<Flow, u64>,
-    waiters: BTreeMap<Position, Waiter>,
+    waiters: BTreeMap<Position, FairWaiter>,
     serial: u64,
 }
 
 #[derive(Debug)]
-struct Waiter {
+struct FairWaiter {
     cost: u32,
     waker: Waker,
 }
@@ -80,7 +80,7 @@ impl FairQueue {
 
     /// Takes a place in the queue for work of this total cost, which may then be done in parts.
     pub fn reserve(&self, flow: Flow, cost: u64) -> QueuePlace<'_> {
-        let State { clock, ends, .. } = &mut *self.state.lock();
+        let FairQueueState { clock, ends, .. } = &mut *self.state.lock();
         let end = ends.entry(flow).or_default();
         let start = (*end).max(*clock);
         *end = start + cost;
@@ -106,7 +106,7 @@ impl FairQueue {
         self.serve(state, self.available.swap(0, Relaxed) + i64::from(permits));
     }
 
-    fn serve(&self, mut state: MutexGuard<State>, mut permits: i64) -> Option<u64> {
+    fn serve(&self, mut state: MutexGuard<FairQueueState>, mut permits: i64) -> Option<u64> {
         let before = state.clock;
         let mut served = Vec::new();
         while permits > 0
@@ -139,7 +139,7 @@ impl<'a> QueuePlace<'a> {
     pub fn acquire(&mut self, cost: u32) -> impl Future<Output = FairPermit<'a>> + use<'a> {
         let start = self.start;
         self.start += u64::from(cost);
-        Waiting { queue: self.queue, start, cost, serial: None }
+        AcquirePermits { queue: self.queue, start, cost, serial: None }
     }
 }
 
@@ -164,7 +164,7 @@ impl Drop for FairPermit<'_> {
 }
 
 /// A wait for permits. Dropping it leaves the queue, so work whose client has gone costs nothing.
-struct Waiting<'a> {
+struct AcquirePermits<'a> {
     queue: &'a FairQueue,
     start: u64,
     cost: u32,
@@ -172,7 +172,7 @@ struct Waiting<'a> {
     serial: Option<u64>,
 }
 
-impl<'a> Future for Waiting<'a> {
+impl<'a> Future for AcquirePermits<'a> {
     type Output = FairPermit<'a>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<FairPermit<'a>> {
@@ -186,7 +186,9 @@ impl<'a> Future for Waiting<'a> {
         } else if !queue.try_spend(cost) {
             state.serial += 1;
             let serial = *self.serial.insert(state.serial);
-            state.waiters.insert((start, serial), Waiter { cost, waker: context.waker().clone() });
+            state
+                .waiters
+                .insert((start, serial), FairWaiter { cost, waker: context.waker().clone() });
             return Poll::Pending;
         }
         self.serial = None;
@@ -194,7 +196,7 @@ impl<'a> Future for Waiting<'a> {
     }
 }
 
-impl Drop for Waiting<'_> {
+impl Drop for AcquirePermits<'_> {
     fn drop(&mut self) {
         let Some(serial) = self.serial else { return };
         let waiter = self.queue.state.lock().waiters.remove(&(self.start, serial));
@@ -242,11 +244,11 @@ mod tests {
     #[test]
     fn a_waiter_that_gives_up_takes_no_permits_with_it_even_once_it_has_been_served() {
         let queue = FairQueue::new(1);
-        let turn = queue.acquire(flow(1), 1).now_or_never();
+        let permit = queue.acquire(flow(1), 1).now_or_never();
         let mut waiters = [(); 2].map(|()| queue.acquire(flow(1), 1).boxed());
         waiters.iter_mut().for_each(|waiter| assert!(waiter.now_or_never().is_none()));
         let [served, unserved] = waiters;
-        drop(turn);
+        drop(permit);
         drop(unserved);
         drop(served);
         assert_eq!(queue.available(), 1);

@@ -22,8 +22,8 @@ pub mod cost {
     pub const BATCH_ITEM: u32 = 10;
     pub const LISTING: u32 = 1000;
     /// It is most of what a refusal costs.
-    pub const PARSING_A_HEAD: u32 = 12;
-    pub const CHECKING_A_SIGNATURE: u32 = 100;
+    pub const PARSE_HEADERS: u32 = 12;
+    pub const VERIFY_SIGNATURE: u32 = 100;
 
     /// Of reading from a socket.
     pub const fn of_reading(bytes: usize) -> u32 {
@@ -42,14 +42,14 @@ const QUANTUM: u32 = 1000;
 const AVERAGED_OVER: Duration = Duration::from_millis(500);
 
 pub struct Scheduler {
-    shared: Arc<Shared>,
+    inner: Arc<SchedulerInner>,
     /// For each flow, the places of the backlogged connections whose turn is next.
     readers: Mutex<BTreeMap<Flow, Arc<Semaphore>>>,
     threads: usize,
-    _pacer: Task<()>,
+    _refiller: Task<()>,
 }
 
-struct Shared {
+struct SchedulerInner {
     queue: FairQueue,
     /// The permits of one round, for all threads.
     round: u32,
@@ -99,10 +99,10 @@ impl Scheduler {
         let service =
             ServiceRate { cost, time: AVERAGED_OVER, saturated_for: Duration::ZERO }.into();
         let (queue, running_low) = (FairQueue::new(round), Notify::new());
-        let shared = Arc::new(Shared { queue, round, running_low, service });
+        let inner = Arc::new(SchedulerInner { queue, round, running_low, service });
         Self {
-            _pacer: host.spawn(ThreadPool::Requests, shared.clone().pace(host.clone())),
-            shared,
+            _refiller: host.spawn(ThreadPool::Requests, inner.clone().refill_forever(host.clone())),
+            inner,
             readers: Mutex::default(),
             threads,
         }
@@ -110,22 +110,22 @@ impl Scheduler {
 
     /// How long a new request would wait for its turn.
     pub fn delay(&self, tenant: Tenant, patience: Patience) -> Duration {
-        self.shared.delay(requests_of(tenant, patience))
+        self.inner.delay(requests_of(tenant, patience))
     }
 
     /// The same for new [long work](Self::schedule).
     pub fn delay_of_long_work(&self, tenant: Tenant, patience: Patience) -> Duration {
-        self.shared.delay(long_work_of(tenant, patience))
+        self.inner.delay(long_work_of(tenant, patience))
     }
 
     /// For how long some work or other has been waiting for its turn.
     pub fn saturated_for(&self) -> Duration {
-        self.shared.service.lock().saturated_for
+        self.inner.service.lock().saturated_for
     }
 
     /// Waits until a request may have this much processor time.
     pub async fn acquire_cpu(&self, tenant: Tenant, patience: Patience, cost: u32) {
-        self.shared.spend(requests_of(tenant, patience), cost).await;
+        self.inner.spend(requests_of(tenant, patience), cost).await;
     }
 
     /// Waits until a backlogged connection may be read again, after reads that have cost this much.
@@ -144,35 +144,40 @@ impl Scheduler {
         let fresh = || Arc::new(Semaphore::new(readers_per_thread * self.threads));
         let readers = self.readers.lock().entry(flow).or_insert_with(fresh).clone();
         let _place = readers.acquire().await;
-        self.shared.spend(flow, cost).await;
+        self.inner.spend(flow, cost).await;
     }
 
     /// Takes a turn at once, if nobody is waiting.
     #[must_use]
     pub fn try_acquire_cpu(&self, cost: u32) -> bool {
-        self.shared.try_spend(cost)
+        self.inner.try_spend(cost)
     }
 
     /// Takes one place in the queue for long work, which is done in parts so that other tasks can run.
-    pub fn schedule(&self, tenant: Tenant, patience: Patience, total_cost: u32) -> Schedule<'_> {
-        let place = self.shared.queue.reserve(long_work_of(tenant, patience), total_cost.into());
-        Schedule { shared: &self.shared, place }
+    pub fn begin_long_work(
+        &self,
+        tenant: Tenant,
+        patience: Patience,
+        total_cost: u32,
+    ) -> LongWork<'_> {
+        let place = self.inner.queue.reserve(long_work_of(tenant, patience), total_cost.into());
+        LongWork { inner: &self.inner, place }
     }
 }
 
-pub struct Schedule<'a> {
-    shared: &'a Shared,
+pub struct LongWork<'a> {
+    inner: &'a SchedulerInner,
     place: QueuePlace<'a>,
 }
 
-impl Schedule<'_> {
+impl LongWork<'_> {
     pub async fn acquire_cpu(&mut self, cost: u32) {
         self.place.acquire(cost).await.spend();
-        self.shared.refill_if_low();
+        self.inner.refill_if_low();
     }
 }
 
-impl Shared {
+impl SchedulerInner {
     fn delay(&self, flow: Flow) -> Duration {
         if self.queue.available() > 0 {
             return Duration::ZERO;
@@ -206,7 +211,7 @@ impl Shared {
     }
 
     /// Hands out a round of permits each time that the runtime has been through its other tasks.
-    async fn pace(self: Arc<Self>, host: Host) {
+    async fn refill_forever(self: Arc<Self>, host: Host) {
         loop {
             while !self.is_low() {
                 self.running_low.notified().await;

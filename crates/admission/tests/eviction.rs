@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 const POOL_BYTES: usize = 1_000_000;
 const TAIL_BYTES: usize = 10_000;
-const TAIL: Priority = Priority::fraction(7, 8).lasting();
+const TAIL: Priority = Priority::fraction(7, 8).long_lived();
 const BODY: Priority = Priority::fraction(3, 4);
 
 struct Held {

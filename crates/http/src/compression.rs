@@ -9,23 +9,23 @@ use http::HeaderMap;
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING, VARY};
 use tokio::sync::Semaphore;
 
-use crate::reply::Reply;
+use crate::response::ResponseBuilder;
 
 /// Less than this fits in a packet as it is.
-pub const WORTHWHILE_BYTES: usize = 1 << 10;
+pub const MIN_COMPRESSED_BYTES: usize = 1 << 10;
 /// More than this would hold up the connection's other requests, which share one task.
 const INLINE_BYTES: usize = 16 << 10;
 /// A body that waits here is in no budget. So when there is no place, it is sent as it is.
-static PLACES: Semaphore = Semaphore::const_new(16);
+static COMPRESSION_PERMITS: Semaphore = Semaphore::const_new(16);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Coding {
+pub enum ContentCoding {
     Identity,
     Gzip,
     Zstd,
 }
 
-impl Coding {
+impl ContentCoding {
     /// The one that the client likes best, and of equals the cheapest.
     pub fn accepted(headers: &HeaderMap) -> Self {
         let (mut gzip, mut zstd, mut identity, mut other) = (None, None, None, None);
@@ -47,27 +47,34 @@ impl Coding {
     }
 
     /// Gives the reply its body, compressed if that is large enough and gets smaller.
-    pub async fn fill(self, reply: Reply, body: Bytes, host: &Host) -> Reply {
-        if body.len() < WORTHWHILE_BYTES {
-            return reply.body(body);
+    pub async fn fill(
+        self,
+        response: ResponseBuilder,
+        body: Bytes,
+        host: &Host,
+    ) -> ResponseBuilder {
+        if body.len() < MIN_COMPRESSED_BYTES {
+            return response.body(body);
         }
-        let packed = if self == Self::Identity || body.len() <= INLINE_BYTES {
-            self.pack(&body)
-        } else if let Ok(place) = PLACES.try_acquire() {
+        let compressed = if self == Self::Identity || body.len() <= INLINE_BYTES {
+            self.compress(&body)
+        } else if let Ok(permit) = COMPRESSION_PERMITS.try_acquire() {
             let body = body.clone();
-            host.spawn(ThreadPool::Compute, async move { (self.pack(&body), place).0 }).await
+            host.spawn(ThreadPool::Compute, async move { (self.compress(&body), permit).0 }).await
         } else {
             None
         };
-        match packed.filter(|(_, packed)| packed.len() < body.len()) {
-            Some((name, packed)) => vary(reply).fixed(CONTENT_ENCODING, name).body(packed),
-            None => vary(reply).body(body),
+        match compressed.filter(|(_, compressed)| compressed.len() < body.len()) {
+            Some((name, compressed)) => {
+                vary(response).static_header(CONTENT_ENCODING, name).body(compressed)
+            }
+            None => vary(response).body(body),
         }
     }
 
     /// At the fastest level of each: a node's processors are scarcer than its network.
-    fn pack(self, body: &[u8]) -> Option<(&'static str, Vec<u8>)> {
-        let (name, mut packed) = match self {
+    fn compress(self, body: &[u8]) -> Option<(&'static str, Vec<u8>)> {
+        let (name, mut compressed) = match self {
             Self::Identity => return None,
             Self::Zstd => ("zstd", zstd::bulk::compress(body, 1).ok()?),
             Self::Gzip => {
@@ -77,13 +84,13 @@ impl Coding {
             }
         };
         // A slow client is charged for the length, and must not hold on to more.
-        packed.shrink_to_fit();
-        Some((name, packed))
+        compressed.shrink_to_fit();
+        Some((name, compressed))
     }
 }
 
-pub fn vary(reply: Reply) -> Reply {
-    reply.fixed(VARY, "accept-encoding")
+pub fn vary(response: ResponseBuilder) -> ResponseBuilder {
+    response.static_header(VARY, "accept-encoding")
 }
 
 #[cfg(test)]
@@ -93,17 +100,17 @@ mod tests {
     #[test]
     fn a_client_gets_only_a_coding_that_it_wants() {
         for (list, coding) in [
-            ("gzip, deflate, br, zstd", Coding::Zstd),
-            ("GZIP", Coding::Gzip),
-            ("zstd;q=0.5, gzip", Coding::Gzip),
-            ("zstd; q=0, *", Coding::Gzip),
-            ("gzip;q=0, *", Coding::Identity),
-            ("gzip;q=0.5, identity", Coding::Identity),
-            ("br, gzip;q=nan", Coding::Identity),
-            ("", Coding::Identity),
+            ("gzip, deflate, br, zstd", ContentCoding::Zstd),
+            ("GZIP", ContentCoding::Gzip),
+            ("zstd;q=0.5, gzip", ContentCoding::Gzip),
+            ("zstd; q=0, *", ContentCoding::Gzip),
+            ("gzip;q=0, *", ContentCoding::Identity),
+            ("gzip;q=0.5, identity", ContentCoding::Identity),
+            ("br, gzip;q=nan", ContentCoding::Identity),
+            ("", ContentCoding::Identity),
         ] {
             let headers = HeaderMap::from_iter([(ACCEPT_ENCODING, list.parse().unwrap())]);
-            assert_eq!(Coding::accepted(&headers), coding, "{list}");
+            assert_eq!(ContentCoding::accepted(&headers), coding, "{list}");
         }
     }
 }

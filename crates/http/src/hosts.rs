@@ -11,7 +11,7 @@ use http::header::HOST;
 use http::request::Parts;
 use http::{StatusCode, Uri};
 
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 /// Written as `*`, or as names with commas between them.
 #[derive(Clone, Debug)]
@@ -53,14 +53,14 @@ impl AllowedHosts {
     }
 
     /// A request that names no host is not a browser's, and is let in.
-    pub(crate) fn admit(&self, head: &Parts) -> Result<(), Problem> {
+    pub(crate) fn admit(&self, head: &Parts) -> Result<(), ApiError> {
         let Self::Only(names) = self else { return Ok(()) };
         let Some(host) = authority(head).map(without_port) else { return Ok(()) };
         let is_listed = || names.iter().any(|name| name.eq_ignore_ascii_case(host));
         if ip_address(host).is_some() || is_localhost(host) || is_listed() {
             return Ok(());
         }
-        Err(Problem::new(StatusCode::FORBIDDEN, "add this request's host name to --allow-hosts"))
+        Err(ApiError::new(StatusCode::FORBIDDEN, "add this request's host name to --allow-hosts"))
     }
 }
 

@@ -8,65 +8,70 @@ use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 
 use crate::auth::Access;
-use crate::compression::Coding;
+use crate::compression::ContentCoding;
+use crate::error::ApiError;
 use crate::notation;
-use crate::problem::Problem;
-use crate::reply::Reply;
-use crate::transport::{Exchange, Upload};
+use crate::response::ResponseBuilder;
+use crate::transport::{RequestContext, Upload};
 use freshet_admission::cost;
 
-pub struct Ask {
+pub struct ListStreamsRequest {
     prefix: String,
     after: Option<StreamName>,
     limit: usize,
-    coding: Coding,
+    coding: ContentCoding,
 }
 
-impl Ask {
-    pub fn parse(head: &Parts, access: &Access) -> Result<Self, Problem> {
-        let coding = Coding::accepted(&head.headers);
-        let mut ask = Self { prefix: String::new(), after: None, limit: MAX_LIMIT, coding };
+impl ListStreamsRequest {
+    pub fn parse(head: &Parts, access: &Access) -> Result<Self, ApiError> {
+        let coding = ContentCoding::accepted(&head.headers);
+        let mut parsed = Self { prefix: String::new(), after: None, limit: MAX_LIMIT, coding };
         for pair in head.uri.query().unwrap_or_default().split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
             // As a form has it, which is how `URLSearchParams` and its like write a space.
             let value = value.replace('+', " ");
             match (key, &*notation::unescape(&value)?) {
                 ("prefix", prefix) if prefix.len() <= StreamName::MAX_BYTES => {
-                    ask.prefix = prefix.to_owned();
+                    parsed.prefix = prefix.to_owned();
                 }
-                ("prefix", _) => return Err(Problem::bad("give a prefix no longer than a name")),
+                ("prefix", _) => {
+                    return Err(ApiError::bad_request("give a prefix no longer than a name"));
+                }
                 ("after", "") => {}
-                ("after", name) => ask.after = Some(StreamName::new(name).map_err(Problem::bad)?),
+                ("after", name) => {
+                    parsed.after = Some(StreamName::new(name).map_err(ApiError::bad_request)?)
+                }
                 ("limit", limit) => match notation::number(key, limit.as_bytes())? {
-                    0 => return Err(Problem::bad("give a limit of at least 1")),
-                    limit => ask.limit = limit.min(MAX_LIMIT as u64) as usize,
+                    0 => return Err(ApiError::bad_request("give a limit of at least 1")),
+                    limit => parsed.limit = limit.min(MAX_LIMIT as u64) as usize,
                 },
                 _ => {}
             }
         }
-        access.may_list(&ask.prefix)?;
-        Ok(ask)
+        access.may_list(&parsed.prefix)?;
+        Ok(parsed)
     }
 
-    pub async fn answer(
+    pub async fn respond(
         self,
         upload: Upload,
         node: &Node,
-        exchange: &Exchange,
-    ) -> Result<Reply, Problem> {
-        upload.ignore(cost::LISTING, exchange).await;
-        let streams = node.streams(exchange.requester());
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
+        upload.ignore(cost::LISTING, context).await;
+        let streams = node.streams(context.requester());
         let body = loop {
             let page = streams.list(&self.prefix, self.after.clone(), self.limit).await?;
             let body = serde_json::to_vec(&page).expect("a page is plain data");
-            let Err(refusal) = exchange.room_for(body.len()) else { break body };
+            let Err(refusal) = context.room_for(body.len()) else { break body };
             drop((page, body));
-            if !exchange.wait_for_room().await {
+            if !context.wait_for_room().await {
                 return Err(refusal.into());
             }
         };
-        let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-store");
-        let reply = reply.fixed(CONTENT_TYPE, "application/json");
-        Ok(self.coding.fill(reply, body.into(), node.host()).await)
+        let response =
+            ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-store");
+        let response = response.static_header(CONTENT_TYPE, "application/json");
+        Ok(self.coding.fill(response, body.into(), node.host()).await)
     }
 }

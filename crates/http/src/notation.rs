@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use freshet_core::batch::MAX_NUMBER;
 use freshet_core::{Seq, Timestamp};
 
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 /// Digits in each half of an offset.
 const DIGITS: usize = 16;
@@ -48,27 +48,27 @@ fn decimal(digits: &[u8]) -> Option<u64> {
 }
 
 /// `what` names the header or parameter, for the advice.
-pub fn offset(what: &str, text: &[u8]) -> Result<Seq, Problem> {
+pub fn offset(what: &str, text: &[u8]) -> Result<Seq, ApiError> {
     Offset::parse(text).ok_or_else(|| {
-        Problem::bad(format_args!(
+        ApiError::bad_request(format_args!(
             "give {what} an offset from this stream, such as 0000000000000042_0000000000000000"
         ))
     })
 }
 
-pub fn number(what: &str, text: &[u8]) -> Result<u64, Problem> {
+pub fn number(what: &str, text: &[u8]) -> Result<u64, ApiError> {
     let plain = !matches!(text, [] | [b'0', _, ..]);
     decimal(text).filter(|&number| plain && number <= MAX_NUMBER).ok_or_else(|| {
-        Problem::bad(format_args!(
+        ApiError::bad_request(format_args!(
             "give {what} a whole number below 2^53, with no sign and no leading zeros"
         ))
     })
 }
 
-pub fn time(what: &str, text: &[u8]) -> Result<Timestamp, Problem> {
+pub fn time(what: &str, text: &[u8]) -> Result<Timestamp, ApiError> {
     match jiff::fmt::temporal::DateTimeParser::new().parse_timestamp(text) {
         Ok(time) => Ok(Timestamp(time.as_millisecond().max(0).unsigned_abs())),
-        Err(_) => Err(Problem::bad(format_args!(
+        Err(_) => Err(ApiError::bad_request(format_args!(
             "give {what} an RFC 3339 time, such as 2030-01-31T12:00:00Z"
         ))),
     }
@@ -80,10 +80,10 @@ pub fn write_time(time: Timestamp) -> String {
 }
 
 /// Undoes percent-encoding. A plus stays a plus, as a time zone's offset needs.
-pub fn unescape(text: &str) -> Result<Cow<'_, str>, Problem> {
+pub fn unescape(text: &str) -> Result<Cow<'_, str>, ApiError> {
     percent_encoding::percent_decode_str(text)
         .decode_utf8()
-        .map_err(|_| Problem::bad("percent-encode the URL as UTF-8"))
+        .map_err(|_| ApiError::bad_request("percent-encode the URL as UTF-8"))
 }
 
 #[cfg(test)]

@@ -10,10 +10,10 @@ use http::header::{
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 
+use crate::error::ApiError;
 use crate::header::CROSS_ORIGIN_RESOURCE_POLICY;
 use crate::hosts::{authority, is_loopback};
-use crate::problem::Problem;
-use crate::reply::Reply;
+use crate::response::ResponseBuilder;
 use crate::streams;
 
 /// Written as `*`, as `loopback`, as `none`, or as origins with commas between them.
@@ -48,7 +48,7 @@ impl FromStr for AllowedOrigins {
 }
 
 /// What a response tells a browser about who may see it.
-pub(crate) enum Audience {
+pub(crate) enum CorsPolicy {
     /// No browser asked, and no cache will keep the answer for one.
     NoBrowser,
     AnyPage,
@@ -57,28 +57,28 @@ pub(crate) enum Audience {
 }
 
 impl AllowedOrigins {
-    pub(crate) fn audience(&self, head: &Parts) -> Audience {
+    pub(crate) fn cors(&self, head: &Parts) -> CorsPolicy {
         match self {
             // A cached read may be handed to a browser, whoever fetched it first.
             _ if head.method != Method::GET && !head.headers.contains_key(ORIGIN) => {
-                Audience::NoBrowser
+                CorsPolicy::NoBrowser
             }
-            Self::Any => Audience::AnyPage,
+            Self::Any => CorsPolicy::AnyPage,
             Self::Loopback | Self::Only(_) => {
-                Audience::Listed(self.allowed(head).cloned().map(Box::new))
+                CorsPolicy::Listed(self.allowed(head).cloned().map(Box::new))
             }
         }
     }
 
     /// A browser sends a plain POST without asking first, and only hides the answer from the page.
-    pub(crate) fn admit(&self, head: &Parts) -> Result<(), Problem> {
-        let is_welcome = matches!(self, Self::Any)
+    pub(crate) fn admit(&self, head: &Parts) -> Result<(), ApiError> {
+        let is_allowed = matches!(self, Self::Any)
             || !head.headers.contains_key(ORIGIN)
             || self.allowed(head).is_some()
             // The conformance suite wants any origin's preflight answered. It is granted nothing.
             || matches!(self, Self::Loopback) && head.method == Method::OPTIONS
-            || own_page(head).is_some();
-        is_welcome.then_some(()).ok_or_else(unwelcome)
+            || same_origin(head).is_some();
+        is_allowed.then_some(()).ok_or_else(forbidden_origin)
     }
 
     /// The request's origin, if it is listed or is on loopback when that is enough.
@@ -96,41 +96,41 @@ impl AllowedOrigins {
     }
 }
 
-pub(crate) fn unwelcome() -> Problem {
-    Problem::new(StatusCode::FORBIDDEN, "add this page's origin to --allow-origins")
+pub(crate) fn forbidden_origin() -> ApiError {
+    ApiError::new(StatusCode::FORBIDDEN, "add this page's origin to --allow-origins")
 }
 
 /// The request's origin, if that is the host and port that it was sent to.
-pub(crate) fn own_page(head: &Parts) -> Option<Uri> {
+pub(crate) fn same_origin(head: &Parts) -> Option<Uri> {
     let origin = Uri::try_from(head.headers.get(ORIGIN)?.as_bytes()).ok()?;
     (origin.authority()? == authority(head)?).then_some(origin)
 }
 
-impl Audience {
-    pub fn tell(self, headers: &mut HeaderMap) {
-        let fixed = HeaderValue::from_static;
+impl CorsPolicy {
+    pub fn write_headers(self, headers: &mut HeaderMap) {
+        let value = HeaderValue::from_static;
         let origin = match self {
             Self::NoBrowser => return,
-            Self::AnyPage => fixed("*"),
+            Self::AnyPage => value("*"),
             Self::Listed(origin) => {
-                headers.append(VARY, fixed("origin"));
+                headers.append(VARY, value("origin"));
                 let Some(origin) = origin else {
-                    headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, fixed("same-origin"));
+                    headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, value("same-origin"));
                     return;
                 };
                 *origin
             }
         };
         headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-        headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, fixed("*"));
-        headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, fixed("cross-origin"));
+        headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, value("*"));
+        headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, value("cross-origin"));
     }
 }
 
-pub(crate) fn preflight() -> Reply {
-    Reply::new(StatusCode::NO_CONTENT)
-        .fixed(ACCESS_CONTROL_ALLOW_METHODS, streams::METHODS)
+pub(crate) fn preflight() -> ResponseBuilder {
+    ResponseBuilder::new(StatusCode::NO_CONTENT)
+        .static_header(ACCESS_CONTROL_ALLOW_METHODS, streams::METHODS)
         // Browsers do not count Authorization as part of the wildcard.
-        .fixed(ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
-        .fixed(ACCESS_CONTROL_MAX_AGE, "86400")
+        .static_header(ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
+        .static_header(ACCESS_CONTROL_MAX_AGE, "86400")
 }

@@ -10,12 +10,12 @@ use serde::de::{SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 /// Without this, a body of one-digit numbers would take eight times its size to split.
 const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
 /// With a number or a time for each, a whole chunk of the smallest records would grow twentyfold.
-const MOST_LABELS: usize = 1 << 16;
+const MAX_NUMBERED_RECORDS: usize = 1 << 16;
 
 /// A JSON array is a record for each element. Any other body is one record, unless it is empty or
 /// is larger than `record_bytes`.
@@ -23,23 +23,25 @@ pub fn split(
     body: &[u8],
     content_type: &ContentType,
     record_bytes: usize,
-) -> Result<Bodies, Problem> {
+) -> Result<Bodies, ApiError> {
     if body.is_empty() {
         return Ok(Bodies::default());
     }
     if !content_type.is_json() {
         return Bodies::new(&pieces(body, record_bytes, content_type.is_text()))
-            .map_err(Problem::too_large);
+            .map_err(ApiError::too_large);
     }
     let values = json_values(body)
-        .map_err(|error| Problem::bad(format_args!("send valid JSON: {error}")))?;
+        .map_err(|error| ApiError::bad_request(format_args!("send valid JSON: {error}")))?;
     if values.len() > MAX_RECORDS {
-        return Err(Problem::too_large(format_args!("send at most {MAX_RECORDS} records at once")));
+        return Err(ApiError::too_large(format_args!(
+            "send at most {MAX_RECORDS} records at once"
+        )));
     }
     for value in &values {
-        RecordTooLarge::check(value.as_bytes(), record_bytes).map_err(Problem::too_large)?;
+        RecordTooLarge::check(value.as_bytes(), record_bytes).map_err(ApiError::too_large)?;
     }
-    Bodies::new(&values).map_err(Problem::too_large)
+    Bodies::new(&values).map_err(ApiError::too_large)
 }
 
 /// Cuts a body into pieces of at most `piece_bytes`. Text in UTF-8 is cut between characters.
@@ -57,10 +59,10 @@ fn pieces(mut rest: &[u8], piece_bytes: usize, is_text: bool) -> SmallVec<[&[u8]
 }
 
 /// Refuses an op of a batch call if one of its records is larger than `record_bytes`.
-pub fn check_sizes(op: &Op, record_bytes: usize) -> Result<(), Problem> {
+pub fn check_sizes(op: &Op, record_bytes: usize) -> Result<(), ApiError> {
     op.records()
         .try_for_each(|record| RecordTooLarge::check(record, record_bytes))
-        .map_err(Problem::too_large)
+        .map_err(ApiError::too_large)
 }
 
 type Values<'a> = SmallVec<[&'a str; 8]>;
@@ -68,7 +70,7 @@ type Values<'a> = SmallVec<[&'a str; 8]>;
 fn json_values(body: &[u8]) -> serde_json::Result<Values<'_>> {
     if body.trim_ascii_start().starts_with(b"[") {
         let mut parser = serde_json::Deserializer::from_slice(body);
-        let values = parser.deserialize_seq(Elements)?;
+        let values = parser.deserialize_seq(ArrayElements)?;
         parser.end().map(|()| values)
     } else {
         serde_json::from_slice::<&RawValue>(body).map(|value| smallvec::smallvec![value.get()])
@@ -76,9 +78,9 @@ fn json_values(body: &[u8]) -> serde_json::Result<Values<'_>> {
 }
 
 /// Checks each element without building it, and keeps at most one more than is allowed.
-struct Elements;
+struct ArrayElements;
 
-impl<'a> Visitor<'a> for Elements {
+impl<'a> Visitor<'a> for ArrayElements {
     type Value = Values<'a>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -108,7 +110,8 @@ pub fn base64_size(record: &[u8]) -> usize {
 
 /// Cuts the chunk short if it has too many records to give each a label, and says whether it did.
 pub fn shorten(chunk: &mut Chunk) -> bool {
-    let fit = portion(&chunk.spans, MOST_LABELS, |span| span.bodies.count() as usize).count();
+    let fit =
+        portion(&chunk.spans, MAX_NUMBERED_RECORDS, |span| span.bodies.count() as usize).count();
     chunk.spans.drain(fit..).count() > 0
 }
 
@@ -163,7 +166,7 @@ mod tests {
     fn records(body: &[u8]) -> Result<Vec<String>, StatusCode> {
         match split(body, &ContentType::JSON, Bodies::MAX_RECORD_BYTES) {
             Ok(bodies) => Ok(bodies.iter().map(|b| String::from_utf8_lossy(b).into()).collect()),
-            Err(Problem::Request(status, _)) => Err(status),
+            Err(ApiError::Status(status, _)) => Err(status),
             Err(other) => panic!("{other:?}"),
         }
     }

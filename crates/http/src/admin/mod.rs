@@ -1,9 +1,9 @@
 //! The operator's port: probes, [`facts`], [`orders`] and the [`console`], behind a [`guard`].
 
+mod commands;
 mod console;
-mod facts;
-mod guard;
-mod orders;
+mod handler;
+mod status;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -15,21 +15,21 @@ use axum::routing::{get, post};
 use freshet_node::Node;
 use http::StatusCode;
 
-use self::console::Handoffs;
+use self::console::HandoffHistory;
 use crate::Port;
-use crate::problem::Problem;
-use crate::reply::Reply;
-use crate::transport::Content;
+use crate::error::ApiError;
+use crate::response::ResponseBuilder;
+use crate::transport::ResponseBody;
 
 /// The admin port, which opens before the node has joined. Cheap to clone.
 #[derive(Clone, Default)]
 pub struct AdminServer {
     node: Arc<OnceLock<Node>>,
     leaving: Arc<AtomicBool>,
-    handoffs: Handoffs,
+    handoffs: HandoffHistory,
 }
 
-const NOT_HERE: &str =
+const NO_SUCH_PATH: &str =
     "the admin port has no such path; streams are on the clients' port, which is 4437 by default\n";
 
 impl AdminServer {
@@ -38,18 +38,18 @@ impl AdminServer {
             .merge(console::routes())
             .route("/health", get("ok\n"))
             .route("/ready", get(ready))
-            .route("/owner/{*name}", get(facts::owner))
-            .route("/cluster", get(facts::cluster))
-            .route("/stats", get(facts::stats))
-            .route("/metrics", get(facts::metrics))
-            .route("/resume/{node_epoch}", post(orders::resume))
-            .route("/retry", post(orders::retry))
-            .route("/accept-loss/{shard}", post(orders::accept_loss))
-            .route("/weigh/{node_epoch}/{weight}", post(orders::weigh))
-            .route("/pin/{shard}/{node_epoch}", post(orders::pin))
-            .route("/unpin/{shard}", post(orders::unpin))
-            .fallback((StatusCode::NOT_FOUND, NOT_HERE));
-        guard::serve(port, routes.with_state(self)).await;
+            .route("/owner/{*name}", get(status::owner))
+            .route("/cluster", get(status::cluster))
+            .route("/stats", get(status::stats))
+            .route("/metrics", get(status::metrics))
+            .route("/resume/{node_epoch}", post(commands::resume))
+            .route("/retry", post(commands::retry))
+            .route("/accept-loss/{shard}", post(commands::accept_loss))
+            .route("/weigh/{node_epoch}/{weight}", post(commands::weigh))
+            .route("/pin/{shard}/{node_epoch}", post(commands::pin))
+            .route("/unpin/{shard}", post(commands::unpin))
+            .fallback((StatusCode::NOT_FOUND, NO_SUCH_PATH));
+        handler::serve(port, routes.with_state(self)).await;
     }
 
     pub fn joined(&self, node: Node) {
@@ -62,25 +62,27 @@ impl AdminServer {
         self.leaving.store(true, Relaxed);
     }
 
-    fn node(&self) -> Result<&Node, Problem> {
+    fn node(&self) -> Result<&Node, ApiError> {
         self.node.get().ok_or_else(|| unavailable("the node has not joined yet"))
     }
 }
 
-fn unavailable(why: impl std::fmt::Display) -> Problem {
-    Problem::new(StatusCode::SERVICE_UNAVAILABLE, why)
+fn unavailable(why: impl std::fmt::Display) -> ApiError {
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, why)
 }
 
-impl IntoResponse for Problem {
+impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        http::Response::<Content>::from(Reply::from(self)).map(|content| match content {
-            Content::Whole(words) => words.into(),
-            Content::Live(_) => unreachable!("a problem is told in one line"),
+        http::Response::<ResponseBody>::from(ResponseBuilder::from(self)).map(|content| {
+            match content {
+                ResponseBody::Full(words) => words.into(),
+                ResponseBody::Streaming(_) => unreachable!("a problem is told in one line"),
+            }
         })
     }
 }
 
-async fn ready(State(admin): State<AdminServer>) -> Result<String, Problem> {
+async fn ready(State(admin): State<AdminServer>) -> Result<String, ApiError> {
     if admin.leaving.load(Relaxed) {
         Err(unavailable("the node is leaving"))
     } else if admin.node()?.is_ready() {

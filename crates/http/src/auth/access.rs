@@ -10,10 +10,10 @@ use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
 
-use super::keys::Key;
+use super::keys::VerifyingKey;
 use super::{Grant, Right};
-use crate::problem::Problem;
-use crate::transport::Content;
+use crate::error::ApiError;
+use crate::transport::ResponseBody;
 
 /// How soon a tail notices that its key was retired, or that the clock has jumped.
 const RECHECK_EVERY: Duration = Duration::from_secs(5);
@@ -23,7 +23,7 @@ pub(super) struct VerifiedToken {
     pub expires_unix_s: u64,
     pub grant: Grant,
     pub tenant: Tenant,
-    pub key: Arc<Key>,
+    pub key: Arc<VerifyingKey>,
 }
 
 /// The time since 1970.
@@ -43,21 +43,21 @@ impl VerifiedToken {
 
 /// One connection's handle on a verified token, so that its requests share no reference count with
 /// other cores. It holds a secret, so it cannot be printed.
-pub(super) struct Pass {
+pub(super) struct PresentedToken {
     pub token: Box<[u8]>,
     pub verified: Arc<VerifiedToken>,
 }
 
-impl Pass {
-    pub fn time_left(&self) -> Result<Duration, Problem> {
-        self.verified.time_left_at(unix_time()).map_err(Problem::unauthorized)
+impl PresentedToken {
+    pub fn time_left(&self) -> Result<Duration, ApiError> {
+        self.verified.time_left_at(unix_time()).map_err(ApiError::unauthorized)
     }
 
-    async fn lapse(self: Arc<Self>) -> Problem {
+    async fn invalidated(self: Arc<Self>) -> ApiError {
         loop {
             match self.time_left() {
                 Ok(left) => sleep(left.min(RECHECK_EVERY)).await,
-                Err(problem) => return problem,
+                Err(error) => return error,
             }
         }
     }
@@ -65,26 +65,26 @@ impl Pass {
 
 /// Cheap to clone. Every `may_…` fails with a 403 that says what is missing.
 #[derive(Clone)]
-pub struct Access(pub(super) Option<Arc<Pass>>);
+pub struct Access(pub(super) Option<Arc<PresentedToken>>);
 
 impl Access {
     /// What every request has when authentication is off.
     pub const EVERYTHING: Self = Self(None);
 
-    pub fn may(&self, right: Right, name: &StreamName) -> Result<(), Problem> {
+    pub fn may(&self, right: Right, name: &StreamName) -> Result<(), ApiError> {
         self.require(
             |grant| grant.scopes(right).iter().any(|scope| scope.covers(name)),
             format_args!("{right} {name}"),
         )
     }
 
-    pub fn may_perform(&self, name: &StreamName, op: &Op) -> Result<(), Problem> {
+    pub fn may_perform(&self, name: &StreamName, op: &Op) -> Result<(), ApiError> {
         self.may(if op.is_change() { Right::Write } else { Right::Read }, name)
     }
 
     /// Every stream that a listing could meet must be readable. Leaving the others out would
     /// still give them away, by where the pages end.
-    pub fn may_list(&self, prefix: &str) -> Result<(), Problem> {
+    pub fn may_list(&self, prefix: &str) -> Result<(), ApiError> {
         let allows = |grant: &Grant| grant.read.iter().any(|scope| scope.covers_all_with(prefix));
         let instead = "or list under a prefix that this one may read, such as chats/ with its /";
         match prefix {
@@ -93,16 +93,16 @@ impl Access {
         }
     }
 
-    pub fn may_administer(&self) -> Result<(), Problem> {
+    pub fn may_administer(&self) -> Result<(), ApiError> {
         self.require(|grant| grant.admin, format_args!("use the admin port"))
     }
 
-    pub fn may_scrape(&self) -> Result<(), Problem> {
+    pub fn may_scrape(&self) -> Result<(), ApiError> {
         self.require(|grant| grant.metrics || grant.admin, format_args!("see the metrics"))
     }
 
     /// The map has the hash seed, with which a tenant could crowd its names into one shard.
-    pub fn may_see_map(&self) -> Result<(), Problem> {
+    pub fn may_see_map(&self) -> Result<(), ApiError> {
         let is_no_tenant =
             |grant: &Grant| grant.admin || grant.write.iter().any(|it| it.covers_all_with(""));
         self.may_list("").or_else(|_| self.require(is_no_tenant, format_args!("use all streams")))
@@ -112,33 +112,37 @@ impl Access {
         &self,
         allows: impl FnOnce(&Grant) -> bool,
         what: std::fmt::Arguments,
-    ) -> Result<(), Problem> {
-        if self.0.as_ref().is_none_or(|pass| allows(&pass.verified.grant)) {
+    ) -> Result<(), ApiError> {
+        if self.0.as_ref().is_none_or(|presented| allows(&presented.verified.grant)) {
             return Ok(());
         }
-        Err(Problem::new(StatusCode::FORBIDDEN, format_args!("use a token that may {what}")))
+        Err(ApiError::new(StatusCode::FORBIDDEN, format_args!("use a token that may {what}")))
     }
 
     /// To be called once a request's body has arrived, which may be long after its token was checked.
-    pub fn check_unexpired(&self) -> Result<(), Problem> {
-        self.0.as_ref().map_or(Ok(()), |pass| pass.time_left().map(drop))
+    pub fn check_unexpired(&self) -> Result<(), ApiError> {
+        self.0.as_ref().map_or(Ok(()), |presented| presented.time_left().map(drop))
     }
 
     /// Resolves when the token stops being valid, which without one is never. Whatever waits for
     /// records must end with it.
-    pub fn lapse(&self) -> impl Future<Output = Problem> + use<> {
+    pub fn invalidated(&self) -> impl Future<Output = ApiError> + use<> {
         // Boxed, so that requests without a token do not carry room for a timer.
-        let lapse = self.0.clone().map(|pass| Box::pin(pass.lapse()));
+        let invalidated = self.0.clone().map(|presented| Box::pin(presented.invalidated()));
         async move {
-            match lapse {
-                Some(lapse) => lapse.await,
+            match invalidated {
+                Some(invalidated) => invalidated.await,
                 None => std::future::pending().await,
             }
         }
     }
 
     /// Keeps a response from outliving the token in a cache.
-    pub fn confine(self, mut response: Response<Content>, is_read: bool) -> Response<Content> {
+    pub fn restrict_caching(
+        self,
+        mut response: Response<ResponseBody>,
+        is_read: bool,
+    ) -> Response<ResponseBody> {
         // A page can tell its browser to use a cached response without asking. This is sent without
         // a token too, since a proxy in front of the node may be the one that checks them.
         if is_read && response.headers().get(CACHE_CONTROL).is_some_and(|it| it == "no-cache") {

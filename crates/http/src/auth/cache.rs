@@ -38,25 +38,25 @@ impl TokenDigest {
 
 /// Its methods take `now` as the time since 1970.
 pub(super) struct TokenCache {
-    shards: [RwLock<Shard>; SHARDS],
+    shards: [RwLock<CacheShard>; SHARDS],
 }
 
-struct Shard {
-    entries: IndexMap<TokenDigest, Entry>,
+struct CacheShard {
+    entries: IndexMap<TokenDigest, CachedToken>,
     free_bytes: usize,
     bytes_by_tenant: Box<[usize]>,
     /// The index at which the last sample ended.
     hand: usize,
 }
 
-struct Entry {
+struct CachedToken {
     token: Arc<VerifiedToken>,
     used_unix_s: AtomicU64,
 }
 
 impl TokenCache {
     pub fn new(bytes: usize) -> Self {
-        let shard = |_| Shard {
+        let shard = |_| CacheShard {
             entries: IndexMap::new(),
             free_bytes: bytes / SHARDS,
             bytes_by_tenant: vec![0; Tenant::SLOTS].into(),
@@ -74,7 +74,7 @@ impl TokenCache {
 
     /// Keeps the token, unless its tenant already holds more than those that would have to make room.
     pub fn insert(&self, digest: TokenDigest, token: Arc<VerifiedToken>, now: Duration) {
-        let entry = Entry { token, used_unix_s: now.as_secs().into() };
+        let entry = CachedToken { token, used_unix_s: now.as_secs().into() };
         let mut shard = self.shard(digest).write();
         if let Some(replaced) = shard.entries.get_index_of(&digest) {
             shard.remove(replaced);
@@ -88,17 +88,17 @@ impl TokenCache {
         shard.entries.insert(digest, entry);
     }
 
-    fn shard(&self, digest: TokenDigest) -> &RwLock<Shard> {
+    fn shard(&self, digest: TokenDigest) -> &RwLock<CacheShard> {
         &self.shards[usize::from(digest.0[0]) % SHARDS]
     }
 }
 
-impl Shard {
+impl CacheShard {
     /// The index of an entry that may be evicted for the newcomer, if the next sample has one.
-    fn victim_for(&mut self, newcomer: &Entry, now: Duration) -> Option<usize> {
+    fn victim_for(&mut self, newcomer: &CachedToken, now: Duration) -> Option<usize> {
         let count = self.entries.len();
         self.hand = (self.hand + SAMPLES).checked_rem(count)?;
-        let held = |entry: &Entry| self.bytes_by_tenant[entry.token.tenant.slot()];
+        let held = |entry: &CachedToken| self.bytes_by_tenant[entry.token.tenant.slot()];
         let rank = |&index: &usize| match &self.entries[index] {
             entry if entry.is_stale(now) => usize::MAX,
             entry => held(entry),
@@ -114,7 +114,7 @@ impl Shard {
     }
 }
 
-impl Entry {
+impl CachedToken {
     fn bytes(&self) -> usize {
         ENTRY_BYTES + self.token.grant.heap_bytes()
     }
@@ -131,7 +131,7 @@ mod tests {
 
     use super::*;
     use crate::Grant;
-    use crate::auth::keys::Key;
+    use crate::auth::keys::VerifyingKey;
 
     const CAPACITY: u32 = 4000;
     const START: Duration = Duration::from_secs(1_000_000);
@@ -147,7 +147,7 @@ mod tests {
             expires_unix_s: (now + LIFETIME).as_secs(),
             grant: Grant::default(),
             tenant: Tenant::from_hash(tenant),
-            key: Key::for_tests(),
+            key: VerifyingKey::for_tests(),
         });
         let digests = numbers.map(|n| TokenDigest::of(format!("{tenant}.{n}").as_bytes()));
         let misses = digests.filter(|&digest| cache.get(digest, now).is_none());

@@ -36,14 +36,14 @@ pub enum BadKeys {
     Key(usize),
 }
 
-pub(super) struct Key {
+pub(super) struct VerifyingKey {
     jwk: Jwk,
     decoding: DecodingKey,
     validation: Validation,
     retired: AtomicBool,
 }
 
-impl Key {
+impl VerifyingKey {
     fn new(jwk: &Jwk) -> Option<Self> {
         let decoding = DecodingKey::from_jwk(jwk).ok()?;
         // The key says how it signs. A token's own word on that is not taken.
@@ -67,9 +67,9 @@ impl Key {
 
 /// By key ID.
 #[derive(Default)]
-pub(super) struct Keys(HashMap<String, Arc<Key>>);
+pub(super) struct KeySet(HashMap<String, Arc<VerifyingKey>>);
 
-impl Keys {
+impl KeySet {
     /// Trusts the keys of this set, and retires all others. After an error nothing has changed.
     pub fn replace(&mut self, key_set: &[u8]) -> Result<(), BadKeys> {
         let set: JwkSet =
@@ -79,7 +79,7 @@ impl Keys {
             let id = jwk.common.key_id.clone().filter(|id| !next.contains_key(id));
             let id = id.ok_or(BadKeys::Key(number))?;
             let kept = self.0.get(&id).filter(|key| key.jwk == *jwk).cloned();
-            let key = kept.or_else(|| Key::new(jwk).map(Arc::new));
+            let key = kept.or_else(|| VerifyingKey::new(jwk).map(Arc::new));
             next.insert(id, key.ok_or(BadKeys::Key(number))?);
         }
         for (id, old) in std::mem::replace(&mut self.0, next) {
@@ -91,7 +91,7 @@ impl Keys {
     }
 
     /// The error is advice, and never quotes the token.
-    pub fn verify(&self, token: &[u8]) -> Result<(TokenClaims, Arc<Key>), &'static str> {
+    pub fn verify(&self, token: &[u8]) -> Result<(TokenClaims, Arc<VerifyingKey>), &'static str> {
         let header = jsonwebtoken::decode_header(token)
             .map_err(|_| "the token is not a signed JWT; make one with `freshet token`")?;
         let key = (header.kid.and_then(|id| self.0.get(&id)))

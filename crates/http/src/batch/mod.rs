@@ -1,8 +1,8 @@
 //! The batch calls: many streams in one request, in JSON or in the Rust client's binary encoding.
 
-mod follower;
 pub mod json;
 mod tail;
+mod tailer;
 
 use std::sync::Arc;
 
@@ -18,15 +18,15 @@ use serde::Deserialize;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::auth::{Access, Right};
-use crate::compression::Coding;
-use crate::problem::Problem;
+use crate::compression::ContentCoding;
+use crate::error::ApiError;
 use crate::records;
-use crate::reply::Reply;
-use crate::transport::{Content, Exchange, Holding, Received, Upload};
+use crate::response::ResponseBuilder;
+use crate::transport::{EvictableMemory, ReceivedBody, RequestContext, ResponseBody, Upload};
 use freshet_admission::cost;
 
 /// So many items are submitted before other requests get the thread.
-const ITEMS_PER_TURN: usize = 256;
+const ITEMS_PER_YIELD: usize = 256;
 /// The memory for an item's result, but for its records. It is taken before the batch begins, since
 /// the results of changes cannot be refused afterwards.
 const RESULT_BYTES: usize = 768;
@@ -35,52 +35,53 @@ const JSON_RECORD_BYTES: usize = 24;
 /// The most that a span's number, time and length add to its records in the binary encoding.
 const BINARY_SPAN_BYTES: usize = 24;
 
-pub enum Ask {
-    Batch(Encoding, Coding),
-    Tail(Encoding),
+pub enum BatchCall {
+    Batch(BatchEncoding, ContentCoding),
+    Tail(BatchEncoding),
     Map,
 }
 
-impl Ask {
+impl BatchCall {
     /// None, if the path is not that of a batch call.
-    pub fn parse(head: &Parts) -> Option<Result<Self, Problem>> {
+    pub fn parse(head: &Parts) -> Option<Result<Self, ApiError>> {
         Some(match (head.uri.path(), &head.method) {
-            ("/v1/batch", &Method::POST) => Encoding::of(head)
-                .map(|encoding| Self::Batch(encoding, Coding::accepted(&head.headers))),
-            ("/v1/tail", &Method::POST) => Encoding::of(head).map(Self::Tail),
+            ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
+                .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(&head.headers))),
+            ("/v1/tail", &Method::POST) => BatchEncoding::of(head).map(Self::Tail),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
-            ("/v1/batch" | "/v1/tail", _) => Err(Problem::OtherMethod { allowed: "POST" }),
-            ("/v1/map", _) => Err(Problem::OtherMethod { allowed: "GET" }),
+            ("/v1/batch" | "/v1/tail", _) => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
+            ("/v1/map", _) => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
             _ => return None,
         })
     }
 
-    pub async fn answer(
+    pub async fn respond(
         self,
         upload: Upload,
         access: &Access,
         node: &Node,
-        exchange: &Arc<Exchange>,
-    ) -> Result<Reply, Problem> {
-        let body = upload.receive(batch::MAX_REQUEST_BYTES, exchange).await?;
-        let (access, node, exchange) = (access.clone(), node.clone(), exchange.clone());
+        context: &Arc<RequestContext>,
+    ) -> Result<ResponseBuilder, ApiError> {
+        let body = upload.receive(batch::MAX_REQUEST_BYTES, context).await?;
+        let (access, node, context) = (access.clone(), node.clone(), context.clone());
         // A batch is enough work for a task of its own, so that one connection can use many cores.
-        let answer = async move { self.answer_to(body, &access, &node, &exchange).await };
-        AbortOnDropHandle::new(tokio::spawn(answer)).await.unwrap_or(Err(Refusal::Unknown.into()))
+        let respond = async move { self.respond_to(body, &access, &node, &context).await };
+        AbortOnDropHandle::new(tokio::spawn(respond)).await.unwrap_or(Err(Refusal::Unknown.into()))
     }
 
     /// `memory` is that of the body, and then of the items that are decoded from it.
-    async fn answer_to(
+    async fn respond_to(
         self,
-        Received { bytes: body, mut memory }: Received,
+        ReceivedBody { bytes: body, mut memory }: ReceivedBody,
         access: &Access,
         node: &Node,
-        exchange: &Arc<Exchange>,
-    ) -> Result<Reply, Problem> {
+        context: &Arc<RequestContext>,
+    ) -> Result<ResponseBuilder, ApiError> {
         access.check_unexpired()?;
-        let reply = |media_type| {
-            let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-store");
-            reply.fixed(CONTENT_TYPE, media_type)
+        let response = |media_type| {
+            let response =
+                ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-store");
+            response.static_header(CONTENT_TYPE, media_type)
         };
         Ok(match self {
             Self::Batch(encoding, coding) => {
@@ -89,41 +90,42 @@ impl Ask {
                     memory.resize(body.len() + size_of_val(&items[..]));
                 }
                 drop(body);
-                each(&items, |item| access.may_perform(&item.name, &item.op))?;
-                each(&items, |item| {
+                check_each(&items, |item| access.may_perform(&item.name, &item.op))?;
+                check_each(&items, |item| {
                     records::check_sizes(&item.op, node.config().max_record_bytes)
                 })?;
-                let _for_results = exchange.reserve_response(items.len() * RESULT_BYTES).await?;
-                let calls = submit(items, node, exchange).await?;
+                let _for_results = context.reserve_response(items.len() * RESULT_BYTES).await?;
+                let calls = submit(items, node, context).await?;
                 drop(memory);
-                let (outcomes, _for_records) = collect(calls, encoding, exchange).await;
+                let (outcomes, _for_records) = collect(calls, encoding, context).await;
                 freshet_metrics::count_batch(&outcomes);
                 let results = encoding.results(&outcomes).into();
                 drop(outcomes);
                 coding
-                    .fill(reply(encoding.media_type(json::MEDIA_TYPE)), results, node.host())
+                    .fill(response(encoding.media_type(json::MEDIA_TYPE)), results, node.host())
                     .await
             }
             Self::Tail(encoding) => {
                 let follows = encoding.follows(&body)?;
-                each(&follows, |follow| access.may(Right::Read, &follow.name))?;
-                exchange.reserve_tails(follows.len()).await?;
-                exchange.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
-                let frames = tail::frames(follows, encoding, node, exchange);
-                let frames = frames.take_until(access.lapse()).boxed();
-                reply(encoding.media_type(json::LINES_MEDIA_TYPE)).content(Content::Live(frames))
+                check_each(&follows, |follow| access.may(Right::Read, &follow.name))?;
+                context.reserve_tails(follows.len()).await?;
+                context.acquire_cpu(cost::BATCH_ITEM * follows.len() as u32).await;
+                let frames = tail::frames(follows, encoding, node, context);
+                let frames = frames.take_until(access.invalidated()).boxed();
+                response(encoding.media_type(json::LINES_MEDIA_TYPE))
+                    .content(ResponseBody::Streaming(frames))
             }
             Self::Map => {
                 access.may_see_map()?;
                 let routes = serde_json::to_vec(&Routes::new(&node.map(), node.seed()));
-                reply(json::MEDIA_TYPE).body(routes.expect("routes are plain data"))
+                response(json::MEDIA_TYPE).body(routes.expect("routes are plain data"))
             }
         })
     }
 }
 
 /// A call that is on its way.
-enum Submitted<F> {
+enum SubmittedCall<F> {
     Read(F),
     Other(F),
 }
@@ -131,20 +133,20 @@ enum Submitted<F> {
 async fn submit(
     items: Vec<Item>,
     node: &Node,
-    exchange: &Exchange,
-) -> Result<Vec<Submitted<impl Future<Output = Outcome> + use<>>>, Refusal> {
+    context: &RequestContext,
+) -> Result<Vec<SubmittedCall<impl Future<Output = Outcome> + use<>>>, Refusal> {
     let cost_of = |items: &[Item]| -> u32 {
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
-    let mut schedule = exchange.schedule(cost_of(&items))?;
-    let series = node.streams(exchange.requester()).series();
+    let mut work = context.begin_long_work(cost_of(&items))?;
+    let series = node.streams(context.requester()).series();
     let (mut calls, mut items) = (Vec::with_capacity(items.len()), items.into_iter());
     while items.len() > 0 {
-        let count = items.len().min(ITEMS_PER_TURN);
-        schedule.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
+        let count = items.len().min(ITEMS_PER_YIELD);
+        work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
         calls.extend(items.by_ref().take(count).map(|Item { name, op }| match op {
-            Op::Read(_) => Submitted::Read(series.call(name, op)),
-            _ => Submitted::Other(series.call(name, op)),
+            Op::Read(_) => SubmittedCall::Read(series.call(name, op)),
+            _ => SubmittedCall::Other(series.call(name, op)),
         }));
     }
     Ok(calls)
@@ -152,13 +154,13 @@ async fn submit(
 
 /// The calls' outcomes in order, and the memory for the records in them.
 async fn collect(
-    mut calls: Vec<Submitted<impl Future<Output = Outcome> + Unpin>>,
-    encoding: Encoding,
-    exchange: &Exchange,
-) -> (Vec<Outcome>, Vec<Option<Arc<Holding>>>) {
+    mut calls: Vec<SubmittedCall<impl Future<Output = Outcome> + Unpin>>,
+    encoding: BatchEncoding,
+    context: &RequestContext,
+) -> (Vec<Outcome>, Vec<Option<Arc<EvictableMemory>>>) {
     // Only a read can still be refused: a change has happened by the time that it is answered.
     let charge = |mut read: Outcome| match &mut read {
-        Ok(Answer::Read(chunk)) => match exchange.try_read_ahead(encoding.fit(chunk)) {
+        Ok(Answer::Read(chunk)) => match context.try_read_ahead(encoding.fit(chunk)) {
             None => (Err(Refusal::Overloaded(Shortage::Memory)), None),
             memory => (read, memory),
         },
@@ -166,29 +168,29 @@ async fn collect(
     };
     // Each as it ends, and not in its turn, or chunks would pile up unseen behind an item that waits.
     let reads = calls.iter_mut().filter_map(|call| match call {
-        Submitted::Read(read) => Some(read.map(charge)),
-        Submitted::Other(_) => None,
+        SubmittedCall::Read(read) => Some(read.map(charge)),
+        SubmittedCall::Other(_) => None,
     });
     let (reads, memory): (Vec<_>, _) =
         join_all(reads.collect::<Vec<_>>()).await.into_iter().unzip();
     let (mut reads, mut outcomes) = (reads.into_iter(), Vec::with_capacity(calls.len()));
     for call in calls {
         outcomes.extend(match call {
-            Submitted::Read(_) => reads.next(),
-            Submitted::Other(call) => Some(call.await),
+            SubmittedCall::Read(_) => reads.next(),
+            SubmittedCall::Other(call) => Some(call.await),
         });
     }
     (outcomes, memory)
 }
 
 #[derive(Clone, Copy)]
-pub enum Encoding {
+pub enum BatchEncoding {
     Json,
     Binary,
 }
 
-impl Encoding {
-    fn of(head: &Parts) -> Result<Self, Problem> {
+impl BatchEncoding {
+    fn of(head: &Parts) -> Result<Self, ApiError> {
         let given = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
         let essence = given.and_then(|given| given.split(';').next()).unwrap_or_default().trim();
         if essence.eq_ignore_ascii_case(batch::MEDIA_TYPE) {
@@ -197,7 +199,7 @@ impl Encoding {
             Ok(Self::Json)
         } else {
             let advice = "send Content-Type: application/json";
-            Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice))
+            Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice))
         }
     }
 
@@ -208,7 +210,7 @@ impl Encoding {
         }
     }
 
-    fn items(self, body: &[u8]) -> Result<Vec<Item>, Problem> {
+    fn items(self, body: &[u8]) -> Result<Vec<Item>, ApiError> {
         let items = match self {
             Self::Json => json::items(body)?,
             Self::Binary => binary_list(body)?,
@@ -217,7 +219,7 @@ impl Encoding {
         Ok(items)
     }
 
-    fn follows(self, body: &[u8]) -> Result<Vec<Follow>, Problem> {
+    fn follows(self, body: &[u8]) -> Result<Vec<Follow>, ApiError> {
         match self {
             Self::Json => json::follows(body),
             Self::Binary => binary_list(body),
@@ -262,32 +264,35 @@ impl Encoding {
     }
 }
 
-fn binary_list<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<Vec<T>, Problem> {
+fn binary_list<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<Vec<T>, ApiError> {
     batch::decode(body).map(|Bounded(list)| list).map_err(|error| {
-        Problem::bad(format_args!("send a list of at most {} items: {error}", batch::MAX_ITEMS))
+        ApiError::bad_request(format_args!(
+            "send a list of at most {} items: {error}",
+            batch::MAX_ITEMS
+        ))
     })
 }
 
 /// One item that fails the check fails the call, before any of it is done.
-fn each<T>(items: &[T], check: impl Fn(&T) -> Result<(), Problem>) -> Result<(), Problem> {
-    let check = |(index, item)| check(item).map_err(|problem| at_item(index, problem));
+fn check_each<T>(items: &[T], check: impl Fn(&T) -> Result<(), ApiError>) -> Result<(), ApiError> {
+    let check = |(index, item)| check(item).map_err(|error| at_item(index, error));
     items.iter().enumerate().try_for_each(check)
 }
 
-fn at_item(index: usize, problem: Problem) -> Problem {
-    match problem {
-        Problem::Request(status, advice) => {
-            Problem::new(status, format_args!("item {index}: {advice}"))
+fn at_item(index: usize, error: ApiError) -> ApiError {
+    match error {
+        ApiError::Status(status, advice) => {
+            ApiError::new(status, format_args!("item {index}: {advice}"))
         }
         other => other,
     }
 }
 
-impl From<Invalid> for Problem {
+impl From<Invalid> for ApiError {
     fn from(invalid: Invalid) -> Self {
         match invalid {
             Invalid::RecordTooLarge(_) | Invalid::AppendTooLarge => Self::too_large(invalid),
-            _ => Self::bad(invalid),
+            _ => Self::bad_request(invalid),
         }
     }
 }
@@ -302,7 +307,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_records_add_more_to_a_result_than_they_are_charged(mut chunk in awkward_chunk()) {
-            for encoding in [Encoding::Json, Encoding::Binary] {
+            for encoding in [BatchEncoding::Json, BatchEncoding::Binary] {
                 let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))]).len();
                 let (charged, bare) = (encoding.fit(&mut chunk), Chunk { spans: vec![], ..chunk.clone() });
                 prop_assert!(size(bare.clone()) <= RESULT_BYTES);

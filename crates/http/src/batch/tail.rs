@@ -11,9 +11,9 @@ use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
-use super::Encoding;
-use super::follower::{Follower, Party, Report};
-use crate::transport::Exchange;
+use super::BatchEncoding;
+use super::tailer::{StreamTailer, TailGroup, TailerResult};
+use crate::transport::RequestContext;
 
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(5);
 /// Deliveries that are ready together go out together, until they reach this size.
@@ -21,61 +21,61 @@ const FRAME_BYTES: usize = 64 << 10;
 
 pub fn frames(
     follows: Vec<Follow>,
-    encoding: Encoding,
+    encoding: BatchEncoding,
     node: &Node,
-    exchange: &Arc<Exchange>,
+    context: &Arc<RequestContext>,
 ) -> BoxStream<'static, Bytes> {
-    let party = Party::new(node.clone(), exchange.clone());
-    let follower = |(index, follow)| Follower::new(index, follow, party.clone()).next().boxed();
-    let followers = FuturesUnordered::from_iter(follows.into_iter().enumerate().map(follower));
-    let response = Response { followers, encoding, party };
-    stream::unfold(response, Response::next_frame).boxed()
+    let group = TailGroup::new(node.clone(), context.clone());
+    let tailer = |(index, follow)| StreamTailer::new(index, follow, group.clone()).next().boxed();
+    let tailers = FuturesUnordered::from_iter(follows.into_iter().enumerate().map(tailer));
+    let response = TailResponse { tailers, encoding, group };
+    stream::unfold(response, TailResponse::next_frame).boxed()
 }
 
-struct Response {
-    followers: FuturesUnordered<BoxFuture<'static, Report>>,
-    encoding: Encoding,
-    party: Arc<Party>,
+struct TailResponse {
+    tailers: FuturesUnordered<BoxFuture<'static, TailerResult>>,
+    encoding: BatchEncoding,
+    group: Arc<TailGroup>,
 }
 
-impl Response {
+impl TailResponse {
     /// It may end early at any frame, since the client comes back with its positions.
     async fn next_frame(mut self) -> Option<(Bytes, Self)> {
         let first = tokio::select! {
             biased;
-            () = self.party.exchange.closing() => return None,
-            report = self.followers.next() => Some(report?),
+            () = self.group.context.closing() => return None,
+            result = self.tailers.next() => Some(result?),
             () = sleep(KEEP_ALIVE_AFTER) => None,
         };
         let Some(first) = first else {
             let keep_alive = Bytes::from_static(self.encoding.keep_alive());
-            return self.party.node.is_ready().then_some((keep_alive, self));
+            return self.group.node.is_ready().then_some((keep_alive, self));
         };
         let mut frame = Vec::new();
         self.add(first, &mut frame);
         while frame.len() < FRAME_BYTES
-            && let Some(report) = self.followers.next().now_or_never().flatten()
+            && let Some(result) = self.tailers.next().now_or_never().flatten()
         {
-            self.add(report, &mut frame);
+            self.add(result, &mut frame);
         }
-        self.party.exchange.room_for(frame.len()).ok()?;
+        self.group.context.room_for(frame.len()).ok()?;
         // A slow client is charged for the length, and must not hold on to more.
         frame.shrink_to_fit();
         Some((frame.into(), self))
     }
 
-    fn add(&mut self, (mut follower, mut chunk): Report, frame: &mut Vec<u8>) {
+    fn add(&mut self, (mut tailer, mut chunk): TailerResult, frame: &mut Vec<u8>) {
         if let Ok(chunk) = &mut chunk {
             let end = chunk.end();
             frame.reserve(self.encoding.fit(chunk));
             if chunk.end() < end {
-                follower.resume_after(chunk);
+                tailer.resume_after(chunk);
             }
         }
         let goes_on = chunk.as_ref().is_ok_and(|chunk| !chunk.is_final());
-        self.encoding.frame(&follower.follow, &Delivery { index: follower.index, chunk }, frame);
+        self.encoding.frame(&tailer.follow, &Delivery { index: tailer.index, chunk }, frame);
         if goes_on {
-            self.followers.push(follower.next().boxed());
+            self.tailers.push(tailer.next().boxed());
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The OpenAPI document. Its schemas are derived from the types that read and write the bodies.
 
 mod operations;
-mod vocabulary;
+mod parameters;
 
 use std::sync::LazyLock;
 
@@ -12,21 +12,21 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Value, json};
 
-use crate::reply::Reply;
+use crate::response::ResponseBuilder;
 
 pub const PATH: &str = "/openapi.json";
 
-pub fn answer() -> Reply {
+pub fn respond() -> ResponseBuilder {
     static DOCUMENT: LazyLock<Bytes> = LazyLock::new(|| document().to_string().into());
-    let reply = Reply::new(StatusCode::OK).fixed(CACHE_CONTROL, "no-cache");
-    reply.fixed(CONTENT_TYPE, "application/json").body(DOCUMENT.clone())
+    let response = ResponseBuilder::new(StatusCode::OK).static_header(CACHE_CONTROL, "no-cache");
+    response.static_header(CONTENT_TYPE, "application/json").body(DOCUMENT.clone())
 }
 
 fn document() -> Value {
     let mut schemas = Schemas::new();
     let paths = operations::paths(&mut schemas);
-    let mut definitions = schemas.taken.take_definitions(true);
-    definitions.extend(schemas.given.take_definitions(true));
+    let mut definitions = schemas.requests.take_definitions(true);
+    definitions.extend(schemas.responses.take_definitions(true));
     json!({
         "openapi": "3.1.0",
         "info": {
@@ -41,8 +41,8 @@ fn document() -> Value {
         "security": [{"bearer": []}, {"access_token": []}, {}],
         "components": {
             "schemas": definitions,
-            "parameters": vocabulary::parameters(),
-            "headers": vocabulary::response_headers(),
+            "parameters": parameters::parameters(),
+            "headers": parameters::response_headers(),
             "securitySchemes": {
                 "bearer": {
                     "type": "http", "scheme": "bearer", "bearerFormat": "JWT",
@@ -59,8 +59,8 @@ fn document() -> Value {
 
 /// A field may be optional in one direction and not in the other, so each has its own generator.
 struct Schemas {
-    taken: SchemaGenerator,
-    given: SchemaGenerator,
+    requests: SchemaGenerator,
+    responses: SchemaGenerator,
 }
 
 impl Schemas {
@@ -68,17 +68,17 @@ impl Schemas {
         let settings = SchemaSettings::draft2020_12()
             .with(|settings| settings.definitions_path = "/components/schemas".into());
         Self {
-            taken: settings.clone().for_deserialize().into_generator(),
-            given: settings.for_serialize().into_generator(),
+            requests: settings.clone().for_deserialize().into_generator(),
+            responses: settings.for_serialize().into_generator(),
         }
     }
 
     fn request<T: JsonSchema>(&mut self) -> Value {
-        json!({"schema": self.taken.subschema_for::<T>()})
+        json!({"schema": self.requests.subschema_for::<T>()})
     }
 
     fn response<T: JsonSchema>(&mut self) -> Value {
-        json!({"schema": self.given.subschema_for::<T>()})
+        json!({"schema": self.responses.subschema_for::<T>()})
     }
 }
 
@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn every_status_of_a_refusal_is_among_the_answers_to_an_append() {
-        let (_, refusals) = include_str!("../problem.rs").split_once("match *refusal").unwrap();
+        let (_, refusals) = include_str!("../error.rs").split_once("match *refusal").unwrap();
         let answers = &document()["paths"]["/v1/stream/{name}"]["post"]["responses"];
         for status in (400..600).map(|code| http::StatusCode::from_u16(code).unwrap()) {
             let Some(reason) = status.canonical_reason() else { continue };
@@ -108,11 +108,11 @@ mod tests {
     fn every_header_and_path_that_the_code_knows_is_in_an_operation() {
         let paths = document()["paths"].to_string().to_lowercase();
         for (source, marker, place) in [
-            (include_str!("../streams/fields.rs"), "=> &mut fields.", "parameters/"),
+            (include_str!("../streams/write.rs"), "=> &mut fields.", "parameters/"),
             (include_str!("../header.rs"), "FRESHET_", "headers/"),
             (include_str!("../header.rs"), "PRODUCER_", "headers/"),
             (include_str!("../header.rs"), "STREAM_", "headers/"),
-            (include_str!("../door.rs"), "\"/v1/", "\""),
+            (include_str!("../router.rs"), "\"/v1/", "\""),
             (include_str!("../batch/mod.rs"), "(\"/v1/", "\""),
         ] {
             assert_ne!(literals(source, marker).count(), 0, "{marker}");

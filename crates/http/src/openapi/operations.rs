@@ -5,8 +5,8 @@ use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
 
 use super::Schemas;
-use crate::batch::json::{self, Line, Reading, Said, Step};
-use crate::streams::format::Record;
+use crate::batch::json::{self, JsonItem, JsonRead, JsonResult, JsonTailLine};
+use crate::streams::format::NumberedRecord;
 
 const SETTINGS: &str = "Stream-TTL Stream-Expires-At Freshet-Retention Stream-Closed";
 const STATE: &str = "Stream-Next-Offset Freshet-First-Offset Freshet-Stream-Epoch \
@@ -17,7 +17,7 @@ const RECEIPT: &str = "Stream-Next-Offset Stream-Closed Freshet-Stream-Epoch \
     Producer-Epoch Producer-Seq";
 
 /// A status, what it means, and its headers.
-const PROBLEMS: &[(u16, &str, &str)] = &[
+const ERRORS: &[(u16, &str, &str)] = &[
     (400, "Malformed, or past the stream's end.", "Stream-Next-Offset"),
     (401, "The token is missing, wrong or has expired.", ""),
     (403, "Beyond the token's scope, or the producer's epoch is stale.", "Producer-Epoch"),
@@ -79,7 +79,7 @@ fn append() -> Operation {
 }
 
 fn read(schemas: &mut Schemas) -> Operation {
-    let numbered = schemas.response::<Vec<Record>>();
+    let numbered = schemas.response::<Vec<NumberedRecord>>();
     let either = json!({"anyOf": [numbered["schema"], {"type": "array"}]});
     let parameters = "offset last since live cursor format If-None-Match Last-Event-ID \
         Accept-Encoding";
@@ -112,17 +112,17 @@ fn list(schemas: &mut Schemas) -> Operation {
 
 fn batch(schemas: &mut Schemas) -> Operation {
     Operation::new("batch", "Do many things to many streams", &["Accept-Encoding"])
-        .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<Step>>()}), true)
+        .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<JsonItem>>()}), true)
         .answers(200, "A result for each item, in order. Each succeeds or fails alone.", &[])
-        .with(json!({json::MEDIA_TYPE: schemas.response::<Vec<Said>>()}))
+        .with(json!({json::MEDIA_TYPE: schemas.response::<Vec<JsonResult>>()}))
         .fails(&[408, 413, 415])
 }
 
 fn tail(schemas: &mut Schemas) -> Operation {
     Operation::new("tail", "Follow many streams", &[])
-        .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<Reading>>()}), true)
+        .takes(json!({json::MEDIA_TYPE: schemas.request::<Vec<JsonRead>>()}), true)
         .answers(200, "Lines of JSON, each as in the schema, or empty.", &[])
-        .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<Line>()}))
+        .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonTailLine>()}))
         .fails(&[408, 413, 415])
 }
 
@@ -162,7 +162,7 @@ impl Operation {
 
     /// A problem's body is a line that says what to change.
     fn fails(mut self, statuses: &[u16]) -> Self {
-        for &(status, meaning, headers) in PROBLEMS.iter().filter(|it| statuses.contains(&it.0)) {
+        for &(status, meaning, headers) in ERRORS.iter().filter(|it| statuses.contains(&it.0)) {
             self = self.answers(status, meaning, &[headers]);
             self.0["responses"][status.to_string()]["content"] = json!({"text/plain": {}});
         }

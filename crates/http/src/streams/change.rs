@@ -8,26 +8,26 @@ use http::header::{CACHE_CONTROL, HOST, LOCATION};
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 
-use super::fields::Fields;
-use super::{fork, mismatch, receive};
+use super::write::WriteHeaders;
+use super::{fork, receive, unexpected_answer};
 use crate::auth::Access;
+use crate::error::ApiError;
 use crate::header::*;
-use crate::problem::Problem;
-use crate::reply::Reply;
-use crate::transport::{Exchange, Upload};
+use crate::response::ResponseBuilder;
+use crate::transport::{RequestContext, Upload};
 use crate::{notation, records};
 
 /// A PUT, but for its body.
-pub struct Creation {
+pub struct CreateRequest {
     settings: Settings,
     closed: bool,
     location: Vec<u8>,
     fork: Option<Box<Fork>>,
 }
 
-impl Creation {
-    pub fn parse(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Self, Problem> {
-        let fields = Fields::of(&head.headers)?;
+impl CreateRequest {
+    pub fn parse(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Self, ApiError> {
+        let fields = WriteHeaders::of(&head.headers)?;
         let content_type = fields.content_type().transpose()?.unwrap_or_default();
         let settings =
             Settings { content_type, expiry: fields.expiry()?, retention: fields.retention()? };
@@ -39,17 +39,17 @@ impl Creation {
         })
     }
 
-    pub async fn answer(
+    pub async fn respond(
         self,
         name: StreamName,
         upload: Upload,
         access: &Access,
         node: &Node,
-        exchange: &Exchange,
-    ) -> Result<Reply, Problem> {
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
         let Self { settings, closed, location, fork } = self;
-        let (is_fork, streams) = (fork.is_some(), node.streams(exchange.requester()));
-        let body = receive(upload, access, exchange).await?;
+        let (is_fork, streams) = (fork.is_some(), node.streams(context.requester()));
+        let body = receive(upload, access, context).await?;
         let outcome = match fork {
             // Boxed, so that no other request's future has to make room for it.
             Some(fork) => Box::pin(fork::create(name, fork, body, streams, node)).await?,
@@ -69,8 +69,8 @@ impl Creation {
                 .number(FRESHET_FIRST_SEQ, 0)
                 .number(FRESHET_RECORD_COUNT, info.next.0)),
             Ok(Answer::Found(info)) => Ok(describe(StatusCode::OK, &info)),
-            Ok(_) => Err(mismatch()),
-            Err(gone @ Refusal::Gone) => Err(Problem::conflict(gone)),
+            Ok(_) => Err(unexpected_answer()),
+            Err(gone @ Refusal::Gone) => Err(ApiError::conflict(gone)),
             Err(refusal) => Err(refusal.into()),
         }
     }
@@ -90,44 +90,44 @@ fn location(head: &Parts, is_encrypted: bool) -> Vec<u8> {
 }
 
 /// A stream's state, as headers.
-pub fn describe(status: StatusCode, info: &Info) -> Reply {
-    let reply = Reply::new(status)
-        .fixed(CACHE_CONTROL, "no-store")
+pub fn describe(status: StatusCode, info: &Info) -> ResponseBuilder {
+    let response = ResponseBuilder::new(status)
+        .static_header(CACHE_CONTROL, "no-store")
         .content_type(&info.settings.content_type)
         .offset(STREAM_NEXT_OFFSET, info.next)
         .offset(FRESHET_FIRST_OFFSET, info.first)
         .number(FRESHET_STREAM_EPOCH, info.epoch.0)
         .flag(STREAM_CLOSED, info.closed);
-    let reply = match info.settings.retention {
-        Some(retention) => reply.number(FRESHET_RETENTION, retention.as_secs()),
-        None => reply,
+    let response = match info.settings.retention {
+        Some(retention) => response.number(FRESHET_RETENTION, retention.as_secs()),
+        None => response,
     };
     match info.settings.expiry {
-        Expiry::Never => reply,
-        Expiry::Idle { seconds } => reply.number(STREAM_TTL, seconds),
-        Expiry::At(time) => reply.text(STREAM_EXPIRES_AT, notation::write_time(time)),
+        Expiry::Never => response,
+        Expiry::Idle { seconds } => response.number(STREAM_TTL, seconds),
+        Expiry::At(time) => response.text(STREAM_EXPIRES_AT, notation::write_time(time)),
     }
 }
 
 /// A POST, but for its body.
-pub struct Addition {
+pub struct AppendRequest {
     append: Append,
     /// Whether the request has a valid Content-Type. One that only closes needs none.
-    typed: bool,
+    has_content_type: bool,
 }
 
-impl Addition {
-    pub fn parse(fields: &Fields) -> Result<Self, Problem> {
+impl AppendRequest {
+    pub fn parse(fields: &WriteHeaders) -> Result<Self, ApiError> {
         if fields.fork != [None; 3] {
-            return Err(Problem::bad("fork a stream with PUT"));
+            return Err(ApiError::bad_request("fork a stream with PUT"));
         }
         let or_create = if fields.creates()? { Some(fields.expiry()?) } else { None };
         let content_type = match fields.content_type() {
-            Some(Err(problem)) if or_create.is_some() || !fields.closes() => return Err(problem),
+            Some(Err(error)) if or_create.is_some() || !fields.closes() => return Err(error),
             content_type => content_type.and_then(Result::ok),
         };
         Ok(Self {
-            typed: content_type.is_some(),
+            has_content_type: content_type.is_some(),
             append: Append {
                 content_type: content_type.unwrap_or_default(),
                 bodies: Default::default(),
@@ -141,53 +141,61 @@ impl Addition {
         })
     }
 
-    pub async fn answer(
+    pub async fn respond(
         self,
         name: StreamName,
         upload: Upload,
         access: &Access,
         node: &Node,
-        exchange: &Exchange,
-    ) -> Result<Reply, Problem> {
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
         let append = self
-            .with_body(&receive(upload, access, exchange).await?, node.config().max_record_bytes)?;
+            .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
         let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
-        match node.streams(exchange.requester()).call(name, Op::Append(append)).await? {
+        match node.streams(context.requester()).call(name, Op::Append(append)).await? {
             Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
-            _ => Err(mismatch()),
+            _ => Err(unexpected_answer()),
         }
     }
 
-    fn with_body(self, body: &[u8], record_bytes: usize) -> Result<Append, Problem> {
-        let Self { append, typed } = self;
+    fn with_body(self, body: &[u8], record_bytes: usize) -> Result<Append, ApiError> {
+        let Self { append, has_content_type } = self;
         match body {
             [] if append.close => Ok(append),
-            [] => Err(Problem::bad("send a body to append, or Stream-Closed: true to close")),
-            _ if !typed => Err(Problem::bad("send the stream's Content-Type with the body")),
+            [] => {
+                Err(ApiError::bad_request("send a body to append, or Stream-Closed: true to close"))
+            }
+            _ if !has_content_type => {
+                Err(ApiError::bad_request("send the stream's Content-Type with the body"))
+            }
             _ => match records::split(body, &append.content_type, record_bytes)? {
-                none if none.is_empty() => Err(Problem::bad("put at least one value in the array")),
+                none if none.is_empty() => {
+                    Err(ApiError::bad_request("put at least one value in the array"))
+                }
                 bodies => Ok(Append { bodies, ..append }),
             },
         }
     }
 }
 
-fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> Reply {
+fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
     // A producer tells new records from a duplicate by the status. Everybody else gets 204.
     let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());
     let status =
         if stored && producer_epoch.is_some() { StatusCode::OK } else { StatusCode::NO_CONTENT };
-    let mut reply = Reply::new(status)
+    let mut response = ResponseBuilder::new(status)
         .number(FRESHET_STREAM_EPOCH, ack.epoch.0)
         .flag(STREAM_CLOSED, ack.closed_at.is_some());
     if let Some(records) = ack.records {
-        reply = reply
+        response = response
             .offset(STREAM_NEXT_OFFSET, records.end)
             .number(FRESHET_FIRST_SEQ, records.start.0)
             .number(FRESHET_RECORD_COUNT, records.end - records.start);
     }
     match producer_epoch.zip(ack.highest_counter) {
-        Some((epoch, counter)) => reply.number(PRODUCER_EPOCH, epoch).number(PRODUCER_SEQ, counter),
-        None => reply,
+        Some((epoch, counter)) => {
+            response.number(PRODUCER_EPOCH, epoch).number(PRODUCER_SEQ, counter)
+        }
+        None => response,
     }
 }

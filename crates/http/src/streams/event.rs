@@ -10,10 +10,10 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::{Buf, Bytes};
 use freshet_core::stream::{Chunk, Refusal};
 
-use super::bookmark::Bookmark;
-use super::format::Format;
+use super::event_id::EventId;
+use super::format::ReadFormat;
 use crate::notation::Offset;
-use crate::transport::{Exchange, Holding};
+use crate::transport::{EvictableMemory, RequestContext};
 
 /// The payload that goes into one frame. It is a multiple of 3, so base64 pads only the last.
 const FRAME_PAYLOAD_BYTES: usize = 96 << 10;
@@ -25,37 +25,37 @@ const FRAMING_BYTES: usize = 208;
 ///
 /// The id belongs to the first event. A browser takes it at the moment that it hands over the
 /// records, so a cut at any byte leaves the two in step.
-pub struct Frames {
+pub struct EventFrames {
     first: Option<Bytes>,
     /// What has yet to be encoded.
     payload: Bytes,
     is_textual: bool,
     /// It goes out with the last frame.
-    control: Option<Control>,
+    control: Option<ControlEvent>,
     /// For a payload that outlasts the first frame.
-    _memory: Option<Arc<Holding>>,
+    _memory: Option<Arc<EvictableMemory>>,
 }
 
-struct Control {
+struct ControlEvent {
     next: Offset,
     /// None if the stream has ended.
     cursor: Option<u64>,
     is_up_to_date: bool,
 }
 
-impl Frames {
+impl EventFrames {
     /// Refuses if the tenant has no room for them.
     pub fn new(
         chunk: &Chunk,
-        format: Format,
+        format: ReadFormat,
         cursor: u64,
-        exchange: &Exchange,
+        context: &RequestContext,
     ) -> Result<Self, Refusal> {
         let size = format.size(chunk);
         let is_large = size > FRAME_PAYLOAD_BYTES;
-        let _memory = is_large.then(|| exchange.keep_for_response(size)).transpose()?;
+        let _memory = is_large.then(|| context.keep_for_response(size)).transpose()?;
         let has_data = !chunk.spans.is_empty();
-        let control = Control {
+        let control = ControlEvent {
             next: Offset::from(chunk.end()),
             cursor: (!chunk.is_final()).then_some(cursor),
             is_up_to_date: chunk.is_up_to_date(),
@@ -65,7 +65,7 @@ impl Frames {
         let mut frames = Self { first: None, payload, is_textual, control: Some(control), _memory };
         let mut frame = frames.empty_frame();
         frame.extend_from_slice(b"id:");
-        Bookmark::write(chunk, &mut frame);
+        EventId::write(chunk, &mut frame);
         frame.push(b'\n');
         if has_data {
             frame.extend_from_slice(b"event: data\n");
@@ -74,7 +74,7 @@ impl Frames {
         }
         let first = frames.finish(frame);
         if !is_large {
-            exchange.room_for(first.len())?;
+            context.room_for(first.len())?;
         }
         Ok(Self { first: Some(first), ..frames })
     }
@@ -103,7 +103,7 @@ impl Frames {
     }
 }
 
-impl Iterator for Frames {
+impl Iterator for EventFrames {
     type Item = Bytes;
 
     fn next(&mut self) -> Option<Bytes> {
@@ -116,7 +116,7 @@ impl Iterator for Frames {
     }
 }
 
-impl Control {
+impl ControlEvent {
     fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(b"event: control\ndata:{\"streamNextOffset\":\"");
         out.extend_from_slice(self.next.as_bytes());
@@ -135,7 +135,7 @@ impl Control {
 }
 
 /// Whether the payload is sent as it is, and not in base64.
-pub fn is_textual(chunk: &Chunk, format: Format) -> bool {
+pub fn is_textual(chunk: &Chunk, format: ReadFormat) -> bool {
     let content_type = format.content_type(chunk);
     content_type.is_json() || content_type.is_text()
 }

@@ -5,18 +5,18 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Expiry, Op, Outcome, Refusal};
 use freshet_node::{Node, Streams};
 
-use super::fields::Fields;
-use super::mismatch;
+use super::unexpected_answer;
+use super::write::WriteHeaders;
 use crate::auth::{Access, Right};
-use crate::problem::Problem;
-use crate::transport::Received;
+use crate::error::ApiError;
+use crate::transport::ReceivedBody;
 use crate::{notation, records};
 
 /// The fork that the headers ask for, if any, as yet without records.
-pub fn parse(fields: &Fields, access: &Access) -> Result<Option<Box<Fork>>, Problem> {
+pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>, ApiError> {
     let (source, offset, sub_offset) = match fields.fork {
         [None, None, None] => return Ok(None),
-        [None, ..] => return Err(Problem::bad("name the source in Stream-Forked-From")),
+        [None, ..] => return Err(ApiError::bad_request("name the source in Stream-Forked-From")),
         [Some(source), offset, sub_offset] => (source, offset, sub_offset),
     };
     let source = source_name(source)?;
@@ -33,27 +33,27 @@ pub fn parse(fields: &Fields, access: &Access) -> Result<Option<Box<Fork>>, Prob
     })))
 }
 
-fn source_name(path: &[u8]) -> Result<StreamName, Problem> {
+fn source_name(path: &[u8]) -> Result<StreamName, ApiError> {
     let name = str::from_utf8(path).ok().and_then(|path| path.strip_prefix("/v1/stream/"));
     let advice = "give Stream-Forked-From the source's path, such as /v1/stream/chat";
-    let name = name.ok_or_else(|| Problem::bad(advice))?;
-    StreamName::new(&notation::unescape(name)?).map_err(Problem::bad)
+    let name = name.ok_or_else(|| ApiError::bad_request(advice))?;
+    StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)
 }
 
 pub async fn create(
     name: StreamName,
     mut fork: Box<Fork>,
-    body: Received,
+    body: ReceivedBody,
     streams: Streams<'_>,
     node: &Node,
-) -> Result<Outcome, Problem> {
+) -> Result<Outcome, ApiError> {
     if !body.is_empty() {
         // Only the source can say how a body without a type is split into records.
         let content_type = match fork.content_type.take() {
             Some(content_type) => content_type,
-            None => match inspect_kin(&name, &fork.source, streams).await {
-                Ok(Answer::Found(fork_links)) => fork_links.settings.content_type,
-                Ok(_) => return Err(mismatch()),
+            None => match inspect_source(&name, &fork.source, streams).await {
+                Ok(Answer::Found(info)) => info.settings.content_type,
+                Ok(_) => return Err(unexpected_answer()),
                 Err(refusal) => return Ok(Err(refusal)),
             },
         };
@@ -65,7 +65,7 @@ pub async fn create(
 }
 
 /// A request that is sent again may find its source deleted, and then the fork has the same type.
-async fn inspect_kin(fork: &StreamName, source: &StreamName, streams: Streams<'_>) -> Outcome {
+async fn inspect_source(fork: &StreamName, source: &StreamName, streams: Streams<'_>) -> Outcome {
     match streams.call(source.clone(), Op::Inspect).await {
         Err(Refusal::Gone) => match streams.call(fork.clone(), Op::Inspect).await {
             Err(Refusal::NotFound) => Err(Refusal::Gone),

@@ -11,34 +11,35 @@ use serde_json::value::RawValue;
 use crate::records;
 
 /// The most that a number, a time and punctuation add to a record.
-const LABEL_BYTES: usize = 80;
+const RECORD_METADATA_BYTES: usize = 80;
 /// Escapes may make a text twice as long, and this many bytes more. Beyond that it goes in base64.
 const ESCAPES_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
+pub enum ReadFormat {
     Plain,
     Records,
 }
 
 #[derive(Serialize, JsonSchema)]
-pub struct Record<'a> {
+#[schemars(rename = "Record")]
+pub struct NumberedRecord<'a> {
     seq: Seq,
     timestamp_ms: Timestamp,
     #[serde(flatten)]
-    body: Body<'a>,
+    body: NumberedRecordBody<'a>,
 }
 
 /// `json` or `text` if the stream's content type and the record allow it.
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
-enum Body<'a> {
+enum NumberedRecordBody<'a> {
     Json(&'a RawValue),
     Text(&'a str),
     Base64(String),
 }
 
-impl Format {
+impl ReadFormat {
     pub fn content_type(self, chunk: &Chunk) -> &ContentType {
         static JSON: ContentType = ContentType::JSON;
         if self == Self::Plain { &chunk.info.settings.content_type } else { &JSON }
@@ -57,7 +58,7 @@ impl Format {
         let is_text = chunk.info.settings.content_type.is_text();
         let size = |body: &[u8]| {
             let as_text = is_text.then(|| escaped_size(body)).flatten().unwrap_or(0);
-            LABEL_BYTES + records::base64_size(body).max(as_text)
+            RECORD_METADATA_BYTES + records::base64_size(body).max(as_text)
         };
         "[]".len() + chunk.bodies().map(size).sum::<usize>()
     }
@@ -68,10 +69,10 @@ impl Format {
         }
         let content_type = &chunk.info.settings.content_type;
         let records = chunk.spans.iter().flat_map(|span| {
-            span.bodies.iter().zip(span.first.0..).map(|(body, seq)| Record {
+            span.bodies.iter().zip(span.first.0..).map(|(body, seq)| NumberedRecord {
                 seq: Seq(seq),
                 timestamp_ms: span.timestamp,
-                body: Body::new(body, content_type),
+                body: NumberedRecordBody::new(body, content_type),
             })
         });
         let mut json = serde_json::Serializer::new(Vec::with_capacity(self.size(chunk)));
@@ -83,7 +84,7 @@ impl Format {
     }
 }
 
-impl<'a> Body<'a> {
+impl<'a> NumberedRecordBody<'a> {
     fn new(body: &'a [u8], content_type: &ContentType) -> Self {
         if content_type.is_json()
             && let Ok(json) = serde_json::from_slice(body)
@@ -120,7 +121,7 @@ mod tests {
     proptest! {
         #[test]
         fn no_body_is_larger_than_the_size_that_it_is_charged(chunk in awkward_chunk()) {
-            for format in [Format::Plain, Format::Records] {
+            for format in [ReadFormat::Plain, ReadFormat::Records] {
                 prop_assert!(format.body(&chunk).len() <= format.size(&chunk));
             }
         }

@@ -1,15 +1,15 @@
-//! The Durable Streams protocol. A request becomes an [`Ask`] of validated parts, or a problem.
+//! The Durable Streams protocol. A request becomes an [`StreamRequest`] of validated parts, or a problem.
 
-mod bookmark;
 mod change;
 mod cursor;
 mod event;
-mod fields;
+mod event_id;
 mod fork;
 pub mod format;
 mod query;
 mod read;
 mod sse;
+mod write;
 
 use std::sync::Arc;
 
@@ -19,82 +19,86 @@ use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, StatusCode};
 
-use self::fields::Fields;
+use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
+use crate::error::ApiError;
 use crate::notation;
-use crate::problem::Problem;
-use crate::reply::Reply;
-use crate::transport::{Exchange, Received, Upload};
+use crate::response::ResponseBuilder;
+use crate::transport::{ReceivedBody, RequestContext, Upload};
 use freshet_admission::cost;
 
 pub const METHODS: &str = "GET, HEAD, POST, PUT, DELETE, OPTIONS";
 
-pub struct Ask {
+pub struct StreamRequest {
     name: StreamName,
-    verb: Verb,
+    operation: StreamOperation,
 }
 
-enum Verb {
-    Create(change::Creation),
-    Append(change::Addition),
-    Read(read::Reading),
+enum StreamOperation {
+    Create(change::CreateRequest),
+    Append(change::AppendRequest),
+    Read(read::ReadRequest),
     Inspect,
     Trim { before: Seq },
     Delete,
 }
 
-impl Ask {
+impl StreamRequest {
     /// `name` is as it stands in the path.
     pub fn parse(
         name: &str,
         head: &Parts,
         access: &Access,
         is_encrypted: bool,
-    ) -> Result<Self, Problem> {
-        let name = StreamName::new(&notation::unescape(name)?).map_err(Problem::bad)?;
+    ) -> Result<Self, ApiError> {
+        let name = StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)?;
         access.may(if head.method.is_safe() { Right::Read } else { Right::Write }, &name)?;
-        let verb = match head.method {
-            Method::POST => Verb::Append(change::Addition::parse(&Fields::of(&head.headers)?)?),
-            Method::GET => Verb::Read(read::Reading::parse(head)?),
-            Method::PUT => Verb::Create(change::Creation::parse(head, access, is_encrypted)?),
-            Method::HEAD => Verb::Inspect,
+        let operation = match head.method {
+            Method::POST => StreamOperation::Append(change::AppendRequest::parse(
+                &WriteHeaders::of(&head.headers)?,
+            )?),
+            Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
+            Method::PUT => {
+                StreamOperation::Create(change::CreateRequest::parse(head, access, is_encrypted)?)
+            }
+            Method::HEAD => StreamOperation::Inspect,
             Method::DELETE => match head.uri.query() {
-                Some(query) => Verb::Trim { before: query::trim_point(query)? },
-                None => Verb::Delete,
+                Some(query) => StreamOperation::Trim { before: query::trim_point(query)? },
+                None => StreamOperation::Delete,
             },
-            _ => return Err(Problem::OtherMethod { allowed: METHODS }),
+            _ => return Err(ApiError::MethodNotAllowed { allowed: METHODS }),
         };
-        Ok(Self { name, verb })
+        Ok(Self { name, operation })
     }
 
-    pub async fn answer(
+    pub async fn respond(
         self,
         upload: Upload,
         access: &Access,
         node: &Node,
-        exchange: &Arc<Exchange>,
-    ) -> Result<Reply, Problem> {
-        let op = match self.verb {
-            Verb::Create(creation) => {
-                return creation.answer(self.name, upload, access, node, exchange).await;
+        context: &Arc<RequestContext>,
+    ) -> Result<ResponseBuilder, ApiError> {
+        let op = match self.operation {
+            StreamOperation::Create(create) => {
+                return create.respond(self.name, upload, access, node, context).await;
             }
-            Verb::Append(addition) => {
-                return addition.answer(self.name, upload, access, node, exchange).await;
+            StreamOperation::Append(append) => {
+                return append.respond(self.name, upload, access, node, context).await;
             }
-            Verb::Read(reading) => {
-                upload.ignore(cost::REQUEST, exchange).await;
-                return reading.answer(self.name, access, node, exchange).await;
+            StreamOperation::Read(read) => {
+                upload.ignore(cost::REQUEST, context).await;
+                return read.respond(self.name, access, node, context).await;
             }
-            Verb::Inspect => Op::Inspect,
-            Verb::Trim { before } => Op::Trim { before },
-            Verb::Delete => Op::Delete,
+            StreamOperation::Inspect => Op::Inspect,
+            StreamOperation::Trim { before } => Op::Trim { before },
+            StreamOperation::Delete => Op::Delete,
         };
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
-        upload.ignore(cost::REQUEST, exchange).await;
-        match node.streams(exchange.requester()).call(self.name, op).await? {
+        upload.ignore(cost::REQUEST, context).await;
+        match node.streams(context.requester()).call(self.name, op).await? {
             Answer::Found(info) => Ok(change::describe(status, &info)),
-            Answer::Deleted => Ok(Reply::new(status)),
-            _ => Err(mismatch()),
+            Answer::Deleted => Ok(ResponseBuilder::new(status)),
+            _ => Err(unexpected_answer()),
         }
     }
 }
@@ -103,14 +107,14 @@ impl Ask {
 async fn receive(
     upload: Upload,
     access: &Access,
-    exchange: &Exchange,
-) -> Result<Received, Problem> {
-    let body = upload.read(Bodies::MAX_APPEND_BYTES, exchange).await?;
+    context: &RequestContext,
+) -> Result<ReceivedBody, ApiError> {
+    let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
     access.check_unexpired()?;
     Ok(body)
 }
 
 /// Answers come from peers too, so one of the wrong kind is not a reason to crash.
-fn mismatch() -> Problem {
-    Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "the stream's owner answered another question")
+fn unexpected_answer() -> ApiError {
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "the stream's owner answered another question")
 }

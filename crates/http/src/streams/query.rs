@@ -3,32 +3,32 @@
 use freshet_core::Seq;
 use freshet_core::stream::Start;
 
-use super::format::Format;
+use super::format::ReadFormat;
+use crate::error::ApiError;
 use crate::notation;
-use crate::problem::Problem;
 
 /// `offset=now`.
 pub const NOW: Start = Start::Last(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Query {
+pub struct ReadQuery {
     pub from: Start,
-    pub live: Option<Live>,
-    pub format: Format,
+    pub live: Option<LiveMode>,
+    pub format: ReadFormat,
     /// The `Stream-Cursor` that the client was given last.
     pub cursor: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Live {
+pub enum LiveMode {
     LongPoll,
     Sse,
 }
 
-impl Query {
-    pub fn parse(query: &str) -> Result<Self, Problem> {
+impl ReadQuery {
+    pub fn parse(query: &str) -> Result<Self, ApiError> {
         let (mut from, mut live, mut cursor) = (None, None, None);
-        let mut format = Format::Plain;
+        let mut format = ReadFormat::Plain;
         for pair in query.split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
             let repeated = match key {
@@ -40,24 +40,30 @@ impl Query {
                     false
                 }
                 "format" if value == "records" => {
-                    format = Format::Records;
+                    format = ReadFormat::Records;
                     false
                 }
-                "format" => return Err(Problem::bad("set format to records, or leave it out")),
+                "format" => {
+                    return Err(ApiError::bad_request("set format to records, or leave it out"));
+                }
                 _ => false,
             };
             if repeated {
-                return Err(Problem::bad("give one of offset, last and since, and live only once"));
+                return Err(ApiError::bad_request(
+                    "give one of offset, last and since, and live only once",
+                ));
             }
         }
         if live.is_some() && from.is_none() {
-            return Err(Problem::bad("give a live read an offset: -1 for the start, or now"));
+            return Err(ApiError::bad_request(
+                "give a live read an offset: -1 for the start, or now",
+            ));
         }
         Ok(Self { from: from.unwrap_or(Start::Oldest), live, format, cursor })
     }
 }
 
-fn start(key: &str, value: &str) -> Result<Start, Problem> {
+fn start(key: &str, value: &str) -> Result<Start, ApiError> {
     match (key, notation::unescape(value)?.as_bytes()) {
         ("last", count) => notation::number(key, count).map(Start::Last),
         ("since", time) => notation::time(key, time).map(Start::Time),
@@ -67,17 +73,17 @@ fn start(key: &str, value: &str) -> Result<Start, Problem> {
     }
 }
 
-fn mode(value: &str) -> Result<Live, Problem> {
+fn mode(value: &str) -> Result<LiveMode, ApiError> {
     match value {
-        "long-poll" => Ok(Live::LongPoll),
-        "sse" => Ok(Live::Sse),
-        _ => Err(Problem::bad("set live to long-poll or sse")),
+        "long-poll" => Ok(LiveMode::LongPoll),
+        "sse" => Ok(LiveMode::Sse),
+        _ => Err(ApiError::bad_request("set live to long-poll or sse")),
     }
 }
 
 /// A DELETE with any query at all is a trim or an error, so a misspelt trim deletes nothing.
-pub fn trim_point(query: &str) -> Result<Seq, Problem> {
+pub fn trim_point(query: &str) -> Result<Seq, ApiError> {
     let advice = "use ?before=<offset> to trim the stream, or no query at all to delete it";
-    let offset = query.strip_prefix("before=").ok_or_else(|| Problem::bad(advice))?;
+    let offset = query.strip_prefix("before=").ok_or_else(|| ApiError::bad_request(advice))?;
     notation::offset("`before`", notation::unescape(offset)?.as_bytes())
 }

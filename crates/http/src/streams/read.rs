@@ -12,60 +12,60 @@ use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
 use http::request::Parts;
 use tokio::time::{Instant, sleep_until};
 
-use super::bookmark::Bookmark;
-use super::query::{Live, NOW, Query};
-use super::{cursor, mismatch, sse};
+use super::event_id::EventId;
+use super::query::{LiveMode, NOW, ReadQuery};
+use super::{cursor, sse, unexpected_answer};
 use crate::auth::Access;
-use crate::compression::{Coding, WORTHWHILE_BYTES, vary};
+use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
+use crate::error::ApiError;
 use crate::header::*;
-use crate::problem::Problem;
-use crate::reply::Reply;
-use crate::transport::Exchange;
+use crate::response::ResponseBuilder;
+use crate::transport::RequestContext;
 
 const LONG_POLL: Duration = Duration::from_secs(15);
 /// A smaller live delivery may be going to thousands of readers at once, and is never compressed.
-const CATCHING_UP_BYTES: usize = 64 << 10;
+const MIN_COMPRESSED_LIVE_BYTES: usize = 64 << 10;
 
 /// A GET.
-pub struct Reading {
-    query: Query,
+pub struct ReadRequest {
+    query: ReadQuery,
     /// The entity tags of what the client has already.
     cached: Option<Box<[u8]>>,
-    coding: Coding,
+    coding: ContentCoding,
     /// The stream that an `EventSource` was reading before it reconnected.
     resumes: Option<StreamId>,
 }
 
-impl Reading {
-    pub fn parse(head: &Parts) -> Result<Self, Problem> {
-        let mut query = Query::parse(head.uri.query().unwrap_or_default())?;
+impl ReadRequest {
+    pub fn parse(head: &Parts) -> Result<Self, ApiError> {
+        let mut query = ReadQuery::parse(head.uri.query().unwrap_or_default())?;
         let mut resumes = None;
-        if query.live == Some(Live::Sse)
-            && let Some(Bookmark { next, stream }) = Bookmark::of(&head.headers)?
+        if query.live == Some(LiveMode::Sse)
+            && let Some(EventId { next, stream }) = EventId::of(&head.headers)?
         {
             (query.from, resumes) = (Start::At(next), stream);
         }
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
-        Ok(Self { query, cached, coding: Coding::accepted(&head.headers), resumes })
+        Ok(Self { query, cached, coding: ContentCoding::accepted(&head.headers), resumes })
     }
 
-    pub async fn answer(
+    pub async fn respond(
         self,
         name: StreamName,
         access: &Access,
         node: &Node,
-        exchange: &Arc<Exchange>,
-    ) -> Result<Reply, Problem> {
+        context: &Arc<RequestContext>,
+    ) -> Result<ResponseBuilder, ApiError> {
         if self.query.from == Start::Oldest {
-            exchange.admit_replay()?;
+            context.admit_replay()?;
         }
         if self.query.live.is_some() {
-            exchange.reserve_tails(1).await?;
+            context.reserve_tails(1).await?;
         }
         loop {
-            let reply = self.read(name.clone(), access, node, exchange).await;
-            if reply.is_ok() || !exchange.wait_for_room().await {
-                return reply;
+            let response = self.read(name.clone(), access, node, context).await;
+            if response.is_ok() || !context.wait_for_room().await {
+                return response;
             }
         }
     }
@@ -75,38 +75,39 @@ impl Reading {
         name: StreamName,
         access: &Access,
         node: &Node,
-        exchange: &Arc<Exchange>,
-    ) -> Result<Reply, Problem> {
-        let Query { from, live, format, cursor } = self.query;
-        let streams = node.streams(exchange.requester());
+        context: &Arc<RequestContext>,
+    ) -> Result<ResponseBuilder, ApiError> {
+        let ReadQuery { from, live, format, cursor } = self.query;
+        let streams = node.streams(context.requester());
         match live {
             None => match streams.call(name, Op::read(from)).await? {
-                Answer::Read(chunk) => self.render(chunk, node.host(), exchange).await,
-                _ => Err(mismatch()),
+                Answer::Read(chunk) => self.render(chunk, node.host(), context).await,
+                _ => Err(unexpected_answer()),
             },
-            Some(Live::LongPoll) => {
+            Some(LiveMode::LongPoll) => {
                 let mut tail = streams.tail(name, from);
                 let chunk = tokio::select! {
                     biased;
-                    lapsed = access.lapse() => return Err(lapsed),
-                    chunk = long_poll(&mut tail, exchange) => chunk?,
+                    error = access.invalidated() => return Err(error),
+                    chunk = long_poll(&mut tail, context) => chunk?,
                 };
-                let reply = if chunk.spans.is_empty() {
-                    place(StatusCode::NO_CONTENT, &chunk).fixed(CACHE_CONTROL, "no-store")
+                let response = if chunk.spans.is_empty() {
+                    position_headers(StatusCode::NO_CONTENT, &chunk)
+                        .static_header(CACHE_CONTROL, "no-store")
                 } else {
-                    self.render(chunk, node.host(), exchange).await?
+                    self.render(chunk, node.host(), context).await?
                 };
-                Ok(reply.number(STREAM_CURSOR, cursor::after(cursor, node.host())))
+                Ok(response.number(STREAM_CURSOR, cursor::after(cursor, node.host())))
             }
-            Some(Live::Sse) => {
-                sse::answer(
+            Some(LiveMode::Sse) => {
+                sse::respond(
                     streams.tail(name, from),
                     self.resumes,
                     format,
                     cursor,
                     access,
                     node.host(),
-                    exchange,
+                    context,
                 )
                 .await
             }
@@ -119,32 +120,35 @@ impl Reading {
         &self,
         mut chunk: Chunk,
         host: &Host,
-        exchange: &Exchange,
-    ) -> Result<Reply, Problem> {
-        let Query { from, live, format, .. } = self.query;
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
+        let ReadQuery { from, live, format, .. } = self.query;
         format.shorten(&mut chunk);
         let size = format.size(&chunk);
-        let varies = size >= if live.is_some() { CATCHING_UP_BYTES } else { WORTHWHILE_BYTES };
-        let compresses = varies && self.coding != Coding::Identity;
+        let varies =
+            size >= if live.is_some() { MIN_COMPRESSED_LIVE_BYTES } else { MIN_COMPRESSED_BYTES };
+        let compresses = varies && self.coding != ContentCoding::Identity;
         let tag = (from != NOW).then(|| entity_tag(&chunk));
         let is_cached = tag.as_ref().is_some_and(|tag| self.has_cached(tag));
 
-        let reply =
-            place(if is_cached { StatusCode::NOT_MODIFIED } else { StatusCode::OK }, &chunk);
-        let reply = if varies { vary(reply) } else { reply };
+        let response = position_headers(
+            if is_cached { StatusCode::NOT_MODIFIED } else { StatusCode::OK },
+            &chunk,
+        );
+        let response = if varies { vary(response) } else { response };
         let caching = if tag.is_none() || chunk.spans.is_empty() { "no-store" } else { "no-cache" };
-        let reply = match tag {
+        let response = match tag {
             // It stands for the records, and not for the bytes that they were compressed to.
-            Some(tag) if compresses => reply.text(ETAG, format!("W/{tag}")),
-            Some(tag) => reply.text(ETAG, tag),
-            None => reply,
+            Some(tag) if compresses => response.text(ETAG, format!("W/{tag}")),
+            Some(tag) => response.text(ETAG, tag),
+            None => response,
         };
-        let reply = reply.fixed(CACHE_CONTROL, caching);
+        let response = response.static_header(CACHE_CONTROL, caching);
         if is_cached {
-            return Ok(reply);
+            return Ok(response);
         }
-        exchange.room_for(size)?;
-        let reply = reply
+        context.room_for(size)?;
+        let response = response
             .content_type(format.content_type(&chunk))
             .number(FRESHET_FIRST_SEQ, chunk.start.0)
             .number(FRESHET_RECORD_COUNT, chunk.end() - chunk.start);
@@ -152,9 +156,9 @@ impl Reading {
         drop(chunk);
         // Boxed, so that a reader who waits does not carry room for this.
         Ok(if compresses {
-            Box::pin(self.coding.fill(reply, body, host)).await
+            Box::pin(self.coding.fill(response, body, host)).await
         } else {
-            reply.body(body)
+            response.body(body)
         })
     }
 
@@ -166,7 +170,7 @@ impl Reading {
 }
 
 /// The first chunk that has news, or else the empty one that says where the tail is.
-async fn long_poll(tail: &mut Tail, exchange: &Exchange) -> Result<Chunk, Refusal> {
+async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, Refusal> {
     let deadline = Instant::now() + LONG_POLL;
     let first = tail.next().await?;
     if !first.spans.is_empty() || first.is_final() {
@@ -175,22 +179,22 @@ async fn long_poll(tail: &mut Tail, exchange: &Exchange) -> Result<Chunk, Refusa
     tokio::select! {
         biased;
         next = tail.next() => next,
-        () = patience(deadline, exchange) => Ok(first),
+        () = patience(deadline, context) => Ok(first),
     }
 }
 
 /// Resolves when time is up or the node is shutting down.
-pub async fn patience(deadline: Instant, exchange: &Exchange) {
+pub async fn patience(deadline: Instant, context: &RequestContext) {
     tokio::select! {
         biased;
-        () = exchange.closing() => {}
+        () = context.closing() => {}
         () = sleep_until(deadline) => {}
     }
 }
 
 /// Says where the reader stands after this chunk.
-fn place(status: StatusCode, chunk: &Chunk) -> Reply {
-    Reply::to_read(status)
+fn position_headers(status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
+    ResponseBuilder::for_read(status)
         .offset(STREAM_NEXT_OFFSET, chunk.end())
         .flag(STREAM_UP_TO_DATE, chunk.is_up_to_date())
         .flag(STREAM_CLOSED, chunk.is_final())

@@ -19,11 +19,11 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::sleep;
 
-use super::content::{Content, Outgoing};
-use super::line::Line;
-use super::socket::Socket;
-use super::{ConnectionExecutor, Exchange, Upload};
-use crate::auth::{Identified, Identity, Wicket};
+use super::body::{MeteredBody, ResponseBody};
+use super::socket::ThrottledSocket;
+use super::state::ConnectionState;
+use super::{ConnectionExecutor, RequestContext, Upload};
+use crate::auth::{AuthResult, Authentication, ConnectionAuthCache};
 use crate::header::PREFER;
 
 /// Time on a connection passes in rounds, so that no request or response needs a timer for it.
@@ -34,25 +34,25 @@ const IDLE_ROUNDS: u32 = 2;
 const LAST_CALL: Duration = Duration::from_secs(1);
 /// Requests beyond this many on an HTTP/2 connection wait in the client. A gateway with more tails
 /// opens more connections, which also spreads them over the node's threads.
-const MOST_STREAMS: u32 = 4096;
+const MAX_HTTP2_STREAMS: u32 = 4096;
 /// A client that says it will wait for less than this, in seconds, is taken to give up.
 const PATIENT_FROM_S: u64 = 10;
 
-pub trait Handler: Clone + Send + Sync + 'static {
+pub trait RequestHandler: Clone + Send + Sync + 'static {
     /// This connection's way of telling whose a request is.
-    fn wicket(&self) -> &Wicket;
+    fn auth_cache(&self) -> &ConnectionAuthCache;
 
-    fn identify(&self, head: &Parts) -> Identified {
-        self.wicket().identify(head)
+    fn authenticate(&self, head: &Parts) -> Authentication {
+        self.auth_cache().authenticate(head)
     }
 
     fn handle(
-        session: Arc<Session<Self>>,
-        exchange: Arc<Exchange>,
-        identity: Identity,
+        handler: Arc<ConnectionHandler<Self>>,
+        context: Arc<RequestContext>,
+        auth: AuthResult,
         head: Parts,
         upload: Upload,
-    ) -> impl Future<Output = Response<Content>> + Send + 'static;
+    ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static;
 
     /// The answer to a request that is not admitted. It has no body, so that it holds no memory.
     fn refuse(&self, head: &Parts) -> Response<()>;
@@ -60,10 +60,10 @@ pub trait Handler: Clone + Send + Sync + 'static {
 
 /// A connection's own copy of the handler, so that its requests count references among themselves
 /// and not with every other core.
-pub struct Session<H>(H);
+pub struct ConnectionHandler<H>(H);
 
-impl<H> Session<H> {
-    pub fn handler(&self) -> &H {
+impl<H> ConnectionHandler<H> {
+    pub fn get(&self) -> &H {
         &self.0
     }
 }
@@ -74,7 +74,7 @@ fn settings(executor: ConnectionExecutor) -> Builder<ConnectionExecutor> {
     builder.http1().max_buf_size(64 << 10).writev(true);
     builder
         .http2()
-        .max_concurrent_streams(MOST_STREAMS)
+        .max_concurrent_streams(MAX_HTTP2_STREAMS)
         // A gateway drops many readers at once.
         .max_pending_accept_reset_streams(4_096)
         .initial_stream_window_size(1 << 20)
@@ -86,38 +86,39 @@ fn settings(executor: ConnectionExecutor) -> Builder<ConnectionExecutor> {
     builder
 }
 
-pub(super) async fn serve<H: Handler>(
+pub(super) async fn serve<H: RequestHandler>(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     handler: H,
-    line: Arc<Line>,
+    connection: Arc<ConnectionState>,
 ) {
     let executor = ConnectionExecutor::default();
-    executor.clone().run(pin!(converse(socket, handler, line, executor))).await;
+    executor.clone().run(pin!(drive(socket, handler, connection, executor))).await;
 }
 
-async fn converse<H: Handler>(
+async fn drive<H: RequestHandler>(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     handler: H,
-    line: Arc<Line>,
+    connection: Arc<ConnectionState>,
     executor: ConnectionExecutor,
 ) {
-    let session = Arc::new(Session(handler));
+    let handler = Arc::new(ConnectionHandler(handler));
     let is_http2 = AtomicBool::new(false);
     let service = service_fn(|request: Request<Incoming>| {
         is_http2.store(request.version() == Version::HTTP_2, Relaxed);
-        respond(&session, &line, &executor, request).never_error()
+        admit_and_handle(&handler, &connection, &executor, request).never_error()
     });
     let read_in_poll_bytes = Arc::<AtomicUsize>::default();
-    let socket = TokioIo::new(Socket::new(socket, line.clone(), read_in_poll_bytes.clone()));
-    let mut connection =
+    let socket =
+        TokioIo::new(ThrottledSocket::new(socket, connection.clone(), read_in_poll_bytes.clone()));
+    let mut protocol =
         pin!(settings(executor.clone()).serve_connection(socket, service).into_owned());
     let account = |polled: Poll<_>| {
         read_in_poll_bytes.store(0, Relaxed);
-        line.free_finished_slots();
+        connection.free_finished_slots();
         polled
     };
     let shutdown = async {
-        line.closing.cancelled().await;
+        connection.closing.cancelled().await;
         // HTTP/1.1 has no GOAWAY: a request that crosses the closing of its connection is lost.
         if !is_http2.load(Relaxed) {
             sleep(LAST_CALL).await;
@@ -126,51 +127,56 @@ async fn converse<H: Handler>(
     tokio::select! {
         biased;
         // An error here is the client's, and it has been told if it could be.
-        _ = poll_fn(|context| account(connection.as_mut().poll(context))) => return,
+        _ = poll_fn(|context| account(protocol.as_mut().poll(context))) => return,
         () = shutdown => {}
-        () = until_unused(&line, 0) => {}
+        () = until_unused(&connection, 0) => {}
     }
-    connection.as_mut().graceful_shutdown();
+    protocol.as_mut().graceful_shutdown();
     tokio::select! {
-        _ = poll_fn(|context| account(connection.as_mut().poll(context))) => {}
-        () = until_unused(&line, IDLE_ROUNDS - 1) => {}
+        _ = poll_fn(|context| account(protocol.as_mut().poll(context))) => {}
+        () = until_unused(&connection, IDLE_ROUNDS - 1) => {}
     }
 }
 
 /// Admits the request and has it handled, or else refuses it at the least possible cost.
-fn respond<H: Handler>(
-    session: &Arc<Session<H>>,
-    line: &Arc<Line>,
+fn admit_and_handle<H: RequestHandler>(
+    handler: &Arc<ConnectionHandler<H>>,
+    connection: &Arc<ConnectionState>,
     executor: &ConnectionExecutor,
     request: Request<Incoming>,
-) -> impl Future<Output = Response<Outgoing>> + use<H> {
+) -> impl Future<Output = Response<MeteredBody>> + use<H> {
     let (head, body) = request.into_parts();
-    let Identified { tenant, identity, missed_cache } = session.handler().identify(&head);
-    let signature = if missed_cache { cost::CHECKING_A_SIGNATURE } else { 0 };
-    line.cpu_debt.fetch_add(cost::PARSING_A_HEAD + signature, Relaxed);
+    let Authentication { tenant, auth, missed_cache } = handler.get().authenticate(&head);
+    let signature = if missed_cache { cost::VERIFY_SIGNATURE } else { 0 };
+    connection.cpu_debt.fetch_add(cost::PARSE_HEADERS + signature, Relaxed);
     let (upload, is_http2) = (Upload::new(&head, body), head.version == Version::HTTP_2);
     let reset = || is_http2.then(|| executor.abort_handle());
-    let exchange =
-        match Exchange::admit(line.open_request(tenant), tenant, preference(&head), reset) {
-            Ok(exchange) => exchange,
-            Err((open, retry_after_s)) => {
-                let mut refusal = session.handler().refuse(&head).map(|()| Outgoing::default());
-                if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
-                    *seconds = retry_after_s.into();
-                }
-                return upload.discard().map(move |()| (refusal, open).0).left_future();
+    let context = match RequestContext::admit(
+        connection.open_request(tenant),
+        tenant,
+        preference(&head),
+        reset,
+    ) {
+        Ok(context) => context,
+        Err((open, retry_after_s)) => {
+            let mut refusal = handler.get().refuse(&head).map(|()| MeteredBody::default());
+            if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
+                *seconds = retry_after_s.into();
             }
-        };
+            return upload.discard().map(move |()| (refusal, open).0).left_future();
+        }
+    };
     // Boxed here, or hyper would copy its kilobytes several times, and for each refusal too.
-    let answer = H::handle(session.clone(), exchange.clone(), identity, head, upload).boxed();
+    let answer = H::handle(handler.clone(), context.clone(), auth, head, upload).boxed();
     let answer = answer.map(move |mut response| {
-        let is_unwelcome = || {
-            response.status() == StatusCode::TOO_MANY_REQUESTS && exchange.line().is_in_the_way()
+        let should_make_room = || {
+            response.status() == StatusCode::TOO_MANY_REQUESTS
+                && context.connection().is_memory_wanted()
         };
-        if !is_http2 && (exchange.line().closing.is_cancelled() || is_unwelcome()) {
+        if !is_http2 && (context.connection().closing.is_cancelled() || should_make_room()) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        response.map(|content| Outgoing::new(content, exchange))
+        response.map(|content| MeteredBody::new(content, context))
     });
     answer.right_future()
 }
@@ -183,10 +189,10 @@ fn preference(head: &Parts) -> Option<Patience> {
 }
 
 /// Resolves when nothing has moved on the connection for too long, given `quiet` rounds so far.
-async fn until_unused(line: &Line, mut quiet: u32) {
+async fn until_unused(connection: &ConnectionState, mut quiet: u32) {
     while quiet < IDLE_ROUNDS {
         sleep(ROUND).await;
-        quiet = if line.was_used() { 0 } else { quiet + 1 };
+        quiet = if connection.was_used() { 0 } else { quiet + 1 };
     }
 }
 

@@ -15,8 +15,8 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use super::line::Line;
-use super::{Handler, connection};
+use super::state::ConnectionState;
+use super::{RequestHandler, connection};
 
 /// Longer than the node holds a request.
 const FINISH_WITHIN: Duration = Duration::from_secs(15);
@@ -29,23 +29,25 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
-    handler: impl Handler,
+    handler: impl RequestHandler,
     admission: Arc<Admission>,
     closing: CancellationToken,
 ) {
     let connections = TaskTracker::new();
-    let open = async |socket: TcpStream, is_in_crowd: bool| {
+    let open = async |socket: TcpStream, was_backlogged: bool| {
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
         let (hang_up, hung_up) = AbortHandle::new_pair();
-        let (handler, tenant) = (handler.clone(), handler.wicket().first_tenant());
-        let line = Line::open(admission.clone(), tenant, closing.child_token(), hang_up).await?;
-        if is_in_crowd {
-            line.note_crowd_behind();
+        let (handler, tenant) = (handler.clone(), handler.auth_cache().first_tenant());
+        let connection =
+            ConnectionState::open(admission.clone(), tenant, closing.child_token(), hang_up)
+                .await?;
+        if was_backlogged {
+            connection.note_accept_backlog();
         }
         let serving = match &tls {
-            Some(tls) => serve_encrypted(socket, tls.clone().into(), handler, line).boxed(),
-            None => connection::serve(socket, handler, line).boxed(),
+            Some(tls) => serve_encrypted(socket, tls.clone().into(), handler, connection).boxed(),
+            None => connection::serve(socket, handler, connection).boxed(),
         };
         Some(connections.spawn(Abortable::new(serving, hung_up)))
     };
@@ -84,24 +86,24 @@ pub async fn serve(
 async fn serve_encrypted(
     socket: TcpStream,
     tls: TlsAcceptor,
-    handler: impl Handler,
-    line: Arc<Line>,
+    handler: impl RequestHandler,
+    connection: Arc<ConnectionState>,
 ) {
     // A failure is the client's, and rustls has told it.
     if let Ok(Ok(socket)) = timeout(HANDSHAKE_WITHIN, tls.accept(socket)).await {
-        connection::serve(Box::new(socket), handler, line).await;
+        connection::serve(Box::new(socket), handler, connection).await;
     }
 }
 
 pub async fn serve_one(
     socket: impl Duplex + 'static,
-    handler: impl Handler,
+    handler: impl RequestHandler,
     admission: Arc<Admission>,
 ) {
     let (closing, (hang_up, hung_up)) = (CancellationToken::new(), AbortHandle::new_pair());
-    let tenant = handler.wicket().first_tenant();
-    if let Some(line) = Line::open(admission, tenant, closing, hang_up).await {
-        let _ = Abortable::new(connection::serve(socket, handler, line), hung_up).await;
+    let tenant = handler.auth_cache().first_tenant();
+    if let Some(connection) = ConnectionState::open(admission, tenant, closing, hang_up).await {
+        let _ = Abortable::new(connection::serve(socket, handler, connection), hung_up).await;
     }
 }
 

@@ -16,9 +16,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::frames::FrameCounter;
-use super::line::Line;
+use super::frame_counter::FrameCounter;
 use super::priority::MORE_REQUESTS;
+use super::state::ConnectionState;
 
 /// How much is read in one poll of a connection. h2 would otherwise parse all that the socket has,
 /// into memory that nothing counts, before the first of those requests was seen.
@@ -30,13 +30,13 @@ const ANONYMOUS_READ_BYTES: usize = 512;
 /// then waits for one round of turns, however many others its connection brings, and few overtake each
 /// other. An empty socket does not end the turn, since most of the backlog may still be in the client.
 const TURN: Duration = Duration::from_millis(100);
-const TURN_BYTES: usize = 2 << 20;
+const READ_BURST_BYTES: usize = 2 << 20;
 /// How much of that is read in one poll.
 const LARGE_READ_BYTES: usize = 256 << 10;
 /// A connection is backlogged if one poll has brought so many requests.
 const BACKLOGGED_REQUESTS: u32 = 32;
 /// The processor time that a connection may owe before it has to wait for a turn.
-const CREDIT: u32 = cost::of_reading(READ_PER_POLL_BYTES);
+const MAX_CPU_DEBT: u32 = cost::of_reading(READ_PER_POLL_BYTES);
 /// About the memory of the requests that one poll brings.
 const REQUESTS_PER_POLL_BYTES: usize = 256 << 10;
 /// A connection's buffers stay at their first size until it reads this much without answering.
@@ -44,38 +44,42 @@ const SMALL_BUFFER_BYTES: usize = 8 << 10;
 /// They also do if each read is only this large.
 const TRICKLE_BYTES: usize = 4 << 10;
 
-pub(super) struct Socket<S> {
+pub(super) struct ThrottledSocket<S> {
     socket: S,
-    line: Arc<Line>,
+    connection: Arc<ConnectionState>,
     /// What has been read in this poll of the connection. Whoever polls it sets this back to zero.
     read_in_poll_bytes: Arc<AtomicUsize>,
     frames: FrameCounter,
-    waiting: Option<Wait>,
+    waiting: Option<ReadWait>,
     patience: Patience,
-    turn: Option<Turn>,
+    burst: Option<ReadBurst>,
     read_since_write_bytes: usize,
     has_written: bool,
 }
 
 /// A wait to be read. It says how long it took, and what turn it has won.
-type Wait = BoxFuture<'static, (Duration, Option<Turn>)>;
+type ReadWait = BoxFuture<'static, (Duration, Option<ReadBurst>)>;
 
 /// A backlogged connection's turn at being read.
-struct Turn {
+struct ReadBurst {
     ends: Instant,
     left_bytes: usize,
 }
 
-impl<S> Socket<S> {
-    pub fn new(socket: S, line: Arc<Line>, read_in_poll_bytes: Arc<AtomicUsize>) -> Self {
+impl<S> ThrottledSocket<S> {
+    pub fn new(
+        socket: S,
+        connection: Arc<ConnectionState>,
+        read_in_poll_bytes: Arc<AtomicUsize>,
+    ) -> Self {
         Self {
             socket,
-            line,
+            connection,
             read_in_poll_bytes,
             frames: FrameCounter::default(),
             waiting: None,
             patience: Patience::Waits,
-            turn: None,
+            burst: None,
             read_since_write_bytes: 0,
             has_written: false,
         }
@@ -83,24 +87,29 @@ impl<S> Socket<S> {
 
     /// Resolves when the connection may be read. By now the requests of the last poll have joined
     /// their queues, so it waits behind them.
-    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let line = &self.line;
+    fn poll_readable(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let connection = &self.connection;
         // Within a turn, the requests take their memory unasked. So it ends when that runs short.
-        let has_memory = || line.admission.requests.memory().admits(line.tenant(), MORE_REQUESTS);
-        self.turn.take_if(|turn| turn.left_bytes == 0 || line.now() >= turn.ends || !has_memory());
-        if self.waiting.is_none() && self.turn.is_none() {
-            self.patience = self.frames.patience(line.ended_tails.swap(0, Relaxed), || line.now());
-            line.begin_read(self.patience, Duration::ZERO);
+        let has_memory =
+            || connection.admission.requests.memory().admits(connection.tenant(), MORE_REQUESTS);
+        self.burst.take_if(|burst| {
+            burst.left_bytes == 0 || connection.now() >= burst.ends || !has_memory()
+        });
+        if self.waiting.is_none() && self.burst.is_none() {
+            self.patience = self
+                .frames
+                .patience(connection.cancelled_tails.swap(0, Relaxed), || connection.now());
+            connection.begin_read(self.patience, Duration::ZERO);
             self.waiting = self.begin_waiting(self.patience);
         }
         if let Some(waiting) = &mut self.waiting {
-            let (waited, turn) = ready!(waiting.poll_unpin(context));
-            (self.waiting, self.turn) = (None, turn);
+            let (waited, burst) = ready!(waiting.poll_unpin(context));
+            (self.waiting, self.burst) = (None, burst);
             self.frames.note_wait(waited);
-            self.line.begin_read(self.patience, waited);
+            self.connection.begin_read(self.patience, waited);
         }
         // Over HTTP/1.1, hyper itself reads no more of a body than its request has asked for.
-        if self.frames.is_http2() && self.line.is_paused() {
+        if self.frames.is_http2() && self.connection.is_paused() {
             Poll::Pending
         } else {
             Poll::Ready(())
@@ -108,23 +117,25 @@ impl<S> Socket<S> {
     }
 
     /// Pays for what the connection has done. If it may not read on at once, returns the wait.
-    fn begin_waiting(&mut self, patience: Patience) -> Option<Wait> {
-        let (line, tenant) = (&self.line, self.line.tenant());
+    fn begin_waiting(&mut self, patience: Patience) -> Option<ReadWait> {
+        let (connection, tenant) = (&self.connection, self.connection.tenant());
         let is_multiplexed = self.frames.is_http2();
         let is_backlogged =
             is_multiplexed && self.frames.take_new_requests() >= BACKLOGGED_REQUESTS;
         // An HTTP/1.1 connection has one request, which waits for its memory by itself.
-        let lacks_memory = is_multiplexed && !line.admission.requests.admits(tenant, MORE_REQUESTS);
-        let debt = line.cpu_debt.swap(0, Relaxed);
+        let lacks_memory =
+            is_multiplexed && !connection.admission.requests.admits(tenant, MORE_REQUESTS);
+        let debt = connection.cpu_debt.swap(0, Relaxed);
         if !is_backlogged && !lacks_memory {
-            if debt == 0 || line.admission.scheduler.try_acquire_cpu(debt) {
+            if debt == 0 || connection.admission.scheduler.try_acquire_cpu(debt) {
                 return None;
-            } else if debt < CREDIT {
-                line.cpu_debt.fetch_add(debt, Relaxed);
+            } else if debt < MAX_CPU_DEBT {
+                connection.cpu_debt.fetch_add(debt, Relaxed);
                 return None;
             }
         }
-        let (admission, pause, began) = (line.admission.clone(), line.pause_reading(), line.now());
+        let (admission, pause, began) =
+            (connection.admission.clone(), connection.pause_reading(), connection.now());
         let waiting = async move {
             let Admission { scheduler, requests, host, .. } = &*admission;
             match is_backlogged {
@@ -138,53 +149,56 @@ impl<S> Socket<S> {
             let now = host.now();
             (
                 now - began,
-                is_backlogged.then_some(Turn { ends: now + TURN, left_bytes: TURN_BYTES }),
+                is_backlogged
+                    .then_some(ReadBurst { ends: now + TURN, left_bytes: READ_BURST_BYTES }),
             )
         };
         Some(waiting.boxed())
     }
 
     fn note_read(&mut self, bytes: &[u8]) {
-        self.turn
+        self.burst
             .iter_mut()
             .for_each(|it| it.left_bytes = it.left_bytes.saturating_sub(bytes.len()));
-        self.line.end_silence();
+        self.connection.end_silence();
         self.frames.count(bytes);
         if self.frames.is_rapid_reset_attack() {
             tracing::debug!(
                 "closing a connection that resets its requests as soon as it sends them"
             );
-            self.line.evict();
+            self.connection.evict();
         }
         self.read_in_poll_bytes.fetch_add(bytes.len(), Relaxed);
-        let prepaid =
-            self.line.prepaid_bytes.update(Relaxed, Relaxed, |it| it.saturating_sub(bytes.len()));
-        self.line
+        let prepaid = self
+            .connection
+            .prepaid_bytes
+            .update(Relaxed, Relaxed, |it| it.saturating_sub(bytes.len()));
+        self.connection
             .cpu_debt
             .fetch_add(cost::of_reading(bytes.len().saturating_sub(prepaid)), Relaxed);
     }
 
     fn note_write(&mut self, written: Poll<Result<usize>>) -> Poll<Result<usize>> {
         (self.has_written, self.read_since_write_bytes) = (true, 0);
-        self.line.note_write(written.is_pending());
+        self.connection.note_write(written.is_pending());
         written
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
-        let is_anonymous = self.line.tenant() == Tenant::UNAUTHENTICATED;
-        let most_bytes = match &self.turn {
+        let is_anonymous = self.connection.tenant() == Tenant::UNAUTHENTICATED;
+        let most_bytes = match &self.burst {
             _ if is_anonymous => ANONYMOUS_READ_BYTES,
             Some(_) => LARGE_READ_BYTES,
             None => READ_PER_POLL_BYTES,
         };
         match self.read_in_poll_bytes.load(Relaxed) {
-            0 => ready!(self.poll_turn(context)),
+            0 => ready!(self.poll_readable(context)),
             bytes if bytes < most_bytes => {}
             _ => {
                 context.waker().wake_by_ref();
@@ -194,13 +208,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         let before = buffer.filled().len();
         if is_anonymous {
             ready!(poll_read_at_most(ANONYMOUS_READ_BYTES, &mut self.socket, context, buffer))?;
-        } else if self.line.must_keep_buffers_small() {
+        } else if self.connection.must_keep_buffers_small() {
             ready!(poll_read_at_most(TRICKLE_BYTES, &mut self.socket, context, buffer))?;
         } else {
             ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
             self.read_since_write_bytes += buffer.filled().len() - before;
             if self.read_since_write_bytes > SMALL_BUFFER_BYTES {
-                self.line.grow_buffers();
+                self.connection.grow_buffers();
             }
         }
         self.note_read(&buffer.filled()[before..]);
@@ -222,7 +236,7 @@ fn poll_read_at_most(
     Poll::Ready(Ok(()))
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for ThrottledSocket<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -266,15 +280,18 @@ mod tests {
     use tokio::io::{AsyncReadExt, repeat};
 
     use super::*;
-    use crate::transport::connection::tests::{PLENTY, admission, open_line};
+    use crate::transport::connection::tests::{PLENTY, admission, open_connection};
 
     #[tokio::test]
     async fn other_work_waits_for_only_a_little_of_a_flood_however_many_bring_it() {
         let (admission, bytes) = (admission(PLENTY), Arc::new(AtomicUsize::new(0)));
         for _ in 0..500 {
             let (read_in_poll, bytes) = (Arc::<AtomicUsize>::default(), bytes.clone());
-            let mut socket =
-                Socket::new(repeat(0), open_line(&admission).await.0, read_in_poll.clone());
+            let mut socket = ThrottledSocket::new(
+                repeat(0),
+                open_connection(&admission).await.0,
+                read_in_poll.clone(),
+            );
             tokio::spawn(async move {
                 let mut flood = pin!(async {
                     while let Ok(count) = socket.read(&mut [0; 16 << 10]).await {
@@ -285,14 +302,14 @@ mod tests {
                     .await;
             });
         }
-        let mut turns = Vec::new();
-        while turns.len() < 1000 {
+        let mut bytes_per_round = Vec::new();
+        while bytes_per_round.len() < 1000 {
             tokio::spawn(async {}).await.unwrap();
-            turns.push(bytes.swap(0, Relaxed));
+            bytes_per_round.push(bytes.swap(0, Relaxed));
         }
         // Each socket's first read is on credit.
-        let turns = &turns[1..];
-        assert!(turns.iter().all(|&bytes| bytes <= 256 << 10), "{turns:?}");
-        assert!(turns.iter().sum::<usize>() > 0);
+        let bytes_per_round = &bytes_per_round[1..];
+        assert!(bytes_per_round.iter().all(|&bytes| bytes <= 256 << 10), "{bytes_per_round:?}");
+        assert!(bytes_per_round.iter().sum::<usize>() > 0);
     }
 }

@@ -18,9 +18,9 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use super::exchange::{NO_MEMORY, PREPAID_BYTES};
-use super::{Exchange, Holding, priority};
-use crate::problem::Problem;
+use super::context::{NO_MEMORY, PREPAID_BYTES};
+use super::{EvictableMemory, RequestContext, priority};
+use crate::error::ApiError;
 
 const ARRIVE_WITHIN: Duration = Duration::from_secs(30);
 /// How long a body may wait for memory if it shares its connection. The connection is not read
@@ -29,26 +29,26 @@ const SHARED_PAUSE: Duration = Duration::from_millis(250);
 const DISCARD_WITHIN: Duration = Duration::from_secs(5);
 const DISCARD_BYTES: usize = 64 << 20;
 /// A larger body waits once to be read. On a busy node, a wait for each piece would take minutes.
-const READ_IN_ONE_TURN_FROM_BYTES: usize = 32 << 10;
+const PREPAY_READING_FROM_BYTES: usize = 32 << 10;
 const BLOCK_BYTES: usize = 256 << 10;
 
 /// A request body that has not been read yet.
 pub struct Upload {
     body: Incoming,
     /// The client is sending nothing: it waits to be told to continue, or has stalled.
-    withheld: bool,
+    is_withheld: bool,
     /// No body is ever inflated, and to store one as it came would surprise its readers.
-    compressed: bool,
+    is_compressed: bool,
 }
 
 /// A request body that has arrived in full.
-pub struct Received {
+pub struct ReceivedBody {
     pub bytes: Bytes,
     /// None for a small one, which its exchange has paid for.
     pub memory: Option<MemoryPermit>,
 }
 
-impl Deref for Received {
+impl Deref for ReceivedBody {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -59,42 +59,47 @@ impl Deref for Received {
 impl Upload {
     pub(super) fn new(head: &Parts, body: Incoming) -> Self {
         let mut codings = head.headers.get_all(CONTENT_ENCODING).iter();
-        let compressed = codings.any(|coding| !coding.as_bytes().eq_ignore_ascii_case(b"identity"));
-        Self { body, withheld: head.headers.contains_key(EXPECT), compressed }
+        let is_compressed =
+            codings.any(|coding| !coding.as_bytes().eq_ignore_ascii_case(b"identity"));
+        Self { body, is_withheld: head.headers.contains_key(EXPECT), is_compressed }
     }
 
     /// Receives the body, and then waits for the request's turn.
-    pub async fn read(self, limit_bytes: usize, exchange: &Exchange) -> Result<Received, Problem> {
-        let body = self.receive(limit_bytes, exchange).await?;
-        exchange.acquire_cpu(cost::REQUEST + cost::of_storing(body.len())).await;
+    pub async fn read(
+        self,
+        limit_bytes: usize,
+        context: &RequestContext,
+    ) -> Result<ReceivedBody, ApiError> {
+        let body = self.receive(limit_bytes, context).await?;
+        context.acquire_cpu(cost::REQUEST + cost::of_storing(body.len())).await;
         Ok(body)
     }
 
     /// Waits for the turn of a request that has no use for a body.
-    pub fn ignore(self, cost: u32, exchange: &Exchange) -> impl Future<Output = ()> {
-        exchange.acquire_cpu(cost)
+    pub fn ignore(self, cost: u32, context: &RequestContext) -> impl Future<Output = ()> {
+        context.acquire_cpu(cost)
     }
 
     /// Receives the body of a request that waits for its turns by itself.
     pub async fn receive(
         mut self,
         limit_bytes: usize,
-        exchange: &Exchange,
-    ) -> Result<Received, Problem> {
-        let problem = match timeout(ARRIVE_WITHIN, self.collect(limit_bytes, exchange)).await {
+        context: &RequestContext,
+    ) -> Result<ReceivedBody, ApiError> {
+        let error = match timeout(ARRIVE_WITHIN, self.collect(limit_bytes, context)).await {
             Ok(Ok(body)) => return Ok(body),
-            Ok(Err(problem)) => problem,
+            Ok(Err(error)) => error,
             Err(_) => {
                 let advice = format!("send the whole body within {ARRIVE_WITHIN:?}");
-                return Err(Problem::new(StatusCode::REQUEST_TIMEOUT, advice));
+                return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, advice));
             }
         };
-        Err(self.refuse(problem).await)
+        Err(self.refuse(error).await)
     }
 
-    pub async fn refuse(self, problem: Problem) -> Problem {
+    pub async fn refuse(self, error: ApiError) -> ApiError {
         self.discard().await;
-        problem
+        error
     }
 
     /// Lets the body run out. Closing on a client that is still sending resets the connection, and
@@ -102,7 +107,7 @@ impl Upload {
     pub(super) async fn discard(mut self) {
         let discard = async {
             let mut bytes = 0;
-            while !self.withheld
+            while !self.is_withheld
                 && bytes < DISCARD_BYTES
                 && let Some(Ok(frame)) = self.body.frame().await
             {
@@ -115,31 +120,32 @@ impl Upload {
     async fn collect(
         &mut self,
         limit_bytes: usize,
-        exchange: &Exchange,
-    ) -> Result<Received, Problem> {
+        context: &RequestContext,
+    ) -> Result<ReceivedBody, ApiError> {
         let declared = self.body.size_hint().exact().map(|bytes| bytes as usize);
         check_size(declared.unwrap_or(0), limit_bytes)?;
-        if self.compressed {
+        if self.is_compressed {
             let advice = "send the body as it is, with no Content-Encoding";
-            return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice));
+            return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice));
         }
         // Asking for a body that the client withholds tells it to go on, so that needs memory first.
         let first =
-            if self.withheld { None } else { self.next_piece().now_or_never().transpose()? };
+            if self.is_withheld { None } else { self.next_piece().now_or_never().transpose()? };
         let first = match first {
             Some((whole, true)) => {
                 check_size(whole.len(), limit_bytes)?;
-                return Received::new(whole, None, exchange).await;
+                return ReceivedBody::new(whole, None, context).await;
             }
             piece => piece.unwrap_or_default().0,
         };
         let (evict, evicted) = AbortHandle::new_pair();
-        let arrived = Arrived { full: Vec::new(), last: Vec::new(), memory: None, evict, exchange };
+        let partial =
+            PartialBody { full: Vec::new(), last: Vec::new(), memory: None, evict, context };
         // Boxed, so that the usual request carries no room for this.
-        let rest = Box::pin(self.collect_rest(first, arrived, declared, limit_bytes));
+        let rest = Box::pin(self.collect_rest(first, partial, declared, limit_bytes));
         let outcome = Abortable::new(rest, evicted).await;
         // A client that has stalled is told at once, and not waited for again.
-        self.withheld |= outcome.is_err();
+        self.is_withheld |= outcome.is_err();
         outcome.unwrap_or(Err(NO_MEMORY.into()))
     }
 
@@ -147,62 +153,63 @@ impl Upload {
     async fn collect_rest(
         &mut self,
         mut piece: Bytes,
-        mut arrived: Arrived<'_>,
+        mut partial: PartialBody<'_>,
         declared_bytes: Option<usize>,
         limit_bytes: usize,
-    ) -> Result<Received, Problem> {
+    ) -> Result<ReceivedBody, ApiError> {
         let mut is_last = false;
         loop {
-            check_size(arrived.len() + piece.len(), limit_bytes)?;
-            arrived.push(&piece);
+            check_size(partial.len() + piece.len(), limit_bytes)?;
+            partial.push(&piece);
             if is_last {
-                return Received::new(arrived.join().into(), arrived.memory, arrived.exchange)
+                return ReceivedBody::new(partial.join().into(), partial.memory, partial.context)
                     .await;
             }
-            let guess = if arrived.len() < BLOCK_BYTES { BLOCK_BYTES } else { limit_bytes };
-            arrived.reserve(declared_bytes.unwrap_or(guess).min(limit_bytes)).await?;
-            self.withheld = false;
+            let guess = if partial.len() < BLOCK_BYTES { BLOCK_BYTES } else { limit_bytes };
+            partial.reserve(declared_bytes.unwrap_or(guess).min(limit_bytes)).await?;
+            self.is_withheld = false;
             (piece, is_last) = self.next_piece().await?;
         }
     }
 
     /// The next bytes of the body, and whether they are the last.
-    async fn next_piece(&mut self) -> Result<(Bytes, bool), Problem> {
+    async fn next_piece(&mut self) -> Result<(Bytes, bool), ApiError> {
         let Some(frame) = self.body.frame().await else { return Ok((Bytes::new(), true)) };
-        let frame = frame.map_err(|_| Problem::bad("the body broke off; send it again"))?;
+        let frame =
+            frame.map_err(|_| ApiError::bad_request("the body broke off; send it again"))?;
         Ok((frame.into_data().unwrap_or_default(), self.body.is_end_stream()))
     }
 }
 
-fn check_size(bytes: usize, limit_bytes: usize) -> Result<(), Problem> {
+fn check_size(bytes: usize, limit_bytes: usize) -> Result<(), ApiError> {
     if bytes > limit_bytes {
-        return Err(Problem::too_large(format_args!(
+        return Err(ApiError::too_large(format_args!(
             "send at most {limit_bytes} bytes in one request"
         )));
     }
     Ok(())
 }
 
-impl Received {
+impl ReceivedBody {
     /// Moves a body that has arrived from the pool for uploads to that for requests. A large one
     /// waits for room there, which the node's work will make.
     async fn new(
         bytes: Bytes,
-        upload: Option<Arc<Holding>>,
-        exchange: &Exchange,
-    ) -> Result<Self, Problem> {
+        upload: Option<Arc<EvictableMemory>>,
+        context: &RequestContext,
+    ) -> Result<Self, ApiError> {
         if let Some(upload) = &upload {
             upload.end_transfer();
-            exchange.count_as_request();
+            context.count_as_request();
         }
-        let pool = &exchange.admission().requests;
+        let pool = &context.admission().requests;
         let memory = match bytes.len() {
             ..=PREPAID_BYTES => None,
             // It is in memory already, and its connection is not read while the pool is short.
-            length if upload.is_none() && exchange.is_multiplexed() => {
-                Some(pool.memory().charge(exchange.requester().tenant, length))
+            length if upload.is_none() && context.is_multiplexed() => {
+                Some(pool.memory().charge(context.requester().tenant, length))
             }
-            length => Some(exchange.take(pool, length, priority::MORE_REQUESTS).await?),
+            length => Some(context.take(pool, length, priority::MORE_REQUESTS).await?),
         };
         Ok(Self { bytes, memory })
     }
@@ -212,41 +219,42 @@ impl Received {
 ///
 /// It is kept in blocks of one size. A single buffer that doubles leaves behind a trail of smaller
 /// ones, which the allocator holds on to and no budget counts.
-struct Arrived<'a> {
+struct PartialBody<'a> {
     full: Vec<Vec<u8>>,
     last: Vec<u8>,
-    memory: Option<Arc<Holding>>,
+    memory: Option<Arc<EvictableMemory>>,
     /// Refuses the request, if the pool takes that memory back.
     evict: AbortHandle,
-    exchange: &'a Exchange,
+    context: &'a RequestContext,
 }
 
-impl Arrived<'_> {
+impl PartialBody<'_> {
     /// Takes the memory for the whole body. Uploads that each took only what had come could fill the
     /// pool between them, with none able to finish.
     async fn reserve(&mut self, body_bytes: usize) -> Result<(), Refusal> {
-        let Self { exchange, evict, memory, .. } = self;
-        let bytes = body_bytes + exchange.own_bytes();
+        let Self { context, evict, memory, .. } = self;
+        let bytes = body_bytes + context.own_bytes();
         if bytes <= memory.as_ref().map_or(PREPAID_BYTES, |memory| memory.bytes()) {
             return Ok(());
         }
-        let (pool, priority) = (&exchange.admission().uploads, priority::of_body(body_bytes));
-        let patience = exchange.requester().patience;
-        let limit = if exchange.is_alone() { patience.longest_wait() } else { SHARED_PAUSE };
-        let permit = match pool.try_take(exchange.requester().tenant, bytes, priority) {
+        let (pool, priority) = (&context.admission().uploads, priority::of_body(body_bytes));
+        let patience = context.requester().patience;
+        let limit = if context.is_alone() { patience.longest_wait() } else { SHARED_PAUSE };
+        let permit = match pool.try_take(context.requester().tenant, bytes, priority) {
             Some(permit) => permit,
             None => {
-                let _pause = exchange.line().pause_reading();
-                exchange.take_within(limit, pool, bytes, priority).await?
+                let _pause = context.connection().pause_reading();
+                context.take_within(limit, pool, bytes, priority).await?
             }
         };
-        exchange.stop_counting_as_request();
-        let holding = Holding::new(pool, permit, exchange.line().clone(), Some(evict.clone()));
-        if body_bytes > READ_IN_ONE_TURN_FROM_BYTES {
-            exchange.acquire_cpu(cost::of_reading(body_bytes)).await;
-            exchange.line().prepaid_bytes.fetch_add(body_bytes, Relaxed);
+        context.stop_counting_as_request();
+        let evictable =
+            EvictableMemory::new(pool, permit, context.connection().clone(), Some(evict.clone()));
+        if body_bytes > PREPAY_READING_FROM_BYTES {
+            context.acquire_cpu(cost::of_reading(body_bytes)).await;
+            context.connection().prepaid_bytes.fetch_add(body_bytes, Relaxed);
         }
-        memory.insert(holding).begin_transfer();
+        memory.insert(evictable).begin_transfer();
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::admin::{AdminServer, unavailable};
 use crate::auth::{Access, Right};
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 const PAGE_NAMES: usize = 50;
 /// Of a stream that is faster than anybody reads, the rest are skipped.
@@ -24,7 +24,7 @@ const PREVIEW_BYTES: usize = 512;
 const LONG_POLL: Duration = Duration::from_secs(4);
 
 #[derive(Deserialize)]
-pub struct Listing {
+pub struct StreamsQuery {
     prefix: String,
     after: Option<String>,
 }
@@ -32,15 +32,16 @@ pub struct Listing {
 pub async fn streams(
     State(admin): State<AdminServer>,
     Extension(access): Extension<Access>,
-    Query(ask): Query<Listing>,
-) -> Result<Json<ListPage>, Problem> {
-    access.may_list(&ask.prefix)?;
-    let after = ask.after.as_deref().map(StreamName::new).transpose().map_err(Problem::bad)?;
-    admin.node()?.list(&ask.prefix, after, PAGE_NAMES).await.map(Json).map_err(refused)
+    Query(query): Query<StreamsQuery>,
+) -> Result<Json<ListPage>, ApiError> {
+    access.may_list(&query.prefix)?;
+    let after =
+        query.after.as_deref().map(StreamName::new).transpose().map_err(ApiError::bad_request)?;
+    admin.node()?.list(&query.prefix, after, PAGE_NAMES).await.map(Json).map_err(refused)
 }
 
 #[derive(Deserialize)]
-pub struct Tailing {
+pub struct RecordsQuery {
     name: String,
     /// With `stream`, the `place` that the last answer gave. Without one the answer comes at once.
     from: Option<Seq>,
@@ -50,17 +51,17 @@ pub struct Tailing {
 pub async fn records(
     State(admin): State<AdminServer>,
     Extension(access): Extension<Access>,
-    Query(ask): Query<Tailing>,
-) -> Result<Json<Value>, Problem> {
-    let name = StreamName::new(&ask.name).map_err(Problem::bad)?;
+    Query(query): Query<RecordsQuery>,
+) -> Result<Json<Value>, ApiError> {
+    let name = StreamName::new(&query.name).map_err(ApiError::bad_request)?;
     access.may(Right::Read, &name)?;
     let mut tail =
-        admin.node()?.tail(name.clone(), ask.from.map_or(Start::Last(NEWEST_RECORDS), Start::At));
+        admin.node()?.tail(name.clone(), query.from.map_or(Start::Last(NEWEST_RECORDS), Start::At));
     let mut chunk = tail.next().await.map_err(refused)?;
-    if ask.stream.is_some_and(|stream| stream != chunk.info.id.to_string()) {
-        return Err(Problem::not_found("the stream has been made anew"));
+    if query.stream.is_some_and(|stream| stream != chunk.info.id.to_string()) {
+        return Err(ApiError::not_found("the stream has been made anew"));
     }
-    if ask.from.is_some()
+    if query.from.is_some()
         && chunk.spans.is_empty()
         && !chunk.is_final()
         && let Ok(news) = timeout(LONG_POLL, tail.next()).await
@@ -106,9 +107,9 @@ fn preview(body: &[u8]) -> (String, usize) {
 }
 
 /// The page starts afresh after a 404, whichever way it has lost its place.
-fn refused(refusal: Refusal) -> Problem {
+fn refused(refusal: Refusal) -> ApiError {
     match refusal {
         Refusal::Overloaded(_) | Refusal::Unavailable | Refusal::Damaged(_) => unavailable(refusal),
-        _ => Problem::not_found(refusal),
+        _ => ApiError::not_found(refusal),
     }
 }

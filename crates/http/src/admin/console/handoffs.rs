@@ -16,26 +16,26 @@ const PACE: Duration = Duration::from_millis(100);
 
 /// Newest first. Cheap to clone.
 #[derive(Clone, Default)]
-pub struct Handoffs(Arc<Mutex<VecDeque<Handoff>>>);
+pub struct HandoffHistory(Arc<Mutex<VecDeque<HandoffEvent>>>);
 
 #[derive(Clone, Serialize)]
-pub struct Handoff {
+pub struct HandoffEvent {
     at: Timestamp,
     #[serde(flatten)]
-    way: Way,
+    change: OwnerChange,
     shards: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-struct Way {
+struct OwnerChange {
     from: Option<NodeEpoch>,
     to: NodeEpoch,
-    cause: Cause,
+    cause: HandoffCause,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Cause {
+enum HandoffCause {
     /// The shards had no owner.
     Placement,
     Move,
@@ -43,41 +43,41 @@ enum Cause {
     Failover,
 }
 
-impl Handoffs {
+impl HandoffHistory {
     pub async fn watch(self, node: Node) {
         let mut before = node.map();
         loop {
             let after = node.map_after(before.position).await;
-            for (way, shards) in between(&before, &after) {
+            for (change, shards) in between(&before, &after) {
                 let mut latest = self.0.lock();
                 latest.truncate(KEPT - 1);
-                latest.push_front(Handoff { at: node.host().wall(), way, shards });
+                latest.push_front(HandoffEvent { at: node.host().wall(), change, shards });
             }
             before = after;
             tokio::time::sleep(PACE).await;
         }
     }
 
-    pub fn latest(&self) -> VecDeque<Handoff> {
+    pub fn latest(&self) -> VecDeque<HandoffEvent> {
         self.0.lock().clone()
     }
 }
 
 /// How many shards went each way. A split is no handoff: it leaves the stream epoch as it was.
-fn between(before: &ClusterMap, after: &ClusterMap) -> BTreeMap<Way, usize> {
-    let mut ways = BTreeMap::new();
+fn between(before: &ClusterMap, after: &ClusterMap) -> BTreeMap<OwnerChange, usize> {
+    let mut changes = BTreeMap::new();
     for shard in after.shards() {
         let earlier = before.shard_of(shard.id());
         let Some(to) = shard.owner().filter(|_| shard.epoch != earlier.epoch) else { continue };
         let from = earlier.owner();
         // A node that has drained is sealed right after, perhaps within the same look.
         let cause = match from.and_then(|from| Some((from, before.members.get(&from)?))) {
-            None => Cause::Placement,
-            Some((_, member)) if member.weight == 0 && !member.sealed => Cause::Drain,
-            Some((from, _)) if !after.is_live(from) => Cause::Failover,
-            Some(_) => Cause::Move,
+            None => HandoffCause::Placement,
+            Some((_, member)) if member.weight == 0 && !member.sealed => HandoffCause::Drain,
+            Some((from, _)) if !after.is_live(from) => HandoffCause::Failover,
+            Some(_) => HandoffCause::Move,
         };
-        *ways.entry(Way { from, to, cause }).or_default() += 1;
+        *changes.entry(OwnerChange { from, to, cause }).or_default() += 1;
     }
-    ways
+    changes
 }

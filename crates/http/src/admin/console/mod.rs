@@ -8,7 +8,7 @@ use axum::Router;
 use axum::routing::get;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 
-pub use self::handoffs::Handoffs;
+pub use self::handoffs::HandoffHistory;
 use crate::admin::AdminServer;
 
 /// The page shows what strangers wrote, and holds an admin's token. With Trusted Types and no

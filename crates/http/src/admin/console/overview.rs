@@ -8,12 +8,12 @@ use axum::extract::State;
 use serde_json::{Value, json};
 
 use crate::admin::AdminServer;
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 /// Under load some batch is always on its way, but not for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 
-pub async fn overview(State(admin): State<AdminServer>) -> Result<Json<Value>, Problem> {
+pub async fn overview(State(admin): State<AdminServer>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let (map, survey) = (node.map(), node.survey());
     let nodes = map.members.iter().map(|(epoch, member)| {

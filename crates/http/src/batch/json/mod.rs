@@ -3,8 +3,8 @@
 mod request;
 mod response;
 
-pub use request::{Reading, Step, follows, items};
-pub use response::{Line, Said, write_line, write_results};
+pub use request::{JsonItem, JsonRead, follows, items};
+pub use response::{JsonResult, JsonTailLine, write_line, write_results};
 
 pub const MEDIA_TYPE: &str = "application/json";
 pub const LINES_MEDIA_TYPE: &str = "application/x-ndjson";

@@ -11,16 +11,17 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::batch::at_item;
-use crate::problem::Problem;
+use crate::error::ApiError;
 use crate::{notation, records};
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Step<'a> {
-    Create(#[serde(borrow)] Writing<'a>),
-    Append(#[serde(borrow)] Writing<'a>),
+#[schemars(rename = "Step")]
+pub enum JsonItem<'a> {
+    Create(#[serde(borrow)] JsonWrite<'a>),
+    Append(#[serde(borrow)] JsonWrite<'a>),
     Close { stream: StreamName },
-    Read(Reading),
+    Read(JsonRead),
     Inspect { stream: StreamName },
     Trim { stream: StreamName, before: Seq },
     Delete { stream: StreamName },
@@ -28,7 +29,8 @@ pub enum Step<'a> {
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Writing<'a> {
+#[schemars(rename = "Writing")]
+pub struct JsonWrite<'a> {
     stream: StreamName,
     content_type: Option<String>,
     /// For a JSON stream.
@@ -47,14 +49,15 @@ pub struct Writing<'a> {
     /// This, `producer`, `stream_seq` and `if_next` are for appends only.
     #[serde(default)]
     create: bool,
-    producer: Option<Producer>,
+    producer: Option<JsonProducer>,
     stream_seq: Option<String>,
     if_next: Option<Seq>,
 }
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-struct Producer {
+#[schemars(rename = "Producer")]
+struct JsonProducer {
     id: String,
     epoch: u64,
     seq: u64,
@@ -62,39 +65,40 @@ struct Producer {
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Reading {
+#[schemars(rename = "Reading")]
+pub struct JsonRead {
     stream: StreamName,
     from: Option<Seq>,
     last: Option<u64>,
     since: Option<String>,
 }
 
-pub fn items(body: &[u8]) -> Result<Vec<Item>, Problem> {
-    list(body, Step::item)
+pub fn items(body: &[u8]) -> Result<Vec<Item>, ApiError> {
+    list(body, JsonItem::item)
 }
 
-pub fn follows(body: &[u8]) -> Result<Vec<Follow>, Problem> {
-    list(body, Reading::follow)
+pub fn follows(body: &[u8]) -> Result<Vec<Follow>, ApiError> {
+    list(body, JsonRead::follow)
 }
 
 fn list<'a, Given: Deserialize<'a>, T>(
     body: &'a [u8],
-    convert: impl Fn(Given) -> Result<T, Problem>,
-) -> Result<Vec<T>, Problem> {
-    let Bounded(list) = serde_json::from_slice(body).map_err(Problem::bad)?;
-    let convert = |(index, given)| convert(given).map_err(|problem| at_item(index, problem));
+    convert: impl Fn(Given) -> Result<T, ApiError>,
+) -> Result<Vec<T>, ApiError> {
+    let Bounded(list) = serde_json::from_slice(body).map_err(ApiError::bad_request)?;
+    let convert = |(index, given)| convert(given).map_err(|error| at_item(index, error));
     list.into_iter().enumerate().map(convert).collect()
 }
 
-impl Step<'_> {
-    fn item(self) -> Result<Item, Problem> {
+impl JsonItem<'_> {
+    fn item(self) -> Result<Item, ApiError> {
         let (op, name) = match self {
-            Self::Create(writing) => (Op::Create(writing.create()?), writing.stream),
-            Self::Append(writing) => (Op::Append(writing.append()?), writing.stream),
+            Self::Create(write) => (Op::Create(write.create()?), write.stream),
+            Self::Append(write) => (Op::Append(write.append()?), write.stream),
             Self::Close { stream } => {
                 (Op::Append(Append { close: true, ..Append::default() }), stream)
             }
-            Self::Read(reading) => reading.follow().map(|it| (Op::read(it.from), it.name))?,
+            Self::Read(read) => read.follow().map(|it| (Op::read(it.from), it.name))?,
             Self::Inspect { stream } => (Op::Inspect, stream),
             Self::Trim { stream, before } => (Op::Trim { before }, stream),
             Self::Delete { stream } => (Op::Delete, stream),
@@ -103,11 +107,11 @@ impl Step<'_> {
     }
 }
 
-impl Writing<'_> {
-    fn create(&self) -> Result<Create, Problem> {
+impl JsonWrite<'_> {
+    fn create(&self) -> Result<Create, ApiError> {
         let conditional = self.stream_seq.is_some() || self.if_next.is_some();
         if self.create || self.producer.is_some() || conditional {
-            return Err(Problem::bad(
+            return Err(ApiError::bad_request(
                 "only an append takes create, producer, stream_seq or if_next",
             ));
         }
@@ -119,17 +123,17 @@ impl Writing<'_> {
         Ok(Create { bodies: self.bodies(&settings.content_type)?, settings, closed: self.close })
     }
 
-    fn append(&self) -> Result<Append, Problem> {
+    fn append(&self) -> Result<Append, ApiError> {
         let (content_type, expiry) = (self.content_type()?, self.expiry()?);
         if !self.create && (expiry != Expiry::Never || self.retention.is_some()) {
-            return Err(Problem::bad(
+            return Err(ApiError::bad_request(
                 "an append takes ttl, expires_at or retention only with create",
             ));
         }
         Ok(Append {
             bodies: self.bodies(&content_type)?,
             content_type,
-            stamp: self.producer.as_ref().map(Producer::stamp).transpose()?,
+            stamp: self.producer.as_ref().map(JsonProducer::stamp).transpose()?,
             writer_seq: self.stream_seq.clone().map(Into::into),
             if_next: self.if_next,
             or_create: self.create.then_some(expiry),
@@ -138,28 +142,28 @@ impl Writing<'_> {
         })
     }
 
-    fn content_type(&self) -> Result<ContentType, Problem> {
+    fn content_type(&self) -> Result<ContentType, ApiError> {
         match &self.content_type {
-            Some(given) => ContentType::new(given).map_err(Problem::bad),
+            Some(given) => ContentType::new(given).map_err(ApiError::bad_request),
             None if self.base64.is_some() => Ok(ContentType::BINARY),
             None => Ok(ContentType::JSON),
         }
     }
 
-    fn expiry(&self) -> Result<Expiry, Problem> {
+    fn expiry(&self) -> Result<Expiry, ApiError> {
         match (self.ttl, &self.expires_at) {
             (None, None) => Ok(Expiry::Never),
             (Some(seconds), None) => Ok(Expiry::Idle { seconds }),
             (None, Some(at)) => notation::time("expires_at", at.as_bytes()).map(Expiry::At),
-            _ => Err(Problem::bad("give ttl or expires_at, not both")),
+            _ => Err(ApiError::bad_request("give ttl or expires_at, not both")),
         }
     }
 
-    fn retention(&self) -> Result<Option<Retention>, Problem> {
-        self.retention.map(Retention::from_secs).transpose().map_err(Problem::bad)
+    fn retention(&self) -> Result<Option<Retention>, ApiError> {
+        self.retention.map(Retention::from_secs).transpose().map_err(ApiError::bad_request)
     }
 
-    fn bodies(&self, content_type: &ContentType) -> Result<Bodies, Problem> {
+    fn bodies(&self, content_type: &ContentType) -> Result<Bodies, ApiError> {
         match (self.records.map(RawValue::get), &self.base64) {
             (None, None) => Ok(Bodies::default()),
             (Some(array), None) if content_type.is_json() && array.starts_with('[') => {
@@ -167,30 +171,33 @@ impl Writing<'_> {
             }
             (None, Some(Bounded(encoded))) => {
                 let decoded = encoded.iter().map(|record| BASE64_STANDARD.decode(record));
-                let decoded = Result::<Vec<_>, _>::from_iter(decoded)
-                    .map_err(|error| Problem::bad(format_args!("send valid base64: {error}")))?;
-                Bodies::new(&decoded).map_err(Problem::too_large)
+                let decoded = Result::<Vec<_>, _>::from_iter(decoded).map_err(|error| {
+                    ApiError::bad_request(format_args!("send valid base64: {error}"))
+                })?;
+                Bodies::new(&decoded).map_err(ApiError::too_large)
             }
-            _ => Err(Problem::bad("give one array: records for a JSON stream, or else base64")),
+            _ => Err(ApiError::bad_request(
+                "give one array: records for a JSON stream, or else base64",
+            )),
         }
     }
 }
 
-impl Producer {
-    fn stamp(&self) -> Result<Stamp, Problem> {
-        let producer = ProducerId::new(&self.id).map_err(Problem::bad)?;
+impl JsonProducer {
+    fn stamp(&self) -> Result<Stamp, ApiError> {
+        let producer = ProducerId::new(&self.id).map_err(ApiError::bad_request)?;
         Ok(Stamp { producer, epoch: self.epoch, counter: self.seq })
     }
 }
 
-impl Reading {
-    fn follow(self) -> Result<Follow, Problem> {
+impl JsonRead {
+    fn follow(self) -> Result<Follow, ApiError> {
         let from = match (self.from, self.last, self.since) {
             (None, None, None) => Start::Oldest,
             (Some(seq), None, None) => Start::At(seq),
             (None, Some(count), None) => Start::Last(count),
             (None, None, Some(time)) => Start::Time(notation::time("since", time.as_bytes())?),
-            _ => return Err(Problem::bad("give only one of from, last and since")),
+            _ => return Err(ApiError::bad_request("give only one of from, last and since")),
         };
         Ok(Follow { name: self.stream, from })
     }

@@ -12,18 +12,20 @@ use crate::notation;
 
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
-pub enum Said<'a> {
-    Created(State<'a>),
-    Found(State<'a>),
-    Appended(Receipt),
-    Read(Page<'a>),
+#[schemars(rename = "Said")]
+pub enum JsonResult<'a> {
+    Created(JsonStreamState<'a>),
+    Found(JsonStreamState<'a>),
+    Appended(JsonReceipt),
+    Read(JsonPage<'a>),
     Deleted {},
     /// With a `code`, a `message`, and `next`, `first`, `epoch` or `expected` where they help.
     Error(Value),
 }
 
 #[derive(Serialize, JsonSchema)]
-pub struct State<'a> {
+#[schemars(rename = "State")]
+pub struct JsonStreamState<'a> {
     id: String,
     content_type: &'a ContentType,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -39,7 +41,8 @@ pub struct State<'a> {
 }
 
 #[derive(Serialize, JsonSchema)]
-pub struct Receipt {
+#[schemars(rename = "Receipt")]
+pub struct JsonReceipt {
     first: Option<Seq>,
     next: Option<Seq>,
     duplicate: bool,
@@ -48,19 +51,20 @@ pub struct Receipt {
 }
 
 #[derive(Serialize, JsonSchema)]
-pub struct Page<'a> {
+#[schemars(rename = "Page")]
+pub struct JsonPage<'a> {
     id: String,
     first: Seq,
     next: Seq,
     #[serde(flatten)]
-    records: Records<'a>,
+    records: JsonRecords<'a>,
     timestamps_ms: Vec<Timestamp>,
     up_to_date: bool,
     closed: bool,
 }
 
 #[derive(Serialize, JsonSchema)]
-enum Records<'a> {
+enum JsonRecords<'a> {
     #[serde(rename = "records")]
     Json(Vec<&'a RawValue>),
     #[serde(rename = "base64")]
@@ -69,13 +73,13 @@ enum Records<'a> {
 
 pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
     let results = outcomes.iter().map(|outcome| match outcome {
-        Ok(Answer::Created(info)) => Said::Created(state(info)),
-        Ok(Answer::Found(info)) => Said::Found(state(info)),
-        Ok(Answer::Appended(ack)) => Said::Appended(receipt(ack)),
-        Ok(Answer::Read(chunk)) => Said::Read(page(chunk)),
-        Ok(Answer::Deleted) => Said::Deleted {},
-        Ok(Answer::Fork(_)) => Said::Error(error(&Refusal::Unknown)),
-        Err(refusal) => Said::Error(error(refusal)),
+        Ok(Answer::Created(info)) => JsonResult::Created(state(info)),
+        Ok(Answer::Found(info)) => JsonResult::Found(state(info)),
+        Ok(Answer::Appended(ack)) => JsonResult::Appended(receipt(ack)),
+        Ok(Answer::Read(chunk)) => JsonResult::Read(page(chunk)),
+        Ok(Answer::Deleted) => JsonResult::Deleted {},
+        Ok(Answer::Fork(_)) => JsonResult::Error(error(&Refusal::Unknown)),
+        Err(refusal) => JsonResult::Error(error(refusal)),
     });
     // One at a time, since a page holds a copy of its records.
     write(bytes, |json| json.collect_seq(results));
@@ -83,34 +87,37 @@ pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
 
 /// One line of a tail.
 #[derive(Serialize, JsonSchema)]
-pub struct Line<'a> {
+#[schemars(rename = "Line")]
+pub struct JsonTailLine<'a> {
     stream: &'a StreamName,
     #[serde(flatten)]
-    said: Said<'a>,
+    result: JsonResult<'a>,
 }
 
 pub fn write_line(stream: &StreamName, chunk: &Result<Chunk, Refusal>, bytes: &mut Vec<u8>) {
-    let said = chunk.as_ref().map_or_else(|no| Said::Error(error(no)), |it| Said::Read(page(it)));
-    write(bytes, |json| Line { stream, said }.serialize(json));
+    let result = chunk
+        .as_ref()
+        .map_or_else(|no| JsonResult::Error(error(no)), |it| JsonResult::Read(page(it)));
+    write(bytes, |json| JsonTailLine { stream, result }.serialize(json));
 }
 
-type Json<'a> = serde_json::Serializer<&'a mut Vec<u8>>;
+type JsonSerializer<'a> = serde_json::Serializer<&'a mut Vec<u8>>;
 
-fn write(bytes: &mut Vec<u8>, value: impl FnOnce(&mut Json) -> serde_json::Result<()>) {
+fn write(bytes: &mut Vec<u8>, value: impl FnOnce(&mut JsonSerializer) -> serde_json::Result<()>) {
     let start = bytes.len();
-    value(&mut Json::new(bytes)).expect("a vector takes any plain data");
+    value(&mut JsonSerializer::new(bytes)).expect("a vector takes any plain data");
     // Records keep the white space that they came with, and only there can JSON have line breaks.
     bytes[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r')).for_each(|b| *b = b' ');
     bytes.push(b'\n');
 }
 
-fn state(info: &Info) -> State<'_> {
+fn state(info: &Info) -> JsonStreamState<'_> {
     let (ttl, expires_at) = match info.settings.expiry {
         Expiry::Never => (None, None),
         Expiry::Idle { seconds } => (Some(seconds), None),
         Expiry::At(time) => (None, Some(notation::write_time(time))),
     };
-    State {
+    JsonStreamState {
         id: info.id.to_string(),
         content_type: &info.settings.content_type,
         ttl,
@@ -123,8 +130,8 @@ fn state(info: &Info) -> State<'_> {
     }
 }
 
-fn receipt(ack: &Ack) -> Receipt {
-    Receipt {
+fn receipt(ack: &Ack) -> JsonReceipt {
+    JsonReceipt {
         first: ack.records.as_ref().map(|records| records.start),
         next: ack.records.as_ref().map(|records| records.end),
         duplicate: ack.duplicate,
@@ -133,14 +140,16 @@ fn receipt(ack: &Ack) -> Receipt {
     }
 }
 
-fn page(chunk: &Chunk) -> Page<'_> {
+fn page(chunk: &Chunk) -> JsonPage<'_> {
     let values = || chunk.bodies().map(|record| serde_json::from_slice(record).ok()).collect();
     let records = match chunk.info.settings.content_type.is_json().then(values).flatten() {
-        Some(values) => Records::Json(values),
-        None => Records::Base64(chunk.bodies().map(|body| BASE64_STANDARD.encode(body)).collect()),
+        Some(values) => JsonRecords::Json(values),
+        None => {
+            JsonRecords::Base64(chunk.bodies().map(|body| BASE64_STANDARD.encode(body)).collect())
+        }
     };
     let stamps = chunk.spans.iter().flat_map(|span| span.bodies.iter().map(|_| span.timestamp));
-    Page {
+    JsonPage {
         id: chunk.info.id.to_string(),
         first: chunk.start,
         next: chunk.end(),

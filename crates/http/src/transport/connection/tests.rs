@@ -13,8 +13,8 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::*;
-use crate::problem::Problem;
-use crate::reply::Reply;
+use crate::error::ApiError;
+use crate::response::ResponseBuilder;
 
 pub const PLENTY: ClientMemory =
     ClientMemory { connections: 1 << 30, uploads: 1 << 30, requests: 1 << 30, responses: 1 << 30 };
@@ -25,36 +25,36 @@ const SLOW: Duration = Duration::from_secs(1);
 
 /// Reads the body, and answers a GET with more than the budget.
 #[derive(Clone)]
-struct Bulky(Wicket);
+struct Bulky(ConnectionAuthCache);
 
-impl Handler for Bulky {
-    fn wicket(&self) -> &Wicket {
+impl RequestHandler for Bulky {
+    fn auth_cache(&self) -> &ConnectionAuthCache {
         &self.0
     }
 
     fn refuse(&self, _: &Parts) -> Response<()> {
-        Problem::not_admitted()
+        ApiError::cpu_overload_response()
     }
 
     async fn handle(
-        _: Arc<Session<Self>>,
-        exchange: Arc<Exchange>,
-        _: Identity,
+        _: Arc<ConnectionHandler<Self>>,
+        context: Arc<RequestContext>,
+        _: AuthResult,
         head: Parts,
         upload: Upload,
-    ) -> Response<Content> {
-        let reply_bytes = if head.method == "GET" { 10 * BUDGET_BYTES } else { 0 };
+    ) -> Response<ResponseBody> {
+        let response_bytes = if head.method == "GET" { 10 * BUDGET_BYTES } else { 0 };
         let answer = async {
-            let _body = upload.read(1 << 20, &exchange).await?;
+            let _body = upload.read(1 << 20, &context).await?;
             if head.uri.path() == "/slow" {
                 sleep(SLOW).await;
             }
-            while let Err(refusal) = exchange.room_for(reply_bytes) {
-                exchange.wait_for_room().await.then_some(()).ok_or(refusal)?;
+            while let Err(refusal) = context.room_for(response_bytes) {
+                context.wait_for_room().await.then_some(()).ok_or(refusal)?;
             }
-            Ok::<_, Problem>(Reply::new(StatusCode::OK).body(vec![0; reply_bytes]))
+            Ok::<_, ApiError>(ResponseBuilder::new(StatusCode::OK).body(vec![0; response_bytes]))
         };
-        answer.await.unwrap_or_else(Reply::from).into()
+        answer.await.unwrap_or_else(ResponseBuilder::from).into()
     }
 }
 
@@ -67,16 +67,24 @@ fn scarce() -> Arc<Admission> {
     admission(ClientMemory { uploads, requests, responses, ..PLENTY })
 }
 
-pub async fn open_line(admission: &Arc<Admission>) -> (Arc<Line>, AbortRegistration) {
+pub async fn open_connection(
+    admission: &Arc<Admission>,
+) -> (Arc<ConnectionState>, AbortRegistration) {
     let (hang_up, hung_up) = AbortHandle::new_pair();
-    let line = Line::open(admission.clone(), Tenant::DEFAULT, CancellationToken::new(), hang_up);
-    (line.await.unwrap(), hung_up)
+    let connection = ConnectionState::open(
+        admission.clone(),
+        Tenant::DEFAULT,
+        CancellationToken::new(),
+        hang_up,
+    );
+    (connection.await.unwrap(), hung_up)
 }
 
 async fn connect(admission: &Arc<Admission>) -> (DuplexStream, JoinHandle<()>) {
     let (client, server) = duplex(4096);
-    let (line, hung_up) = open_line(admission).await;
-    let serving = Abortable::new(serve(server, Bulky(Wicket::new(None)), line), hung_up);
+    let (connection, hung_up) = open_connection(admission).await;
+    let serving =
+        Abortable::new(serve(server, Bulky(ConnectionAuthCache::new(None)), connection), hung_up);
     (client, tokio::spawn(serving.map(drop)))
 }
 
@@ -182,12 +190,12 @@ async fn more_large_bodies_than_fit_at_once_take_turns() {
 async fn requests_for_which_there_is_no_memory_wait_in_their_socket() {
     let admission = scarce();
     let sender = connect_http2(&admission).await;
-    let ask = async |_| {
+    let send = async |_| {
         let response = sender.clone().send_request(request("POST", "/slow")).await.unwrap();
         (response.status(), admission.requests.memory().used())
     };
     // Together they would take six times the pool, and the socket's buffer holds about half of that.
-    for (status, used_bytes) in join_all((0..2000).map(ask)).await {
+    for (status, used_bytes) in join_all((0..2000).map(send)).await {
         assert_eq!(status, StatusCode::OK);
         assert!(used_bytes < 25 * BUDGET_BYTES, "{used_bytes} bytes were in use");
     }

@@ -17,14 +17,14 @@ use parking_lot::Mutex;
 use tokio::task::{unconstrained, yield_now};
 
 /// Enough to read requests, submit them, and write whatever was answered at once.
-const PASSES_PER_TURN: usize = 3;
+const POLLS_PER_YIELD: usize = 3;
 
 /// Where hyper hands in each new request.
 #[derive(Clone, Default)]
-pub struct ConnectionExecutor(Arc<Mutex<Arrivals>>);
+pub struct ConnectionExecutor(Arc<Mutex<NewRequests>>);
 
 #[derive(Default)]
-struct Arrivals {
+struct NewRequests {
     requests: Vec<BoxFuture<'static, ()>>,
     /// For the request that hyper is about to hand in.
     next_abort: Option<AbortRegistration>,
@@ -34,12 +34,12 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Connect
     fn execute(&self, request: F) {
         // Otherwise they would share one task's ration of work, and most be polled in vain.
         let request = unconstrained(request);
-        let mut arrivals = self.0.lock();
-        let request = match arrivals.next_abort.take() {
+        let mut new = self.0.lock();
+        let request = match new.next_abort.take() {
             Some(abort) => Abortable::new(request, abort).map(drop).boxed(),
             None => request.boxed(),
         };
-        arrivals.requests.push(request);
+        new.requests.push(request);
     }
 }
 
@@ -54,12 +54,12 @@ impl ConnectionExecutor {
     /// Requests that are still open when the connection ends are dropped with it.
     pub async fn run(self, mut connection: Pin<&mut impl Future<Output = ()>>) {
         let mut requests = FuturesUnordered::new();
-        let bell = Arc::<Bell>::default();
-        let ring = Waker::from(bell.clone());
+        let flag = Arc::<WakeFlag>::default();
+        let waker = Waker::from(flag.clone());
         loop {
-            for _ in 0..PASSES_PER_TURN {
-                let context = &mut Context::from_waker(&ring);
-                bell.has_rung.store(false, SeqCst);
+            for _ in 0..POLLS_PER_YIELD {
+                let context = &mut Context::from_waker(&waker);
+                flag.is_woken.store(false, SeqCst);
                 while let Poll::Ready(Some(())) = requests.poll_next_unpin(context) {}
                 if connection.as_mut().poll(context).is_ready() {
                     return self.0.lock().requests.clear();
@@ -67,15 +67,15 @@ impl ConnectionExecutor {
                 let open = requests.len();
                 requests.extend(self.0.lock().requests.drain(..));
                 if requests.len() > open {
-                    ring.wake_by_ref();
-                } else if !bell.has_rung.load(SeqCst) {
+                    waker.wake_by_ref();
+                } else if !flag.is_woken.load(SeqCst) {
                     break;
                 }
             }
-            if bell.has_rung.load(SeqCst) {
+            if flag.is_woken.load(SeqCst) {
                 yield_now().await;
             } else {
-                poll_fn(|context| bell.poll(context)).await;
+                poll_fn(|context| flag.poll(context)).await;
             }
         }
     }
@@ -83,28 +83,28 @@ impl ConnectionExecutor {
 
 /// Wakes the task only between turns. Within one, the runtime would rouse another thread for it.
 #[derive(Default)]
-struct Bell {
-    has_rung: AtomicBool,
-    sleeper: AtomicWaker,
+struct WakeFlag {
+    is_woken: AtomicBool,
+    task: AtomicWaker,
 }
 
-impl Bell {
+impl WakeFlag {
     fn poll(&self, context: &Context) -> Poll<()> {
-        if !self.has_rung.load(SeqCst) {
-            self.sleeper.register(context.waker());
+        if !self.is_woken.load(SeqCst) {
+            self.task.register(context.waker());
         }
-        if self.has_rung.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
+        if self.is_woken.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
     }
 }
 
-impl Wake for Bell {
+impl Wake for WakeFlag {
     fn wake(self: Arc<Self>) {
         self.wake_by_ref();
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        if !self.has_rung.swap(true, SeqCst) {
-            self.sleeper.wake();
+        if !self.is_woken.swap(true, SeqCst) {
+            self.task.wake();
         }
     }
 }

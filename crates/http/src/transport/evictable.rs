@@ -8,7 +8,7 @@ use freshet_host::Instant;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 
-use super::line::Line;
+use super::state::ConnectionState;
 
 /// A transfer counts as idle until it has moved this much more, so a trickle does not keep it alive.
 const PROGRESS_BYTES: usize = 64 << 10;
@@ -16,33 +16,33 @@ const PROGRESS_BYTES: usize = 64 << 10;
 const HANG_UP_AFTER: Duration = Duration::from_millis(250);
 
 /// The memory of a tail, an upload or a piece of a response.
-pub struct Holding {
+pub struct EvictableMemory {
     memory: MemoryPermit,
-    line: Arc<Line>,
+    connection: Arc<ConnectionState>,
     /// Ends the request, and spares its connection. Over HTTP/1.1 only an upload has such a way.
     abort: Option<AbortHandle>,
-    state: Mutex<State>,
+    state: Mutex<TransferProgress>,
     _registration: Registration,
 }
 
 #[derive(Default)]
-struct State {
+struct TransferProgress {
     idle_since: Option<Instant>,
     moved_bytes: usize,
     aborted_at: Option<Instant>,
 }
 
-impl Holding {
+impl EvictableMemory {
     /// `memory` must be from `pool`.
     pub(super) fn new(
         pool: &ClientPool,
         memory: MemoryPermit,
-        line: Arc<Line>,
+        connection: Arc<ConnectionState>,
         abort: Option<AbortHandle>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|this: &Weak<Self>| {
             let _registration = pool.register(this.clone());
-            Self { memory, line, abort, state: Mutex::default(), _registration }
+            Self { memory, connection, abort, state: Mutex::default(), _registration }
         })
     }
 
@@ -52,7 +52,7 @@ impl Holding {
 
     /// From now on, it is idle unless the client keeps it moving.
     pub(super) fn begin_transfer(&self) {
-        self.state.lock().idle_since = Some(self.line.now());
+        self.state.lock().idle_since = Some(self.connection.now());
     }
 
     pub(super) fn end_transfer(&self) {
@@ -63,31 +63,31 @@ impl Holding {
         let mut state = self.state.lock();
         state.moved_bytes += bytes;
         if state.moved_bytes >= PROGRESS_BYTES {
-            (state.idle_since, state.moved_bytes) = (Some(self.line.now()), 0);
-            self.line.note_use();
+            (state.idle_since, state.moved_bytes) = (Some(self.connection.now()), 0);
+            self.connection.note_use();
         }
     }
 }
 
-impl Holder for Holding {
+impl Holder for EvictableMemory {
     fn usage(&self) -> (Tenant, usize) {
         (self.memory.tenant(), self.memory.bytes())
     }
 
     fn idle_since(&self) -> Option<Instant> {
         let since = self.state.lock().idle_since;
-        Some(since?.max(self.line.waiting_for_client_since()?))
+        Some(since?.max(self.connection.waiting_for_client_since()?))
     }
 
     fn evict(&self) {
-        let now = self.line.now();
+        let now = self.connection.now();
         let aborted_at = *self.state.lock().aborted_at.get_or_insert(now);
         match &self.abort {
             Some(abort) if now - aborted_at < HANG_UP_AFTER => {
                 freshet_metrics::count_eviction();
                 abort.abort();
             }
-            _ => self.line.evict(),
+            _ => self.connection.evict(),
         }
     }
 }

@@ -12,13 +12,13 @@ use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
 
 use super::{AdminServer, unavailable};
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 pub async fn owner(
     State(admin): State<AdminServer>,
     Path(name): Path<String>,
-) -> Result<Json<Value>, Problem> {
-    let name = StreamName::new(&name).map_err(Problem::bad)?;
+) -> Result<Json<Value>, ApiError> {
+    let name = StreamName::new(&name).map_err(ApiError::bad_request)?;
     let node = admin.node()?;
     let map = node.map();
     let hash = node.seed().hash(&name);
@@ -33,7 +33,7 @@ pub async fn owner(
     })))
 }
 
-pub async fn cluster(State(admin): State<AdminServer>) -> Result<Json<Value>, Problem> {
+pub async fn cluster(State(admin): State<AdminServer>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let map = node.map();
     let mut shares = BTreeMap::<_, usize>::new();
@@ -91,7 +91,7 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
     described
 }
 
-pub async fn stats(State(admin): State<AdminServer>) -> Result<Json<Value>, Problem> {
+pub async fn stats(State(admin): State<AdminServer>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let count = |&event: &Event| (event.name(), node.host().count(event).into());
     let mut stats = json!(node.gauges());
@@ -99,7 +99,7 @@ pub async fn stats(State(admin): State<AdminServer>) -> Result<Json<Value>, Prob
     Ok(Json(stats))
 }
 
-pub async fn metrics(State(admin): State<AdminServer>) -> Result<impl IntoResponse, Problem> {
+pub async fn metrics(State(admin): State<AdminServer>) -> Result<impl IntoResponse, ApiError> {
     // Counting the open files of a busy node takes milliseconds.
     let scrape = tokio::task::spawn_blocking(move || freshet_metrics::scrape(admin.node.get()));
     Ok(([(CONTENT_TYPE, freshet_metrics::MEDIA_TYPE)], scrape.await.map_err(unavailable)?))

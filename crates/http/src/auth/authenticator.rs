@@ -9,18 +9,18 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use parking_lot::{Mutex, RwLock};
 
-use super::access::{Pass, VerifiedToken, unix_time};
+use super::access::{PresentedToken, VerifiedToken, unix_time};
 use super::cache::{TokenCache, TokenDigest};
-use super::keys::Keys;
+use super::keys::KeySet;
 use super::{Access, BadKeys};
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 const MAX_TOKEN_BYTES: usize = 4 << 10;
 
 /// Lets in the holders of tokens that a trusted key has signed. At first it trusts none.
 #[derive(Default)]
 pub struct Keyring {
-    keys: RwLock<Keys>,
+    keys: RwLock<KeySet>,
 }
 
 impl Keyring {
@@ -32,27 +32,32 @@ impl Keyring {
 
 /// Verifies the tokens of one port, and remembers them.
 pub struct Authenticator {
-    gate: Arc<Keyring>,
+    keyring: Arc<Keyring>,
     tenant_key: TenantKey,
     cache: TokenCache,
 }
 
 impl Authenticator {
-    pub fn new(gate: Arc<Keyring>, tenant_key: TenantKey, cache_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { gate, tenant_key, cache: TokenCache::new(cache_bytes) })
+    pub fn new(keyring: Arc<Keyring>, tenant_key: TenantKey, cache_bytes: usize) -> Arc<Self> {
+        Arc::new(Self { keyring, tenant_key, cache: TokenCache::new(cache_bytes) })
     }
 
     /// Sets `missed_cache` if the token has to be decoded and its signature checked.
-    fn verify(&self, token: &[u8], missed_cache: &mut bool) -> Result<Arc<VerifiedToken>, Problem> {
+    fn verify(
+        &self,
+        token: &[u8],
+        missed_cache: &mut bool,
+    ) -> Result<Arc<VerifiedToken>, ApiError> {
         if token.len() > MAX_TOKEN_BYTES {
-            return Err(Problem::unauthorized("use a token of at most 4 KiB"));
+            return Err(ApiError::unauthorized("use a token of at most 4 KiB"));
         }
         let (digest, now) = (TokenDigest::of(token), unix_time());
         if let Some(cached) = self.cache.get(digest, now).filter(|it| !it.key.is_retired()) {
             return Ok(cached);
         }
         *missed_cache = true;
-        let (claims, key) = self.gate.keys.read().verify(token).map_err(Problem::unauthorized)?;
+        let (claims, key) =
+            self.keyring.keys.read().verify(token).map_err(ApiError::unauthorized)?;
         let tenant = claims.subject.map_or(Tenant::DEFAULT, |it| self.tenant_key.tenant_of(&it));
         // The copy has none of the spare capacity that parsing left.
         let grant = claims.grant.clone();
@@ -64,77 +69,81 @@ impl Authenticator {
 }
 
 /// What a request may do, or why its token is no good.
-pub type Identity = Result<Access, Problem>;
+pub type AuthResult = Result<Access, ApiError>;
 
 /// What a request's token has shown.
-pub struct Identified {
+pub struct Authentication {
     /// Who pays for the request.
     pub tenant: Tenant,
-    pub identity: Identity,
+    pub auth: AuthResult,
     /// The token was in no cache, so it took a signature check: about five appends' worth of CPU.
     pub missed_cache: bool,
 }
 
 /// One connection's way through the gate, if there is one. It keeps the last token's pass, so that
 /// a run of requests with one token writes to nothing that other cores use.
-pub struct Wicket {
+pub struct ConnectionAuthCache {
     authenticator: Option<Arc<Authenticator>>,
-    last: Mutex<Option<Arc<Pass>>>,
+    last: Mutex<Option<Arc<PresentedToken>>>,
 }
 
-impl Clone for Wicket {
+impl Clone for ConnectionAuthCache {
     fn clone(&self) -> Self {
         Self::new(self.authenticator.clone())
     }
 }
 
-impl Wicket {
+impl ConnectionAuthCache {
     pub fn new(authenticator: Option<Arc<Authenticator>>) -> Self {
         Self { authenticator, last: Mutex::new(None) }
     }
 
-    pub fn has_gate(&self) -> bool {
+    pub fn requires_token(&self) -> bool {
         self.authenticator.is_some()
     }
 
     /// Who pays for a connection before its first request.
     pub fn first_tenant(&self) -> Tenant {
-        if self.has_gate() { Tenant::UNAUTHENTICATED } else { Tenant::DEFAULT }
+        if self.requires_token() { Tenant::UNAUTHENTICATED } else { Tenant::DEFAULT }
     }
 
-    pub fn identify(&self, head: &Parts) -> Identified {
+    pub fn authenticate(&self, head: &Parts) -> Authentication {
         let mut missed_cache = false;
-        let identity = self.admit(head, &mut missed_cache);
-        let tenant = match &identity {
-            Ok(Access(Some(pass))) => pass.verified.tenant,
+        let auth = self.admit(head, &mut missed_cache);
+        let tenant = match &auth {
+            Ok(Access(Some(presented))) => presented.verified.tenant,
             _ => self.first_tenant(),
         };
-        Identified { tenant, identity, missed_cache }
+        Authentication { tenant, auth, missed_cache }
     }
 
-    fn admit(&self, head: &Parts, missed_cache: &mut bool) -> Result<Access, Problem> {
+    fn admit(&self, head: &Parts, missed_cache: &mut bool) -> Result<Access, ApiError> {
         let Some(authenticator) = &self.authenticator else { return Ok(Access::EVERYTHING) };
         let in_header = bearer(head);
         let token = in_header.or_else(|| in_query(head)).ok_or_else(|| {
-            Problem::unauthorized("send `Authorization: Bearer` and a token from `freshet token`")
+            ApiError::unauthorized("send `Authorization: Bearer` and a token from `freshet token`")
         })?;
         // A gateway's connection carries many people's tokens, so the time must tell nothing.
-        let is_same = |pass: &Arc<Pass>| verify_slices_are_equal(&pass.token, token).is_ok();
+        let is_same = |presented: &Arc<PresentedToken>| {
+            verify_slices_are_equal(&presented.token, token).is_ok()
+        };
         let last = self.last.lock().clone();
-        let pass = match last.filter(|pass| is_same(pass) && !pass.verified.key.is_retired()) {
-            Some(pass) => pass,
+        let presented = match last
+            .filter(|presented| is_same(presented) && !presented.verified.key.is_retired())
+        {
+            Some(presented) => presented,
             None => {
                 let verified = authenticator.verify(token, missed_cache)?;
-                let pass = Arc::new(Pass { token: token.into(), verified });
-                self.last.lock().insert(pass).clone()
+                let presented = Arc::new(PresentedToken { token: token.into(), verified });
+                self.last.lock().insert(presented).clone()
             }
         };
-        pass.time_left()?;
-        if in_header.is_none() && !pass.verified.grant.only_reads() {
+        presented.time_left()?;
+        if in_header.is_none() && !presented.verified.grant.only_reads() {
             let advice = "URLs end up in logs, so put only a token that can only read in one";
-            return Err(Problem::unauthorized(advice));
+            return Err(ApiError::unauthorized(advice));
         }
-        Ok(Access(Some(pass)))
+        Ok(Access(Some(presented)))
     }
 }
 

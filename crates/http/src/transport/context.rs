@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_admission::{
-    Admission, ClientPool, MemoryPermit, Patience, Priority, Schedule, Tenant,
+    Admission, ClientPool, LongWork, MemoryPermit, Patience, Priority, Tenant,
 };
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_node::Requester;
@@ -13,9 +13,9 @@ use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tokio_util::sync::WaitForCancellationFuture;
 
-use super::Holding;
-use super::line::{Line, OpenRequest};
-use super::priority::{self, SMALL_BYTES};
+use super::EvictableMemory;
+use super::priority::{self, SMALL_BODY_BYTES};
+use super::state::{ConnectionState, OpenRequest};
 
 /// What an open request holds, with a body or a piece of a response of up to [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
@@ -28,28 +28,28 @@ const EVICTION_WAIT: Duration = Duration::from_millis(500);
 pub(super) const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
 
 /// It lasts until the last piece of the response has been written.
-pub struct Exchange {
+pub struct RequestContext {
     open: OpenRequest,
     requester: Requester,
     /// Resets the request. `None` over HTTP/1.1, where the connection pays for its one request.
     reset: Option<AbortHandle>,
-    memory: Mutex<Memory>,
+    memory: Mutex<RequestMemory>,
     /// Whether a piece of the response is living on the memory that the request has paid for.
-    pub(super) has_prepaid_parcel: AtomicBool,
+    pub(super) has_prepaid_chunk: AtomicBool,
 }
 
 #[derive(Default)]
-struct Memory {
+struct RequestMemory {
     /// The request's own, except while it counts as an upload, a tail or a response.
     request: Option<MemoryPermit>,
-    tails: Option<(Arc<Holding>, MemoryPermit)>,
+    tails: Option<(Arc<EvictableMemory>, MemoryPermit)>,
     /// The size of a response that found no room.
     wanted_bytes: Option<usize>,
     /// The room that was then waited for.
     room: Option<MemoryPermit>,
 }
 
-impl Exchange {
+impl RequestContext {
     /// Admits a request, unless its client would give up before its turn at the processors. It is then
     /// given back, with the seconds after which to retry.
     pub(super) fn admit(
@@ -58,9 +58,9 @@ impl Exchange {
         declared: Option<Patience>,
         reset: impl FnOnce() -> Option<AbortHandle>,
     ) -> Result<Arc<Self>, (OpenRequest, u32)> {
-        let (line, is_alone) = (&open.line, open.is_alone);
+        let (connection, is_alone) = (&open.connection, open.is_alone);
         let patience = declared.unwrap_or(if is_alone { Patience::Waits } else { open.patience });
-        let delay = || line.admission.scheduler.delay(tenant, patience);
+        let delay = || connection.admission.scheduler.delay(tenant, patience);
         let wait = match patience {
             // One waiting request for each connection is as much backpressure as there can be.
             Patience::Waits if is_alone => Duration::ZERO,
@@ -70,28 +70,28 @@ impl Exchange {
         if wait > patience.longest_wait() {
             return Err((open, patience.retry_after_s(wait)));
         }
-        let requester = Requester { tenant, patience, arrived: Some(open.line.now()) };
-        let exchange = Self {
+        let requester = Requester { tenant, patience, arrived: Some(open.connection.now()) };
+        let context = Self {
             open,
             requester,
             reset: reset(),
             memory: Mutex::default(),
-            has_prepaid_parcel: false.into(),
+            has_prepaid_chunk: false.into(),
         };
-        exchange.count_as_request();
-        Ok(Arc::new(exchange))
+        context.count_as_request();
+        Ok(Arc::new(context))
     }
 
     pub fn requester(&self) -> Requester {
         self.requester
     }
 
-    pub(super) fn line(&self) -> &Arc<Line> {
-        &self.open.line
+    pub(super) fn connection(&self) -> &Arc<ConnectionState> {
+        &self.open.connection
     }
 
     pub(super) fn admission(&self) -> &Admission {
-        &self.line().admission
+        &self.connection().admission
     }
 
     /// Whether no other request was open on its connection when it came.
@@ -105,7 +105,7 @@ impl Exchange {
 
     /// Resolves when the node is shutting down, and readers should stop waiting.
     pub fn closing(&self) -> WaitForCancellationFuture<'_> {
-        self.line().closing.cancelled()
+        self.connection().closing.cancelled()
     }
 
     /// Waits until the tenant may have this much [processor time](freshet_admission::cost).
@@ -114,7 +114,7 @@ impl Exchange {
     }
 
     /// The same for work that is done in parts. It has a queue of its own, so it is admitted anew.
-    pub fn schedule(&self, total_cost: u32) -> Result<Schedule<'_>, Refusal> {
+    pub fn begin_long_work(&self, total_cost: u32) -> Result<LongWork<'_>, Refusal> {
         let (scheduler, Requester { tenant, patience, .. }) =
             (&self.admission().scheduler, self.requester);
         if !self.is_alone()
@@ -122,7 +122,7 @@ impl Exchange {
         {
             return Err(Refusal::Overloaded(Shortage::Cpu));
         }
-        Ok(scheduler.schedule(tenant, patience, total_cost))
+        Ok(scheduler.begin_long_work(tenant, patience, total_cost))
     }
 
     /// Waits for memory, for as long as the client will.
@@ -153,8 +153,8 @@ impl Exchange {
     }
 
     /// Lets `pool` take `memory` back by ending this request.
-    fn hold(&self, pool: &ClientPool, memory: MemoryPermit) -> Arc<Holding> {
-        Holding::new(pool, memory, self.open.line.clone(), self.reset.clone())
+    fn hold(&self, pool: &ClientPool, memory: MemoryPermit) -> Arc<EvictableMemory> {
+        EvictableMemory::new(pool, memory, self.open.connection.clone(), self.reset.clone())
     }
 
     /// What the request itself takes, wherever that is counted.
@@ -189,7 +189,7 @@ impl Exchange {
             _ => self.take_within(EVICTION_WAIT, pool, bytes, priority::TAIL).await?,
         };
         let tails = Some((self.hold(pool, memory), tails.charge(tenant, bytes)));
-        *self.memory.lock() = Memory { tails, ..Memory::default() };
+        *self.memory.lock() = RequestMemory { tails, ..RequestMemory::default() };
         Ok(())
     }
 
@@ -202,9 +202,12 @@ impl Exchange {
     /// a replay that is never read holds its connection's memory until it counts as stalled. A tenant
     /// with few connections is spared.
     pub fn admit_replay(&self) -> Result<(), Refusal> {
-        let is_of_crowd =
+        let has_many_connections =
             || self.admission().connections.memory().is_heavy_user(self.requester.tenant);
-        if !self.is_multiplexed() && self.line().has_crowd_behind() && is_of_crowd() {
+        if !self.is_multiplexed()
+            && self.connection().has_accept_backlog()
+            && has_many_connections()
+        {
             Err(NO_MEMORY)
         } else {
             Ok(())
@@ -227,7 +230,7 @@ impl Exchange {
     }
 
     /// The same, and counts the bytes for as long as the result is kept.
-    pub fn keep_for_response(&self, bytes: usize) -> Result<Arc<Holding>, Refusal> {
+    pub fn keep_for_response(&self, bytes: usize) -> Result<Arc<EvictableMemory>, Refusal> {
         self.room_for(bytes)?;
         let pool = &self.admission().responses;
         Ok(self.hold(pool, pool.charge(self.requester.tenant, bytes)))
@@ -248,7 +251,7 @@ impl Exchange {
     }
 
     /// Takes the memory to keep records until the client is ready for them.
-    pub fn try_read_ahead(&self, bytes: usize) -> Option<Arc<Holding>> {
+    pub fn try_read_ahead(&self, bytes: usize) -> Option<Arc<EvictableMemory>> {
         let pool = &self.admission().responses;
         Some(
             self.hold(
@@ -259,14 +262,18 @@ impl Exchange {
     }
 
     /// The same, with a wait of any length.
-    pub async fn read_ahead(&self, bytes: usize) -> Arc<Holding> {
+    pub async fn read_ahead(&self, bytes: usize) -> Arc<EvictableMemory> {
         let pool = &self.admission().responses;
         let memory = pool.take_eventually(self.requester.tenant, bytes, read_ahead_priority(bytes));
         self.hold(pool, memory.await)
     }
 
     /// Counts a piece of the response until it has been written. `None` if it is paid for already.
-    pub(super) fn hold_response(&self, bytes: usize, may_be_prepaid: bool) -> Option<Arc<Holding>> {
+    pub(super) fn hold_response(
+        &self,
+        bytes: usize,
+        may_be_prepaid: bool,
+    ) -> Option<Arc<EvictableMemory>> {
         let mut memory = self.memory.lock();
         (memory.request, memory.room) = (None, None);
         let own_bytes = if memory.tails.is_some() { 0 } else { self.own_bytes() };
@@ -274,20 +281,20 @@ impl Exchange {
             return None;
         }
         let pool = &self.admission().responses;
-        let holding = self.hold(pool, pool.charge(self.requester.tenant, own_bytes + bytes));
-        holding.begin_transfer();
-        Some(holding)
+        let evictable = self.hold(pool, pool.charge(self.requester.tenant, own_bytes + bytes));
+        evictable.begin_transfer();
+        Some(evictable)
     }
 }
 
 fn read_ahead_priority(bytes: usize) -> Priority {
-    if bytes <= SMALL_BYTES { priority::of_body(bytes) } else { priority::READ_AHEAD }
+    if bytes <= SMALL_BODY_BYTES { priority::of_body(bytes) } else { priority::READ_AHEAD }
 }
 
-impl Drop for Exchange {
+impl Drop for RequestContext {
     fn drop(&mut self) {
         if self.memory.get_mut().tails.is_some() {
-            self.line().ended_tails.fetch_add(1, Relaxed);
+            self.connection().cancelled_tails.fetch_add(1, Relaxed);
         }
     }
 }

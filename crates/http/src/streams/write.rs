@@ -6,11 +6,11 @@ use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
 use http::HeaderMap;
 
+use crate::error::ApiError;
 use crate::notation;
-use crate::problem::Problem;
 
 #[derive(Default)]
-pub struct Fields<'a> {
+pub struct WriteHeaders<'a> {
     content_type: Option<&'a [u8]>,
     producer_id: Option<&'a [u8]>,
     producer_epoch: Option<&'a [u8]>,
@@ -26,8 +26,8 @@ pub struct Fields<'a> {
     pub fork: [Option<&'a [u8]>; 3],
 }
 
-impl<'a> Fields<'a> {
-    pub fn of(headers: &'a HeaderMap) -> Result<Self, Problem> {
+impl<'a> WriteHeaders<'a> {
+    pub fn of(headers: &'a HeaderMap) -> Result<Self, ApiError> {
         let mut fields = Self::default();
         for (name, value) in headers {
             let field = match name.as_str() {
@@ -48,15 +48,17 @@ impl<'a> Fields<'a> {
                 _ => continue,
             };
             if field.replace(value.as_bytes()).is_some() {
-                return Err(Problem::bad(format_args!("send the header {name} only once")));
+                return Err(ApiError::bad_request(format_args!(
+                    "send the header {name} only once"
+                )));
             }
         }
         Ok(fields)
     }
 
-    pub fn content_type(&self) -> Option<Result<ContentType, Problem>> {
+    pub fn content_type(&self) -> Option<Result<ContentType, ApiError>> {
         let text = String::from_utf8_lossy(self.content_type?);
-        Some(ContentType::new(&text).map_err(Problem::bad))
+        Some(ContentType::new(&text).map_err(ApiError::bad_request))
     }
 
     /// The protocol ignores every value but `true`.
@@ -64,57 +66,61 @@ impl<'a> Fields<'a> {
         self.closed.is_some_and(|value| value.eq_ignore_ascii_case(b"true"))
     }
 
-    pub fn creates(&self) -> Result<bool, Problem> {
+    pub fn creates(&self) -> Result<bool, ApiError> {
         match self.create {
             None => Ok(false),
             Some(value) if value.eq_ignore_ascii_case(b"true") => Ok(true),
             Some(value) if value.eq_ignore_ascii_case(b"false") => Ok(false),
-            Some(_) => Err(Problem::bad("set Freshet-Create to true or false")),
+            Some(_) => Err(ApiError::bad_request("set Freshet-Create to true or false")),
         }
     }
 
-    pub fn expiry(&self) -> Result<Expiry, Problem> {
+    pub fn expiry(&self) -> Result<Expiry, ApiError> {
         match (self.ttl, self.expires_at) {
             (None, None) => Ok(Expiry::Never),
             (Some(ttl), None) => Ok(Expiry::Idle { seconds: notation::number("Stream-TTL", ttl)? }),
             (None, Some(at)) => notation::time("Stream-Expires-At", at).map(Expiry::At),
-            _ => Err(Problem::bad("send Stream-TTL or Stream-Expires-At, not both")),
+            _ => Err(ApiError::bad_request("send Stream-TTL or Stream-Expires-At, not both")),
         }
     }
 
-    pub fn retention(&self) -> Result<Option<Retention>, Problem> {
+    pub fn retention(&self) -> Result<Option<Retention>, ApiError> {
         let Some(text) = self.retention else { return Ok(None) };
         let seconds = notation::number("Freshet-Retention", text)?;
-        Retention::from_secs(seconds).map(Some).map_err(Problem::bad)
+        Retention::from_secs(seconds).map(Some).map_err(ApiError::bad_request)
     }
 
-    pub fn stamp(&self) -> Result<Option<Stamp>, Problem> {
+    pub fn stamp(&self) -> Result<Option<Stamp>, ApiError> {
         match (self.producer_id, self.producer_epoch, self.producer_seq) {
             (None, None, None) => Ok(None),
             (Some(id), Some(epoch), Some(counter)) => {
-                let id =
-                    str::from_utf8(id).map_err(|_| Problem::bad("send Producer-Id as UTF-8"))?;
+                let id = str::from_utf8(id)
+                    .map_err(|_| ApiError::bad_request("send Producer-Id as UTF-8"))?;
                 Ok(Some(Stamp {
-                    producer: ProducerId::new(id).map_err(Problem::bad)?,
+                    producer: ProducerId::new(id).map_err(ApiError::bad_request)?,
                     epoch: notation::number("Producer-Epoch", epoch)?,
                     counter: notation::number("Producer-Seq", counter)?,
                 }))
             }
-            _ => Err(Problem::bad("send Producer-Id, Producer-Epoch and Producer-Seq together")),
+            _ => Err(ApiError::bad_request(
+                "send Producer-Id, Producer-Epoch and Producer-Seq together",
+            )),
         }
     }
 
     /// A copy, because the original is a slice of the connection's buffer.
-    pub fn writer_seq(&self) -> Result<Option<Bytes>, Problem> {
+    pub fn writer_seq(&self) -> Result<Option<Bytes>, ApiError> {
         match self.writer_seq {
-            Some(seq) if !(1..=MAX_WRITER_SEQ_BYTES).contains(&seq.len()) => Err(Problem::bad(
-                format_args!("use a Stream-Seq of 1 to {MAX_WRITER_SEQ_BYTES} bytes"),
-            )),
+            Some(seq) if !(1..=MAX_WRITER_SEQ_BYTES).contains(&seq.len()) => {
+                Err(ApiError::bad_request(format_args!(
+                    "use a Stream-Seq of 1 to {MAX_WRITER_SEQ_BYTES} bytes"
+                )))
+            }
             seq => Ok(seq.map(Bytes::copy_from_slice)),
         }
     }
 
-    pub fn if_next(&self) -> Result<Option<Seq>, Problem> {
+    pub fn if_next(&self) -> Result<Option<Seq>, ApiError> {
         self.if_next.map(|text| notation::offset("Freshet-If-Next", text)).transpose()
     }
 }

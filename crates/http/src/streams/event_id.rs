@@ -7,23 +7,27 @@ use freshet_core::stream::Chunk;
 use freshet_core::{Seq, StreamId};
 use http::HeaderMap;
 
+use crate::error::ApiError;
 use crate::notation::Offset;
-use crate::problem::Problem;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bookmark {
+pub struct EventId {
     pub next: Seq,
     /// None for a bare offset.
     pub stream: Option<StreamId>,
 }
 
-impl Bookmark {
-    pub fn of(headers: &HeaderMap) -> Result<Option<Self>, Problem> {
+impl EventId {
+    pub fn of(headers: &HeaderMap) -> Result<Option<Self>, ApiError> {
         let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) else {
             return Ok(None);
         };
         let advice = "give Last-Event-ID an id that this stream has sent, or leave it out";
-        id.to_str().ok().and_then(Self::parse).map(Some).ok_or_else(|| Problem::bad(advice))
+        id.to_str()
+            .ok()
+            .and_then(Self::parse)
+            .map(Some)
+            .ok_or_else(|| ApiError::bad_request(advice))
     }
 
     fn parse(id: &str) -> Option<Self> {

@@ -7,24 +7,24 @@ use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTI
 use http::{HeaderValue, Response, StatusCode};
 
 use crate::header::*;
-use crate::reply::Reply;
+use crate::response::ResponseBuilder;
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Problem {
+pub enum ApiError {
     /// The request did not get as far as the node. The message says what to change.
-    Request(StatusCode, String),
-    OtherMethod {
+    Status(StatusCode, String),
+    MethodNotAllowed {
         allowed: &'static str,
     },
     Refused(Refusal),
 }
 
-impl Problem {
+impl ApiError {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self::Request(status, message.to_string())
+        Self::Status(status, message.to_string())
     }
 
-    pub fn bad(message: impl Display) -> Self {
+    pub fn bad_request(message: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, message)
     }
 
@@ -45,16 +45,16 @@ impl Problem {
     }
 }
 
-impl From<Refusal> for Problem {
+impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal)
     }
 }
 
-impl Problem {
+impl ApiError {
     /// The answer to a request that would wait too long for a processor. It is only headers, and few of
     /// those, since an overloaded node sends very many.
-    pub fn not_admitted() -> Response<()> {
+    pub fn cpu_overload_response() -> Response<()> {
         freshet_metrics::count_refusal(&Refusal::Overloaded(Shortage::Cpu));
         let mut response = Response::new(());
         *response.status_mut() = StatusCode::TOO_MANY_REQUESTS;
@@ -70,37 +70,40 @@ impl Problem {
     }
 }
 
-impl From<Problem> for Reply {
-    fn from(problem: Problem) -> Self {
-        let (reply, message) = match problem {
-            Problem::OtherMethod { allowed } => {
-                let reply = Reply::new(StatusCode::METHOD_NOT_ALLOWED).fixed(ALLOW, allowed);
-                (reply, format!("use a method that this path takes: {allowed}"))
+impl From<ApiError> for ResponseBuilder {
+    fn from(error: ApiError) -> Self {
+        let (response, message) = match error {
+            ApiError::MethodNotAllowed { allowed } => {
+                let response = ResponseBuilder::new(StatusCode::METHOD_NOT_ALLOWED)
+                    .static_header(ALLOW, allowed);
+                (response, format!("use a method that this path takes: {allowed}"))
             }
-            Problem::Request(status @ StatusCode::UNAUTHORIZED, message) => {
-                (Reply::new(status).fixed(WWW_AUTHENTICATE, "Bearer"), message)
+            ApiError::Status(status @ StatusCode::UNAUTHORIZED, message) => {
+                (ResponseBuilder::new(status).static_header(WWW_AUTHENTICATE, "Bearer"), message)
             }
-            Problem::Request(status, message) => (Reply::new(status), message),
-            Problem::Refused(refusal) => {
+            ApiError::Status(status, message) => (ResponseBuilder::new(status), message),
+            ApiError::Refused(refusal) => {
                 freshet_metrics::count_refusal(&refusal);
-                (explain(&refusal), refusal.to_string())
+                (response_for(&refusal), refusal.to_string())
             }
         };
-        reply
-            .fixed(CONTENT_TYPE, "text/plain; charset=utf-8")
+        response
+            .static_header(CONTENT_TYPE, "text/plain; charset=utf-8")
             // A cache may keep a 404 or a 410 unasked, and would then hide a stream made since.
-            .fixed(CACHE_CONTROL, "no-store")
+            .static_header(CACHE_CONTROL, "no-store")
             .body(message + "\n")
     }
 }
 
-fn explain(refusal: &Refusal) -> Reply {
-    let conflict = || Reply::new(StatusCode::CONFLICT);
+fn response_for(refusal: &Refusal) -> ResponseBuilder {
+    let conflict = || ResponseBuilder::new(StatusCode::CONFLICT);
     let retry = |status, outcome| {
-        Reply::new(status).fixed(RETRY_AFTER, "1").fixed(FRESHET_OUTCOME, outcome)
+        ResponseBuilder::new(status)
+            .static_header(RETRY_AFTER, "1")
+            .static_header(FRESHET_OUTCOME, outcome)
     };
     match *refusal {
-        Refusal::NotFound => Reply::new(StatusCode::NOT_FOUND),
+        Refusal::NotFound => ResponseBuilder::new(StatusCode::NOT_FOUND),
         Refusal::Exists | Refusal::WrongContentType { .. } | Refusal::WriterSeqRegressed => {
             conflict()
         }
@@ -108,30 +111,30 @@ fn explain(refusal: &Refusal) -> Reply {
             conflict().flag(STREAM_CLOSED, true).offset(STREAM_NEXT_OFFSET, next)
         }
         Refusal::NotNext { next } => {
-            Reply::new(StatusCode::PRECONDITION_FAILED).offset(STREAM_NEXT_OFFSET, next)
+            ResponseBuilder::new(StatusCode::PRECONDITION_FAILED).offset(STREAM_NEXT_OFFSET, next)
         }
         Refusal::StaleProducer { epoch } => {
-            Reply::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
+            ResponseBuilder::new(StatusCode::FORBIDDEN).number(PRODUCER_EPOCH, epoch)
         }
         Refusal::TooManyForks => conflict(),
-        Refusal::Gone => Reply::new(StatusCode::GONE),
+        Refusal::Gone => ResponseBuilder::new(StatusCode::GONE),
         Refusal::EpochStartsLate | Refusal::BeyondRecord | Refusal::ForkTooDeep => {
-            Reply::new(StatusCode::BAD_REQUEST)
+            ResponseBuilder::new(StatusCode::BAD_REQUEST)
         }
         Refusal::ProducerGap { expected, received } => conflict()
             .number(PRODUCER_EXPECTED_SEQ, expected)
             .number(PRODUCER_RECEIVED_SEQ, received),
         Refusal::Trimmed { first } | Refusal::Lost { next: first, .. } => {
-            Reply::new(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, first)
+            ResponseBuilder::new(StatusCode::GONE).offset(FRESHET_FIRST_OFFSET, first)
         }
         Refusal::BeyondTail { next } => {
-            Reply::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, next)
+            ResponseBuilder::new(StatusCode::BAD_REQUEST).offset(STREAM_NEXT_OFFSET, next)
         }
         Refusal::Overloaded(shortage) => retry(StatusCode::TOO_MANY_REQUESTS, "refused")
-            .fixed(FRESHET_REFUSAL_REASON, shortage.name()),
+            .static_header(FRESHET_REFUSAL_REASON, shortage.name()),
         Refusal::Unavailable => retry(StatusCode::SERVICE_UNAVAILABLE, "refused"),
         Refusal::StoreFull => retry(StatusCode::INSUFFICIENT_STORAGE, "refused"),
         Refusal::Unknown => retry(StatusCode::SERVICE_UNAVAILABLE, "unknown"),
-        Refusal::Damaged(_) => Reply::new(StatusCode::INTERNAL_SERVER_ERROR),
+        Refusal::Damaged(_) => ResponseBuilder::new(StatusCode::INTERNAL_SERVER_ERROR),
     }
 }

@@ -21,7 +21,7 @@ const CANCELLATIONS: i64 = 8;
 const IMPATIENT_FOR: Duration = Duration::from_secs(60);
 /// A connection is closed once the requests that were reset as soon as they were sent outnumber the
 /// others by this many. That is the "rapid reset" attack, which gets round the limit on open streams.
-const MOST_RAPID_RESETS: i64 = 5_000;
+const MAX_RAPID_RESETS: i64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct FrameCounter {
@@ -94,13 +94,13 @@ impl FrameCounter {
     }
 
     pub fn is_rapid_reset_attack(&self) -> bool {
-        self.rapid_resets > MOST_RAPID_RESETS
+        self.rapid_resets > MAX_RAPID_RESETS
     }
 
-    /// Judges the client by the frames so far. Its `ended_tails` since the last call were also
+    /// Judges the client by the frames so far. Its `cancelled_tails` since the last call were also
     /// cancellations, but that is how a tail ends.
-    pub fn patience(&mut self, ended_tails: usize, now: impl Fn() -> Instant) -> Patience {
-        let excused = ended_tails as i64 * REQUESTS_PER_CANCELLATION;
+    pub fn patience(&mut self, cancelled_tails: usize, now: impl Fn() -> Instant) -> Patience {
+        let excused = cancelled_tails as i64 * REQUESTS_PER_CANCELLATION;
         self.cancellations = (self.cancellations - excused).max(0);
         if std::mem::take(&mut self.was_kept_waiting) {
             self.cancellations = 0;

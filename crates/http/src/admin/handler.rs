@@ -14,11 +14,13 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use super::console;
-use crate::auth::{Access, Authenticator, Identity, Wicket};
-use crate::origins::{own_page, unwelcome};
-use crate::problem::Problem;
-use crate::reply::{Reply, sandbox};
-use crate::transport::{self, Content, Exchange, Handler, Session, Upload};
+use crate::auth::{Access, AuthResult, Authenticator, ConnectionAuthCache};
+use crate::error::ApiError;
+use crate::origins::{forbidden_origin, same_origin};
+use crate::response::{ResponseBuilder, sandbox};
+use crate::transport::{
+    self, ConnectionHandler, RequestContext, RequestHandler, ResponseBody, Upload,
+};
 use crate::{AllowedHosts, AllowedOrigins, Port};
 
 /// Probes cannot carry a token.
@@ -35,55 +37,56 @@ pub async fn serve(port: Port, routes: Router) {
     // This port opens before the node knows the cluster's key, and its tenants go to no other node.
     let mut tenant_key = TenantKey([0; _]);
     aws_lc_rs::rand::fill(&mut tenant_key.0).expect("the system has random numbers");
-    let wicket =
-        Wicket::new(keyring.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)));
-    let guard = Guard { routes, wicket, origins, hosts };
+    let auth_cache = ConnectionAuthCache::new(
+        keyring.map(|it| Authenticator::new(it, tenant_key, TOKEN_CACHE_BYTES)),
+    );
+    let handler = AdminHandler { routes, auth_cache, origins, hosts };
     let admission = Admission::new(&Host::new(RealMachine::on_current_runtime()), 1, MEMORY);
-    transport::serve(listener, tls, guard, admission, CancellationToken::new()).await;
+    transport::serve(listener, tls, handler, admission, CancellationToken::new()).await;
 }
 
 #[derive(Clone)]
-struct Guard {
+struct AdminHandler {
     routes: Router,
-    wicket: Wicket,
+    auth_cache: ConnectionAuthCache,
     origins: AllowedOrigins,
     hosts: AllowedHosts,
 }
 
-impl Handler for Guard {
-    fn wicket(&self) -> &Wicket {
-        &self.wicket
+impl RequestHandler for AdminHandler {
+    fn auth_cache(&self) -> &ConnectionAuthCache {
+        &self.auth_cache
     }
 
     fn refuse(&self, _: &Parts) -> Response<()> {
-        Problem::not_admitted()
+        ApiError::cpu_overload_response()
     }
 
     async fn handle(
-        session: Arc<Session<Self>>,
-        exchange: Arc<Exchange>,
-        identity: Identity,
+        handler: Arc<ConnectionHandler<Self>>,
+        context: Arc<RequestContext>,
+        auth: AuthResult,
         head: Parts,
         upload: Upload,
-    ) -> Response<Content> {
-        let answer = session.handler().answer(identity, head, upload, &exchange).await;
-        answer.unwrap_or_else(|problem| Reply::from(problem).into())
+    ) -> Response<ResponseBody> {
+        let answer = handler.get().answer(auth, head, upload, &context).await;
+        answer.unwrap_or_else(|error| ResponseBuilder::from(error).into())
     }
 }
 
-impl Guard {
+impl AdminHandler {
     async fn answer(
         &self,
-        identity: Identity,
+        auth: AuthResult,
         mut head: Parts,
         upload: Upload,
-        exchange: &Exchange,
-    ) -> Result<Response<Content>, Problem> {
-        let access = match self.admit(&head, identity) {
+        context: &RequestContext,
+    ) -> Result<Response<ResponseBody>, ApiError> {
+        let access = match self.admit(&head, auth) {
             Ok(access) => access,
-            Err(problem) => return Err(upload.refuse(problem).await),
+            Err(error) => return Err(upload.refuse(error).await),
         };
-        let body = Body::from(upload.read(MAX_REQUEST_BYTES, exchange).await?.bytes);
+        let body = Body::from(upload.read(MAX_REQUEST_BYTES, context).await?.bytes);
         access.check_unexpired()?;
         let is_read = head.method.is_safe();
         head.extensions.insert(access.clone());
@@ -91,27 +94,27 @@ impl Guard {
         // The console's tail is a read that waits.
         let Ok(response) = tokio::select! {
             biased;
-            lapsed = access.lapse(), if is_read => return Err(lapsed),
+            error = access.invalidated(), if is_read => return Err(error),
             response = answering => response,
         };
         let (mut head, body) = response.into_parts();
         sandbox(&mut head.headers);
         head.headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         let body = to_bytes(body, usize::MAX).await;
-        let body = body.map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
-        Ok(access.confine(Response::from_parts(head, Content::Whole(body)), is_read))
+        let body = body.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+        Ok(access.restrict_caching(Response::from_parts(head, ResponseBody::Full(body)), is_read))
     }
 
-    fn admit(&self, head: &Parts, identity: Identity) -> Result<Access, Problem> {
+    fn admit(&self, head: &Parts, auth: AuthResult) -> Result<Access, ApiError> {
         let path = head.uri.path();
         if head.method.is_safe() && (OPEN_PATHS.contains(&path) || console::is_file(path)) {
             return Ok(Access::EVERYTHING);
         }
         self.hosts.admit(head)?;
         if !head.method.is_safe() && self.is_cross_site(head) {
-            return Err(unwelcome());
+            return Err(forbidden_origin());
         }
-        let access = identity?;
+        let access = auth?;
         if path == "/metrics" { access.may_scrape() } else { access.may_administer() }?;
         Ok(access)
     }
@@ -119,11 +122,12 @@ impl Guard {
     /// Any site can point its own name at this address, and so pass for this port's page. It has
     /// no token, but where none is asked for, only a name that it cannot own will do.
     fn is_cross_site(&self, head: &Parts) -> bool {
-        let is_nobodys = |host: &str| {
+        let is_unownable = |host: &str| {
             host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
         };
-        let is_own = own_page(head)
-            .is_some_and(|page| self.wicket.has_gate() || page.host().is_some_and(is_nobodys));
+        let is_own = same_origin(head).is_some_and(|page| {
+            self.auth_cache.requires_token() || page.host().is_some_and(is_unownable)
+        });
         head.headers.contains_key(ORIGIN) && !is_own && self.origins.listed(head).is_none()
     }
 }

@@ -12,54 +12,54 @@ use freshet_node::{Node, Tail};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::records;
-use crate::transport::{Exchange, Holding, SMALL_BYTES};
+use crate::transport::{EvictableMemory, RequestContext, SMALL_BODY_BYTES};
 
 /// A stream that is catching up takes at least one, until its chunk is in a frame. So one response
 /// has only so many reads, and only a small part of the node's room for their chunks.
-const TURNS: usize = 64;
-const BYTES_PER_TURN: usize = 128 << 10;
+const READ_PERMITS: usize = 64;
+const BYTES_PER_PERMIT: usize = 128 << 10;
 
 /// A follower, back with its stream's next chunk.
-pub type Report = (Follower, Result<Chunk, Refusal>);
+pub type TailerResult = (StreamTailer, Result<Chunk, Refusal>);
 
 /// What the followers of one response share.
-pub struct Party {
+pub struct TailGroup {
     pub node: Node,
-    pub exchange: Arc<Exchange>,
-    turns: Arc<Semaphore>,
+    pub context: Arc<RequestContext>,
+    permits: Arc<Semaphore>,
 }
 
-impl Party {
-    pub fn new(node: Node, exchange: Arc<Exchange>) -> Arc<Self> {
-        Arc::new(Self { node, exchange, turns: Semaphore::new(TURNS).into() })
+impl TailGroup {
+    pub fn new(node: Node, context: Arc<RequestContext>) -> Arc<Self> {
+        Arc::new(Self { node, context, permits: Semaphore::new(READ_PERMITS).into() })
     }
 }
 
-pub struct Follower {
+pub struct StreamTailer {
     pub index: usize,
     pub follow: Follow,
     /// Opened in its first turn.
     tail: Option<Tail>,
     /// How many its next read waits for. None if it was up to date, as after a handoff.
-    turns: usize,
+    permits: usize,
     /// For the chunk that it reports with.
-    room: Option<Box<(OwnedSemaphorePermit, Arc<Holding>)>>,
-    party: Arc<Party>,
+    room: Option<Box<(OwnedSemaphorePermit, Arc<EvictableMemory>)>>,
+    group: Arc<TailGroup>,
 }
 
-impl Follower {
-    pub fn new(index: usize, follow: Follow, party: Arc<Party>) -> Self {
-        Self { index, follow, tail: None, turns: 1, room: None, party }
+impl StreamTailer {
+    pub fn new(index: usize, follow: Follow, group: Arc<TailGroup>) -> Self {
+        Self { index, follow, tail: None, permits: 1, room: None, group }
     }
 
-    pub async fn next(mut self) -> Report {
+    pub async fn next(mut self) -> TailerResult {
         self.room = None;
         if let Some(tail) = &mut self.tail
             && let Some(chunk) = tail.next_pushed().await
         {
             return (self, Ok(chunk));
         }
-        let reading = self.party.node.host().clone().spawn(ThreadPool::Requests, self.read());
+        let reading = self.group.node.host().clone().spawn(ThreadPool::Requests, self.read());
         reading.await
     }
 
@@ -70,14 +70,17 @@ impl Follower {
     }
 
     /// It waits out an overload. Giving up would bring the client back with all of its streams.
-    async fn read(mut self) -> Report {
-        let Party { node, exchange, turns } = &*self.party;
+    async fn read(mut self) -> TailerResult {
+        let TailGroup { node, context, permits } = &*self.group;
         let mut awaited_room = None;
         loop {
-            let mut taken =
-                turns.clone().acquire_many_owned(self.turns as u32).await.expect("never closed");
+            let mut taken = permits
+                .clone()
+                .acquire_many_owned(self.permits as u32)
+                .await
+                .expect("never closed");
             let open = || {
-                node.streams(exchange.requester()).tail(self.follow.name.clone(), self.follow.from)
+                node.streams(context.requester()).tail(self.follow.name.clone(), self.follow.from)
             };
             let tail = self.tail.get_or_insert_with(open);
             let chunk = match tail.next().await {
@@ -86,23 +89,24 @@ impl Follower {
                 Err(refusal) => return (self, Err(refusal)),
             };
             let bytes = records::size(&chunk);
-            let needed = bytes.saturating_sub(SMALL_BYTES).div_ceil(BYTES_PER_TURN).min(TURNS);
-            let lacking = needed.saturating_sub(self.turns);
-            self.turns += lacking;
-            if let Ok(more) = turns.clone().try_acquire_many_owned(lacking as u32)
+            let needed =
+                bytes.saturating_sub(SMALL_BODY_BYTES).div_ceil(BYTES_PER_PERMIT).min(READ_PERMITS);
+            let lacking = needed.saturating_sub(self.permits);
+            self.permits += lacking;
+            if let Ok(more) = permits.clone().try_acquire_many_owned(lacking as u32)
                 && let Some(room) = awaited_room
                     .take()
-                    .filter(|it: &Arc<Holding>| it.bytes() >= bytes)
-                    .or_else(|| exchange.try_read_ahead(bytes))
+                    .filter(|it: &Arc<EvictableMemory>| it.bytes() >= bytes)
+                    .or_else(|| context.try_read_ahead(bytes))
             {
                 taken.merge(more);
                 self.room = Some(Box::new((taken, room)));
-                self.turns = if chunk.is_up_to_date() { 0 } else { self.turns.max(1) };
+                self.permits = if chunk.is_up_to_date() { 0 } else { self.permits.max(1) };
                 return (self, Ok(chunk));
             }
             tail.take_back(chunk);
             drop(taken);
-            awaited_room = Some(exchange.read_ahead(bytes).await);
+            awaited_room = Some(context.read_ahead(bytes).await);
         }
     }
 }

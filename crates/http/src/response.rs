@@ -7,7 +7,7 @@ use http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 use crate::notation::Offset;
-use crate::transport::Content;
+use crate::transport::ResponseBody;
 
 /// Enough for any acknowledgement, so that the map of an append's headers is allocated once.
 const USUAL_HEADERS: usize = 12;
@@ -15,22 +15,22 @@ const USUAL_HEADERS: usize = 12;
 const READ_HEADERS: usize = 16;
 
 #[must_use]
-pub struct Reply(Response<Content>);
+pub struct ResponseBuilder(Response<ResponseBody>);
 
-impl Reply {
+impl ResponseBuilder {
     pub fn new(status: StatusCode) -> Self {
-        Self::with_room(status, USUAL_HEADERS)
+        Self::with_capacity(status, USUAL_HEADERS)
     }
 
-    pub fn to_read(status: StatusCode) -> Self {
-        Self::with_room(status, READ_HEADERS)
+    pub fn for_read(status: StatusCode) -> Self {
+        Self::with_capacity(status, READ_HEADERS)
     }
 
-    fn with_room(status: StatusCode, headers: usize) -> Self {
-        let mut response = Response::new(Content::default());
+    fn with_capacity(status: StatusCode, headers: usize) -> Self {
+        let mut response = Response::new(ResponseBody::default());
         *response.status_mut() = status;
         *response.headers_mut() = HeaderMap::with_capacity(headers);
-        Self(response).fixed(X_CONTENT_TYPE_OPTIONS, "nosniff")
+        Self(response).static_header(X_CONTENT_TYPE_OPTIONS, "nosniff")
     }
 
     pub fn status(&self) -> StatusCode {
@@ -42,19 +42,19 @@ impl Reply {
         self
     }
 
-    pub fn fixed(self, name: HeaderName, value: &'static str) -> Self {
+    pub fn static_header(self, name: HeaderName, value: &'static str) -> Self {
         self.header(name, HeaderValue::from_static(value))
     }
 
     /// A header that is either `true` or absent.
     pub fn flag(self, name: HeaderName, set: bool) -> Self {
-        if set { self.fixed(name, "true") } else { self }
+        if set { self.static_header(name, "true") } else { self }
     }
 
     pub fn number(self, name: HeaderName, number: u64) -> Self {
         match number {
             // Counts and epochs are mostly this small, and then need no allocation.
-            0..10 => self.fixed(name, &"0123456789"[number as usize..][..1]),
+            0..10 => self.static_header(name, &"0123456789"[number as usize..][..1]),
             _ => self.text(name, itoa::Buffer::new().format(number)),
         }
     }
@@ -73,10 +73,10 @@ impl Reply {
     }
 
     pub fn body(self, body: impl Into<Bytes>) -> Self {
-        self.content(Content::Whole(body.into()))
+        self.content(ResponseBody::Full(body.into()))
     }
 
-    pub fn content(mut self, content: Content) -> Self {
+    pub fn content(mut self, content: ResponseBody) -> Self {
         *self.0.body_mut() = content;
         sandbox(self.0.headers_mut());
         self
@@ -90,8 +90,8 @@ pub fn sandbox(headers: &mut HeaderMap) {
     headers.entry(CONTENT_SECURITY_POLICY).or_insert(policy);
 }
 
-impl From<Reply> for Response<Content> {
-    fn from(reply: Reply) -> Self {
-        reply.0
+impl From<ResponseBuilder> for Response<ResponseBody> {
+    fn from(response: ResponseBuilder) -> Self {
+        response.0
     }
 }

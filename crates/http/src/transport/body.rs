@@ -12,78 +12,78 @@ use futures::stream::{BoxStream, StreamExt};
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::sync::oneshot;
 
-use super::priority::SMALL_BYTES;
-use super::{Exchange, Holding};
+use super::priority::SMALL_BODY_BYTES;
+use super::{EvictableMemory, RequestContext};
 
-pub enum Content {
-    Whole(Bytes),
+pub enum ResponseBody {
+    Full(Bytes),
     /// Each item goes out as one frame. A connection on which nothing moves for minutes is closed.
-    Live(BoxStream<'static, Bytes>),
+    Streaming(BoxStream<'static, Bytes>),
 }
 
-impl Default for Content {
+impl Default for ResponseBody {
     fn default() -> Self {
-        Self::Whole(Bytes::new())
+        Self::Full(Bytes::new())
     }
 }
 
 /// Content on its way to a client.
 #[derive(Default)]
-pub struct Outgoing {
-    content: Content,
+pub struct MeteredBody {
+    content: ResponseBody,
     /// `None` for the answer to a request that was not admitted, which has no content.
-    exchange: Option<Arc<Exchange>>,
+    context: Option<Arc<RequestContext>>,
     /// Resolves when the last large parcel has been written. An HTTP/2 response does not end before
     /// that, because only until it ends can it be reset to free the parcel.
     written: Option<oneshot::Receiver<Infallible>>,
 }
 
-impl Outgoing {
-    pub(super) fn new(content: Content, exchange: Arc<Exchange>) -> Self {
-        if matches!(content, Content::Whole(_)) {
-            exchange.end_tails();
+impl MeteredBody {
+    pub(super) fn new(content: ResponseBody, context: Arc<RequestContext>) -> Self {
+        if matches!(content, ResponseBody::Full(_)) {
+            context.end_tails();
         }
-        Self { content, exchange: Some(exchange), written: None }
+        Self { content, context: Some(context), written: None }
     }
 
-    fn parcel(&mut self, bytes: Bytes, exchange: Arc<Exchange>) -> Parcel {
-        exchange.line().note_use();
-        let is_prepaid_in_use = exchange.has_prepaid_parcel.load(Relaxed);
-        let memory = exchange.hold_response(bytes.len(), !is_prepaid_in_use);
+    fn meter(&mut self, bytes: Bytes, context: Arc<RequestContext>) -> BodyChunk {
+        context.connection().note_use();
+        let is_prepaid_in_use = context.has_prepaid_chunk.load(Relaxed);
+        let memory = context.hold_response(bytes.len(), !is_prepaid_in_use);
         if memory.is_none() {
-            exchange.has_prepaid_parcel.store(true, Relaxed);
+            context.has_prepaid_chunk.store(true, Relaxed);
         }
         let mut _on_written = None;
-        if exchange.is_multiplexed() && bytes.len() > SMALL_BYTES {
+        if context.is_multiplexed() && bytes.len() > SMALL_BODY_BYTES {
             let (sender, receiver) = oneshot::channel();
             (_on_written, self.written) = (Some(sender), Some(receiver));
         }
-        Parcel { bytes, memory, exchange, _on_written }
+        BodyChunk { bytes, memory, context, _on_written }
     }
 }
 
-impl Body for Outgoing {
-    type Data = Parcel;
+impl Body for MeteredBody {
+    type Data = BodyChunk;
     type Error = Infallible;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Parcel>, Infallible>>> {
+        task_context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<BodyChunk>, Infallible>>> {
         let next = match &mut self.content {
-            Content::Whole(bytes) => (!bytes.is_empty()).then(|| std::mem::take(bytes)),
-            Content::Live(frames) => ready!(frames.poll_next_unpin(context)),
+            ResponseBody::Full(bytes) => (!bytes.is_empty()).then(|| std::mem::take(bytes)),
+            ResponseBody::Streaming(frames) => ready!(frames.poll_next_unpin(task_context)),
         };
-        let Some(exchange) = self.exchange.clone() else { return Poll::Ready(None) };
+        let Some(context) = self.context.clone() else { return Poll::Ready(None) };
         if let Some(bytes) = next {
-            return Poll::Ready(Some(Ok(Frame::data(self.parcel(bytes, exchange)))));
+            return Poll::Ready(Some(Ok(Frame::data(self.meter(bytes, context)))));
         }
-        self.content = Content::default();
+        self.content = ResponseBody::default();
         if let Some(written) = &mut self.written {
-            let Err(_) = ready!(written.poll_unpin(context));
+            let Err(_) = ready!(written.poll_unpin(task_context));
             self.written = None;
         }
-        exchange.end_tails();
+        context.end_tails();
         Poll::Ready(None)
     }
 
@@ -93,22 +93,22 @@ impl Body for Outgoing {
 
     fn size_hint(&self) -> SizeHint {
         match &self.content {
-            Content::Whole(bytes) => SizeHint::with_exact(bytes.len() as u64),
-            Content::Live(_) => SizeHint::default(),
+            ResponseBody::Full(bytes) => SizeHint::with_exact(bytes.len() as u64),
+            ResponseBody::Streaming(_) => SizeHint::default(),
         }
     }
 }
 
 /// A piece of a response body. It is accounted for until hyper has written it and drops it.
-pub struct Parcel {
+pub struct BodyChunk {
     bytes: Bytes,
     /// `None` for the one parcel that its exchange has paid for.
-    memory: Option<Arc<Holding>>,
-    exchange: Arc<Exchange>,
+    memory: Option<Arc<EvictableMemory>>,
+    context: Arc<RequestContext>,
     _on_written: Option<oneshot::Sender<Infallible>>,
 }
 
-impl Buf for Parcel {
+impl Buf for BodyChunk {
     fn remaining(&self) -> usize {
         self.bytes.len()
     }
@@ -123,10 +123,10 @@ impl Buf for Parcel {
     }
 }
 
-impl Drop for Parcel {
+impl Drop for BodyChunk {
     fn drop(&mut self) {
         if self.memory.is_none() {
-            self.exchange.has_prepaid_parcel.store(false, Relaxed);
+            self.context.has_prepaid_chunk.store(false, Relaxed);
         }
     }
 }

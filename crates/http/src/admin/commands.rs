@@ -6,27 +6,27 @@ use freshet_core::{NameHash, NodeEpoch};
 use http::StatusCode;
 
 use super::{AdminServer, unavailable};
-use crate::problem::Problem;
+use crate::error::ApiError;
 
 pub async fn resume(
     State(admin): State<AdminServer>,
     Path(epoch): Path<u64>,
-) -> Result<StatusCode, Problem> {
+) -> Result<StatusCode, ApiError> {
     let (node, epoch) = (admin.node()?, NodeEpoch(epoch));
     if !node.map().has_stopped(epoch) {
         let advice = format!("node epoch {epoch} has no stopped shards; /cluster lists those");
-        return Err(Problem::not_found(advice));
+        return Err(ApiError::not_found(advice));
     }
     node.propose(Command::Resume(epoch)).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Gives every quarantined or stopped job one more attempt.
-pub async fn retry(State(admin): State<AdminServer>) -> Result<StatusCode, Problem> {
+pub async fn retry(State(admin): State<AdminServer>) -> Result<StatusCode, ApiError> {
     let node = admin.node()?;
     let jobs = Vec::from_iter(node.map().jobs().failed());
     if jobs.is_empty() {
-        return Err(Problem::not_found(
+        return Err(ApiError::not_found(
             "nothing is quarantined, or stopped in a way that a retry could end",
         ));
     }
@@ -38,7 +38,7 @@ pub async fn retry(State(admin): State<AdminServer>) -> Result<StatusCode, Probl
 pub async fn accept_loss(
     State(admin): State<AdminServer>,
     Path(shard): Path<String>,
-) -> Result<StatusCode, Problem> {
+) -> Result<StatusCode, ApiError> {
     let command = Command::AcceptLoss(shard_at(&shard)?);
     admin.node()?.propose(command).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)
@@ -47,15 +47,15 @@ pub async fn accept_loss(
 pub async fn weigh(
     State(admin): State<AdminServer>,
     Path((epoch, weight)): Path<(NodeEpoch, u16)>,
-) -> Result<StatusCode, Problem> {
+) -> Result<StatusCode, ApiError> {
     let node = admin.node()?;
     let map = node.map();
     if !map.is_live(epoch) {
-        return Err(Problem::not_found(format!("no live node has the epoch {epoch}")));
+        return Err(ApiError::not_found(format!("no live node has the epoch {epoch}")));
     }
     if weight == 0 && !map.live().any(|(other, member)| other != epoch && member.weight > 0) {
         let advice = "no other node could take its shards; start one, or give one a weight";
-        return Err(Problem::conflict(advice));
+        return Err(ApiError::conflict(advice));
     }
     node.propose(Command::SetWeight { node: epoch, weight }).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)
@@ -64,11 +64,11 @@ pub async fn weigh(
 pub async fn pin(
     State(admin): State<AdminServer>,
     Path((shard, epoch)): Path<(String, NodeEpoch)>,
-) -> Result<StatusCode, Problem> {
+) -> Result<StatusCode, ApiError> {
     let (node, shard) = (admin.node()?, shard_at(&shard)?);
     if !node.map().takes_shards(epoch) {
         let advice = format!("node {epoch} takes no shards; choose a live node that has a weight");
-        return Err(Problem::conflict(advice));
+        return Err(ApiError::conflict(advice));
     }
     node.propose(Command::Pin { shard, node: Some(epoch) }).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)
@@ -77,14 +77,14 @@ pub async fn pin(
 pub async fn unpin(
     State(admin): State<AdminServer>,
     Path(shard): Path<String>,
-) -> Result<StatusCode, Problem> {
+) -> Result<StatusCode, ApiError> {
     let command = Command::Pin { shard: shard_at(&shard)?, node: None };
     admin.node()?.propose(command).await.map_err(unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn shard_at(text: &str) -> Result<NameHash, Problem> {
+fn shard_at(text: &str) -> Result<NameHash, ApiError> {
     let hash = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
     let advice = "name a shard by the 16 hexadecimal digits of its start";
-    hash.map(NameHash).ok_or_else(|| Problem::bad(advice))
+    hash.map(NameHash).ok_or_else(|| ApiError::bad_request(advice))
 }

@@ -4,7 +4,7 @@ use freshet_core::listing::MAX_LIMIT;
 use serde_json::{Value, json};
 
 #[derive(Clone, Copy)]
-enum Kind {
+enum ValueKind {
     Text,
     Number,
     Flag,
@@ -14,11 +14,11 @@ enum Kind {
     OneOf(&'static [&'static str]),
 }
 
-use Kind::*;
+use ValueKind::*;
 
-type Word = (&'static str, Kind, &'static str);
+type Definition = (&'static str, ValueKind, &'static str);
 
-const QUERY: &[Word] = &[
+const QUERY: &[Definition] = &[
     ("offset", Text, "Where to start: an offset, `-1` for the oldest record, or `now`."),
     ("last", Number, "Start this many records before the end. In place of `offset`."),
     ("since", Time, "Start at the first record stored then or later. In place of `offset`."),
@@ -31,7 +31,7 @@ const QUERY: &[Word] = &[
     ("limit", Limit, "The most streams in the page."),
 ];
 
-const REQUEST_HEADERS: &[Word] = &[
+const REQUEST_HEADERS: &[Definition] = &[
     ("Stream-TTL", Number, "The stream ends after this many seconds without a read or a write."),
     ("Stream-Expires-At", Time, "The stream ends then. In place of `Stream-TTL`."),
     ("Stream-Closed", Flag, "Close the stream, after any records in the body."),
@@ -50,7 +50,7 @@ const REQUEST_HEADERS: &[Word] = &[
     ("Accept-Encoding", Text, "With `zstd` or `gzip`, a large response may be compressed."),
 ];
 
-const RESPONSE_HEADERS: &[Word] = &[
+const RESPONSE_HEADERS: &[Definition] = &[
     (
         "Stream-Next-Offset",
         Offset,
@@ -82,7 +82,7 @@ const RESPONSE_HEADERS: &[Word] = &[
     ("Retry-After", Number, "In seconds."),
 ];
 
-impl Kind {
+impl ValueKind {
     fn schema(self) -> Value {
         match self {
             Text => json!({"type": "string"}),
@@ -99,7 +99,7 @@ impl Kind {
 }
 
 pub fn parameters() -> Value {
-    let path: &[Word] = &[("name", Text, "The stream's name. Its slashes need no escaping.")];
+    let path: &[Definition] = &[("name", Text, "The stream's name. Its slashes need no escaping.")];
     let places = [("path", path), ("query", QUERY), ("header", REQUEST_HEADERS)];
     Value::from_iter(places.into_iter().flat_map(|(place, words)| {
         words.iter().map(move |&(name, kind, description)| {

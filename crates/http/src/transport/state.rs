@@ -27,18 +27,18 @@ const SLOTS_AT_ONCE: usize = 16;
 /// For so long after a connection is accepted, the crowd that was behind it is taken to be still there.
 const CROWD_LASTS: Duration = Duration::from_secs(1);
 
-pub(super) struct Line {
+pub(super) struct ConnectionState {
     pub admission: Arc<Admission>,
     /// This connection's own token: waiting on the node's would share one lock among all readers.
     pub closing: CancellationToken,
     hang_up: AbortHandle,
-    state: Mutex<State>,
+    state: Mutex<ConnectionInner>,
     /// The cost of what the connection has done, which it must pay before it reads much more.
     pub cpu_debt: AtomicU32,
     /// The bytes still to come of the large bodies whose reading has been paid for.
     pub prepaid_bytes: AtomicUsize,
     /// The tails that the client has cancelled since its patience was last judged.
-    pub ended_tails: AtomicUsize,
+    pub cancelled_tails: AtomicUsize,
     /// The number of reasons for which the node has stopped reading.
     pauses: AtomicUsize,
     /// Whether anything has happened since [`Self::was_used`].
@@ -46,7 +46,7 @@ pub(super) struct Line {
     _registration: Registration,
 }
 
-struct State {
+struct ConnectionInner {
     /// Charged to the tenant of its tokens. A gateway's, which brings those of several tenants, is
     /// charged to the default tenant, so that it is not evicted for what one of them does.
     memory: MemoryPermit,
@@ -63,11 +63,11 @@ struct State {
     /// When it was opened, or last had a request with a valid token.
     last_used: Instant,
     last_paused: Instant,
-    crowded_until: Instant,
+    backlog_until: Instant,
     write_blocked_since: Option<Instant>,
 }
 
-impl Line {
+impl ConnectionState {
     /// Waits for the memory for a new connection. `hang_up` ends it at once.
     pub async fn open(
         admission: Arc<Admission>,
@@ -75,7 +75,7 @@ impl Line {
         closing: CancellationToken,
         hang_up: AbortHandle,
     ) -> Option<Arc<Self>> {
-        let state = State {
+        let state = ConnectionInner {
             memory: admission
                 .connections
                 .take(tenant, CONNECTION_BYTES, priority::CONNECTION)
@@ -90,7 +90,7 @@ impl Line {
             unread_for: Duration::ZERO,
             last_used: admission.host.now(),
             last_paused: Instant::default(),
-            crowded_until: Instant::default(),
+            backlog_until: Instant::default(),
             write_blocked_since: None,
         };
         Some(Arc::new_cyclic(|this: &Weak<Self>| Self {
@@ -101,7 +101,7 @@ impl Line {
             state: state.into(),
             cpu_debt: 0.into(),
             prepaid_bytes: 0.into(),
-            ended_tails: 0.into(),
+            cancelled_tails: 0.into(),
             pauses: 0.into(),
             used: false.into(),
         }))
@@ -116,17 +116,17 @@ impl Line {
     }
 
     /// To be called if it has come through a standing queue of new connections.
-    pub fn note_crowd_behind(&self) {
-        self.state.lock().crowded_until = self.now() + CROWD_LASTS;
+    pub fn note_accept_backlog(&self) {
+        self.state.lock().backlog_until = self.now() + CROWD_LASTS;
     }
 
-    pub fn has_crowd_behind(&self) -> bool {
-        self.now() < self.state.lock().crowded_until
+    pub fn has_accept_backlog(&self) -> bool {
+        self.now() < self.state.lock().backlog_until
     }
 
     /// Whether other connections need its memory.
-    pub fn is_in_the_way(&self) -> bool {
-        self.has_crowd_behind()
+    pub fn is_memory_wanted(&self) -> bool {
+        self.has_accept_backlog()
             || !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
     }
 
@@ -151,8 +151,13 @@ impl Line {
             state.paid_slots += SLOTS_AT_ONCE;
         }
         self.recharge(state, payer);
-        let State { patience, unread_for, .. } = *state;
-        OpenRequest { line: self.clone(), is_alone: state.open_requests == 1, patience, unread_for }
+        let ConnectionInner { patience, unread_for, .. } = *state;
+        OpenRequest {
+            connection: self.clone(),
+            is_alone: state.open_requests == 1,
+            patience,
+            unread_for,
+        }
     }
 
     pub fn end_silence(&self) {
@@ -174,7 +179,7 @@ impl Line {
     }
 
     /// The memory is in use already, so it is not asked for. If there is no room, the pool makes some.
-    fn recharge(&self, state: &mut State, payer: Tenant) {
+    fn recharge(&self, state: &mut ConnectionInner, payer: Tenant) {
         let grown_bytes = if state.has_grown_buffers { GROWN_BUFFERS_BYTES } else { 0 };
         let bytes = CONNECTION_BYTES + grown_bytes + state.paid_slots * STREAM_SLOT_BYTES;
         if (payer, bytes) != (state.memory.tenant(), state.memory.bytes()) {
@@ -202,9 +207,9 @@ impl Line {
 
     /// Stops the socket being read until the result is dropped. That must happen in the connection's
     /// own task, which then reads on.
-    pub fn pause_reading(self: &Arc<Self>) -> Pause {
+    pub fn pause_reading(self: &Arc<Self>) -> ReadPause {
         self.pauses.fetch_add(1, Relaxed);
-        Pause(self.clone())
+        ReadPause(self.clone())
     }
 
     pub fn is_paused(&self) -> bool {
@@ -226,9 +231,9 @@ impl Line {
     }
 }
 
-impl Holder for Line {
+impl Holder for ConnectionState {
     fn usage(&self) -> (Tenant, usize) {
-        let State { memory, is_silent, .. } = &*self.state.lock();
+        let ConnectionInner { memory, is_silent, .. } = &*self.state.lock();
         (memory.tenant(), if *is_silent { SILENT_BYTES } else { memory.bytes() })
     }
 
@@ -245,9 +250,9 @@ impl Holder for Line {
     }
 }
 
-pub(super) struct Pause(Arc<Line>);
+pub(super) struct ReadPause(Arc<ConnectionState>);
 
-impl Drop for Pause {
+impl Drop for ReadPause {
     fn drop(&mut self) {
         self.0.state.lock().last_paused = self.0.now();
         self.0.pauses.fetch_sub(1, Relaxed);
@@ -256,7 +261,7 @@ impl Drop for Pause {
 
 /// One request's place on its connection.
 pub(super) struct OpenRequest {
-    pub line: Arc<Line>,
+    pub connection: Arc<ConnectionState>,
     /// No other request was open when it came.
     pub is_alone: bool,
     /// What the connection has shown of its client.
@@ -267,11 +272,11 @@ pub(super) struct OpenRequest {
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        let mut state = self.line.state.lock();
+        let mut state = self.connection.state.lock();
         state.open_requests -= 1;
         state.finished_requests += 1;
         if state.open_requests == 0 && state.memory.tenant() != Tenant::UNAUTHENTICATED {
-            state.last_used = self.line.now();
+            state.last_used = self.connection.now();
         }
     }
 }

@@ -1,0 +1,183 @@
+//! The clients' port: which path leads to which interface.
+
+use std::sync::Arc;
+
+use freshet_host::{Duplex, Event};
+use freshet_metrics::{RequestKind, Stopwatch};
+use freshet_node::Node;
+use http::request::Parts;
+use http::{Method, Response, StatusCode};
+use tokio_util::sync::CancellationToken;
+
+use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
+use crate::error::ApiError;
+use crate::origins::preflight;
+use crate::response::ResponseBuilder;
+use crate::transport::{
+    self, ConnectionHandler, RequestContext, RequestHandler, ResponseBody, Upload,
+};
+use crate::{AllowedHosts, AllowedOrigins, Port, batch, listing, openapi, streams};
+
+/// Serves clients until `closing` is cancelled, and then until their requests are answered.
+pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
+    let Port { listener, tls, keyring, origins, hosts } = port;
+    let cache_bytes = node.config().token_cache_bytes();
+    let auth_cache = ConnectionAuthCache::new(
+        keyring.map(|it| Authenticator::new(it, node.tenant_key(), cache_bytes)),
+    );
+    let admission = node.admission().clone();
+    let router = ClientRouter { node, auth_cache, origins, hosts, is_encrypted: tls.is_some() };
+    transport::serve(listener, tls, router, admission, closing).await;
+}
+
+/// Serves one connection that has been made in some other way, until it ends.
+pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
+    let admission = node.admission().clone();
+    let router = ClientRouter {
+        node,
+        auth_cache: ConnectionAuthCache::new(None),
+        origins: AllowedOrigins::Any,
+        hosts: AllowedHosts::Any,
+        is_encrypted: false,
+    };
+    transport::serve_one(connection, router, admission).await;
+}
+
+#[derive(Clone)]
+struct ClientRouter {
+    node: Node,
+    auth_cache: ConnectionAuthCache,
+    origins: AllowedOrigins,
+    hosts: AllowedHosts,
+    is_encrypted: bool,
+}
+
+/// What a request asks for, as far as its head tells.
+enum ParsedRequest {
+    Stream(streams::StreamRequest),
+    Batch(batch::BatchCall),
+    List(listing::ListStreamsRequest),
+    OpenApi,
+    Preflight,
+}
+
+impl ClientRouter {
+    fn admit(&self, head: &Parts, access: AuthResult) -> Result<(ParsedRequest, Access), ApiError> {
+        self.hosts.admit(head)?;
+        self.origins.admit(head)?;
+        // Browsers send no token with a preflight, whose answer is the same for every path.
+        if head.method == Method::OPTIONS {
+            return Ok((ParsedRequest::Preflight, Access::EVERYTHING));
+        }
+        // It tells nothing of this cluster, and says how to get in.
+        if head.method == Method::GET && head.uri.path() == openapi::PATH {
+            return Ok((ParsedRequest::OpenApi, Access::EVERYTHING));
+        }
+        let access = access?;
+        Ok((route(head, &access, self.is_encrypted)?, access))
+    }
+}
+
+fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequest, ApiError> {
+    match head.uri.path() {
+        path if let Some(name) = path.strip_prefix("/v1/stream/") => {
+            streams::StreamRequest::parse(name, head, access, is_encrypted)
+                .map(ParsedRequest::Stream)
+        }
+        "/v1/streams" if head.method == Method::GET => {
+            listing::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
+        }
+        "/v1/streams" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
+        _ if let Some(parsed) = batch::BatchCall::parse(head) => parsed.map(ParsedRequest::Batch),
+        "/" | "/health" | "/ready" | "/metrics" => Err(ApiError::not_found(
+            "streams are at /v1/stream/{name}; the console, health checks and metrics are on the \
+             admin port, which is 4438 by default",
+        )),
+        _ => Err(ApiError::not_found("streams are at /v1/stream/{name}")),
+    }
+}
+
+/// What a request counts as in the metrics, even if it is refused before it is parsed.
+fn call_kind(head: &Parts) -> RequestKind {
+    let is_live = || head.uri.query().is_some_and(|query| query.contains("live="));
+    match (&head.method, head.uri.path()) {
+        (&Method::POST, "/v1/batch") => RequestKind::Batch,
+        (&Method::POST, "/v1/tail") => RequestKind::Live,
+        (_, path) if !path.starts_with("/v1/stream/") => RequestKind::Other,
+        (&Method::POST, _) => RequestKind::Append,
+        (&Method::PUT, _) => RequestKind::Create,
+        (&Method::GET, _) if is_live() => RequestKind::Live,
+        (&Method::GET, _) => RequestKind::Read,
+        _ => RequestKind::Other,
+    }
+}
+
+impl RequestHandler for ClientRouter {
+    fn auth_cache(&self) -> &ConnectionAuthCache {
+        &self.auth_cache
+    }
+
+    fn authenticate(&self, head: &Parts) -> Authentication {
+        let authentication = self.auth_cache.authenticate(head);
+        if authentication.missed_cache {
+            freshet_metrics::count_token_cache_miss();
+        }
+        authentication
+    }
+
+    fn refuse(&self, head: &Parts) -> Response<()> {
+        let mut response = if head.method == Method::OPTIONS && self.origins.admit(head).is_ok() {
+            Response::<ResponseBody>::from(preflight()).map(drop)
+        } else {
+            ApiError::cpu_overload_response()
+        };
+        if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            self.node.host().note(Event::Overloaded);
+        }
+        freshet_metrics::count_response(call_kind(head), response.status().as_u16());
+        self.origins.cors(head).write_headers(response.headers_mut());
+        response
+    }
+
+    /// The head is parsed and dropped before the future is made, so a reader waits without it.
+    fn handle(
+        router: Arc<ConnectionHandler<Self>>,
+        context: Arc<RequestContext>,
+        auth: AuthResult,
+        head: Parts,
+        upload: Upload,
+    ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static {
+        let stopwatch = Stopwatch::start(call_kind(&head));
+        let (route, access) = match router.get().admit(&head, auth) {
+            Ok((route, access)) => (Ok(route), access),
+            Err(error) => (Err(error), Access::EVERYTHING),
+        };
+        let cors = router.get().origins.cors(&head);
+        let (is_read, is_head) = (head.method.is_safe(), head.method == Method::HEAD);
+        async move {
+            let node = &router.get().node;
+            let response = match route {
+                Ok(ParsedRequest::Stream(parsed)) => {
+                    parsed.respond(upload, &access, node, &context).await
+                }
+                Ok(ParsedRequest::Batch(parsed)) => {
+                    Box::pin(parsed.respond(upload, &access, node, &context)).await
+                }
+                Ok(ParsedRequest::List(parsed)) => {
+                    Box::pin(parsed.respond(upload, node, &context)).await
+                }
+                Ok(ParsedRequest::OpenApi) => Ok(openapi::respond()),
+                Ok(ParsedRequest::Preflight) => Ok(preflight()),
+                Err(error) => Err(upload.refuse(error).await),
+            };
+            let response = response.unwrap_or_else(ResponseBuilder::from);
+            stopwatch.stop(response.status().as_u16());
+            // hyper would send a refusal's words over HTTP/2, where clients take them for an error.
+            let response =
+                if is_head { response.content(ResponseBody::default()) } else { response };
+            let mut response = access.restrict_caching(response.into(), is_read);
+            cors.write_headers(response.headers_mut());
+            response
+        }
+    }
+}
