@@ -2,12 +2,13 @@
 
 use std::fmt::Display;
 
+use axum::response::IntoResponse;
 use freshet_core::stream::{Refusal, Shortage};
 use http::header::{ALLOW, CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, Response, StatusCode};
 
 use crate::header::*;
-use crate::response::ResponseBuilder;
+use crate::response::{ResponseBody, ResponseBuilder};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ApiError {
@@ -43,15 +44,27 @@ impl ApiError {
     pub fn too_large(message: impl Display) -> Self {
         Self::new(StatusCode::PAYLOAD_TOO_LARGE, message)
     }
-}
 
-impl From<Refusal> for ApiError {
-    fn from(refusal: Refusal) -> Self {
-        Self::Refused(refusal)
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
     }
-}
 
-impl ApiError {
+    /// The error for an answer of the wrong kind. It may have come from a peer, so it is no reason
+    /// to panic.
+    pub fn unexpected_answer() -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "the stream's owner answered another question")
+    }
+
+    /// Says in the message which item of a batch call the error is about.
+    pub fn at_item(self, index: usize) -> Self {
+        match self {
+            Self::Status(status, advice) => {
+                Self::new(status, format_args!("item {index}: {advice}"))
+            }
+            other => other,
+        }
+    }
+
     /// The answer to a request that would wait too long for a processor. It is only headers, and few of
     /// those, since an overloaded node sends very many.
     pub fn cpu_overload_response() -> Response<()> {
@@ -67,6 +80,12 @@ impl ApiError {
             .headers_mut()
             .extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
         response
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
     }
 }
 
@@ -92,6 +111,15 @@ impl From<ApiError> for ResponseBuilder {
             // A cache may keep a 404 or a 410 unasked, and would then hide a stream made since.
             .static_header(CACHE_CONTROL, "no-store")
             .body(message + "\n")
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> axum::response::Response {
+        Response::<ResponseBody>::from(ResponseBuilder::from(self)).map(|content| match content {
+            ResponseBody::Full(words) => words.into(),
+            ResponseBody::Streaming(_) => unreachable!("a problem is told in one line"),
+        })
     }
 }
 

@@ -10,11 +10,9 @@ mod batch;
 mod compression;
 mod error;
 mod header;
-mod hosts;
-mod listing;
 mod notation;
+mod offset;
 mod openapi;
-mod origins;
 mod port;
 mod records;
 mod response;
@@ -23,9 +21,10 @@ mod streams;
 mod transport;
 
 pub use admin::AdminServer;
-pub use auth::{BadKeys, BadScope, Grant, Keyring, Scope, TokenClaims};
-pub use hosts::{AllowedHosts, BadHost};
-pub use origins::{AllowedOrigins, BadOrigin};
+pub use auth::{
+    AllowedHosts, AllowedOrigins, BadHost, BadKeys, BadOrigin, BadScope, Grant, Keyring, Scope,
+    TokenClaims,
+};
 pub use port::Port;
 pub use router::{serve, serve_one};
 pub use transport::ConnectionExecutor;

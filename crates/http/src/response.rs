@@ -3,16 +3,28 @@
 use bytes::Bytes;
 use freshet_core::Seq;
 use freshet_core::stream::ContentType;
+use futures::stream::BoxStream;
 use http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
-use crate::notation::Offset;
-use crate::transport::ResponseBody;
+use crate::offset::Offset;
 
 /// Enough for any acknowledgement, so that the map of an append's headers is allocated once.
 const USUAL_HEADERS: usize = 12;
 /// The same for the answer to a read.
 const READ_HEADERS: usize = 16;
+
+pub enum ResponseBody {
+    Full(Bytes),
+    /// Each item goes out as one frame. A connection on which nothing moves for minutes is closed.
+    Streaming(BoxStream<'static, Bytes>),
+}
+
+impl Default for ResponseBody {
+    fn default() -> Self {
+        Self::Full(Bytes::new())
+    }
+}
 
 #[must_use]
 pub struct ResponseBuilder(Response<ResponseBody>);

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use freshet_host::{Duplex, Event};
 use freshet_metrics::{RequestKind, Stopwatch};
 use freshet_node::Node;
+use http::header::{
+    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE,
+};
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 use crate::error::ApiError;
-use crate::origins::preflight;
-use crate::response::ResponseBuilder;
-use crate::transport::{
-    self, ConnectionHandler, RequestContext, RequestHandler, ResponseBody, Upload,
-};
-use crate::{AllowedHosts, AllowedOrigins, Port, batch, listing, openapi, streams};
+use crate::response::{ResponseBody, ResponseBuilder};
+use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
+use crate::{AllowedHosts, AllowedOrigins, Port, batch, openapi, streams};
 
 /// Serves clients until `closing` is cancelled, and then until their requests are answered.
 pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
@@ -56,7 +56,7 @@ struct ClientRouter {
 enum ParsedRequest {
     Stream(streams::StreamRequest),
     Batch(batch::BatchCall),
-    List(listing::ListStreamsRequest),
+    List(streams::ListStreamsRequest),
     OpenApi,
     Preflight,
 }
@@ -85,7 +85,7 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
                 .map(ParsedRequest::Stream)
         }
         "/v1/streams" if head.method == Method::GET => {
-            listing::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
+            streams::ListStreamsRequest::parse(head, access).map(ParsedRequest::List)
         }
         "/v1/streams" => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
         _ if let Some(parsed) = batch::BatchCall::parse(head) => parsed.map(ParsedRequest::Batch),
@@ -95,6 +95,15 @@ fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequ
         )),
         _ => Err(ApiError::not_found("streams are at /v1/stream/{name}")),
     }
+}
+
+/// The response to a CORS preflight request, which is the same for every path.
+fn preflight() -> ResponseBuilder {
+    ResponseBuilder::new(StatusCode::NO_CONTENT)
+        .static_header(ACCESS_CONTROL_ALLOW_METHODS, streams::METHODS)
+        // Browsers do not count Authorization as part of the wildcard.
+        .static_header(ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
+        .static_header(ACCESS_CONTROL_MAX_AGE, "86400")
 }
 
 /// What a request counts as in the metrics, even if it is refused before it is parsed.

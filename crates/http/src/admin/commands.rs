@@ -5,11 +5,11 @@ use freshet_core::cluster::{Command, JobEvent};
 use freshet_core::{NameHash, NodeEpoch};
 use http::StatusCode;
 
-use super::{AdminServer, unavailable};
+use super::state::AdminState;
 use crate::error::ApiError;
 
 pub async fn resume(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Path(epoch): Path<u64>,
 ) -> Result<StatusCode, ApiError> {
     let (node, epoch) = (admin.node()?, NodeEpoch(epoch));
@@ -17,12 +17,12 @@ pub async fn resume(
         let advice = format!("node epoch {epoch} has no stopped shards; /cluster lists those");
         return Err(ApiError::not_found(advice));
     }
-    node.propose(Command::Resume(epoch)).await.map_err(unavailable)?;
+    node.propose(Command::Resume(epoch)).await.map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Gives every quarantined or stopped job one more attempt.
-pub async fn retry(State(admin): State<AdminServer>) -> Result<StatusCode, ApiError> {
+pub async fn retry(State(admin): State<AdminState>) -> Result<StatusCode, ApiError> {
     let node = admin.node()?;
     let jobs = Vec::from_iter(node.map().jobs().failed());
     if jobs.is_empty() {
@@ -30,22 +30,22 @@ pub async fn retry(State(admin): State<AdminServer>) -> Result<StatusCode, ApiEr
             "nothing is quarantined, or stopped in a way that a retry could end",
         ));
     }
-    node.propose(Command::Jobs(JobEvent::Retried, jobs)).await.map_err(unavailable)?;
+    node.propose(Command::Jobs(JobEvent::Retried, jobs)).await.map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Needs no report of damage: compaction does not read every stream object, and `verify` does.
 pub async fn accept_loss(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Path(shard): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let command = Command::AcceptLoss(shard_at(&shard)?);
-    admin.node()?.propose(command).await.map_err(unavailable)?;
+    admin.node()?.propose(command).await.map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn weigh(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Path((epoch, weight)): Path<(NodeEpoch, u16)>,
 ) -> Result<StatusCode, ApiError> {
     let node = admin.node()?;
@@ -57,12 +57,14 @@ pub async fn weigh(
         let advice = "no other node could take its shards; start one, or give one a weight";
         return Err(ApiError::conflict(advice));
     }
-    node.propose(Command::SetWeight { node: epoch, weight }).await.map_err(unavailable)?;
+    node.propose(Command::SetWeight { node: epoch, weight })
+        .await
+        .map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn pin(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Path((shard, epoch)): Path<(String, NodeEpoch)>,
 ) -> Result<StatusCode, ApiError> {
     let (node, shard) = (admin.node()?, shard_at(&shard)?);
@@ -70,16 +72,16 @@ pub async fn pin(
         let advice = format!("node {epoch} takes no shards; choose a live node that has a weight");
         return Err(ApiError::conflict(advice));
     }
-    node.propose(Command::Pin { shard, node: Some(epoch) }).await.map_err(unavailable)?;
+    node.propose(Command::Pin { shard, node: Some(epoch) }).await.map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn unpin(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Path(shard): Path<String>,
 ) -> Result<StatusCode, ApiError> {
     let command = Command::Pin { shard: shard_at(&shard)?, node: None };
-    admin.node()?.propose(command).await.map_err(unavailable)?;
+    admin.node()?.propose(command).await.map_err(ApiError::unavailable)?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -14,13 +14,12 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use super::console;
-use crate::auth::{Access, AuthResult, Authenticator, ConnectionAuthCache};
-use crate::error::ApiError;
-use crate::origins::{forbidden_origin, same_origin};
-use crate::response::{ResponseBuilder, sandbox};
-use crate::transport::{
-    self, ConnectionHandler, RequestContext, RequestHandler, ResponseBody, Upload,
+use crate::auth::{
+    Access, AuthResult, Authenticator, ConnectionAuthCache, forbidden_origin, same_origin,
 };
+use crate::error::ApiError;
+use crate::response::{ResponseBody, ResponseBuilder, sandbox};
+use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
 use crate::{AllowedHosts, AllowedOrigins, Port};
 
 /// Probes cannot carry a token.

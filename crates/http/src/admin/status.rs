@@ -1,6 +1,7 @@
 //! What the admin port tells: the cluster map, and this node's counters.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -11,11 +12,24 @@ use freshet_host::Event;
 use http::header::CONTENT_TYPE;
 use serde_json::{Map, Value, json};
 
-use super::{AdminServer, unavailable};
+use super::state::AdminState;
 use crate::error::ApiError;
 
+pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> {
+    if admin.leaving.load(Relaxed) {
+        Err(ApiError::unavailable("the node is leaving"))
+    } else if admin.node()?.is_ready() {
+        Ok(match admin.node()?.database_silence().as_secs() {
+            0 => "ready\n".to_owned(),
+            seconds => format!("ready, but the database has not answered for {seconds} s\n"),
+        })
+    } else {
+        Err(ApiError::unavailable("the node is not routing requests just now"))
+    }
+}
+
 pub async fn owner(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, ApiError> {
     let name = StreamName::new(&name).map_err(ApiError::bad_request)?;
@@ -33,7 +47,7 @@ pub async fn owner(
     })))
 }
 
-pub async fn cluster(State(admin): State<AdminServer>) -> Result<Json<Value>, ApiError> {
+pub async fn cluster(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let map = node.map();
     let mut shares = BTreeMap::<_, usize>::new();
@@ -91,7 +105,7 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
     described
 }
 
-pub async fn stats(State(admin): State<AdminServer>) -> Result<Json<Value>, ApiError> {
+pub async fn stats(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let count = |&event: &Event| (event.name(), node.host().count(event).into());
     let mut stats = json!(node.gauges());
@@ -99,8 +113,11 @@ pub async fn stats(State(admin): State<AdminServer>) -> Result<Json<Value>, ApiE
     Ok(Json(stats))
 }
 
-pub async fn metrics(State(admin): State<AdminServer>) -> Result<impl IntoResponse, ApiError> {
+pub async fn metrics(State(admin): State<AdminState>) -> Result<impl IntoResponse, ApiError> {
     // Counting the open files of a busy node takes milliseconds.
     let scrape = tokio::task::spawn_blocking(move || freshet_metrics::scrape(admin.node.get()));
-    Ok(([(CONTENT_TYPE, freshet_metrics::MEDIA_TYPE)], scrape.await.map_err(unavailable)?))
+    Ok((
+        [(CONTENT_TYPE, freshet_metrics::MEDIA_TYPE)],
+        scrape.await.map_err(ApiError::unavailable)?,
+    ))
 }

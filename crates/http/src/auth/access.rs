@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::keys::VerifyingKey;
 use super::{Grant, Right};
 use crate::error::ApiError;
-use crate::transport::ResponseBody;
+use crate::response::ResponseBody;
 
 /// How soon a tail notices that its key was retired, or that the clock has jumped.
 const RECHECK_EVERY: Duration = Duration::from_secs(5);

@@ -11,7 +11,7 @@ use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
-use super::BatchEncoding;
+use super::encoding::BatchEncoding;
 use super::tailer::{StreamTailer, TailGroup, TailerResult};
 use crate::transport::RequestContext;
 

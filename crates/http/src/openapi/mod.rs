@@ -2,16 +2,16 @@
 
 mod operations;
 mod parameters;
+mod schemas;
 
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use http::StatusCode;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
-use schemars::generate::SchemaSettings;
-use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Value, json};
 
+use self::schemas::Schemas;
 use crate::response::ResponseBuilder;
 
 pub const PATH: &str = "/openapi.json";
@@ -55,31 +55,6 @@ fn document() -> Value {
             },
         },
     })
-}
-
-/// A field may be optional in one direction and not in the other, so each has its own generator.
-struct Schemas {
-    requests: SchemaGenerator,
-    responses: SchemaGenerator,
-}
-
-impl Schemas {
-    fn new() -> Self {
-        let settings = SchemaSettings::draft2020_12()
-            .with(|settings| settings.definitions_path = "/components/schemas".into());
-        Self {
-            requests: settings.clone().for_deserialize().into_generator(),
-            responses: settings.for_serialize().into_generator(),
-        }
-    }
-
-    fn request<T: JsonSchema>(&mut self) -> Value {
-        json!({"schema": self.requests.subschema_for::<T>()})
-    }
-
-    fn response<T: JsonSchema>(&mut self) -> Value {
-        json!({"schema": self.responses.subschema_for::<T>()})
-    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use freshet_core::batch::Routes;
 use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
 
-use super::Schemas;
+use super::schemas::Schemas;
 use crate::batch::json::{self, JsonItem, JsonRead, JsonResult, JsonTailLine};
 use crate::streams::format::NumberedRecord;
 

@@ -5,7 +5,6 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Expiry, Op, Outcome, Refusal};
 use freshet_node::{Node, Streams};
 
-use super::unexpected_answer;
 use super::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
@@ -53,7 +52,7 @@ pub async fn create(
             Some(content_type) => content_type,
             None => match inspect_source(&name, &fork.source, streams).await {
                 Ok(Answer::Found(info)) => info.settings.content_type,
-                Ok(_) => return Err(unexpected_answer()),
+                Ok(_) => return Err(ApiError::unexpected_answer()),
                 Err(refusal) => return Ok(Err(refusal)),
             },
         };

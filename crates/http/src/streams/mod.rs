@@ -1,11 +1,12 @@
 //! The Durable Streams protocol. A request becomes an [`StreamRequest`] of validated parts, or a problem.
 
-mod change;
+mod append;
+mod create;
 mod cursor;
-mod event;
-mod event_id;
+mod describe;
 mod fork;
 pub mod format;
+mod list;
 mod query;
 mod read;
 mod sse;
@@ -13,19 +14,20 @@ mod write;
 
 use std::sync::Arc;
 
+use freshet_admission::cost;
 use freshet_core::stream::{Answer, Op};
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Seq, StreamName};
 use freshet_node::Node;
 use http::request::Parts;
 use http::{Method, StatusCode};
 
+pub use self::list::ListStreamsRequest;
 use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 use crate::notation;
 use crate::response::ResponseBuilder;
-use crate::transport::{ReceivedBody, RequestContext, Upload};
-use freshet_admission::cost;
+use crate::transport::{RequestContext, Upload};
 
 pub const METHODS: &str = "GET, HEAD, POST, PUT, DELETE, OPTIONS";
 
@@ -35,8 +37,8 @@ pub struct StreamRequest {
 }
 
 enum StreamOperation {
-    Create(change::CreateRequest),
-    Append(change::AppendRequest),
+    Create(create::CreateRequest),
+    Append(append::AppendRequest),
     Read(read::ReadRequest),
     Inspect,
     Trim { before: Seq },
@@ -54,12 +56,12 @@ impl StreamRequest {
         let name = StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)?;
         access.may(if head.method.is_safe() { Right::Read } else { Right::Write }, &name)?;
         let operation = match head.method {
-            Method::POST => StreamOperation::Append(change::AppendRequest::parse(
+            Method::POST => StreamOperation::Append(append::AppendRequest::parse(
                 &WriteHeaders::of(&head.headers)?,
             )?),
             Method::GET => StreamOperation::Read(read::ReadRequest::parse(head)?),
             Method::PUT => {
-                StreamOperation::Create(change::CreateRequest::parse(head, access, is_encrypted)?)
+                StreamOperation::Create(create::CreateRequest::parse(head, access, is_encrypted)?)
             }
             Method::HEAD => StreamOperation::Inspect,
             Method::DELETE => match head.uri.query() {
@@ -96,25 +98,9 @@ impl StreamRequest {
         let status = if op.is_change() { StatusCode::NO_CONTENT } else { StatusCode::OK };
         upload.ignore(cost::REQUEST, context).await;
         match node.streams(context.requester()).call(self.name, op).await? {
-            Answer::Found(info) => Ok(change::describe(status, &info)),
+            Answer::Found(info) => Ok(describe::describe(status, &info)),
             Answer::Deleted => Ok(ResponseBuilder::new(status)),
-            _ => Err(unexpected_answer()),
+            _ => Err(ApiError::unexpected_answer()),
         }
     }
-}
-
-/// The body of a create or an append, if its token has lasted until it has all arrived.
-async fn receive(
-    upload: Upload,
-    access: &Access,
-    context: &RequestContext,
-) -> Result<ReceivedBody, ApiError> {
-    let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
-    access.check_unexpired()?;
-    Ok(body)
-}
-
-/// Answers come from peers too, so one of the wrong kind is not a reason to crash.
-fn unexpected_answer() -> ApiError {
-    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "the stream's owner answered another question")
 }

@@ -10,11 +10,11 @@ use freshet_node::{Node, Tail};
 use http::StatusCode;
 use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
 use http::request::Parts;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-use super::event_id::EventId;
 use super::query::{LiveMode, NOW, ReadQuery};
-use super::{cursor, sse, unexpected_answer};
+use super::sse::EventId;
+use super::{cursor, sse};
 use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
@@ -82,7 +82,7 @@ impl ReadRequest {
         match live {
             None => match streams.call(name, Op::read(from)).await? {
                 Answer::Read(chunk) => self.render(chunk, node.host(), context).await,
-                _ => Err(unexpected_answer()),
+                _ => Err(ApiError::unexpected_answer()),
             },
             Some(LiveMode::LongPoll) => {
                 let mut tail = streams.tail(name, from);
@@ -179,16 +179,7 @@ async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, R
     tokio::select! {
         biased;
         next = tail.next() => next,
-        () = patience(deadline, context) => Ok(first),
-    }
-}
-
-/// Resolves when time is up or the node is shutting down.
-pub async fn patience(deadline: Instant, context: &RequestContext) {
-    tokio::select! {
-        biased;
-        () = context.closing() => {}
-        () = sleep_until(deadline) => {}
+        () = context.sleep_unless_closing(deadline) => Ok(first),
     }
 }
 

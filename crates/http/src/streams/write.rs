@@ -1,13 +1,15 @@
 //! The request headers of a create or an append, gathered in one pass.
 
 use bytes::Bytes;
-use freshet_core::Seq;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
 use freshet_core::stream::{ContentType, Expiry, ProducerId, Retention, Stamp};
+use freshet_core::{Bodies, Seq};
 use http::HeaderMap;
 
+use crate::auth::Access;
 use crate::error::ApiError;
 use crate::notation;
+use crate::transport::{ReceivedBody, RequestContext, Upload};
 
 #[derive(Default)]
 pub struct WriteHeaders<'a> {
@@ -123,4 +125,15 @@ impl<'a> WriteHeaders<'a> {
     pub fn if_next(&self) -> Result<Option<Seq>, ApiError> {
         self.if_next.map(|text| notation::offset("Freshet-If-Next", text)).transpose()
     }
+}
+
+/// The body of a create or an append, if its token has lasted until it has all arrived.
+pub async fn receive(
+    upload: Upload,
+    access: &Access,
+    context: &RequestContext,
+) -> Result<ReceivedBody, ApiError> {
+    let body = upload.read(Bodies::MAX_APPEND_BYTES, context).await?;
+    access.check_unexpired()?;
+    Ok(body)
 }

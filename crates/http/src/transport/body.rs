@@ -7,25 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use futures::FutureExt;
-use futures::stream::{BoxStream, StreamExt};
+use futures::{FutureExt, StreamExt};
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::sync::oneshot;
 
 use super::priority::SMALL_BODY_BYTES;
 use super::{EvictableMemory, RequestContext};
-
-pub enum ResponseBody {
-    Full(Bytes),
-    /// Each item goes out as one frame. A connection on which nothing moves for minutes is closed.
-    Streaming(BoxStream<'static, Bytes>),
-}
-
-impl Default for ResponseBody {
-    fn default() -> Self {
-        Self::Full(Bytes::new())
-    }
-}
+use crate::response::ResponseBody;
 
 /// Content on its way to a client.
 #[derive(Default)]

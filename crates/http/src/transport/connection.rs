@@ -19,12 +19,13 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::sleep;
 
-use super::body::{MeteredBody, ResponseBody};
+use super::body::MeteredBody;
 use super::socket::ThrottledSocket;
 use super::state::ConnectionState;
 use super::{ConnectionExecutor, RequestContext, Upload};
 use crate::auth::{AuthResult, Authentication, ConnectionAuthCache};
 use crate::header::PREFER;
+use crate::response::ResponseBody;
 
 /// Time on a connection passes in rounds, so that no request or response needs a timer for it.
 const ROUND: Duration = Duration::from_secs(45);

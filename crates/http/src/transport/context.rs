@@ -11,6 +11,7 @@ use freshet_core::stream::{Refusal, Shortage};
 use freshet_node::Requester;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::WaitForCancellationFuture;
 
 use super::EvictableMemory;
@@ -106,6 +107,15 @@ impl RequestContext {
     /// Resolves when the node is shutting down, and readers should stop waiting.
     pub fn closing(&self) -> WaitForCancellationFuture<'_> {
         self.connection().closing.cancelled()
+    }
+
+    /// Resolves at the deadline, or earlier if the node is shutting down.
+    pub async fn sleep_unless_closing(&self, deadline: Instant) {
+        tokio::select! {
+            biased;
+            () = self.closing() => {}
+            () = sleep_until(deadline) => {}
+        }
     }
 
     /// Waits until the tenant may have this much [processor time](freshet_admission::cost).

@@ -16,7 +16,6 @@ mod socket;
 mod state;
 mod upload;
 
-pub use body::ResponseBody;
 pub use connection::{ConnectionHandler, RequestHandler};
 pub use context::RequestContext;
 pub use evictable::EvictableMemory;

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::admin::{AdminServer, unavailable};
+use crate::admin::state::AdminState;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
 
@@ -30,7 +30,7 @@ pub struct StreamsQuery {
 }
 
 pub async fn streams(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Extension(access): Extension<Access>,
     Query(query): Query<StreamsQuery>,
 ) -> Result<Json<ListPage>, ApiError> {
@@ -49,7 +49,7 @@ pub struct RecordsQuery {
 }
 
 pub async fn records(
-    State(admin): State<AdminServer>,
+    State(admin): State<AdminState>,
     Extension(access): Extension<Access>,
     Query(query): Query<RecordsQuery>,
 ) -> Result<Json<Value>, ApiError> {
@@ -109,7 +109,9 @@ fn preview(body: &[u8]) -> (String, usize) {
 /// The page starts afresh after a 404, whichever way it has lost its place.
 fn refused(refusal: Refusal) -> ApiError {
     match refusal {
-        Refusal::Overloaded(_) | Refusal::Unavailable | Refusal::Damaged(_) => unavailable(refusal),
+        Refusal::Overloaded(_) | Refusal::Unavailable | Refusal::Damaged(_) => {
+            ApiError::unavailable(refusal)
+        }
         _ => ApiError::not_found(refusal),
     }
 }

@@ -1,15 +1,13 @@
 //! The console: a page that is built into the binary, and the calls that only it makes.
 
 mod browse;
-mod handoffs;
 mod overview;
 
 use axum::Router;
 use axum::routing::get;
 use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 
-pub use self::handoffs::HandoffHistory;
-use crate::admin::AdminServer;
+use crate::admin::state::AdminState;
 
 /// The page shows what strangers wrote, and holds an admin's token. With Trusted Types and no
 /// policy for making them, a browser refuses to turn any string into markup.
@@ -36,7 +34,7 @@ const FILES: &[(&str, &str)] = &[
     part!("view.js"),
 ];
 
-pub fn routes() -> Router<AdminServer> {
+pub fn routes() -> Router<AdminState> {
     let calls = Router::new()
         .route("/console/overview", get(overview::overview))
         .route("/console/streams", get(browse::streams))

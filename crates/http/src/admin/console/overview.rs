@@ -7,13 +7,13 @@ use axum::Json;
 use axum::extract::State;
 use serde_json::{Value, json};
 
-use crate::admin::AdminServer;
+use crate::admin::state::AdminState;
 use crate::error::ApiError;
 
 /// Under load some batch is always on its way, but not for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 
-pub async fn overview(State(admin): State<AdminServer>) -> Result<Json<Value>, ApiError> {
+pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let (map, survey) = (node.map(), node.survey());
     let nodes = map.members.iter().map(|(epoch, member)| {

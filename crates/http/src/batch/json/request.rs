@@ -10,7 +10,6 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::batch::at_item;
 use crate::error::ApiError;
 use crate::{notation, records};
 
@@ -86,7 +85,7 @@ fn list<'a, Given: Deserialize<'a>, T>(
     convert: impl Fn(Given) -> Result<T, ApiError>,
 ) -> Result<Vec<T>, ApiError> {
     let Bounded(list) = serde_json::from_slice(body).map_err(ApiError::bad_request)?;
-    let convert = |(index, given)| convert(given).map_err(|error| at_item(index, error));
+    let convert = |(index, given)| convert(given).map_err(|error| error.at_item(index));
     list.into_iter().enumerate().map(convert).collect()
 }
 

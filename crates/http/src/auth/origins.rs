@@ -3,18 +3,13 @@
 use std::str::FromStr;
 use std::sync::Arc;
 
-use http::header::{
-    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
-    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ORIGIN, VARY,
-};
+use http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, ACCESS_CONTROL_EXPOSE_HEADERS, ORIGIN, VARY};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 
+use super::hosts::{authority, is_loopback};
 use crate::error::ApiError;
 use crate::header::CROSS_ORIGIN_RESOURCE_POLICY;
-use crate::hosts::{authority, is_loopback};
-use crate::response::ResponseBuilder;
-use crate::streams;
 
 /// Written as `*`, as `loopback`, as `none`, or as origins with commas between them.
 #[derive(Clone, Debug)]
@@ -125,12 +120,4 @@ impl CorsPolicy {
         headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, value("*"));
         headers.insert(CROSS_ORIGIN_RESOURCE_POLICY, value("cross-origin"));
     }
-}
-
-pub(crate) fn preflight() -> ResponseBuilder {
-    ResponseBuilder::new(StatusCode::NO_CONTENT)
-        .static_header(ACCESS_CONTROL_ALLOW_METHODS, streams::METHODS)
-        // Browsers do not count Authorization as part of the wildcard.
-        .static_header(ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
-        .static_header(ACCESS_CONTROL_MAX_AGE, "86400")
 }

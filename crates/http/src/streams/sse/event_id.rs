@@ -8,7 +8,7 @@ use freshet_core::{Seq, StreamId};
 use http::HeaderMap;
 
 use crate::error::ApiError;
-use crate::notation::Offset;
+use crate::offset::Offset;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EventId {

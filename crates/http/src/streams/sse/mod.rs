@@ -1,5 +1,8 @@
 //! Live reads as server-sent events.
 
+mod event_id;
+mod frames;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,15 +15,15 @@ use http::StatusCode;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use tokio::time::Instant;
 
+pub use self::event_id::EventId;
+use self::frames::{EventFrames, is_textual};
 use super::cursor;
-use super::event::{EventFrames, is_textual};
 use super::format::ReadFormat;
-use super::read::patience;
 use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
-use crate::response::ResponseBuilder;
-use crate::transport::{RequestContext, ResponseBody};
+use crate::response::{ResponseBody, ResponseBuilder};
+use crate::transport::RequestContext;
 
 /// A response lasts this long and up to `SPREAD_MS` more, so readers that came together part.
 const SHORTEST: Duration = Duration::from_secs(50);
@@ -56,7 +59,7 @@ pub async fn respond(
     let reader = SseReader { tail, context: context.clone(), format, cursor, ended };
     // One wait for the whole response: setting a timer for each event cost a fifth of a fan-out.
     let context = context.clone();
-    let end = async move { patience(deadline, &context).await };
+    let end = async move { context.sleep_unless_closing(deadline).await };
     let rest =
         stream::unfold(reader, SseReader::next).take_until(end).take_until(access.invalidated());
     // Both of those end the response between chunks, so that no client is left with half an event.

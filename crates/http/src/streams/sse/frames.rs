@@ -11,8 +11,8 @@ use bytes::{Buf, Bytes};
 use freshet_core::stream::{Chunk, Refusal};
 
 use super::event_id::EventId;
-use super::format::ReadFormat;
-use crate::notation::Offset;
+use crate::offset::Offset;
+use crate::streams::format::ReadFormat;
 use crate::transport::{EvictableMemory, RequestContext};
 
 /// The payload that goes into one frame. It is a multiple of 3, so base64 pads only the last.

@@ -1,5 +1,6 @@
 //! `GET /v1/streams`: the streams whose names begin alike, a page at a time.
 
+use freshet_admission::cost;
 use freshet_core::StreamName;
 use freshet_core::listing::MAX_LIMIT;
 use freshet_node::Node;
@@ -13,7 +14,6 @@ use crate::error::ApiError;
 use crate::notation;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
-use freshet_admission::cost;
 
 pub struct ListStreamsRequest {
     prefix: String,

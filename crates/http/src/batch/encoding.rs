@@ -1,0 +1,140 @@
+//! The two encodings of the batch calls: JSON, and the binary one that the Rust client uses.
+
+use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item};
+use freshet_core::stream::{Chunk, Outcome};
+use http::StatusCode;
+use http::header::CONTENT_TYPE;
+use http::request::Parts;
+use serde::Deserialize;
+
+use super::json;
+use crate::error::ApiError;
+use crate::records;
+
+/// The memory for an item's result, but for its records. It is taken before the batch begins, since
+/// the results of changes cannot be refused afterwards.
+pub const RESULT_BYTES: usize = 768;
+/// The most that a timestamp and punctuation add to a record in JSON.
+const JSON_RECORD_BYTES: usize = 24;
+/// The most that a span's number, time and length add to its records in the binary encoding.
+const BINARY_SPAN_BYTES: usize = 24;
+
+#[derive(Clone, Copy)]
+pub enum BatchEncoding {
+    Json,
+    Binary,
+}
+
+impl BatchEncoding {
+    pub fn of(head: &Parts) -> Result<Self, ApiError> {
+        let given = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+        let essence = given.and_then(|given| given.split(';').next()).unwrap_or_default().trim();
+        if essence.eq_ignore_ascii_case(batch::MEDIA_TYPE) {
+            Ok(Self::Binary)
+        } else if essence.eq_ignore_ascii_case(json::MEDIA_TYPE) {
+            Ok(Self::Json)
+        } else {
+            let advice = "send Content-Type: application/json";
+            Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice))
+        }
+    }
+
+    pub fn media_type(self, if_json: &'static str) -> &'static str {
+        match self {
+            Self::Json => if_json,
+            Self::Binary => batch::MEDIA_TYPE,
+        }
+    }
+
+    pub fn items(self, body: &[u8]) -> Result<Vec<Item>, ApiError> {
+        let items = match self {
+            Self::Json => json::items(body)?,
+            Self::Binary => binary_list(body)?,
+        };
+        batch::check(&items).map_err(|(index, invalid)| ApiError::from(invalid).at_item(index))?;
+        Ok(items)
+    }
+
+    pub fn follows(self, body: &[u8]) -> Result<Vec<Follow>, ApiError> {
+        match self {
+            Self::Json => json::follows(body),
+            Self::Binary => binary_list(body),
+        }
+    }
+
+    pub fn results(self, outcomes: &[Outcome]) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(16 * outcomes.len());
+        match self {
+            Self::Json => json::write_results(outcomes, &mut bytes),
+            Self::Binary => batch::encode(outcomes, &mut bytes),
+        }
+        // A slow client is charged for the length, and must not hold on to more.
+        bytes.shrink_to_fit();
+        bytes
+    }
+
+    /// Cuts the chunk short if it has too many records for one answer, and returns an upper bound
+    /// on the size of the rest of them in a response.
+    pub fn fit(self, chunk: &mut Chunk) -> usize {
+        match self {
+            Self::Json => {
+                records::shorten(chunk);
+                chunk.bodies().map(|body| records::base64_size(body) + JSON_RECORD_BYTES).sum()
+            }
+            Self::Binary => records::size(chunk) + chunk.spans.len() * BINARY_SPAN_BYTES,
+        }
+    }
+
+    pub fn frame(self, follow: &Follow, delivery: &Delivery, bytes: &mut Vec<u8>) {
+        match self {
+            Self::Json => json::write_line(&follow.name, &delivery.chunk, bytes),
+            Self::Binary => delivery.frame(bytes),
+        }
+    }
+
+    pub fn keep_alive(self) -> &'static [u8] {
+        match self {
+            Self::Json => b"\n",
+            Self::Binary => &batch::KEEP_ALIVE,
+        }
+    }
+}
+
+fn binary_list<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<Vec<T>, ApiError> {
+    batch::decode(body).map(|Bounded(list)| list).map_err(|error| {
+        ApiError::bad_request(format_args!(
+            "send a list of at most {} items: {error}",
+            batch::MAX_ITEMS
+        ))
+    })
+}
+
+impl From<Invalid> for ApiError {
+    fn from(invalid: Invalid) -> Self {
+        match invalid {
+            Invalid::RecordTooLarge(_) | Invalid::AppendTooLarge => Self::too_large(invalid),
+            _ => Self::bad_request(invalid),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_core::stream::Answer;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::records::testing::awkward_chunk;
+
+    proptest! {
+        #[test]
+        fn no_records_add_more_to_a_result_than_they_are_charged(mut chunk in awkward_chunk()) {
+            for encoding in [BatchEncoding::Json, BatchEncoding::Binary] {
+                let size = |chunk| encoding.results(&[Ok(Answer::Read(chunk))]).len();
+                let (charged, bare) = (encoding.fit(&mut chunk), Chunk { spans: vec![], ..chunk.clone() });
+                prop_assert!(size(bare.clone()) <= RESULT_BYTES);
+                prop_assert!(size(chunk.clone()) <= size(bare) + charged);
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Runs the items of `POST /v1/batch`: submits them to the node in order, and collects the outcomes.
+
+use std::sync::Arc;
+
+use freshet_admission::cost;
+use freshet_core::batch::Item;
+use freshet_core::stream::{Answer, Op, Outcome, Refusal, Shortage};
+use freshet_node::Node;
+use futures::FutureExt;
+use futures::future::join_all;
+
+use super::encoding::BatchEncoding;
+use crate::transport::{EvictableMemory, RequestContext};
+
+/// So many items are submitted before other requests get the thread.
+const ITEMS_PER_YIELD: usize = 256;
+
+/// A call that is on its way.
+pub enum SubmittedCall<F> {
+    Read(F),
+    Other(F),
+}
+
+pub async fn submit(
+    items: Vec<Item>,
+    node: &Node,
+    context: &RequestContext,
+) -> Result<Vec<SubmittedCall<impl Future<Output = Outcome> + use<>>>, Refusal> {
+    let cost_of = |items: &[Item]| -> u32 {
+        items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
+    };
+    let mut work = context.begin_long_work(cost_of(&items))?;
+    let series = node.streams(context.requester()).series();
+    let (mut calls, mut items) = (Vec::with_capacity(items.len()), items.into_iter());
+    while items.len() > 0 {
+        let count = items.len().min(ITEMS_PER_YIELD);
+        work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
+        calls.extend(items.by_ref().take(count).map(|Item { name, op }| match op {
+            Op::Read(_) => SubmittedCall::Read(series.call(name, op)),
+            _ => SubmittedCall::Other(series.call(name, op)),
+        }));
+    }
+    Ok(calls)
+}
+
+/// The calls' outcomes in order, and the memory for the records in them.
+pub async fn collect(
+    mut calls: Vec<SubmittedCall<impl Future<Output = Outcome> + Unpin>>,
+    encoding: BatchEncoding,
+    context: &RequestContext,
+) -> (Vec<Outcome>, Vec<Option<Arc<EvictableMemory>>>) {
+    // Only a read can still be refused: a change has happened by the time that it is answered.
+    let charge = |mut read: Outcome| match &mut read {
+        Ok(Answer::Read(chunk)) => match context.try_read_ahead(encoding.fit(chunk)) {
+            None => (Err(Refusal::Overloaded(Shortage::Memory)), None),
+            memory => (read, memory),
+        },
+        _ => (read, None),
+    };
+    // Each as it ends, and not in its turn, or chunks would pile up unseen behind an item that waits.
+    let reads = calls.iter_mut().filter_map(|call| match call {
+        SubmittedCall::Read(read) => Some(read.map(charge)),
+        SubmittedCall::Other(_) => None,
+    });
+    let (reads, memory): (Vec<_>, _) =
+        join_all(reads.collect::<Vec<_>>()).await.into_iter().unzip();
+    let (mut reads, mut outcomes) = (reads.into_iter(), Vec::with_capacity(calls.len()));
+    for call in calls {
+        outcomes.extend(match call {
+            SubmittedCall::Read(_) => reads.next(),
+            SubmittedCall::Other(call) => Some(call.await),
+        });
+    }
+    (outcomes, memory)
+}

@@ -1,0 +1,105 @@
+//! `POST /v1/stream/{name}`: appends records to a stream, or closes it.
+
+use freshet_core::StreamName;
+use freshet_core::stream::{Ack, Answer, Append, Op};
+use freshet_node::Node;
+use http::StatusCode;
+
+use super::write::{WriteHeaders, receive};
+use crate::auth::Access;
+use crate::error::ApiError;
+use crate::header::*;
+use crate::records;
+use crate::response::ResponseBuilder;
+use crate::transport::{RequestContext, Upload};
+
+/// A POST, but for its body.
+pub struct AppendRequest {
+    append: Append,
+    /// Whether the request has a valid Content-Type. One that only closes needs none.
+    has_content_type: bool,
+}
+
+impl AppendRequest {
+    pub fn parse(fields: &WriteHeaders) -> Result<Self, ApiError> {
+        if fields.fork != [None; 3] {
+            return Err(ApiError::bad_request("fork a stream with PUT"));
+        }
+        let or_create = if fields.creates()? { Some(fields.expiry()?) } else { None };
+        let content_type = match fields.content_type() {
+            Some(Err(error)) if or_create.is_some() || !fields.closes() => return Err(error),
+            content_type => content_type.and_then(Result::ok),
+        };
+        Ok(Self {
+            has_content_type: content_type.is_some(),
+            append: Append {
+                content_type: content_type.unwrap_or_default(),
+                bodies: Default::default(),
+                stamp: fields.stamp()?,
+                writer_seq: fields.writer_seq()?,
+                if_next: fields.if_next()?,
+                or_create,
+                retention: fields.retention()?,
+                close: fields.closes(),
+            },
+        })
+    }
+
+    pub async fn respond(
+        self,
+        name: StreamName,
+        upload: Upload,
+        access: &Access,
+        node: &Node,
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
+        let append = self
+            .with_body(&receive(upload, access, context).await?, node.config().max_record_bytes)?;
+        let producer_epoch = append.stamp.as_ref().map(|stamp| stamp.epoch);
+        match node.streams(context.requester()).call(name, Op::Append(append)).await? {
+            Answer::Appended(ack) => Ok(acknowledge(ack, producer_epoch)),
+            _ => Err(ApiError::unexpected_answer()),
+        }
+    }
+
+    fn with_body(self, body: &[u8], record_bytes: usize) -> Result<Append, ApiError> {
+        let Self { append, has_content_type } = self;
+        match body {
+            [] if append.close => Ok(append),
+            [] => {
+                Err(ApiError::bad_request("send a body to append, or Stream-Closed: true to close"))
+            }
+            _ if !has_content_type => {
+                Err(ApiError::bad_request("send the stream's Content-Type with the body"))
+            }
+            _ => match records::split(body, &append.content_type, record_bytes)? {
+                none if none.is_empty() => {
+                    Err(ApiError::bad_request("put at least one value in the array"))
+                }
+                bodies => Ok(Append { bodies, ..append }),
+            },
+        }
+    }
+}
+
+fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
+    // A producer tells new records from a duplicate by the status. Everybody else gets 204.
+    let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());
+    let status =
+        if stored && producer_epoch.is_some() { StatusCode::OK } else { StatusCode::NO_CONTENT };
+    let mut response = ResponseBuilder::new(status)
+        .number(FRESHET_STREAM_EPOCH, ack.epoch.0)
+        .flag(STREAM_CLOSED, ack.closed_at.is_some());
+    if let Some(records) = ack.records {
+        response = response
+            .offset(STREAM_NEXT_OFFSET, records.end)
+            .number(FRESHET_FIRST_SEQ, records.start.0)
+            .number(FRESHET_RECORD_COUNT, records.end - records.start);
+    }
+    match producer_epoch.zip(ack.highest_counter) {
+        Some((epoch, counter)) => {
+            response.number(PRODUCER_EPOCH, epoch).number(PRODUCER_SEQ, counter)
+        }
+        None => response,
+    }
+}

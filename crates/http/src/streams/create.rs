@@ -1,0 +1,91 @@
+//! Creates and appends.
+
+use freshet_core::StreamName;
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{Answer, Create, Op, Refusal, Settings};
+use freshet_node::Node;
+use http::header::{HOST, LOCATION};
+use http::request::Parts;
+use http::{HeaderValue, StatusCode};
+
+use super::describe::describe;
+use super::fork;
+use super::write::{WriteHeaders, receive};
+use crate::auth::Access;
+use crate::error::ApiError;
+use crate::header::*;
+use crate::records;
+use crate::response::ResponseBuilder;
+use crate::transport::{RequestContext, Upload};
+
+/// A PUT, but for its body.
+pub struct CreateRequest {
+    settings: Settings,
+    closed: bool,
+    location: Vec<u8>,
+    fork: Option<Box<Fork>>,
+}
+
+impl CreateRequest {
+    pub fn parse(head: &Parts, access: &Access, is_encrypted: bool) -> Result<Self, ApiError> {
+        let fields = WriteHeaders::of(&head.headers)?;
+        let content_type = fields.content_type().transpose()?.unwrap_or_default();
+        let settings =
+            Settings { content_type, expiry: fields.expiry()?, retention: fields.retention()? };
+        Ok(Self {
+            settings,
+            closed: fields.closes(),
+            location: location(head, is_encrypted),
+            fork: fork::parse(&fields, access)?,
+        })
+    }
+
+    pub async fn respond(
+        self,
+        name: StreamName,
+        upload: Upload,
+        access: &Access,
+        node: &Node,
+        context: &RequestContext,
+    ) -> Result<ResponseBuilder, ApiError> {
+        let Self { settings, closed, location, fork } = self;
+        let (is_fork, streams) = (fork.is_some(), node.streams(context.requester()));
+        let body = receive(upload, access, context).await?;
+        let outcome = match fork {
+            // Boxed, so that no other request's future has to make room for it.
+            Some(fork) => Box::pin(fork::create(name, fork, body, streams, node)).await?,
+            None => {
+                let bodies =
+                    records::split(&body, &settings.content_type, node.config().max_record_bytes)?;
+                drop(body);
+                streams.call(name, Op::Create(Create { settings, bodies, closed })).await
+            }
+        };
+        match outcome {
+            Ok(Answer::Created(info)) if is_fork => {
+                Ok(describe(StatusCode::CREATED, &info).text(LOCATION, location))
+            }
+            Ok(Answer::Created(info)) => Ok(describe(StatusCode::CREATED, &info)
+                .text(LOCATION, location)
+                .number(FRESHET_FIRST_SEQ, 0)
+                .number(FRESHET_RECORD_COUNT, info.next.0)),
+            Ok(Answer::Found(info)) => Ok(describe(StatusCode::OK, &info)),
+            Ok(_) => Err(ApiError::unexpected_answer()),
+            Err(gone @ Refusal::Gone) => Err(ApiError::conflict(gone)),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+}
+
+/// The URL as the client wrote it, which behind a load balancer is not this node's own.
+fn location(head: &Parts, is_encrypted: bool) -> Vec<u8> {
+    let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
+    let path = head.uri.path().as_bytes();
+    let authority = head.uri.authority().map(|authority| authority.as_str().as_bytes());
+    let Some(host) = authority.or_else(|| header(HOST.as_str())) else { return path.to_vec() };
+    // Only HTTP/2 has a scheme in its requests.
+    let secure = is_encrypted
+        || head.uri.scheme_str() == Some("https")
+        || header("x-forwarded-proto") == Some(b"https");
+    [if secure { b"https://" } else { &b"http://"[..] }, host, path].concat()
+}
