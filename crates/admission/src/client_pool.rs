@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use freshet_host::{Host, Task, ThreadPool};
 use parking_lot::Mutex;
@@ -14,19 +13,14 @@ use slab::Slab;
 use tokio::sync::{Notify, oneshot};
 
 use crate::eviction::{Holder, UnmetDemand, evict_for};
+use crate::timing::{EVICTION_INTERVAL, FULL_QUEUE_BACKOFF, GRANT_INTERVAL};
 use crate::{MemoryPermit, MemoryPool, Priority, Tenant};
 
-/// How often waiters are looked at. Freeing memory is on every request's path, so it wakes nobody.
-const GRANT_EVERY: Duration = Duration::from_millis(5);
-/// How often holders are evicted. The memory of the last ones has come free by then.
-const EVICT_EVERY: Duration = Duration::from_millis(50);
 /// The pool's size, divided by this, is what a round of evictions frees beyond the need of the moment.
 const SLACK_DIVISOR: usize = 16;
 /// A tenant's waiters may ask for this many times the pool in all. Even if its clients all stall, the
 /// pool turns over once a second, so the last of them is served within 10 s.
 const MAX_QUEUED_POOL_SIZES: usize = 8;
-/// How long work that cannot be refused rests, if so much is queued already.
-const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// How far the pool may be overdrawn before that alone evicts: by the largest request.
 const OVERDRAFT_BYTES: usize = 10 << 20;
 
@@ -126,7 +120,7 @@ impl ClientPool {
             if let Some(permit) = self.take(tenant, bytes, priority).await {
                 return permit;
             }
-            self.inner.host.sleep_about(RETRY_AFTER).await;
+            self.inner.host.sleep_about(FULL_QUEUE_BACKOFF).await;
         }
     }
 
@@ -191,12 +185,12 @@ impl ClientPoolInner {
             };
             let now = host.now();
             if now >= next_eviction {
-                next_eviction = now + EVICT_EVERY;
+                next_eviction = now + EVICTION_INTERVAL;
                 if !self.evict(&demand) {
                     self.queues.lock().retain(|(_, priority), _| !priority.is_long_lived);
                 }
             }
-            host.sleep(GRANT_EVERY).await;
+            host.sleep(GRANT_INTERVAL).await;
         }
     }
 

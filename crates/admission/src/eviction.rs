@@ -10,10 +10,8 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
+use crate::timing::HOLDER_STALLED_AFTER;
 use crate::{MemoryPool, Tenant};
-
-/// A holder whose client has done nothing for this long is stalled.
-const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// Something that holds memory until its client acts, and can be closed instead: a connection, a
 /// tail, an unfinished upload or an unread response.
@@ -77,7 +75,9 @@ pub(crate) fn evict_for(
         let usage = &tenants[&candidate.tenant];
         // One that is small beside its tenant's others is not the trouble, however old it is.
         let is_small = 2 * candidate.bytes * usage.idle_holders < usage.idle_bytes;
-        candidate.idle_for >= Some(STALLED_AFTER) && usage.bytes >= demand.held_bytes && !is_small
+        candidate.idle_for >= Some(HOLDER_STALLED_AFTER)
+            && usage.bytes >= demand.held_bytes
+            && !is_small
     };
     let is_much_heavier = |bytes| bytes > 2 * (demand.held_bytes + demand.wanted_bytes);
     candidates.retain(|it| is_stalled(it) || is_much_heavier(tenants[&it.tenant].bytes));

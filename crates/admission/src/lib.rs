@@ -13,6 +13,7 @@ mod pool;
 mod queue;
 mod scheduler;
 mod tenant;
+mod timing;
 
 use std::sync::Arc;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-const MOST_RETRY_AFTER_S: u32 = 4;
+use crate::timing::{IMPATIENT_MAX_WAIT, MAX_RETRY_AFTER_S, PATIENT_MAX_WAIT};
 
 /// Making a client wait costs the node nothing, and refusing it costs nearly half of an append. But
 /// work for a client that has given up is wasted, and it comes back as a retry.
@@ -17,17 +17,16 @@ pub enum Patience {
 
 impl Patience {
     /// The longest that a request may wait for processor time or memory before it is refused.
-    pub fn longest_wait(self) -> Duration {
+    pub const fn longest_wait(self) -> Duration {
         match self {
-            // This leaves time to make it durable.
-            Self::Waits => Duration::from_secs(8),
-            Self::GivesUp => Duration::from_millis(500),
+            Self::Waits => PATIENT_MAX_WAIT,
+            Self::GivesUp => IMPATIENT_MAX_WAIT,
         }
     }
 
     /// The seconds after which to ask a client back whose request would have had to `wait` so long.
     /// The further behind the node is, the later, or refusing the retries would take all of its time.
     pub fn retry_after_s(self, wait: Duration) -> u32 {
-        (wait.div_duration_f32(self.longest_wait()).ceil() as u32).clamp(1, MOST_RETRY_AFTER_S)
+        (wait.div_duration_f32(self.longest_wait()).ceil() as u32).clamp(1, MAX_RETRY_AFTER_S)
     }
 }

@@ -13,6 +13,7 @@ use freshet_host::{Host, Task, ThreadPool, yield_now};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::timing::SERVICE_RATE_WINDOW;
 use crate::{FairQueue, Flow, Patience, QueuePlace, Tenant};
 
 /// Estimates of processor time in microseconds. Only their proportions need be right.
@@ -38,8 +39,6 @@ pub mod cost {
 
 /// The cost of the work that each thread may begin before other tasks get a turn.
 const QUANTUM: u32 = 1000;
-/// About how far back the rate of service is averaged.
-const AVERAGED_OVER: Duration = Duration::from_millis(500);
 
 pub struct Scheduler {
     inner: Arc<SchedulerInner>,
@@ -68,9 +67,9 @@ struct ServiceRate {
 impl ServiceRate {
     fn record(&mut self, cost: u64, time: Duration) {
         // A round that took longer was a pause of the process, and says nothing of the next.
-        let time = time.min(AVERAGED_OVER / 2);
+        let time = time.min(SERVICE_RATE_WINDOW / 2);
         self.saturated_for += time;
-        let kept = 1.0 - time.div_duration_f32(AVERAGED_OVER);
+        let kept = 1.0 - time.div_duration_f32(SERVICE_RATE_WINDOW);
         self.cost = self.cost * kept + cost as f32;
         self.time = self.time.mul_f32(kept) + time;
     }
@@ -95,9 +94,9 @@ impl Scheduler {
     pub(crate) fn new(host: &Host, threads: usize) -> Self {
         let round = QUANTUM * threads as u32;
         // Until there is a measurement, the costs are taken at their word.
-        let cost = (AVERAGED_OVER * threads as u32).as_micros() as f32;
+        let cost = (SERVICE_RATE_WINDOW * threads as u32).as_micros() as f32;
         let service =
-            ServiceRate { cost, time: AVERAGED_OVER, saturated_for: Duration::ZERO }.into();
+            ServiceRate { cost, time: SERVICE_RATE_WINDOW, saturated_for: Duration::ZERO }.into();
         let (queue, running_low) = (FairQueue::new(round), Notify::new());
         let inner = Arc::new(SchedulerInner { queue, round, running_low, service });
         Self {

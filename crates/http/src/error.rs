@@ -9,6 +9,7 @@ use http::{HeaderValue, Response, StatusCode};
 
 use crate::header::*;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::timing::RETRY_AFTER_S;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ApiError {
@@ -72,7 +73,7 @@ impl ApiError {
         let mut response = Response::new(());
         *response.status_mut() = StatusCode::TOO_MANY_REQUESTS;
         let headers = [
-            (RETRY_AFTER, "1"),
+            (RETRY_AFTER, RETRY_AFTER_S),
             (FRESHET_OUTCOME, "refused"),
             (FRESHET_REFUSAL_REASON, Shortage::Cpu.name()),
         ];
@@ -127,7 +128,7 @@ fn response_for(refusal: &Refusal) -> ResponseBuilder {
     let conflict = || ResponseBuilder::new(StatusCode::CONFLICT);
     let retry = |status, outcome| {
         ResponseBuilder::new(status)
-            .static_header(RETRY_AFTER, "1")
+            .static_header(RETRY_AFTER, RETRY_AFTER_S)
             .static_header(FRESHET_OUTCOME, outcome)
     };
     match *refusal {

@@ -18,6 +18,7 @@ mod records;
 mod response;
 mod router;
 mod streams;
+mod timing;
 mod transport;
 
 pub use admin::AdminServer;

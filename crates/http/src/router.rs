@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::auth::{Access, AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 use crate::error::ApiError;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::timing::PREFLIGHT_MAX_AGE_S;
 use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
 use crate::{AllowedHosts, AllowedOrigins, Port, batch, openapi, streams};
 
@@ -103,7 +104,7 @@ fn preflight() -> ResponseBuilder {
         .static_header(ACCESS_CONTROL_ALLOW_METHODS, streams::METHODS)
         // Browsers do not count Authorization as part of the wildcard.
         .static_header(ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization")
-        .static_header(ACCESS_CONTROL_MAX_AGE, "86400")
+        .static_header(ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MAX_AGE_S)
 }
 
 /// What a request counts as in the metrics, even if it is refused before it is parsed.

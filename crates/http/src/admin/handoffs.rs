@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{NodeEpoch, Timestamp};
@@ -10,9 +9,9 @@ use freshet_node::Node;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::timing::HANDOFF_SCAN_INTERVAL;
+
 const KEPT: usize = 100;
-/// A comparison reads every shard, and a large cluster's map can change all the time.
-const PACE: Duration = Duration::from_millis(100);
 
 /// Newest first. Cheap to clone.
 #[derive(Clone, Default)]
@@ -54,7 +53,7 @@ impl HandoffHistory {
                 latest.push_front(HandoffEvent { at: node.host().wall(), change, shards });
             }
             before = after;
-            tokio::time::sleep(PACE).await;
+            tokio::time::sleep(HANDOFF_SCAN_INTERVAL).await;
         }
     }
 

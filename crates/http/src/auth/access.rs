@@ -14,9 +14,7 @@ use super::keys::VerifyingKey;
 use super::{Grant, Right};
 use crate::error::ApiError;
 use crate::response::ResponseBody;
-
-/// How soon a tail notices that its key was retired, or that the clock has jumped.
-const RECHECK_EVERY: Duration = Duration::from_secs(5);
+use crate::timing::TOKEN_RECHECK_INTERVAL;
 
 /// What a token allows, once its signature has been checked.
 pub(super) struct VerifiedToken {
@@ -56,7 +54,7 @@ impl PresentedToken {
     async fn invalidated(self: Arc<Self>) -> ApiError {
         loop {
             match self.time_left() {
-                Ok(left) => sleep(left.min(RECHECK_EVERY)).await,
+                Ok(left) => sleep(left.min(TOKEN_RECHECK_INTERVAL)).await,
                 Err(error) => return error,
             }
         }

@@ -16,13 +16,12 @@ use indexmap::IndexMap;
 use parking_lot::RwLock;
 
 use super::access::VerifiedToken;
+use crate::timing::TOKEN_STALE_AFTER;
 
 /// Each has a lock of its own, and is small enough to be rehashed under it.
 const SHARDS: usize = 16;
 /// The number of entries from which a victim is chosen.
 const SAMPLES: usize = 8;
-/// A token that has not been looked up for this long is stale, like one that has expired.
-const STALE_AFTER: Duration = Duration::from_secs(600);
 /// What an entry takes besides its token's grant, in tables that are half empty.
 const ENTRY_BYTES: usize = 256;
 
@@ -121,7 +120,7 @@ impl CachedToken {
 
     fn is_stale(&self, now: Duration) -> bool {
         let used = Duration::from_secs(self.used_unix_s.load(Relaxed));
-        now.saturating_sub(used) >= STALE_AFTER || self.token.time_left_at(now).is_err()
+        now.saturating_sub(used) >= TOKEN_STALE_AFTER || self.token.time_left_at(now).is_err()
     }
 }
 
@@ -179,7 +178,8 @@ mod tests {
         for tenant in 1..=CAPACITY {
             present(&cache, tenant.into(), 0..1, START);
         }
-        let misses = [(); 2].map(|()| present(&cache, 0, 0..CAPACITY / 2, START + STALE_AFTER));
+        let misses =
+            [(); 2].map(|()| present(&cache, 0, 0..CAPACITY / 2, START + TOKEN_STALE_AFTER));
         assert!(misses[1] < misses[0] / 20, "{misses:?}");
     }
 

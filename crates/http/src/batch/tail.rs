@@ -1,7 +1,6 @@
 //! One response that tails many streams. It reads only as fast as its client does.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_core::batch::{Delivery, Follow};
@@ -13,9 +12,9 @@ use tokio::time::sleep;
 
 use super::encoding::BatchEncoding;
 use super::tailer::{StreamTailer, TailGroup, TailerResult};
+use crate::timing::TAIL_KEEP_ALIVE_INTERVAL;
 use crate::transport::RequestContext;
 
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(5);
 /// Deliveries that are ready together go out together, until they reach this size.
 const FRAME_BYTES: usize = 64 << 10;
 
@@ -45,7 +44,7 @@ impl TailResponse {
             biased;
             () = self.group.context.closing() => return None,
             result = self.tailers.next() => Some(result?),
-            () = sleep(KEEP_ALIVE_AFTER) => None,
+            () = sleep(TAIL_KEEP_ALIVE_INTERVAL) => None,
         };
         let Some(first) = first else {
             let keep_alive = Bytes::from_static(self.encoding.keep_alive());

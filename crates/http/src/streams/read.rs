@@ -1,7 +1,6 @@
 //! Reads that are answered in one piece: catch-up and long-poll.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_core::stream::{Answer, Chunk, Op, Refusal, Start};
 use freshet_core::{StreamId, StreamName};
@@ -20,9 +19,9 @@ use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
 use crate::header::*;
 use crate::response::ResponseBuilder;
+use crate::timing::LONG_POLL_TIMEOUT;
 use crate::transport::RequestContext;
 
-const LONG_POLL: Duration = Duration::from_secs(15);
 /// A smaller live delivery may be going to thousands of readers at once, and is never compressed.
 const MIN_COMPRESSED_LIVE_BYTES: usize = 64 << 10;
 
@@ -171,7 +170,7 @@ impl ReadRequest {
 
 /// The first chunk that has news, or else the empty one that says where the tail is.
 async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, Refusal> {
-    let deadline = Instant::now() + LONG_POLL;
+    let deadline = Instant::now() + LONG_POLL_TIMEOUT;
     let first = tail.next().await?;
     if !first.spans.is_empty() || first.is_final() {
         return Ok(first);

@@ -5,7 +5,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::Duration;
 
 use freshet_admission::{Patience, cost};
 use futures::FutureExt;
@@ -26,18 +25,11 @@ use super::{ConnectionExecutor, RequestContext, Upload};
 use crate::auth::{AuthResult, Authentication, ConnectionAuthCache};
 use crate::header::PREFER;
 use crate::response::ResponseBody;
+use crate::timing::{HTTP1_SHUTDOWN_GRACE, IDLE_CHECK_INTERVAL, IDLE_CHECKS, PATIENT_FROM_S};
 
-/// Time on a connection passes in rounds, so that no request or response needs a timer for it.
-const ROUND: Duration = Duration::from_secs(45);
-/// Longer than an SSE response can be silent, and than load balancers keep idle connections.
-const IDLE_ROUNDS: u32 = 2;
-/// At shutdown, how long an idle HTTP/1.1 connection waits for a request that may be on its way.
-const LAST_CALL: Duration = Duration::from_secs(1);
 /// Requests beyond this many on an HTTP/2 connection wait in the client. A gateway with more tails
 /// opens more connections, which also spreads them over the node's threads.
 const MAX_HTTP2_STREAMS: u32 = 4096;
-/// A client that says it will wait for less than this, in seconds, is taken to give up.
-const PATIENT_FROM_S: u64 = 10;
 
 pub trait RequestHandler: Clone + Send + Sync + 'static {
     /// This connection's way of telling whose a request is.
@@ -122,7 +114,7 @@ async fn drive<H: RequestHandler>(
         connection.closing.cancelled().await;
         // HTTP/1.1 has no GOAWAY: a request that crosses the closing of its connection is lost.
         if !is_http2.load(Relaxed) {
-            sleep(LAST_CALL).await;
+            sleep(HTTP1_SHUTDOWN_GRACE).await;
         }
     };
     tokio::select! {
@@ -135,7 +127,7 @@ async fn drive<H: RequestHandler>(
     protocol.as_mut().graceful_shutdown();
     tokio::select! {
         _ = poll_fn(|context| account(protocol.as_mut().poll(context))) => {}
-        () = until_unused(&connection, IDLE_ROUNDS - 1) => {}
+        () = until_unused(&connection, IDLE_CHECKS - 1) => {}
     }
 }
 
@@ -191,8 +183,8 @@ fn preference(head: &Parts) -> Option<Patience> {
 
 /// Resolves when nothing has moved on the connection for too long, given `quiet` rounds so far.
 async fn until_unused(connection: &ConnectionState, mut quiet: u32) {
-    while quiet < IDLE_ROUNDS {
-        sleep(ROUND).await;
+    while quiet < IDLE_CHECKS {
+        sleep(IDLE_CHECK_INTERVAL).await;
         quiet = if connection.was_used() { 0 } else { quiet + 1 };
     }
 }

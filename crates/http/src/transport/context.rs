@@ -17,14 +17,13 @@ use tokio_util::sync::WaitForCancellationFuture;
 use super::EvictableMemory;
 use super::priority::{self, SMALL_BODY_BYTES};
 use super::state::{ConnectionState, OpenRequest};
+use crate::timing::TAIL_MEMORY_WAIT;
 
 /// What an open request holds, with a body or a piece of a response of up to [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
 pub(super) const PREPAID_BYTES: usize = 1 << 10;
 /// What each stream that a request tails adds to that.
 const TAIL_BYTES: usize = 4 << 10;
-/// How long a tail waits for memory. Only evictions can free any for it, and they take less.
-const EVICTION_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
 
@@ -194,9 +193,9 @@ impl RequestContext {
             // Most of what this costs is its connection, which has been admitted.
             1 if !self.is_multiplexed() => pool.charge(tenant, bytes),
             1 if tails.used() < tails.limit() => {
-                self.take_within(EVICTION_WAIT, pool, bytes, priority::EARLY_TAIL).await?
+                self.take_within(TAIL_MEMORY_WAIT, pool, bytes, priority::EARLY_TAIL).await?
             }
-            _ => self.take_within(EVICTION_WAIT, pool, bytes, priority::TAIL).await?,
+            _ => self.take_within(TAIL_MEMORY_WAIT, pool, bytes, priority::TAIL).await?,
         };
         let tails = Some((self.hold(pool, memory), tails.charge(tenant, bytes)));
         *self.memory.lock() = RequestMemory { tails, ..RequestMemory::default() };

@@ -1,7 +1,6 @@
 //! Memory that a request holds until its client acts, and that its pool may take back.
 
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use freshet_admission::{ClientPool, Holder, MemoryPermit, Registration, Tenant};
 use freshet_host::Instant;
@@ -9,11 +8,10 @@ use futures::future::AbortHandle;
 use parking_lot::Mutex;
 
 use super::state::ConnectionState;
+use crate::timing::EVICTION_GRACE;
 
 /// A transfer counts as idle until it has moved this much more, so a trickle does not keep it alive.
 const PROGRESS_BYTES: usize = 64 << 10;
-/// If aborting a request has freed nothing after this long, its client is not reading the socket.
-const HANG_UP_AFTER: Duration = Duration::from_millis(250);
 
 /// The memory of a tail, an upload or a piece of a response.
 pub struct EvictableMemory {
@@ -83,7 +81,7 @@ impl Holder for EvictableMemory {
         let now = self.connection.now();
         let aborted_at = *self.state.lock().aborted_at.get_or_insert(now);
         match &self.abort {
-            Some(abort) if now - aborted_at < HANG_UP_AFTER => {
+            Some(abort) if now - aborted_at < EVICTION_GRACE => {
                 freshet_metrics::count_eviction();
                 abort.abort();
             }

@@ -8,6 +8,8 @@ use std::time::Duration;
 use freshet_admission::Patience;
 use freshet_host::Instant;
 
+use crate::timing::IMPATIENT_FOR;
+
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
 const HEADERS: u8 = 1;
@@ -17,8 +19,6 @@ const RST_STREAM: u8 = 3;
 /// A gateway's users close their tabs far less often than that.
 const REQUESTS_PER_CANCELLATION: i64 = 16;
 const CANCELLATIONS: i64 = 8;
-/// It counts as such for this long. Refusals keep it from cancelling, so their absence proves nothing.
-const IMPATIENT_FOR: Duration = Duration::from_secs(60);
 /// A connection is closed once the requests that were reset as soon as they were sent outnumber the
 /// others by this many. That is the "rapid reset" attack, which gets round the limit on open streams.
 const MAX_RAPID_RESETS: i64 = 5_000;

@@ -17,13 +17,9 @@ use tokio_util::task::TaskTracker;
 
 use super::state::ConnectionState;
 use super::{RequestHandler, connection};
-
-/// Longer than the node holds a request.
-const FINISH_WITHIN: Duration = Duration::from_secs(15);
-const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
-/// New connections are a crowd once they have waited so long for memory, with no end to their queue.
-const CROWD_AFTER: Duration = Duration::from_millis(500);
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
+use crate::timing::{
+    ACCEPT_BACKLOG_AFTER, ACCEPT_ERROR_BACKOFF, SHUTDOWN_TIMEOUT, TLS_HANDSHAKE_TIMEOUT,
+};
 
 /// Serves until `closing` is cancelled and the requests in flight have been answered.
 pub async fn serve(
@@ -66,7 +62,7 @@ pub async fn serve(
         let began = admission.host.now();
         tokio::select! {
             biased;
-            _ = open(socket, backlog_waited > CROWD_AFTER) => {}
+            _ = open(socket, backlog_waited > ACCEPT_BACKLOG_AFTER) => {}
             () = closing.cancelled() => {}
         }
         backlog_waited += admission.host.now() - began;
@@ -78,7 +74,7 @@ pub async fn serve(
     }
     drop(listener);
     connections.close();
-    if timeout(FINISH_WITHIN, connections.wait()).await.is_err() {
+    if timeout(SHUTDOWN_TIMEOUT, connections.wait()).await.is_err() {
         tracing::warn!(connections = connections.len(), "some clients did not finish in time");
     }
 }
@@ -90,7 +86,7 @@ async fn serve_encrypted(
     connection: Arc<ConnectionState>,
 ) {
     // A failure is the client's, and rustls has told it.
-    if let Ok(Ok(socket)) = timeout(HANDSHAKE_WITHIN, tls.accept(socket)).await {
+    if let Ok(Ok(socket)) = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
         connection::serve(Box::new(socket), handler, connection).await;
     }
 }
@@ -120,7 +116,7 @@ async fn accept(listener: &TcpListener, admission: &Admission) -> TcpStream {
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 admission.connections.evict_some();
-                sleep(PAUSE_AFTER_FAILURE).await;
+                sleep(ACCEPT_ERROR_BACKOFF).await;
             }
         }
     }

@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use super::frame_counter::FrameCounter;
 use super::priority::MORE_REQUESTS;
 use super::state::ConnectionState;
+use crate::timing::READ_BURST;
 
 /// How much is read in one poll of a connection. h2 would otherwise parse all that the socket has,
 /// into memory that nothing counts, before the first of those requests was seen.
@@ -26,10 +27,6 @@ const READ_PER_POLL_BYTES: usize = 16 << 10;
 /// The same until a valid token has come. A connection pays for its reads afterwards, and one that is
 /// evicted never does, so a crowd of new ones would get a thousand heads each parsed for nothing.
 const ANONYMOUS_READ_BYTES: usize = 512;
-/// A backlogged connection is emptied in its turn, which lasts this long or for this much. Every request
-/// then waits for one round of turns, however many others its connection brings, and few overtake each
-/// other. An empty socket does not end the turn, since most of the backlog may still be in the client.
-const TURN: Duration = Duration::from_millis(100);
 const READ_BURST_BYTES: usize = 2 << 20;
 /// How much of that is read in one poll.
 const LARGE_READ_BYTES: usize = 256 << 10;
@@ -150,7 +147,7 @@ impl<S> ThrottledSocket<S> {
             (
                 now - began,
                 is_backlogged
-                    .then_some(ReadBurst { ends: now + TURN, left_bytes: READ_BURST_BYTES }),
+                    .then_some(ReadBurst { ends: now + READ_BURST, left_bytes: READ_BURST_BYTES }),
             )
         };
         Some(waiting.boxed())

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::priority;
+use crate::timing::ACCEPT_BACKLOG_LASTS;
 
 /// A connection with small buffers, and one request over HTTP/1.1.
 const CONNECTION_BYTES: usize = 32 << 10;
@@ -24,8 +25,6 @@ const GROWN_BUFFERS_BYTES: usize = 96 << 10;
 const STREAM_SLOT_BYTES: usize = 1 << 10;
 /// Slots are paid for so many at a time, after the first so many.
 const SLOTS_AT_ONCE: usize = 16;
-/// For so long after a connection is accepted, the crowd that was behind it is taken to be still there.
-const CROWD_LASTS: Duration = Duration::from_secs(1);
 
 pub(super) struct ConnectionState {
     pub admission: Arc<Admission>,
@@ -117,7 +116,7 @@ impl ConnectionState {
 
     /// To be called if it has come through a standing queue of new connections.
     pub fn note_accept_backlog(&self) {
-        self.state.lock().backlog_until = self.now() + CROWD_LASTS;
+        self.state.lock().backlog_until = self.now() + ACCEPT_BACKLOG_LASTS;
     }
 
     pub fn has_accept_backlog(&self) -> bool {

@@ -4,7 +4,6 @@ use std::mem::{replace, take};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_admission::{MemoryPermit, cost};
@@ -21,12 +20,8 @@ use tokio::time::timeout;
 use super::context::{NO_MEMORY, PREPAID_BYTES};
 use super::{EvictableMemory, RequestContext, priority};
 use crate::error::ApiError;
+use crate::timing::{DISCARD_TIMEOUT, SHARED_UPLOAD_MEMORY_WAIT, UPLOAD_TIMEOUT};
 
-const ARRIVE_WITHIN: Duration = Duration::from_secs(30);
-/// How long a body may wait for memory if it shares its connection. The connection is not read
-/// meanwhile, so its other uploads cannot finish, and they may be the ones that hold the memory.
-const SHARED_PAUSE: Duration = Duration::from_millis(250);
-const DISCARD_WITHIN: Duration = Duration::from_secs(5);
 const DISCARD_BYTES: usize = 64 << 20;
 /// A larger body waits once to be read. On a busy node, a wait for each piece would take minutes.
 const PREPAY_READING_FROM_BYTES: usize = 32 << 10;
@@ -86,11 +81,11 @@ impl Upload {
         limit_bytes: usize,
         context: &RequestContext,
     ) -> Result<ReceivedBody, ApiError> {
-        let error = match timeout(ARRIVE_WITHIN, self.collect(limit_bytes, context)).await {
+        let error = match timeout(UPLOAD_TIMEOUT, self.collect(limit_bytes, context)).await {
             Ok(Ok(body)) => return Ok(body),
             Ok(Err(error)) => error,
             Err(_) => {
-                let advice = format!("send the whole body within {ARRIVE_WITHIN:?}");
+                let advice = format!("send the whole body within {UPLOAD_TIMEOUT:?}");
                 return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, advice));
             }
         };
@@ -114,7 +109,7 @@ impl Upload {
                 bytes += frame.data_ref().map_or(0, Bytes::len);
             }
         };
-        let _ = timeout(DISCARD_WITHIN, discard).await;
+        let _ = timeout(DISCARD_TIMEOUT, discard).await;
     }
 
     async fn collect(
@@ -239,7 +234,8 @@ impl PartialBody<'_> {
         }
         let (pool, priority) = (&context.admission().uploads, priority::of_body(body_bytes));
         let patience = context.requester().patience;
-        let limit = if context.is_alone() { patience.longest_wait() } else { SHARED_PAUSE };
+        let limit =
+            if context.is_alone() { patience.longest_wait() } else { SHARED_UPLOAD_MEMORY_WAIT };
         let permit = match pool.try_take(context.requester().tenant, bytes, priority) {
             Some(permit) => permit,
             None => {

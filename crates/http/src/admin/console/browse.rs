@@ -2,8 +2,6 @@
 //!
 //! Being an admin gives no right to read, so each call asks for that too.
 
-use std::time::Duration;
-
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use freshet_core::listing::{ListPage, ListedStream};
@@ -16,12 +14,12 @@ use tokio::time::timeout;
 use crate::admin::state::AdminState;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
+use crate::timing::CONSOLE_LONG_POLL_TIMEOUT;
 
 const PAGE_NAMES: usize = 50;
 /// Of a stream that is faster than anybody reads, the rest are skipped.
 const NEWEST_RECORDS: u64 = 50;
 const PREVIEW_BYTES: usize = 512;
-const LONG_POLL: Duration = Duration::from_secs(4);
 
 #[derive(Deserialize)]
 pub struct StreamsQuery {
@@ -64,7 +62,7 @@ pub async fn records(
     if query.from.is_some()
         && chunk.spans.is_empty()
         && !chunk.is_final()
-        && let Ok(news) = timeout(LONG_POLL, tail.next()).await
+        && let Ok(news) = timeout(CONSOLE_LONG_POLL_TIMEOUT, tail.next()).await
     {
         chunk = news.map_err(refused)?;
     }

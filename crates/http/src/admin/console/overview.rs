@@ -1,7 +1,6 @@
 //! The whole cluster in one answer, from the map and the heartbeats that the node has anyway.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -9,9 +8,7 @@ use serde_json::{Value, json};
 
 use crate::admin::state::AdminState;
 use crate::error::ApiError;
-
-/// Under load some batch is always on its way, but not for this long.
-const STALLED_AFTER: Duration = Duration::from_secs(1);
+use crate::timing::WAL_STALLED_AFTER;
 
 pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
@@ -23,7 +20,7 @@ pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, Ap
             "url": member.url,
             "weight": member.weight,
             "sealed": member.sealed,
-            "stalled": report.is_some_and(|report| report.stalled > STALLED_AFTER),
+            "stalled": report.is_some_and(|report| report.stalled > WAL_STALLED_AFTER),
             "batches": report.map(|report| report.durable),
         })
     });

@@ -23,11 +23,8 @@ use crate::auth::Access;
 use crate::error::ApiError;
 use crate::header::STREAM_SSE_DATA_ENCODING;
 use crate::response::{ResponseBody, ResponseBuilder};
+use crate::timing::{SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETIME};
 use crate::transport::RequestContext;
-
-/// A response lasts this long and up to `SPREAD_MS` more, so readers that came together part.
-const SHORTEST: Duration = Duration::from_secs(50);
-const SPREAD_MS: u64 = 20_000;
 
 pub async fn respond(
     mut tail: Tail,
@@ -55,7 +52,9 @@ pub async fn respond(
     if !is_textual(&first, format) {
         response = response.static_header(STREAM_SSE_DATA_ENCODING, "base64");
     }
-    let deadline = Instant::now() + SHORTEST + Duration::from_millis(host.random() % SPREAD_MS);
+    let deadline = Instant::now()
+        + SSE_MIN_LIFETIME
+        + Duration::from_millis(host.random() % SSE_LIFETIME_JITTER_MS);
     let reader = SseReader { tail, context: context.clone(), format, cursor, ended };
     // One wait for the whole response: setting a timer for each event cost a fifth of a fan-out.
     let context = context.clone();

@@ -1,5 +1,7 @@
 //! Clients that misbehave, on a clock that runs as fast as it can.
 
+use std::time::Duration;
+
 use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_host::{Host, RealMachine};
 use futures::future::{AbortHandle, AbortRegistration, Abortable, join_all};

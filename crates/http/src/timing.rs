@@ -1,0 +1,151 @@
+//! Every duration of the HTTP ports, and the relations between them.
+
+use std::time::Duration;
+
+use freshet_admission::Patience;
+
+// Accepting and closing connections.
+
+/// How long a client has for its TLS handshake. It allows for a few retransmissions on a bad
+/// network.
+pub const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long the listener sleeps after `accept` fails, so that evicted connections can close their
+/// files.
+pub const ACCEPT_ERROR_BACKOFF: Duration = Duration::from_millis(250);
+
+/// How long new connections may wait for memory, in all, without the accept queue running empty.
+/// After that the queue counts as a standing backlog and not as a burst.
+pub const ACCEPT_BACKLOG_AFTER: Duration = Duration::from_millis(500);
+
+/// How long a connection that came through a standing backlog assumes that the backlog is still
+/// there. It covers the connection's first request.
+pub const ACCEPT_BACKLOG_LASTS: Duration = Duration::from_secs(1);
+
+/// How often a connection checks whether it has been used. With one coarse timer for the
+/// connection, no request or response needs an idle timer of its own.
+pub const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(45);
+
+/// The number of checks in a row that must find a connection unused before it is closed. Together
+/// they last longer than the 60 s for which load balancers commonly keep an idle connection.
+pub const IDLE_CHECKS: u32 = 2;
+
+/// How long an idle HTTP/1.1 connection stays open at shutdown, for a request that is already on
+/// the network.
+pub const HTTP1_SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
+
+/// How long shutdown waits for requests in flight. It is longer than the 10 s within which a
+/// request is promised an answer.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
+
+// Backpressure.
+
+/// The least `Prefer: wait`, in seconds, with which a client counts as one that waits. It is the
+/// time within which a request is promised an answer.
+pub const PATIENT_FROM_S: u64 = 10;
+
+/// How long a connection counts as one that gives up, after a run of cancellations. It is long,
+/// because a client that is refused early has nothing to cancel, and so would soon look patient
+/// again.
+pub const IMPATIENT_FOR: Duration = Duration::from_secs(60);
+
+/// How long a backlogged HTTP/2 connection is read once the scheduler has chosen it. It leaves the
+/// client time to refill the socket from its own queue.
+pub const READ_BURST: Duration = Duration::from_millis(100);
+
+/// How long a new tail waits for memory. Only an eviction can free any for it, and an eviction
+/// takes less than this.
+pub const TAIL_MEMORY_WAIT: Duration = Duration::from_millis(500);
+
+/// How long an evicted request has to release its memory before its whole connection is closed. If
+/// resetting the request has freed nothing by then, the client is not reading its socket.
+pub const EVICTION_GRACE: Duration = Duration::from_millis(250);
+
+/// The `Retry-After` of a refusal that is worth retrying, in seconds. It is the shortest wait that
+/// the header can ask for.
+pub const RETRY_AFTER_S: &str = "1";
+
+// Request bodies.
+
+/// How long a request's body may take to arrive, including any wait for memory. After that the
+/// answer is 408.
+pub const UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long a body may wait for memory if other requests share its connection. It is short because
+/// the connection is not read meanwhile, so its other uploads cannot finish, and they may be the
+/// ones that hold the memory.
+pub const SHARED_UPLOAD_MEMORY_WAIT: Duration = Duration::from_millis(250);
+
+/// How long the body of a refused request is read and thrown away, before the refusal is sent
+/// regardless.
+pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+// Live reads.
+
+/// How long a long-poll waits for a record before it is answered with 204. It is well under the
+/// timeouts of proxies.
+pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The least time for which a response of server-sent events stays open. The protocol has the
+/// server end it about once a minute.
+pub const SSE_MIN_LIFETIME: Duration = Duration::from_secs(50);
+
+/// The most that is added to that lifetime at random, so that readers that connected together do
+/// not reconnect together.
+pub const SSE_LIFETIME_JITTER_MS: u64 = 20_000;
+
+/// How long a batch tail may be silent before it sends a keep-alive, by which its client tells
+/// quiet streams from a dead node.
+pub const TAIL_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The seconds for which live reads get the same cursor, as the protocol recommends.
+pub const CURSOR_INTERVAL_S: u64 = 20;
+
+/// The most seconds by which a cursor jumps ahead of the one that its client sent, as the protocol
+/// recommends.
+pub const MAX_CURSOR_LEAP_S: u64 = 3600;
+
+// Tokens and browsers.
+
+/// How often a live read checks its token again. It bounds how late the read notices that the
+/// token's key was retired, or that the clock has jumped.
+pub const TOKEN_RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How long a cached token may go unused before it is evicted ahead of all others. A client that is
+/// still there makes requests far more often.
+pub const TOKEN_STALE_AFTER: Duration = Duration::from_secs(600);
+
+/// The seconds for which a browser may cache the response to a CORS preflight. No browser keeps it
+/// for longer.
+pub const PREFLIGHT_MAX_AGE_S: &str = "86400";
+
+// The console.
+
+/// How long the console's live tail waits for a record. The page's own timeout, in `api.js`, is
+/// longer.
+pub const CONSOLE_LONG_POLL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The least time between two comparisons of cluster maps. A comparison reads every shard, and a
+/// large cluster's map can change all the time.
+pub const HANDOFF_SCAN_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How old a node's oldest unfinished WAL write must be for the console to show the node as
+/// stalled. Under load some write is always in flight, but not for this long.
+pub const WAL_STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// The least time for which a connection must be unused before it is closed.
+const IDLE_TIMEOUT_MS: u128 = IDLE_CHECKS as u128 * IDLE_CHECK_INTERVAL.as_millis();
+const PATIENT_MAX_WAIT_MS: u128 = Patience::Waits.longest_wait().as_millis();
+
+// A live read of a quiet stream is never taken for an idle connection.
+const _: () =
+    assert!(SSE_MIN_LIFETIME.as_millis() + (SSE_LIFETIME_JITTER_MS as u128) < IDLE_TIMEOUT_MS);
+const _: () = assert!(LONG_POLL_TIMEOUT.as_millis() < IDLE_TIMEOUT_MS);
+const _: () = assert!(TAIL_KEEP_ALIVE_INTERVAL.as_millis() < IDLE_TIMEOUT_MS);
+// A request that queues for as long as it may is refused before a timeout ends it.
+const _: () = assert!(PATIENT_MAX_WAIT_MS < PATIENT_FROM_S as u128 * 1000);
+const _: () = assert!(PATIENT_MAX_WAIT_MS < UPLOAD_TIMEOUT.as_millis());
+const _: () = assert!(PATIENT_MAX_WAIT_MS < SHUTDOWN_TIMEOUT.as_millis());
+// A new tail outwaits an eviction, even one that has to close a connection.
+const _: () = assert!(EVICTION_GRACE.as_millis() < TAIL_MEMORY_WAIT.as_millis());
+const _: () = assert!(HTTP1_SHUTDOWN_GRACE.as_millis() < SHUTDOWN_TIMEOUT.as_millis());
