@@ -1,7 +1,8 @@
-//! A pool of memory that clients can wait for, and that takes back what it has lent.
+//! A memory pool that clients can wait for, and that reclaims memory from idle clients.
 //!
-//! A tenant may fill most of an idle pool, and its clients decide when some of that comes free. So
-//! while anybody waits, the pool [evicts](crate::eviction) what they have left idle.
+//! A tenant may fill most of an idle pool, and only its clients decide when that memory comes free.
+//! So while any request waits, the pool [evicts](crate::eviction) connections, tails and transfers
+//! to make room.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -16,14 +17,17 @@ use crate::eviction::{Holder, UnmetDemand, evict_for};
 use crate::timing::{EVICTION_INTERVAL, FULL_QUEUE_BACKOFF, GRANT_INTERVAL};
 use crate::{MemoryPermit, MemoryPool, Priority, Tenant};
 
-/// The pool's size, divided by this, is what a round of evictions frees beyond the need of the moment.
+/// A round of eviction frees the pool's size divided by this, beyond what the first waiter needs.
 const SLACK_DIVISOR: usize = 16;
-/// A tenant's waiters may ask for this many times the pool in all. Even if its clients all stall, the
-/// pool turns over once a second, so the last of them is served within 10 s.
+/// The most that one queue's waiters may ask for in all, in multiples of the pool's size. Even if
+/// every client stalls, eviction turns the pool over once a second, so the last waiter is served
+/// within 10 s.
 const MAX_QUEUED_POOL_SIZES: usize = 8;
-/// How far the pool may be overdrawn before that alone evicts: by the largest request.
+/// How far [`ClientPool::charge`] may take the pool over its limit before that alone causes
+/// evictions. It is the size of the largest request.
 const OVERDRAFT_BYTES: usize = 10 << 20;
 
+/// A [`MemoryPool`] with queues of waiters, and a task that grants them memory and evicts for them.
 pub struct ClientPool {
     inner: Arc<ClientPoolInner>,
     _granter: Task<()>,
@@ -33,13 +37,17 @@ struct ClientPoolInner {
     host: Host,
     memory: Arc<MemoryPool>,
     queues: Mutex<BTreeMap<(Tenant, Priority), MemoryWaiters>>,
-    /// Lets the usual request skip the lock on `queues`.
+    /// Whether `queues` has any waiter. It lets the usual request skip that lock.
     has_waiters: AtomicBool,
+    /// All that may be evicted, each with a serial number that gives the order of registration.
     holders: Mutex<Slab<(u64, Weak<dyn Holder>)>>,
     registrations: AtomicU64,
+    /// Wakes the pool's task when a waiter arrives or the pool is overdrawn.
     ran_short: Notify,
 }
 
+/// The waiters of one tenant at one priority, in order of arrival, and the bytes that they ask for
+/// in all.
 #[derive(Default)]
 struct MemoryWaiters {
     waiters: VecDeque<MemoryWaiter>,
@@ -51,7 +59,7 @@ struct MemoryWaiter {
     grant: oneshot::Sender<MemoryPermit>,
 }
 
-/// A holder's place among those that may be evicted, which it leaves by dropping this.
+/// Keeps a [`Holder`] on its pool's list of what may be evicted, until this is dropped.
 pub struct Registration {
     inner: Arc<ClientPoolInner>,
     key: usize,
@@ -78,11 +86,12 @@ impl ClientPool {
         &self.inner.memory
     }
 
-    /// Whether the tenant could take memory now, without passing a waiter of its own.
+    /// Whether the tenant could take memory now, without overtaking one of its own waiters.
     pub fn admits(&self, tenant: Tenant, priority: Priority) -> bool {
         self.memory().admits(tenant, priority) && !self.has_queue(tenant, priority)
     }
 
+    /// Takes `bytes` if the tenant can have them without waiting.
     pub fn try_take(
         &self,
         tenant: Tenant,
@@ -95,8 +104,9 @@ impl ClientPool {
         self.memory().try_take(tenant, bytes, priority)
     }
 
-    /// Waits for `bytes`. Fails if the wait would be over 10 s, or if the memory is
-    /// [lasting](Priority::lasting) and none can be taken back, since then none is due to come free.
+    /// Waits for `bytes` of memory. Returns `None` if the queue is too long to be served within 10
+    /// s. It also does if the memory is [long-lived](Priority::long_lived) and nothing can be
+    /// evicted, since none is then due to come free.
     pub async fn take(
         &self,
         tenant: Tenant,
@@ -109,7 +119,7 @@ impl ClientPool {
         self.join_queue(tenant, bytes, priority)?.await.ok()
     }
 
-    /// The same for work that cannot be refused, however long it has to wait.
+    /// Like [`Self::take`], for work that cannot be refused: it waits for as long as it has to.
     pub async fn take_eventually(
         &self,
         tenant: Tenant,
@@ -124,7 +134,8 @@ impl ClientPool {
         }
     }
 
-    /// Counts memory that is in use already. If the pool is far overdrawn, holders are evicted.
+    /// Counts memory that is in use already. If that takes the pool far over its limit, holders are
+    /// evicted.
     pub fn charge(&self, tenant: Tenant, bytes: usize) -> MemoryPermit {
         let permit = self.memory().charge(tenant, bytes);
         if self.inner.overdraft().is_some() {
@@ -133,13 +144,14 @@ impl ClientPool {
         permit
     }
 
-    /// Evicts the heaviest tenant's holders for the sake of something else that they use up, such as
-    /// file descriptors.
+    /// Evicts some holders, the heaviest tenant's first, to free another resource that they use,
+    /// such as file descriptors.
     pub fn evict_some(&self) {
         let shortfall_bytes = self.memory().used() / SLACK_DIVISOR;
         self.inner.evict(&UnmetDemand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes });
     }
 
+    /// Allows the pool to evict `holder`.
     pub fn register(&self, holder: Weak<dyn Holder>) -> Registration {
         let serial = self.inner.registrations.fetch_add(1, Relaxed);
         Registration {
@@ -194,8 +206,9 @@ impl ClientPoolInner {
         }
     }
 
-    /// Serves the waiters for whom there is room, those of the lightest tenants first. Returns the
-    /// most modest demand that is left.
+    /// Grants memory to the waiters that fit, beginning with the tenants that hold the least. Of
+    /// the waiters that are left, returns the demand of the one whose tenant would then hold the
+    /// least.
     fn grant(&self) -> Option<UnmetDemand> {
         let mut queues = self.queues.lock();
         let mut in_order = Vec::from_iter(queues.iter_mut());
@@ -227,6 +240,7 @@ impl ClientPoolInner {
         })
     }
 
+    /// The demand that brings the pool back to its limit, if it is far over it.
     fn overdraft(&self) -> Option<UnmetDemand> {
         let shortfall_bytes = self.memory.used().saturating_sub(self.memory.limit());
         let demand = UnmetDemand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes };
@@ -234,7 +248,8 @@ impl ClientPoolInner {
     }
 
     fn evict(&self, demand: &UnmetDemand) -> bool {
-        // The lock is let go first, since the last reference to a holder unregisters it.
+        // The lock is released before evicting, since dropping the last reference to a holder takes
+        // it again.
         let holders = Vec::from_iter(self.holders.lock().iter().map(|(_, it)| it.clone()));
         evict_for(
             demand,

@@ -1,7 +1,7 @@
-//! Taking memory back from clients that hold it and do nothing.
+//! Chooses which clients lose their memory when a pool is full.
 //!
-//! It is the push-out policy of shared-buffer switches, longest queue drop: when somebody has no room,
-//! the tenant that has the most gives way.
+//! The policy is longest queue drop, the push-out policy of shared-buffer switches: when a request
+//! finds no room, the tenant that holds the most gives way.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,19 +16,21 @@ use crate::{MemoryPool, Tenant};
 /// Something that holds memory until its client acts, and can be closed instead: a connection, a
 /// tail, an unfinished upload or an unread response.
 pub trait Holder: Send + Sync {
-    /// The tenant that is charged for it, and the bytes.
+    /// The tenant that is charged for the memory, and how many bytes it is.
     fn usage(&self) -> (Tenant, usize);
-    /// Since when it has been waiting for its client. `None` if it is in use, as a quiet tail is.
+    /// When the holder began to wait for its client. `None` if it is in use, which a tail of a
+    /// quiet stream is.
     fn idle_since(&self) -> Option<Instant>;
+    /// Closes the holder, so that its memory comes free soon.
     fn evict(&self);
 }
 
-/// Memory that a tenant wants and cannot have yet.
+/// A request for memory that the pool cannot meet yet.
 pub(crate) struct UnmetDemand {
-    /// What the tenant has already.
+    /// The bytes that the requesting tenant holds already.
     pub held_bytes: usize,
     pub wanted_bytes: usize,
-    /// How much to evict, as far as that is allowed.
+    /// The bytes to free, if the policy allows that many to be evicted.
     pub shortfall_bytes: usize,
 }
 
@@ -40,7 +42,7 @@ struct EvictionCandidate {
     idle_for: Option<Duration>,
 }
 
-/// What one tenant has in the pool.
+/// The memory that one tenant holds in the pool, and the part of it that is idle.
 #[derive(Default)]
 struct TenantUsage {
     bytes: usize,
@@ -48,12 +50,12 @@ struct TenantUsage {
     idle_holders: usize,
 }
 
-/// Evicts holders until the shortfall is made up, and returns whether it evicted any. Their serials
-/// are in the order of their arrival.
+/// Evicts holders until the shortfall is made up, and returns whether it evicted any. Each holder
+/// comes with a serial number, which rises in order of arrival.
 ///
-/// A stalled holder gives way to any tenant that has no more than its own does, its own included.
-/// Any other gives way only to a tenant that will have under half as much, so that two tenants
-/// never take turns in evicting each other.
+/// A stalled holder is evicted if its tenant holds at least as much as the requesting tenant, which
+/// may be the same one. Any other holder is evicted only if its tenant holds over twice what the
+/// requesting tenant would, so that two tenants never evict each other back and forth.
 pub(crate) fn evict_for(
     demand: &UnmetDemand,
     holders: impl Iterator<Item = (u64, Arc<dyn Holder>)>,
@@ -73,7 +75,8 @@ pub(crate) fn evict_for(
     }
     let is_stalled = |candidate: &EvictionCandidate| {
         let usage = &tenants[&candidate.tenant];
-        // One that is small beside its tenant's others is not the trouble, however old it is.
+        // A holder under half of the average of its tenant's idle ones frees little, so it is
+        // spared however long it has been idle.
         let is_small = 2 * candidate.bytes * usage.idle_holders < usage.idle_bytes;
         candidate.idle_for >= Some(HOLDER_STALLED_AFTER)
             && usage.bytes >= demand.held_bytes
@@ -82,7 +85,8 @@ pub(crate) fn evict_for(
     let is_much_heavier = |bytes| bytes > 2 * (demand.held_bytes + demand.wanted_bytes);
     candidates.retain(|it| is_stalled(it) || is_much_heavier(tenants[&it.tenant].bytes));
     candidates.sort_by_cached_key(|it| {
-        // Of what is in use, the newest goes first. A gateway's connection is large, but old.
+        // Among holders in use, the newest is evicted first. That spares a gateway's connection,
+        // which is large but old.
         let stalled = is_stalled(it).then_some((it.bytes, it.idle_for));
         Reverse((stalled.is_some(), tenants[&it.tenant].bytes, stalled, it.serial))
     });

@@ -1,10 +1,10 @@
-//! Admission control: how a node divides its processors and its memory between tenants.
+//! Admission control: how a node divides its CPU and its memory between tenants.
 //!
-//! Overload is met with backpressure. Work waits for processor time in the [`Scheduler`] and for
-//! memory in a [`ClientPool`], and meanwhile the node reads no more from the client that sent it.
-//! It is refused only if its client would not wait for long enough ([`Patience`]).
+//! Overload is met with backpressure. A request waits for CPU in the [`Scheduler`] and for memory
+//! in a [`ClientPool`], and meanwhile the node reads no more from the client that sent it. The
+//! request is refused only if its client would give up before the wait is over ([`Patience`]).
 //!
-//! There are no quotas. A tenant alone may use most of the node, and gives way when another comes.
+//! There are no quotas. A single tenant may use most of the node, and gives way when another comes.
 
 mod client_pool;
 mod eviction;
@@ -27,22 +27,23 @@ pub use queue::{FairPermit, FairQueue, Flow, QueuePlace};
 pub use scheduler::{LongWork, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
 
-/// What the clients of one port compete for.
+/// The CPU and the pools of memory that the clients of one port compete for.
 ///
-/// Memory is pooled by what frees it, so that nothing waits for memory that only its own progress
-/// could free.
+/// Memory is divided into pools by the event that frees it. That prevents deadlock: no request
+/// waits for memory that only its own progress could free.
 pub struct Admission {
     pub host: Host,
     pub scheduler: Scheduler,
-    /// Connections and tails, which last for as long as the client likes.
+    /// Memory for connections and tails, which is freed when the client closes them.
     pub connections: ClientPool,
-    /// Counts the tails among those again. Its limit is half of that pool.
+    /// A second count of the part of `connections` that tails use. Its limit is half of that pool.
     pub tails: Arc<MemoryPool>,
-    /// Requests whose bodies are on their way. Reading from the client frees it.
+    /// Memory for request bodies that are still arriving, which is freed by reading from the
+    /// client.
     pub uploads: ClientPool,
-    /// Requests that have arrived, and their calls to owners. The node's own work frees it.
+    /// Memory for complete requests and their calls to owners, which the node's own work frees.
     pub requests: ClientPool,
-    /// Responses, which the client frees by reading them.
+    /// Memory for responses, which is freed when the client reads them.
     pub responses: ClientPool,
 }
 

@@ -4,19 +4,22 @@ use std::time::Duration;
 
 use crate::timing::{IMPATIENT_MAX_WAIT, MAX_RETRY_AFTER_S, PATIENT_MAX_WAIT};
 
-/// Making a client wait costs the node nothing, and refusing it costs nearly half of an append. But
-/// work for a client that has given up is wasted, and it comes back as a retry.
+/// How long a client is expected to wait for an answer, which decides whether it is queued or
+/// refused under overload.
+///
+/// Making a client wait costs the node nothing, and refusing it costs nearly half as much CPU as an
+/// append. But work for a client that has given up is wasted, and comes back as a retry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Patience {
-    /// It waits for the promised 10 s, and may well lose a record that is refused.
+    /// The client waits for the promised 10 s, and may well lose a record that is refused.
     #[default]
     Waits,
-    /// It times out within a few seconds, and sends the request again.
+    /// The client times out within a few seconds, and sends the request again.
     GivesUp,
 }
 
 impl Patience {
-    /// The longest that a request may wait for processor time or memory before it is refused.
+    /// The longest that a request may wait for CPU or memory before it is refused.
     pub const fn longest_wait(self) -> Duration {
         match self {
             Self::Waits => PATIENT_MAX_WAIT,
@@ -24,8 +27,9 @@ impl Patience {
         }
     }
 
-    /// The seconds after which to ask a client back whose request would have had to `wait` so long.
-    /// The further behind the node is, the later, or refusing the retries would take all of its time.
+    /// The `Retry-After`, in seconds, for a request that is refused because it would have had to
+    /// `wait` so long. It grows with the backlog, or else refusing the retries would take all of
+    /// the node's CPU.
     pub fn retry_after_s(self, wait: Duration) -> u32 {
         (wait.div_duration_f32(self.longest_wait()).ceil() as u32).clamp(1, MAX_RETRY_AFTER_S)
     }

@@ -9,31 +9,35 @@ use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 
 use crate::Tenant;
 
-/// How far a tenant may fill a pool with one kind of thing.
+/// How far a tenant may fill a pool with one kind of allocation. Kinds with a higher fraction are
+/// still admitted when those with a lower one have to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Priority {
-    /// What the tenant gets of a pool that it has to itself, in 256ths.
+    /// The part of the pool that a tenant may fill if no other tenant uses it, in 256ths.
     fraction: u8,
     pub(crate) is_long_lived: bool,
 }
 
 impl Priority {
-    /// For a pool that is not divided between tenants.
+    /// The priority that may fill nearly the whole pool. It is for pools that are not divided
+    /// between tenants.
     pub const MAX: Self = Self { fraction: u8::MAX, is_long_lived: false };
 
+    /// The priority with which a single tenant may fill this fraction of the pool.
     pub const fn fraction(numerator: usize, denominator: usize) -> Self {
         assert!(numerator < denominator, "a part of the pool must stay free");
         Self { fraction: (256 * numerator / denominator) as u8, is_long_lived: false }
     }
 
-    /// The same for memory that is held for as long as a client likes, such as a tail's. It must fit
-    /// whole, and never gets the last eighth of the pool, however many tenants ask.
+    /// Marks the priority as one for memory that is held for as long as a client likes, such as a
+    /// tail's. Such an allocation must fit whole, and never gets the last eighth of the pool,
+    /// however many tenants ask.
     pub const fn long_lived(self) -> Self {
         Self { is_long_lived: true, ..self }
     }
 }
 
-/// The bytes that may be spent on one kind of thing, and who holds them.
+/// A budget of bytes, and the count of how many each tenant holds. It allocates nothing itself.
 #[derive(Debug)]
 pub struct MemoryPool {
     limit: usize,
@@ -61,12 +65,12 @@ impl MemoryPool {
         self.by_tenant[tenant.slot()].load(Relaxed)
     }
 
-    /// Whether the tenant is below its threshold.
+    /// Whether the tenant is below its dynamic threshold, and so may take more.
     pub fn admits(&self, tenant: Tenant, priority: Priority) -> bool {
         self.shortfall(tenant, 0, priority) == 0
     }
 
-    /// How much must come free before the tenant may take `bytes`.
+    /// The bytes that must come free before the tenant may take `bytes`.
     pub(crate) fn shortfall(&self, tenant: Tenant, bytes: usize, priority: Priority) -> usize {
         let fraction = u64::from(priority.fraction);
         let headroom = (self.held_by(tenant) as u64 * (256 - fraction) / fraction) as usize + 1;
@@ -74,13 +78,14 @@ impl MemoryPool {
         (self.used() + headroom + reserve).saturating_sub(self.limit)
     }
 
-    /// Whether more than one tenant holds any of it.
+    /// Whether more than one tenant holds memory in the pool.
     pub fn is_shared(&self) -> bool {
         self.holders.load(Relaxed) > 1
     }
 
-    /// Whether the tenant holds at least half as much as the average holder. When a queue that this
-    /// memory waits in has grown too long, these are the tenants to refuse.
+    /// Whether the tenant holds at least half as much as the average tenant that holds any. When
+    /// the queue of work that this pool accounts for has grown too long, these are the tenants to
+    /// refuse.
     pub fn is_heavy_user(&self, tenant: Tenant) -> bool {
         2 * self.held_by(tenant) * self.holders.load(Relaxed).max(1) as usize >= self.used()
     }
@@ -96,7 +101,8 @@ impl MemoryPool {
         (self.shortfall(tenant, bytes, priority) == 0).then(|| self.charge(tenant, bytes))
     }
 
-    /// Counts `bytes` that are in use already, or that were admitted in another form.
+    /// Counts `bytes` without checking the threshold. It is for memory that is in use already, or
+    /// that was admitted in another form.
     pub fn charge(self: &Arc<Self>, tenant: Tenant, bytes: usize) -> MemoryPermit {
         let mut permit = MemoryPermit { pool: self.clone(), tenant, bytes: 0 };
         permit.resize(bytes);
@@ -125,7 +131,7 @@ impl MemoryPermit {
         &self.pool
     }
 
-    /// Changes the size without asking.
+    /// Changes the permit's size without checking the threshold.
     pub fn resize(&mut self, bytes: usize) {
         // Atomic addition wraps, so this also subtracts.
         let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));

@@ -17,7 +17,7 @@ use crate::Tenant;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Flow {
     pub tenant: Tenant,
-    /// Tells apart kinds of work that must not wait behind each other.
+    /// Tells apart the kinds of one tenant's work that must not wait behind each other.
     pub class: u8,
 }
 
@@ -27,6 +27,7 @@ impl From<Tenant> for Flow {
     }
 }
 
+/// A semaphore that serves its waiters fairly by [`Flow`].
 #[derive(Debug)]
 pub struct FairQueue {
     /// Free permits. The last waiter to be served may overdraw them, so that no cost is too large.
@@ -42,7 +43,7 @@ type Position = (u64, u64);
 struct FairQueueState {
     /// The virtual clock: the start of the waiter that was served last.
     clock: u64,
-    /// Where the queued work of each flow ends.
+    /// For each flow, the virtual time at which its queued work ends.
     ends: BTreeMap<Flow, u64>,
     waiters: BTreeMap<Position, FairWaiter>,
     serial: u64,
@@ -63,14 +64,15 @@ impl FairQueue {
         self.available.load(Relaxed)
     }
 
-    /// Takes `cost` permits for good, unless that means waiting.
+    /// Consumes `cost` permits if that needs no wait, and returns whether it did. They are not
+    /// released later.
     #[must_use]
     pub fn try_spend(&self, cost: u32) -> bool {
         let spend = |available| (available > 0).then(|| available - i64::from(cost));
         self.available.try_update(Relaxed, Relaxed, spend).is_ok()
     }
 
-    /// Waits for `cost` permits, which return when the turn is dropped.
+    /// Waits for `cost` permits, which are released when the result is dropped.
     pub async fn acquire(&self, flow: Flow, cost: u32) -> FairPermit<'_> {
         if self.try_spend(cost) {
             return FairPermit { queue: self, cost };
@@ -93,8 +95,9 @@ impl FairQueue {
         state.ends.get(&flow).map_or(0, |end| end.saturating_sub(state.clock))
     }
 
-    /// Makes `permits` available, however many were spent, for a queue whose permits do not return.
-    /// If some waiters are still left, returns the cost of the service that each flow has just had.
+    /// Sets the available permits to `permits`, for a queue whose permits are consumed and not
+    /// released. If some waiters are still left, returns how far the virtual clock has advanced,
+    /// which is the service that each flow has just had.
     pub fn refill(&self, permits: u32) -> Option<u64> {
         let state = self.state.lock();
         self.available.store(0, Relaxed);
@@ -118,7 +121,7 @@ impl FairQueue {
         }
         let progress = (!state.waiters.is_empty()).then(|| state.clock - before);
         if permits > 0 {
-            // Nobody is waiting for what any flow has used, so all start level again.
+            // No waiter is left, so past use is forgotten and all flows start level again.
             state.ends.clear();
         }
         self.available.store(permits, Relaxed);
@@ -151,7 +154,7 @@ pub struct FairPermit<'a> {
 }
 
 impl FairPermit<'_> {
-    /// Keeps the permits from returning.
+    /// Consumes the permits, so that they are not released.
     pub fn spend(self) {
         std::mem::forget(self);
     }
@@ -168,7 +171,8 @@ struct AcquirePermits<'a> {
     queue: &'a FairQueue,
     start: u64,
     cost: u32,
-    /// Set once it has joined the waiters. If it is no longer among them, it has been served.
+    /// Set once this future has joined the waiters. If it is no longer among them, it has been
+    /// served.
     serial: Option<u64>,
 }
 
@@ -176,7 +180,9 @@ impl<'a> Future for AcquirePermits<'a> {
     type Output = FairPermit<'a>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<FairPermit<'a>> {
-        let (queue, start, cost) = (self.queue, self.start, self.cost);
+        let queue = self.queue;
+        let start = self.start;
+        let cost = self.cost;
         let mut state = queue.state.lock();
         if let Some(serial) = self.serial {
             if let Some(waiter) = state.waiters.get_mut(&(start, serial)) {
@@ -217,7 +223,7 @@ mod tests {
         Tenant::from_hash(tenant).into()
     }
 
-    /// The tenants of `(tenant, cost)` waiters, in the order in which they get their turns.
+    /// The tenants of `(tenant, cost)` waiters, in the order in which they are served.
     fn order_of_service(waiters: &[(u64, u32)]) -> Vec<u64> {
         let queue = FairQueue::new(0);
         let wait = async |&(tenant, cost): &(u64, u32)| {
@@ -236,7 +242,7 @@ mod tests {
     }
 
     #[test]
-    fn tenants_get_equal_cost_and_not_equally_many_turns() {
+    fn tenants_get_equal_cost_and_not_equally_many_requests() {
         let waiters = [(1, 3), (1, 3), (2, 1), (2, 1), (2, 1), (2, 1)];
         assert_eq!(order_of_service(&waiters), [1, 2, 2, 2, 1, 2]);
     }

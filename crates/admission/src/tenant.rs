@@ -1,12 +1,13 @@
-//! The unit of fairness.
+//! Tenants, between which CPU and memory are divided fairly.
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
-/// The party on whose behalf work is done: all tokens with the same subject.
+/// The customer on whose behalf work is done: all tokens with the same subject.
 ///
-/// Subjects are hashed into a fixed number of slots, as in stochastic fair queueing, so that state
-/// for each tenant is bounded however many there are. Two subjects in one slot share one allowance.
+/// Subjects are hashed into a fixed number of slots, as in stochastic fair queueing, so that the
+/// state for tenants is bounded however many there are. Two subjects in one slot share one
+/// allowance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tenant(u16);
 

@@ -95,7 +95,7 @@ async fn a_client_that_waits_is_not_refused_and_does_not_shut_out_one_that_gives
 }
 
 #[tokio::test(start_paused = true)]
-async fn requests_whose_clients_have_gone_take_no_turn_from_those_behind_them() {
+async fn requests_whose_clients_have_gone_take_no_cpu_from_those_behind_them() {
     let (node, _clock) = start();
     let abandoned = tokio::time::timeout(10 * ROUND, offer(&node, (1, Waits), 10_000, 1)).await;
     assert!(abandoned.is_err());

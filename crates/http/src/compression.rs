@@ -1,4 +1,5 @@
-//! Compressing whole responses, for clients that accept that and where it is worth the work.
+//! Compression of response bodies with gzip or zstd, if the client accepts it and the body is large
+//! enough.
 
 use std::io::Write;
 
@@ -11,13 +12,16 @@ use tokio::sync::Semaphore;
 
 use crate::response::ResponseBuilder;
 
-/// Less than this fits in a packet as it is.
+/// The smallest body that is compressed. A smaller one fits in one packet as it is.
 pub const MIN_COMPRESSED_BYTES: usize = 1 << 10;
-/// More than this would hold up the connection's other requests, which share one task.
+/// The largest body that is compressed in the connection's own task. A larger one would hold up the
+/// connection's other requests, and goes to the compute pool.
 const INLINE_BYTES: usize = 16 << 10;
-/// A body that waits here is in no budget. So when there is no place, it is sent as it is.
+/// Limits the bodies in the compute pool, since no memory pool counts them. A body that gets no
+/// permit is sent uncompressed.
 static COMPRESSION_PERMITS: Semaphore = Semaphore::const_new(16);
 
+/// A value of `Content-Encoding`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ContentCoding {
     Identity,
@@ -26,9 +30,13 @@ pub enum ContentCoding {
 }
 
 impl ContentCoding {
-    /// The one that the client likes best, and of equals the cheapest.
+    /// The coding with the highest weight in `Accept-Encoding`. Between equals, zstd wins, as it
+    /// costs less CPU.
     pub fn accepted(headers: &HeaderMap) -> Self {
-        let (mut gzip, mut zstd, mut identity, mut other) = (None, None, None, None);
+        let mut gzip = None;
+        let mut zstd = None;
+        let mut identity = None;
+        let mut other = None;
         let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|list| list.to_str().ok());
         for item in lists.flat_map(|list| list.split(',')) {
             let (name, weight) = item.split_once(';').unwrap_or((item, "q=1"));
@@ -46,7 +54,7 @@ impl ContentCoding {
         if weight > 0.0 && Some(weight) >= identity { best } else { Self::Identity }
     }
 
-    /// Gives the reply its body, compressed if that is large enough and gets smaller.
+    /// Sets the response's body, compressed if it is large enough and compression makes it smaller.
     pub async fn fill(
         self,
         response: ResponseBuilder,
@@ -72,7 +80,8 @@ impl ContentCoding {
         }
     }
 
-    /// At the fastest level of each: a node's processors are scarcer than its network.
+    /// Returns the coding's name and the compressed body. It uses the fastest level, since a node
+    /// runs out of CPU before it runs out of network.
     fn compress(self, body: &[u8]) -> Option<(&'static str, Vec<u8>)> {
         let (name, mut compressed) = match self {
             Self::Identity => return None,
@@ -83,12 +92,13 @@ impl ContentCoding {
                 ("gzip", encoder.finish().ok()?)
             }
         };
-        // A slow client is charged for the length, and must not hold on to more.
+        // Only the length is charged to the client, so the buffer must have no spare capacity.
         compressed.shrink_to_fit();
         Some((name, compressed))
     }
 }
 
+/// Tells caches that the response depends on `Accept-Encoding`.
 pub fn vary(response: ResponseBuilder) -> ResponseBuilder {
     response.static_header(VARY, "accept-encoding")
 }

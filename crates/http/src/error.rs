@@ -1,4 +1,4 @@
-//! Why a request fails, and the status and headers that say so.
+//! The errors of both ports, and the status and headers that each is answered with.
 
 use std::fmt::Display;
 
@@ -11,13 +11,14 @@ use crate::header::*;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::RETRY_AFTER_S;
 
+/// Why a request has failed.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ApiError {
-    /// The request did not get as far as the node. The message says what to change.
+    /// The HTTP layer rejected the request. The message says what to change.
     Status(StatusCode, String),
-    MethodNotAllowed {
-        allowed: &'static str,
-    },
+    /// The path does not take this method. `allowed` is the value of the `Allow` header.
+    MethodNotAllowed { allowed: &'static str },
+    /// The node refused the operation.
     Refused(Refusal),
 }
 
@@ -66,8 +67,8 @@ impl ApiError {
         }
     }
 
-    /// The answer to a request that would wait too long for a processor. It is only headers, and few of
-    /// those, since an overloaded node sends very many.
+    /// The 429 for a request that would wait too long for CPU. It has no body and few headers,
+    /// since an overloaded node sends very many.
     pub fn cpu_overload_response() -> Response<()> {
         freshet_metrics::count_refusal(&Refusal::Overloaded(Shortage::Cpu));
         let mut response = Response::new(());
@@ -109,7 +110,8 @@ impl From<ApiError> for ResponseBuilder {
         };
         response
             .static_header(CONTENT_TYPE, "text/plain; charset=utf-8")
-            // A cache may keep a 404 or a 410 unasked, and would then hide a stream made since.
+            // Caches may keep a 404 or a 410 by default, and would then hide a stream that is
+            // created later.
             .static_header(CACHE_CONTROL, "no-store")
             .body(message + "\n")
     }
@@ -119,11 +121,12 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> axum::response::Response {
         Response::<ResponseBody>::from(ResponseBuilder::from(self)).map(|content| match content {
             ResponseBody::Full(words) => words.into(),
-            ResponseBody::Streaming(_) => unreachable!("a problem is told in one line"),
+            ResponseBody::Streaming(_) => unreachable!("an error has a body of one line"),
         })
     }
 }
 
+/// The status and headers of a refusal.
 fn response_for(refusal: &Refusal) -> ResponseBuilder {
     let conflict = || ResponseBuilder::new(StatusCode::CONFLICT);
     let retry = |status, outcome| {

@@ -1,8 +1,14 @@
-//! A node's two HTTP ports: the one that serves streams to clients, and the operator's.
+//! A node's two HTTP ports: the clients' port, which serves streams, and the operators' admin port.
 //!
-//! `transport` moves bytes within bounds and knows nothing of streams, `door` routes by path, and
-//! `streams` turns Durable Streams requests into calls on the node, as `batch` does batch calls.
-//! `admin` is the other port, and `auth` says who gets in at either.
+//! A client's request passes through these modules in order:
+//!
+//! 1. `transport` accepts the connection, and applies admission control.
+//! 2. `auth` checks the request's token, host and origin.
+//! 3. `router` picks the module for the path.
+//! 4. `streams` (the Durable Streams protocol) or `batch` (the batch calls) calls the node. For an
+//!    append, start at `streams/append.rs`.
+//!
+//! `admin` is the other port, over the same `transport` and `auth`.
 
 mod admin;
 mod auth;

@@ -1,4 +1,5 @@
-//! How the protocol writes offsets, numbers and times. Each is written in one way only.
+//! Parses the offsets, numbers and times in headers and query strings, with errors that say what to
+//! send instead.
 
 use std::borrow::Cow;
 
@@ -8,7 +9,7 @@ use freshet_core::{Seq, Timestamp};
 use crate::error::ApiError;
 use crate::offset::{Offset, decimal};
 
-/// `what` names the header or parameter, for the advice.
+/// Parses an offset. `what` names the header or parameter, for the error message.
 pub fn offset(what: &str, text: &[u8]) -> Result<Seq, ApiError> {
     Offset::parse(text).ok_or_else(|| {
         ApiError::bad_request(format_args!(
@@ -17,6 +18,7 @@ pub fn offset(what: &str, text: &[u8]) -> Result<Seq, ApiError> {
     })
 }
 
+/// Parses a whole number, which has only one accepted spelling.
 pub fn number(what: &str, text: &[u8]) -> Result<u64, ApiError> {
     let plain = !matches!(text, [] | [b'0', _, ..]);
     decimal(text).filter(|&number| plain && number <= MAX_NUMBER).ok_or_else(|| {
@@ -26,6 +28,7 @@ pub fn number(what: &str, text: &[u8]) -> Result<u64, ApiError> {
     })
 }
 
+/// Parses an RFC 3339 time.
 pub fn time(what: &str, text: &[u8]) -> Result<Timestamp, ApiError> {
     match jiff::fmt::temporal::DateTimeParser::new().parse_timestamp(text) {
         Ok(time) => Ok(Timestamp(time.as_millisecond().max(0).unsigned_abs())),
@@ -40,7 +43,8 @@ pub fn write_time(time: Timestamp) -> String {
     format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
 }
 
-/// Undoes percent-encoding. A plus stays a plus, as a time zone's offset needs.
+/// Undoes percent-encoding. A `+` is not turned into a space, since times have one before their
+/// zone.
 pub fn unescape(text: &str) -> Result<Cow<'_, str>, ApiError> {
     percent_encoding::percent_decode_str(text)
         .decode_utf8()

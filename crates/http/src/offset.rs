@@ -36,6 +36,7 @@ impl From<Seq> for Offset {
     }
 }
 
+/// Parses ASCII digits. Returns `None` for any other byte, or on overflow.
 pub fn decimal(digits: &[u8]) -> Option<u64> {
     digits.iter().try_fold(0u64, |number, &digit| {
         number.checked_mul(10)?.checked_add(char::from(digit).to_digit(10)?.into())

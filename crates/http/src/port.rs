@@ -1,4 +1,4 @@
-//! A listening socket, and the terms on which it lets anybody in.
+//! A listening socket, with its settings for TLS and access control.
 
 use std::sync::Arc;
 
@@ -7,11 +7,12 @@ use tokio_rustls::rustls::ServerConfig;
 
 use crate::{AllowedHosts, AllowedOrigins, Keyring};
 
+/// All that is needed to serve one of the two HTTP ports.
 pub struct Port {
     pub listener: TcpListener,
-    /// Without this, the port speaks plain text.
+    /// The TLS settings. With `None`, the port speaks plain text.
     pub tls: Option<Arc<ServerConfig>>,
-    /// Without this, anybody may do anything.
+    /// The keys that tokens must be signed with. With `None`, anybody may do anything.
     pub keyring: Option<Arc<Keyring>>,
     pub origins: AllowedOrigins,
     pub hosts: AllowedHosts,

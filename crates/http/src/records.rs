@@ -1,4 +1,4 @@
-//! From a request's body to records, and from records to a response's body.
+//! Splits a request's body into records, and joins records into a response's body.
 
 use std::fmt;
 
@@ -12,13 +12,15 @@ use smallvec::SmallVec;
 
 use crate::error::ApiError;
 
-/// Without this, a body of one-digit numbers would take eight times its size to split.
+/// The most records in one body. Without a limit, splitting an array of one-digit numbers would
+/// take eight times its size in memory.
 const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
-/// With a number or a time for each, a whole chunk of the smallest records would grow twentyfold.
+/// The most records in a response that gives each its own number or time. Without a limit, a full
+/// chunk of the smallest records would grow twentyfold.
 const MAX_NUMBERED_RECORDS: usize = 1 << 16;
 
-/// A JSON array is a record for each element. Any other body is one record, unless it is empty or
-/// is larger than `record_bytes`.
+/// Splits a body into records. A JSON array gives a record for each element. Any other body is one
+/// record, unless it is empty, or is not JSON and is larger than `record_bytes`.
 pub fn split(
     body: &[u8],
     content_type: &ContentType,
@@ -77,7 +79,8 @@ fn json_values(body: &[u8]) -> serde_json::Result<Values<'_>> {
     }
 }
 
-/// Checks each element without building it, and keeps at most one more than is allowed.
+/// Collects the text of an array's elements without building their values. It keeps at most one
+/// more than [`MAX_RECORDS`], which is enough to refuse the body.
 struct ArrayElements;
 
 impl<'a> Visitor<'a> for ArrayElements {
@@ -100,7 +103,7 @@ impl<'a> Visitor<'a> for ArrayElements {
 
 /// An upper bound on the size of what [`join`] makes of the chunk.
 pub fn size(chunk: &Chunk) -> usize {
-    // Packed, each record has at least two bytes before it, which leaves room for the commas.
+    // In a span each record has at least two bytes before it, which leaves room for the commas.
     "[]".len() + chunk.spans.iter().map(Span::bytes).sum::<usize>()
 }
 
@@ -108,14 +111,14 @@ pub fn base64_size(record: &[u8]) -> usize {
     record.len().div_ceil(3) * 4
 }
 
-/// Cuts the chunk short if it has too many records to give each a label, and says whether it did.
+/// Truncates the chunk to [`MAX_NUMBERED_RECORDS`], and returns whether any records were removed.
 pub fn shorten(chunk: &mut Chunk) -> bool {
     let fit =
         portion(&chunk.spans, MAX_NUMBERED_RECORDS, |span| span.bodies.count() as usize).count();
     chunk.spans.drain(fit..).count() > 0
 }
 
-/// JSON records as an array, and others end to end.
+/// The body of a plain read: JSON records as an array, and any others concatenated.
 pub fn join(chunk: &Chunk) -> Bytes {
     let mut body = Vec::with_capacity(size(chunk));
     if chunk.info.settings.content_type.is_json() {

@@ -1,4 +1,4 @@
-//! A response in the making.
+//! Responses: their bodies, and a builder for their headers.
 
 use bytes::Bytes;
 use freshet_core::Seq;
@@ -9,14 +9,16 @@ use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
 use crate::offset::Offset;
 
-/// Enough for any acknowledgement, so that the map of an append's headers is allocated once.
+/// The initial capacity of a response's header map. It fits the response to any append, which then
+/// allocates the map only once.
 const USUAL_HEADERS: usize = 12;
-/// The same for the answer to a read.
+/// The initial capacity of the header map of a response to a read.
 const READ_HEADERS: usize = 16;
 
 pub enum ResponseBody {
     Full(Bytes),
-    /// Each item goes out as one frame. A connection on which nothing moves for minutes is closed.
+    /// A body that is produced over time. Each item is sent as one frame. It must not be silent for
+    /// long, or its connection is closed as idle.
     Streaming(BoxStream<'static, Bytes>),
 }
 
@@ -34,6 +36,7 @@ impl ResponseBuilder {
         Self::with_capacity(status, USUAL_HEADERS)
     }
 
+    /// Like [`Self::new`], with capacity for the headers of a read.
     pub fn for_read(status: StatusCode) -> Self {
         Self::with_capacity(status, READ_HEADERS)
     }
@@ -58,7 +61,7 @@ impl ResponseBuilder {
         self.header(name, HeaderValue::from_static(value))
     }
 
-    /// A header that is either `true` or absent.
+    /// Adds a header with the value `true` if `set`, and otherwise nothing.
     pub fn flag(self, name: HeaderName, set: bool) -> Self {
         if set { self.static_header(name, "true") } else { self }
     }
@@ -75,7 +78,7 @@ impl ResponseBuilder {
         self.text(name, Offset::from(seq).as_bytes())
     }
 
-    /// `text` must be free of control characters.
+    /// Adds a header. Panics if `text` has control characters.
     pub fn text(self, name: HeaderName, text: impl AsRef<[u8]>) -> Self {
         self.header(name, HeaderValue::from_bytes(text.as_ref()).expect("the text is printable"))
     }
@@ -95,8 +98,9 @@ impl ResponseBuilder {
     }
 }
 
-/// Keeps a browser from running a body as a page of this origin, unless it has a policy already.
-/// Clients choose both the bytes of a stream and its content type, which may be HTML or SVG.
+/// Adds a content security policy, unless the response has one, that keeps a browser from running
+/// the body as a page of this origin. Clients choose both the bytes of a stream and its content
+/// type, which may be HTML or SVG.
 pub fn sandbox(headers: &mut HeaderMap) {
     let policy = HeaderValue::from_static("sandbox; default-src 'none'");
     headers.entry(CONTENT_SECURITY_POLICY).or_insert(policy);

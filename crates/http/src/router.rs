@@ -1,4 +1,5 @@
-//! The clients' port: which path leads to which interface.
+//! The router of the clients' port: it checks a request's host, origin and token, and hands it to
+//! the module for its path.
 
 use std::sync::Arc;
 
@@ -31,7 +32,8 @@ pub async fn serve(port: Port, node: Node, closing: CancellationToken) {
     transport::serve(listener, tls, router, admission, closing).await;
 }
 
-/// Serves one connection that has been made in some other way, until it ends.
+/// Serves one connection that no listener has accepted, without authentication, until it ends. The
+/// fuzzer uses it.
 pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     let admission = node.admission().clone();
     let router = ClientRouter {
@@ -44,6 +46,7 @@ pub async fn serve_one(connection: impl Duplex + 'static, node: Node) {
     transport::serve_one(connection, router, admission).await;
 }
 
+/// The handler of the clients' port. Each connection has a clone.
 #[derive(Clone)]
 struct ClientRouter {
     node: Node,
@@ -53,7 +56,7 @@ struct ClientRouter {
     is_encrypted: bool,
 }
 
-/// What a request asks for, as far as its head tells.
+/// A request whose path and headers have been parsed. Its body has not been read yet.
 enum ParsedRequest {
     Stream(streams::StreamRequest),
     Batch(batch::BatchCall),
@@ -63,14 +66,16 @@ enum ParsedRequest {
 }
 
 impl ClientRouter {
+    /// Checks the request's host, origin and token, and parses it.
     fn admit(&self, head: &Parts, access: AuthResult) -> Result<(ParsedRequest, Access), ApiError> {
         self.hosts.admit(head)?;
         self.origins.admit(head)?;
-        // Browsers send no token with a preflight, whose answer is the same for every path.
+        // Browsers send no token with a CORS preflight.
         if head.method == Method::OPTIONS {
             return Ok((ParsedRequest::Preflight, Access::EVERYTHING));
         }
-        // It tells nothing of this cluster, and says how to get in.
+        // The OpenAPI document is public: it reveals nothing of this cluster, and says how to
+        // authenticate.
         if head.method == Method::GET && head.uri.path() == openapi::PATH {
             return Ok((ParsedRequest::OpenApi, Access::EVERYTHING));
         }
@@ -107,7 +112,8 @@ fn preflight() -> ResponseBuilder {
         .static_header(ACCESS_CONTROL_MAX_AGE, PREFLIGHT_MAX_AGE_S)
 }
 
-/// What a request counts as in the metrics, even if it is refused before it is parsed.
+/// The label under which a request is counted in the metrics, even if it is refused before it is
+/// parsed.
 fn call_kind(head: &Parts) -> RequestKind {
     let is_live = || head.uri.query().is_some_and(|query| query.contains("live="));
     match (&head.method, head.uri.path()) {
@@ -149,7 +155,8 @@ impl RequestHandler for ClientRouter {
         response
     }
 
-    /// The head is parsed and dropped before the future is made, so a reader waits without it.
+    /// The headers are parsed and dropped before the future is made, so a waiting reader does not
+    /// keep them in memory.
     fn handle(
         router: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
@@ -163,7 +170,8 @@ impl RequestHandler for ClientRouter {
             Err(error) => (Err(error), Access::EVERYTHING),
         };
         let cors = router.get().origins.cors(&head);
-        let (is_read, is_head) = (head.method.is_safe(), head.method == Method::HEAD);
+        let is_read = head.method.is_safe();
+        let is_head = head.method == Method::HEAD;
         async move {
             let node = &router.get().node;
             let response = match route {
@@ -182,7 +190,8 @@ impl RequestHandler for ClientRouter {
             };
             let response = response.unwrap_or_else(ResponseBuilder::from);
             stopwatch.stop(response.status().as_u16());
-            // hyper would send a refusal's words over HTTP/2, where clients take them for an error.
+            // Over HTTP/2, hyper would send an error's body even for a HEAD, which clients take for
+            // a protocol error.
             let response =
                 if is_head { response.content(ResponseBody::default()) } else { response };
             let mut response = access.restrict_caching(response.into(), is_read);

@@ -1,4 +1,5 @@
-//! An operator's orders. Each is checked against the map, and becomes a command in the log.
+//! The admin port's routes that change the cluster. Each checks its request against the cluster
+//! map, and proposes a [`Command`] to the metadata log.
 
 use axum::extract::{Path, State};
 use freshet_core::cluster::{Command, JobEvent};
@@ -8,11 +9,13 @@ use http::StatusCode;
 use super::state::AdminState;
 use crate::error::ApiError;
 
+/// Lets the stopped shards of a sealed node go on without the WAL batches that were lost.
 pub async fn resume(
     State(admin): State<AdminState>,
     Path(epoch): Path<u64>,
 ) -> Result<StatusCode, ApiError> {
-    let (node, epoch) = (admin.node()?, NodeEpoch(epoch));
+    let node = admin.node()?;
+    let epoch = NodeEpoch(epoch);
     if !node.map().has_stopped(epoch) {
         let advice = format!("node epoch {epoch} has no stopped shards; /cluster lists those");
         return Err(ApiError::not_found(advice));
@@ -34,7 +37,8 @@ pub async fn retry(State(admin): State<AdminState>) -> Result<StatusCode, ApiErr
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Needs no report of damage: compaction does not read every stream object, and `verify` does.
+/// Accepts the loss of a shard's damaged data. The shard need not have been reported as damaged,
+/// since `freshet verify` reads objects that compaction does not.
 pub async fn accept_loss(
     State(admin): State<AdminState>,
     Path(shard): Path<String>,
@@ -44,6 +48,7 @@ pub async fn accept_loss(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Sets a node's weight, which decides its share of the shards. A weight of 0 drains it.
 pub async fn weigh(
     State(admin): State<AdminState>,
     Path((epoch, weight)): Path<(NodeEpoch, u16)>,
@@ -63,11 +68,13 @@ pub async fn weigh(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Keeps a shard on one node, whatever the balancer would choose.
 pub async fn pin(
     State(admin): State<AdminState>,
     Path((shard, epoch)): Path<(String, NodeEpoch)>,
 ) -> Result<StatusCode, ApiError> {
-    let (node, shard) = (admin.node()?, shard_at(&shard)?);
+    let node = admin.node()?;
+    let shard = shard_at(&shard)?;
     if !node.map().takes_shards(epoch) {
         let advice = format!("node {epoch} takes no shards; choose a live node that has a weight");
         return Err(ApiError::conflict(advice));
@@ -85,6 +92,7 @@ pub async fn unpin(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Parses the hash by which a path names a shard.
 fn shard_at(text: &str) -> Result<NameHash, ApiError> {
     let hash = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
     let advice = "name a shard by the 16 hexadecimal digits of its start";

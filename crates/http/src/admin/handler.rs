@@ -1,6 +1,6 @@
-//! What stands before the admin port's routes. A route needs an admin's token unless it is named here.
+//! Access control for the admin port, in front of its routes. A route needs an admin's token unless
+//! an exception is made here.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::Router;
@@ -15,17 +15,19 @@ use tower_service::Service;
 
 use super::console;
 use crate::auth::{
-    Access, AuthResult, Authenticator, ConnectionAuthCache, forbidden_origin, same_origin,
+    Access, AuthResult, Authenticator, ConnectionAuthCache, forbidden_origin, ip_address,
+    same_origin,
 };
 use crate::error::ApiError;
 use crate::response::{ResponseBody, ResponseBuilder, sandbox};
 use crate::transport::{self, ConnectionHandler, RequestContext, RequestHandler, Upload};
 use crate::{AllowedHosts, AllowedOrigins, Port};
 
-/// Probes cannot carry a token.
+/// The paths that need no token, since health probes cannot send one.
 const OPEN_PATHS: [&str; 2] = ["/health", "/ready"];
 const MAX_REQUEST_BYTES: usize = 64 << 10;
-/// These are apart from the clients', so that a crowd there does not keep the operators out.
+/// The sizes of the admin port's own memory pools. They are separate from those of the clients'
+/// port, so that overload there does not keep operators out.
 const MEMORY: ClientMemory =
     ClientMemory { connections: 8 << 20, uploads: 1 << 20, requests: 1 << 20, responses: 4 << 20 };
 const TOKEN_CACHE_BYTES: usize = 1 << 20;
@@ -33,7 +35,8 @@ const TOKEN_CACHE_BYTES: usize = 1 << 20;
 /// Serves `routes` for ever. They find the request's [`Access`] among its extensions.
 pub async fn serve(port: Port, routes: Router) {
     let Port { listener, tls, keyring, origins, hosts } = port;
-    // This port opens before the node knows the cluster's key, and its tenants go to no other node.
+    // The key for hashing tenants is random here. This port opens before the node knows the
+    // cluster's key, and its tenants are never sent to another node.
     let mut tenant_key = TenantKey([0; _]);
     aws_lc_rs::rand::fill(&mut tenant_key.0).expect("the system has random numbers");
     let auth_cache = ConnectionAuthCache::new(
@@ -90,7 +93,7 @@ impl AdminHandler {
         let is_read = head.method.is_safe();
         head.extensions.insert(access.clone());
         let answering = self.routes.clone().call(Request::from_parts(head, body));
-        // The console's tail is a read that waits.
+        // A read ends when its token does, because the console's live tail is a long-poll.
         let Ok(response) = tokio::select! {
             biased;
             error = access.invalidated(), if is_read => return Err(error),
@@ -118,12 +121,13 @@ impl AdminHandler {
         Ok(access)
     }
 
-    /// Any site can point its own name at this address, and so pass for this port's page. It has
-    /// no token, but where none is asked for, only a name that it cannot own will do.
+    /// Whether the request comes from a web page other than the console or a listed origin (CSRF).
+    ///
+    /// With DNS rebinding, any site can pass for the same origin. If tokens are required that gains
+    /// it nothing. Otherwise the origin counts as the console's only under a name that no site can
+    /// own.
     fn is_cross_site(&self, head: &Parts) -> bool {
-        let is_unownable = |host: &str| {
-            host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
-        };
+        let is_unownable = |host: &str| host == "localhost" || ip_address(host).is_some();
         let is_own = same_origin(head).is_some_and(|page| {
             self.auth_cache.requires_token() || page.host().is_some_and(is_unownable)
         });

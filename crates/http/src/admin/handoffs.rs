@@ -11,12 +11,14 @@ use serde::Serialize;
 
 use crate::timing::HANDOFF_SCAN_INTERVAL;
 
+/// The number of handoffs that are remembered.
 const KEPT: usize = 100;
 
-/// Newest first. Cheap to clone.
+/// The latest handoffs, newest first. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct HandoffHistory(Arc<Mutex<VecDeque<HandoffEvent>>>);
 
+/// A number of shards that changed owner in the same way at the same time.
 #[derive(Clone, Serialize)]
 pub struct HandoffEvent {
     at: Timestamp,
@@ -43,6 +45,7 @@ enum HandoffCause {
 }
 
 impl HandoffHistory {
+    /// Records handoffs for as long as the process runs.
     pub async fn watch(self, node: Node) {
         let mut before = node.map();
         loop {
@@ -62,14 +65,16 @@ impl HandoffHistory {
     }
 }
 
-/// How many shards went each way. A split is no handoff: it leaves the stream epoch as it was.
+/// Counts the shards that have changed owner between two maps. A split is not counted, since it
+/// keeps the stream epoch.
 fn between(before: &ClusterMap, after: &ClusterMap) -> BTreeMap<OwnerChange, usize> {
     let mut changes = BTreeMap::new();
     for shard in after.shards() {
         let earlier = before.shard_of(shard.id());
         let Some(to) = shard.owner().filter(|_| shard.epoch != earlier.epoch) else { continue };
         let from = earlier.owner();
-        // A node that has drained is sealed right after, perhaps within the same look.
+        // A node is sealed as soon as it has drained, perhaps between the same two maps, so a drain
+        // is tested for before a failover.
         let cause = match from.and_then(|from| Some((from, before.members.get(&from)?))) {
             None => HandoffCause::Placement,
             Some((_, member)) if member.weight == 0 && !member.sealed => HandoffCause::Drain,

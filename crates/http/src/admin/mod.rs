@@ -1,4 +1,5 @@
-//! The operator's port: probes, [`facts`], [`orders`] and the [`console`], behind a [`guard`].
+//! The admin port: health probes, [`status`], the operator's [`commands`] and the [`console`].
+//! Every request passes through the checks in [`handler`] first.
 
 mod commands;
 mod console;
@@ -17,7 +18,8 @@ use http::StatusCode;
 use self::state::AdminState;
 use crate::Port;
 
-/// The admin port, which opens before the node has joined. Cheap to clone.
+/// The server of the admin port. It opens before the node has joined the cluster, so that probes
+/// are answered meanwhile. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct AdminServer(AdminState);
 
@@ -44,12 +46,13 @@ impl AdminServer {
         handler::serve(port, routes.with_state(self.0)).await;
     }
 
+    /// Provides the node once it has joined. Until then most routes answer 503.
     pub fn joined(&self, node: Node) {
         tokio::spawn(self.0.handoffs.clone().watch(node.clone()));
         self.0.node.get_or_init(|| node);
     }
 
-    /// From here `/ready` tells load balancers to send no more.
+    /// Makes `/ready` fail from now on, so that load balancers send no more requests.
     pub fn leaving(&self) {
         self.0.leaving.store(true, Relaxed);
     }

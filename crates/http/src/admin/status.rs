@@ -1,4 +1,4 @@
-//! What the admin port tells: the cluster map, and this node's counters.
+//! The admin port's read-only routes: readiness, the cluster map, and this node's counters.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +15,7 @@ use serde_json::{Map, Value, json};
 use super::state::AdminState;
 use crate::error::ApiError;
 
+/// `GET /ready`: whether load balancers should send requests to this node.
 pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> {
     if admin.leaving.load(Relaxed) {
         Err(ApiError::unavailable("the node is leaving"))
@@ -28,6 +29,7 @@ pub async fn ready(State(admin): State<AdminState>) -> Result<String, ApiError> 
     }
 }
 
+/// `GET /owner/{name}`: the shard that a stream is in, and the node that owns it.
 pub async fn owner(
     State(admin): State<AdminState>,
     Path(name): Path<String>,
@@ -47,14 +49,15 @@ pub async fn owner(
     })))
 }
 
+/// `GET /cluster`: the nodes, the shards, and the jobs that need an operator.
 pub async fn cluster(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let map = node.map();
     let mut shares = BTreeMap::<_, usize>::new();
     map.shards().iter().for_each(|shard| *shares.entry(shard.owner()).or_default() += 1);
-    let survey = node.survey();
+    let heartbeats = node.survey();
     let nodes = map.members.iter().map(|(&epoch, member)| {
-        let failing = survey.get(&epoch).into_iter().flat_map(|beat| &beat.report.failing);
+        let failing = heartbeats.get(&epoch).into_iter().flat_map(|beat| &beat.report.failing);
         let failing = failing
             .map(|it| json!({ "key": it.key, "error": it.error, "seconds": it.lasted.as_secs() }));
         json!({
@@ -105,6 +108,7 @@ fn describe(map: &ClusterMap, shard: &Shard) -> Value {
     described
 }
 
+/// `GET /stats`: this node's gauges and counts of events, in JSON.
 pub async fn stats(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let count = |&event: &Event| (event.name(), node.host().count(event).into());
@@ -113,6 +117,7 @@ pub async fn stats(State(admin): State<AdminState>) -> Result<Json<Value>, ApiEr
     Ok(Json(stats))
 }
 
+/// `GET /metrics`: this node's metrics, for Prometheus.
 pub async fn metrics(State(admin): State<AdminState>) -> Result<impl IntoResponse, ApiError> {
     // Counting the open files of a busy node takes milliseconds.
     let scrape = tokio::task::spawn_blocking(move || freshet_metrics::scrape(admin.node.get()));

@@ -1,4 +1,4 @@
-//! What one request may do to which names, and for how long.
+//! Authorization: what one request may do to which streams, and for how long.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -30,7 +30,7 @@ pub(super) fn unix_time() -> Duration {
 }
 
 impl VerifiedToken {
-    /// The error is advice.
+    /// The time until the token expires, or a message for the client if it is no longer valid.
     pub fn time_left_at(&self, now: Duration) -> Result<Duration, &'static str> {
         match Duration::from_secs(self.expires_unix_s).checked_sub(now) {
             _ if self.key.is_retired() => Err("the token's key was retired; get a new token"),
@@ -39,8 +39,10 @@ impl VerifiedToken {
     }
 }
 
-/// One connection's handle on a verified token, so that its requests share no reference count with
-/// other cores. It holds a secret, so it cannot be printed.
+/// A token as one connection presented it, with the result of verifying it.
+///
+/// The connection's requests clone this and not the [`VerifiedToken`], so they share no reference
+/// count with other cores. It holds a secret, and so does not implement `Debug`.
 pub(super) struct PresentedToken {
     pub token: Box<[u8]>,
     pub verified: Arc<VerifiedToken>,
@@ -61,12 +63,13 @@ impl PresentedToken {
     }
 }
 
-/// Cheap to clone. Every `may_…` fails with a 403 that says what is missing.
+/// The permissions of one request. It is cheap to clone. Each `may_…` method fails with a 403 that
+/// says which permission is missing.
 #[derive(Clone)]
 pub struct Access(pub(super) Option<Arc<PresentedToken>>);
 
 impl Access {
-    /// What every request has when authentication is off.
+    /// The permissions of every request when authentication is off.
     pub const EVERYTHING: Self = Self(None);
 
     pub fn may(&self, right: Right, name: &StreamName) -> Result<(), ApiError> {
@@ -80,8 +83,8 @@ impl Access {
         self.may(if op.is_change() { Right::Write } else { Right::Read }, name)
     }
 
-    /// Every stream that a listing could meet must be readable. Leaving the others out would
-    /// still give them away, by where the pages end.
+    /// Requires the right to read every name that begins with `prefix`. Filtering the listing
+    /// instead would still reveal the hidden streams, by where the pages end.
     pub fn may_list(&self, prefix: &str) -> Result<(), ApiError> {
         let allows = |grant: &Grant| grant.read.iter().any(|scope| scope.covers_all_with(prefix));
         let instead = "or list under a prefix that this one may read, such as chats/ with its /";
@@ -99,7 +102,8 @@ impl Access {
         self.require(|grant| grant.metrics || grant.admin, format_args!("see the metrics"))
     }
 
-    /// The map has the hash seed, with which a tenant could crowd its names into one shard.
+    /// Requires a token that is not limited to one tenant's names. The cluster map includes the
+    /// hash seed, with which a tenant could choose names that all fall in one shard.
     pub fn may_see_map(&self) -> Result<(), ApiError> {
         let is_no_tenant =
             |grant: &Grant| grant.admin || grant.write.iter().any(|it| it.covers_all_with(""));
@@ -117,13 +121,14 @@ impl Access {
         Err(ApiError::new(StatusCode::FORBIDDEN, format_args!("use a token that may {what}")))
     }
 
-    /// To be called once a request's body has arrived, which may be long after its token was checked.
+    /// Fails if the token is no longer valid. Call it once a request's body has arrived, which may
+    /// be long after the token was first checked.
     pub fn check_unexpired(&self) -> Result<(), ApiError> {
         self.0.as_ref().map_or(Ok(()), |presented| presented.time_left().map(drop))
     }
 
-    /// Resolves when the token stops being valid, which without one is never. Whatever waits for
-    /// records must end with it.
+    /// Resolves when the token expires or its key is retired, and never if there is no token. Every
+    /// live read must end when this resolves.
     pub fn invalidated(&self) -> impl Future<Output = ApiError> + use<> {
         // Boxed, so that requests without a token do not carry room for a timer.
         let invalidated = self.0.clone().map(|presented| Box::pin(presented.invalidated()));
@@ -135,18 +140,19 @@ impl Access {
         }
     }
 
-    /// Keeps a response from outliving the token in a cache.
+    /// Sets the headers that keep a cache from serving the response without a valid token.
     pub fn restrict_caching(
         self,
         mut response: Response<ResponseBody>,
         is_read: bool,
     ) -> Response<ResponseBody> {
-        // A page can tell its browser to use a cached response without asking. This is sent without
-        // a token too, since a proxy in front of the node may be the one that checks them.
+        // A page can make its browser use a cached response without revalidating it, so the token
+        // must be part of the cache's key. That holds with authentication off too, since a proxy in
+        // front of the node may be checking tokens.
         if is_read && response.headers().get(CACHE_CONTROL).is_some_and(|it| it == "no-cache") {
             response.headers_mut().append(VARY, HeaderValue::from_static("authorization"));
         }
-        // No cache keeps the answer to any other method unasked.
+        // Only responses to reads are cached by default.
         if is_read && self.0.is_some() {
             let headers = response.headers_mut();
             let caching = match headers.get(CACHE_CONTROL) {

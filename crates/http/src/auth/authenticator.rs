@@ -1,4 +1,7 @@
-//! Finds a request's token, and checks its signature only the first time.
+//! Authentication: finds a request's token and verifies it.
+//!
+//! A signature check is expensive, so there are two caches. Each connection remembers its last
+//! token, and the port's [`Authenticator`] remembers the tokens of all connections.
 
 use std::sync::Arc;
 
@@ -17,7 +20,8 @@ use crate::error::ApiError;
 
 const MAX_TOKEN_BYTES: usize = 4 << 10;
 
-/// Lets in the holders of tokens that a trusted key has signed. At first it trusts none.
+/// The public keys whose tokens are accepted, which can be replaced while the node runs. It starts
+/// empty.
 #[derive(Default)]
 pub struct Keyring {
     keys: RwLock<KeySet>,
@@ -30,7 +34,7 @@ impl Keyring {
     }
 }
 
-/// Verifies the tokens of one port, and remembers them.
+/// Verifies the tokens of one port, and caches the results.
 pub struct Authenticator {
     keyring: Arc<Keyring>,
     tenant_key: TenantKey,
@@ -51,7 +55,8 @@ impl Authenticator {
         if token.len() > MAX_TOKEN_BYTES {
             return Err(ApiError::unauthorized("use a token of at most 4 KiB"));
         }
-        let (digest, now) = (TokenDigest::of(token), unix_time());
+        let digest = TokenDigest::of(token);
+        let now = unix_time();
         if let Some(cached) = self.cache.get(digest, now).filter(|it| !it.key.is_retired()) {
             return Ok(cached);
         }
@@ -71,18 +76,20 @@ impl Authenticator {
 /// What a request may do, or why its token is no good.
 pub type AuthResult = Result<Access, ApiError>;
 
-/// What a request's token has shown.
+/// The outcome of authenticating one request.
 pub struct Authentication {
-    /// Who pays for the request.
+    /// The tenant that is charged for the request.
     pub tenant: Tenant,
     pub auth: AuthResult,
-    /// The token was in no cache, so it took a signature check: about five appends' worth of CPU.
+    /// Whether the token's signature had to be checked, which takes about five appends' worth of
+    /// CPU.
     pub missed_cache: bool,
 }
 
-/// One connection's way through the gate, if there is one. It keeps the last token's pass, so that
-/// a run of requests with one token writes to nothing that other cores use.
+/// One connection's cache of its last token, in front of the port's [`Authenticator`]. A run of
+/// requests with one token then writes to no memory that other cores use. A clone starts empty.
 pub struct ConnectionAuthCache {
+    /// `None` if authentication is off.
     authenticator: Option<Arc<Authenticator>>,
     last: Mutex<Option<Arc<PresentedToken>>>,
 }
@@ -102,7 +109,7 @@ impl ConnectionAuthCache {
         self.authenticator.is_some()
     }
 
-    /// Who pays for a connection before its first request.
+    /// The tenant that is charged for a connection before its first request.
     pub fn first_tenant(&self) -> Tenant {
         if self.requires_token() { Tenant::UNAUTHENTICATED } else { Tenant::DEFAULT }
     }
@@ -123,7 +130,8 @@ impl ConnectionAuthCache {
         let token = in_header.or_else(|| in_query(head)).ok_or_else(|| {
             ApiError::unauthorized("send `Authorization: Bearer` and a token from `freshet token`")
         })?;
-        // A gateway's connection carries many people's tokens, so the time must tell nothing.
+        // The comparison takes constant time, since a gateway's connection carries many users'
+        // tokens.
         let is_same = |presented: &Arc<PresentedToken>| {
             verify_slices_are_equal(&presented.token, token).is_ok()
         };
@@ -152,7 +160,8 @@ fn bearer(head: &Parts) -> Option<&[u8]> {
     scheme.eq_ignore_ascii_case(b"bearer ").then(|| token.trim_ascii())
 }
 
-/// For a browser's `EventSource`, which cannot send headers. Nothing in a JWT needs escaping.
+/// The token in the query string of a GET. That is for a browser's `EventSource`, which cannot send
+/// headers. A JWT has nothing that needs unescaping.
 fn in_query(head: &Parts) -> Option<&[u8]> {
     let query = head.uri.query().filter(|_| head.method == Method::GET)?;
     query.split('&').find_map(|pair| pair.strip_prefix("access_token=")).map(str::as_bytes)

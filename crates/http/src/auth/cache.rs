@@ -1,10 +1,10 @@
-//! The cache of verified tokens, which one tenant cannot take from the others.
+//! The cache of verified tokens, in which one tenant cannot displace the others.
 //!
 //! Eviction is by sampling, as in Redis, and the victim is chosen as in longest queue drop (Suter
 //! and others, 1998): a stale token, or else one of the tenant that holds the most. A new token
-//! never displaces a live one of a tenant that holds less than its own. Within a tenant the choice
-//! is as good as random, so clients that take turns keep most of their hits when the cache is a
-//! little too small, where LRU would lose them all.
+//! never displaces a live token of a tenant that holds less than its own. Within a tenant the
+//! choice is as good as random. So when the cache is a little too small, clients that come in
+//! rotation keep most of their hits, where LRU would lose them all.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,11 +18,12 @@ use parking_lot::RwLock;
 use super::access::VerifiedToken;
 use crate::timing::TOKEN_STALE_AFTER;
 
-/// Each has a lock of its own, and is small enough to be rehashed under it.
+/// The number of parts of the cache. Each has its own lock, and is small enough to be rehashed
+/// under it.
 const SHARDS: usize = 16;
 /// The number of entries from which a victim is chosen.
 const SAMPLES: usize = 8;
-/// What an entry takes besides its token's grant, in tables that are half empty.
+/// The memory that an entry takes besides its token's grant, if the hash tables are half empty.
 const ENTRY_BYTES: usize = 256;
 
 /// A token's SHA-256, which is a tenth of its size and is no secret.
@@ -35,7 +36,7 @@ impl TokenDigest {
     }
 }
 
-/// Its methods take `now` as the time since 1970.
+/// Verified tokens by their digests. The methods take `now` as the time since 1970.
 pub(super) struct TokenCache {
     shards: [RwLock<CacheShard>; SHARDS],
 }
@@ -71,7 +72,8 @@ impl TokenCache {
         Some(entry.token.clone())
     }
 
-    /// Keeps the token, unless its tenant already holds more than those that would have to make room.
+    /// Caches the token, unless its tenant holds more than the tenants that would have to make
+    /// room.
     pub fn insert(&self, digest: TokenDigest, token: Arc<VerifiedToken>, now: Duration) {
         let entry = CachedToken { token, used_unix_s: now.as_secs().into() };
         let mut shard = self.shard(digest).write();
@@ -184,7 +186,8 @@ mod tests {
     }
 
     #[test]
-    fn clients_that_take_turns_keep_most_of_their_hits_in_a_cache_that_is_a_little_too_small() {
+    fn clients_that_come_in_rotation_keep_most_of_their_hits_in_a_cache_that_is_a_little_too_small()
+    {
         let (cache, tokens) = (cache(), CAPACITY * 11 / 10);
         let misses = [(); 5].map(|()| present(&cache, 0, 0..tokens, START));
         assert!(misses[4] < tokens as usize / 3, "{misses:?}");

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use freshet_core::StreamName;
 use serde::{Deserialize, Serialize};
 
-/// None implies another, except that an admin may see the metrics.
+/// The rights in a token. No right implies another, except that an admin may see the metrics.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Grant {
@@ -54,9 +54,10 @@ impl fmt::Display for Right {
     }
 }
 
-/// Some names: `a/` is all under `a`, `a` is those and `a` itself, and `*` is all there are.
+/// A set of stream names: `a/` is all names under `a`, `a` is those and `a` itself, and `*` is
+/// every name.
 ///
-/// A scope ends where a segment does, so that `users/1` gives nothing of `users/12`.
+/// A scope matches whole path segments, so `users/1` does not cover `users/12`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Scope(String);
@@ -82,7 +83,8 @@ impl Scope {
 impl TryFrom<String> for Scope {
     type Error = BadScope;
 
-    /// An empty variable in a script, or a glob that is none here, must not pass unnoticed.
+    /// Rejects an empty scope, which an unset shell variable would give, and a glob such as `a/*`,
+    /// which would not match what its author meant.
     fn try_from(text: String) -> Result<Self, BadScope> {
         let name = text.strip_suffix('/').unwrap_or(&text);
         let is_valid = text == Self::ALL || StreamName::new(name).is_ok() && !name.ends_with('*');

@@ -1,7 +1,7 @@
 //! The host names under which a node answers, as a defence against DNS rebinding.
 //!
-//! Any web site can point a name of its own at a node's address. Its pages then count as the node's
-//! own, and only the `Host` header gives them away.
+//! Any web site can point one of its own names at a node's address. A browser then treats the node
+//! as the same origin as that site's pages, and only the `Host` header reveals the attack.
 
 use std::net::IpAddr;
 use std::str::FromStr;
@@ -13,11 +13,11 @@ use http::{StatusCode, Uri};
 
 use crate::error::ApiError;
 
-/// Written as `*`, or as names with commas between them.
+/// The value of `--allow-hosts`: `*`, or names with commas between them.
 #[derive(Clone, Debug)]
 pub enum AllowedHosts {
     Any,
-    /// These, and those that no site can own: `localhost` and IP addresses.
+    /// The listed names, and those that no web site can own: `localhost` and IP addresses.
     Only(Arc<[String]>),
 }
 
@@ -52,7 +52,8 @@ impl AllowedHosts {
         }
     }
 
-    /// A request that names no host is not a browser's, and is let in.
+    /// Fails with a 403 unless the request's host is allowed. A request that names no host is not
+    /// from a browser, and is let in.
     pub(crate) fn admit(&self, head: &Parts) -> Result<(), ApiError> {
         let Self::Only(names) = self else { return Ok(()) };
         let Some(host) = authority(head).map(without_port) else { return Ok(()) };
@@ -86,7 +87,7 @@ fn is_localhost(host: &str) -> bool {
     host.rsplit('.').next().is_some_and(|last| last.eq_ignore_ascii_case("localhost"))
 }
 
-fn ip_address(host: &str) -> Option<IpAddr> {
+pub(crate) fn ip_address(host: &str) -> Option<IpAddr> {
     host.trim_matches(['[', ']']).parse().ok()
 }
 

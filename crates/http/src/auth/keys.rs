@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Grant;
 
-/// A token need not name an audience. If it does, this must be one.
+/// The `aud` claim that means this service. A token need not have the claim, but if it does, this
+/// must be among its values.
 const AUDIENCE: &str = "freshet";
 
-/// What a token says.
+/// The claims of a token's JWT.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokenClaims {
     #[serde(rename = "exp")]
@@ -22,12 +23,13 @@ pub struct TokenClaims {
     /// Names the tenant. Tokens with the same subject share one fair part of a busy node.
     #[serde(rename = "sub", default, skip_serializing_if = "Option::is_none")]
     pub subject: Option<String>,
-    /// Under a name of its own, so that a token meant for another service allows nothing.
+    /// The token's rights. They are in a private claim, so that a token meant for another service
+    /// allows nothing.
     #[serde(rename = "freshet")]
     pub grant: Grant,
 }
 
-/// These never quote the file, which may hold a secret.
+/// Why a file of keys was rejected. The messages never quote the file, which may hold a secret.
 #[derive(Debug, thiserror::Error)]
 pub enum BadKeys {
     #[error("it is not a JSON Web Key Set (see line {0}); make one with `freshet key new`")]
@@ -36,6 +38,7 @@ pub enum BadKeys {
     Key(usize),
 }
 
+/// One trusted key. Tokens keep a reference to it, to see when it is retired.
 pub(super) struct VerifyingKey {
     jwk: Jwk,
     decoding: DecodingKey,
@@ -46,11 +49,13 @@ pub(super) struct VerifyingKey {
 impl VerifyingKey {
     fn new(jwk: &Jwk) -> Option<Self> {
         let decoding = DecodingKey::from_jwk(jwk).ok()?;
-        // The key says how it signs. A token's own word on that is not taken.
+        // The algorithm comes from the key and not from the token's header, which prevents
+        // algorithm confusion.
         let mut validation = Validation::new_for_family(decoding.family());
         validation.set_audience(&[AUDIENCE]);
-        // Expiry is checked at each use, and with no leeway.
-        (validation.validate_exp, validation.validate_nbf) = (false, true);
+        // Expiry is not checked here, but at each use of the token, and with no leeway.
+        validation.validate_exp = false;
+        validation.validate_nbf = true;
         Some(Self { jwk: jwk.clone(), decoding, validation, retired: false.into() })
     }
 
@@ -65,7 +70,7 @@ impl VerifyingKey {
     }
 }
 
-/// By key ID.
+/// The trusted keys, by their `kid`.
 #[derive(Default)]
 pub(super) struct KeySet(HashMap<String, Arc<VerifyingKey>>);
 
@@ -90,7 +95,8 @@ impl KeySet {
         Ok(())
     }
 
-    /// The error is advice, and never quotes the token.
+    /// Checks the token's signature, and returns its claims and its key. The error is a message for
+    /// the client, and never quotes the token.
     pub fn verify(&self, token: &[u8]) -> Result<(TokenClaims, Arc<VerifyingKey>), &'static str> {
         let header = jsonwebtoken::decode_header(token)
             .map_err(|_| "the token is not a signed JWT; make one with `freshet token`")?;

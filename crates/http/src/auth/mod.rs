@@ -1,4 +1,8 @@
-//! Who may do what. The [`Keyring`] turns a request's token into an [`Access`], which handlers ask.
+//! Access control: which requests get in, and what they may do.
+//!
+//! A request's token is a JWT that a key in the [`Keyring`] has signed. The [`Authenticator`] turns
+//! it into an [`Access`], which the handlers consult. [`hosts`] and [`origins`] keep web pages from
+//! misusing their visitors' browsers.
 
 mod access;
 mod authenticator;
@@ -13,6 +17,7 @@ pub use authenticator::Keyring;
 pub(crate) use authenticator::{AuthResult, Authentication, Authenticator, ConnectionAuthCache};
 pub(crate) use grant::Right;
 pub use grant::{BadScope, Grant, Scope};
+pub(crate) use hosts::ip_address;
 pub use hosts::{AllowedHosts, BadHost};
 pub use keys::{BadKeys, TokenClaims};
 pub use origins::{AllowedOrigins, BadOrigin};

@@ -1,4 +1,4 @@
-//! Which web pages a browser may let call a node.
+//! CORS: which web pages may call a node from a browser.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use super::hosts::{authority, is_loopback};
 use crate::error::ApiError;
 use crate::header::CROSS_ORIGIN_RESOURCE_POLICY;
 
-/// Written as `*`, as `loopback`, as `none`, or as origins with commas between them.
+/// The value of `--allow-origins`: `*`, `loopback`, `none`, or origins with commas between them.
 #[derive(Clone, Debug)]
 pub enum AllowedOrigins {
     Any,
@@ -42,12 +42,14 @@ impl FromStr for AllowedOrigins {
     }
 }
 
-/// What a response tells a browser about who may see it.
+/// The CORS headers that one response gets.
 pub(crate) enum CorsPolicy {
-    /// No browser asked, and no cache will keep the answer for one.
+    /// None: the request is not from a browser, and no cache will keep the response for one.
     NoBrowser,
+    /// Any origin may read the response.
     AnyPage,
-    /// The page that asked, if it is listed.
+    /// Only allowed origins may read the response. This holds the request's origin if it is one of
+    /// them.
     Listed(Option<Box<HeaderValue>>),
 }
 
@@ -65,7 +67,9 @@ impl AllowedOrigins {
         }
     }
 
-    /// A browser sends a plain POST without asking first, and only hides the answer from the page.
+    /// Fails with a 403 if the request comes from a page that is not allowed. CORS headers alone
+    /// would not do: a browser sends a simple POST without a preflight, and only hides the response
+    /// from the page.
     pub(crate) fn admit(&self, head: &Parts) -> Result<(), ApiError> {
         let is_allowed = matches!(self, Self::Any)
             || !head.headers.contains_key(ORIGIN)
@@ -76,7 +80,7 @@ impl AllowedOrigins {
         is_allowed.then_some(()).ok_or_else(forbidden_origin)
     }
 
-    /// The request's origin, if it is listed or is on loopback when that is enough.
+    /// The request's origin, if it is in the list, or is on loopback and `loopback` is allowed.
     fn allowed<'a>(&self, head: &'a Parts) -> Option<&'a HeaderValue> {
         let Self::Loopback = self else { return self.listed(head) };
         head.headers.get(ORIGIN).filter(|origin| {
@@ -84,7 +88,7 @@ impl AllowedOrigins {
         })
     }
 
-    /// The request's origin, if it was named outright.
+    /// The request's origin, if it is in an explicit list.
     pub(crate) fn listed<'a>(&self, head: &'a Parts) -> Option<&'a HeaderValue> {
         let Self::Only(origins) = self else { return None };
         head.headers.get(ORIGIN).filter(|origin| origins.contains(origin))

@@ -11,8 +11,8 @@ use super::json;
 use crate::error::ApiError;
 use crate::records;
 
-/// The memory for an item's result, but for its records. It is taken before the batch begins, since
-/// the results of changes cannot be refused afterwards.
+/// The memory for one item's result, not counting its records. It is reserved before the batch
+/// begins, since the result of a change cannot be refused afterwards.
 pub const RESULT_BYTES: usize = 768;
 /// The most that a timestamp and punctuation add to a record in JSON.
 const JSON_RECORD_BYTES: usize = 24;
@@ -68,13 +68,13 @@ impl BatchEncoding {
             Self::Json => json::write_results(outcomes, &mut bytes),
             Self::Binary => batch::encode(outcomes, &mut bytes),
         }
-        // A slow client is charged for the length, and must not hold on to more.
+        // Only the length is charged to the client, so the buffer must have no spare capacity.
         bytes.shrink_to_fit();
         bytes
     }
 
-    /// Cuts the chunk short if it has too many records for one answer, and returns an upper bound
-    /// on the size of the rest of them in a response.
+    /// Truncates the chunk if it has too many records for one result, and returns an upper bound on
+    /// the encoded size of those that remain.
     pub fn fit(self, chunk: &mut Chunk) -> usize {
         match self {
             Self::Json => {
@@ -85,6 +85,7 @@ impl BatchEncoding {
         }
     }
 
+    /// Appends one delivery of a batch tail to `bytes`.
     pub fn frame(self, follow: &Follow, delivery: &Delivery, bytes: &mut Vec<u8>) {
         match self {
             Self::Json => json::write_line(&follow.name, &delivery.chunk, bytes),

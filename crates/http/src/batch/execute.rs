@@ -12,15 +12,17 @@ use futures::future::join_all;
 use super::encoding::BatchEncoding;
 use crate::transport::{EvictableMemory, RequestContext};
 
-/// So many items are submitted before other requests get the thread.
+/// The number of items that are submitted before other requests get the thread.
 const ITEMS_PER_YIELD: usize = 256;
 
-/// A call that is on its way.
+/// An item that has been submitted to the node, with the future of its outcome.
 pub enum SubmittedCall<F> {
     Read(F),
     Other(F),
 }
 
+/// Submits the items in order, as the scheduler allows. Fails, before submitting any, if the wait
+/// for CPU would be too long.
 pub async fn submit(
     items: Vec<Item>,
     node: &Node,
@@ -31,7 +33,8 @@ pub async fn submit(
     };
     let mut work = context.begin_long_work(cost_of(&items))?;
     let series = node.streams(context.requester()).series();
-    let (mut calls, mut items) = (Vec::with_capacity(items.len()), items.into_iter());
+    let mut calls = Vec::with_capacity(items.len());
+    let mut items = items.into_iter();
     while items.len() > 0 {
         let count = items.len().min(ITEMS_PER_YIELD);
         work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
@@ -43,13 +46,15 @@ pub async fn submit(
     Ok(calls)
 }
 
-/// The calls' outcomes in order, and the memory for the records in them.
+/// Waits for the calls. Returns their outcomes in order, and the memory that accounts for the
+/// records in them.
 pub async fn collect(
     mut calls: Vec<SubmittedCall<impl Future<Output = Outcome> + Unpin>>,
     encoding: BatchEncoding,
     context: &RequestContext,
 ) -> (Vec<Outcome>, Vec<Option<Arc<EvictableMemory>>>) {
-    // Only a read can still be refused: a change has happened by the time that it is answered.
+    // Only a read can still be refused for lack of memory: a change has happened by the time that
+    // it is answered.
     let charge = |mut read: Outcome| match &mut read {
         Ok(Answer::Read(chunk)) => match context.try_read_ahead(encoding.fit(chunk)) {
             None => (Err(Refusal::Overloaded(Shortage::Memory)), None),
@@ -57,14 +62,16 @@ pub async fn collect(
         },
         _ => (read, None),
     };
-    // Each as it ends, and not in its turn, or chunks would pile up unseen behind an item that waits.
+    // Reads are charged as they finish, and not in order. Otherwise uncounted chunks would pile up
+    // behind an item that waits.
     let reads = calls.iter_mut().filter_map(|call| match call {
         SubmittedCall::Read(read) => Some(read.map(charge)),
         SubmittedCall::Other(_) => None,
     });
     let (reads, memory): (Vec<_>, _) =
         join_all(reads.collect::<Vec<_>>()).await.into_iter().unzip();
-    let (mut reads, mut outcomes) = (reads.into_iter(), Vec::with_capacity(calls.len()));
+    let mut reads = reads.into_iter();
+    let mut outcomes = Vec::with_capacity(calls.len());
     for call in calls {
         outcomes.extend(match call {
             SubmittedCall::Read(_) => reads.next(),

@@ -27,14 +27,18 @@ use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::transport::{ReceivedBody, RequestContext, Upload};
 
+/// A request to one of the three batch routes, without its body.
 pub enum BatchCall {
+    /// `POST /v1/batch`: many operations on many streams.
     Batch(BatchEncoding, ContentCoding),
+    /// `POST /v1/tail`: a live read of many streams.
     Tail(BatchEncoding),
+    /// `GET /v1/map`: the owners of the shards, for a client that goes straight to them.
     Map,
 }
 
 impl BatchCall {
-    /// None, if the path is not that of a batch call.
+    /// Parses a request. Returns `None` if its path is not that of a batch call.
     pub fn parse(head: &Parts) -> Option<Result<Self, ApiError>> {
         Some(match (head.uri.path(), &head.method) {
             ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
@@ -55,13 +59,16 @@ impl BatchCall {
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
         let body = upload.receive(batch::MAX_REQUEST_BYTES, context).await?;
-        let (access, node, context) = (access.clone(), node.clone(), context.clone());
+        let access = access.clone();
+        let node = node.clone();
+        let context = context.clone();
         // A batch is enough work for a task of its own, so that one connection can use many cores.
         let respond = async move { self.respond_to(body, &access, &node, &context).await };
         AbortOnDropHandle::new(tokio::spawn(respond)).await.unwrap_or(Err(Refusal::Unknown.into()))
     }
 
-    /// `memory` is that of the body, and then of the items that are decoded from it.
+    /// Decodes the body, checks every item, and carries out the call. `memory` accounts for the
+    /// body, and then for the items that are decoded from it.
     async fn respond_to(
         self,
         ReceivedBody { bytes: body, mut memory }: ReceivedBody,
@@ -116,7 +123,7 @@ impl BatchCall {
     }
 }
 
-/// One item that fails the check fails the call, before any of it is done.
+/// Checks every item. One that fails makes the whole call fail, before any item is carried out.
 fn check_each<T>(items: &[T], check: impl Fn(&T) -> Result<(), ApiError>) -> Result<(), ApiError> {
     let check = |(index, item)| check(item).map_err(|error| error.at_item(index));
     items.iter().enumerate().try_for_each(check)

@@ -1,4 +1,5 @@
-//! One response that tails many streams. It reads only as fast as its client does.
+//! `POST /v1/tail`: one response that tails many streams. It reads from the streams only as fast as
+//! its client reads the response.
 
 use std::sync::Arc;
 
@@ -15,9 +16,10 @@ use super::tailer::{StreamTailer, TailGroup, TailerResult};
 use crate::timing::TAIL_KEEP_ALIVE_INTERVAL;
 use crate::transport::RequestContext;
 
-/// Deliveries that are ready together go out together, until they reach this size.
+/// Deliveries that are ready together are sent in one frame, until it reaches this size.
 const FRAME_BYTES: usize = 64 << 10;
 
+/// The response's body.
 pub fn frames(
     follows: Vec<Follow>,
     encoding: BatchEncoding,
@@ -38,7 +40,8 @@ struct TailResponse {
 }
 
 impl TailResponse {
-    /// It may end early at any frame, since the client comes back with its positions.
+    /// The next frame, or `None` to end the response. Ending early is safe, since the client
+    /// reconnects with its positions.
     async fn next_frame(mut self) -> Option<(Bytes, Self)> {
         let first = tokio::select! {
             biased;
@@ -58,11 +61,13 @@ impl TailResponse {
             self.add(result, &mut frame);
         }
         self.group.context.room_for(frame.len()).ok()?;
-        // A slow client is charged for the length, and must not hold on to more.
+        // Only the length is charged to the client, so the buffer must have no spare capacity.
         frame.shrink_to_fit();
         Some((frame.into(), self))
     }
 
+    /// Encodes a tailer's chunk into the frame, and starts its next read unless its stream has
+    /// ended.
     fn add(&mut self, (mut tailer, mut chunk): TailerResult, frame: &mut Vec<u8>) {
         if let Ok(chunk) = &mut chunk {
             let end = chunk.end();

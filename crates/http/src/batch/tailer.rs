@@ -1,7 +1,8 @@
-//! One of the streams of a batch tail.
+//! Reads one of the streams of a batch tail.
 //!
-//! A response whose client has stalled is not polled, and would never see the reads that it had
-//! begun. So each read has a task of its own, which finds room for its chunk or lets it go.
+//! hyper stops polling a response whose client has stalled, so a chunk that arrived for it would
+//! sit in memory uncounted. Each read therefore runs in a task of its own, which either charges the
+//! chunk to the tenant, or drops it and reads it again when there is memory.
 
 use std::sync::Arc;
 
@@ -14,15 +15,17 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::records;
 use crate::transport::{EvictableMemory, RequestContext, SMALL_BODY_BYTES};
 
-/// A stream that is catching up takes at least one, until its chunk is in a frame. So one response
-/// has only so many reads, and only a small part of the node's room for their chunks.
+/// The permits that the streams of one response share. A stream that is catching up holds at least
+/// one until its chunk is in a frame. That bounds both the response's reads and the memory of their
+/// chunks.
 const READ_PERMITS: usize = 64;
+/// The bytes of a chunk that one permit covers.
 const BYTES_PER_PERMIT: usize = 128 << 10;
 
-/// A follower, back with its stream's next chunk.
+/// A tailer, returned with its stream's next chunk.
 pub type TailerResult = (StreamTailer, Result<Chunk, Refusal>);
 
-/// What the followers of one response share.
+/// The state that the tailers of one response share.
 pub struct TailGroup {
     pub node: Node,
     pub context: Arc<RequestContext>,
@@ -36,13 +39,15 @@ impl TailGroup {
 }
 
 pub struct StreamTailer {
+    /// The stream's position in the request.
     pub index: usize,
     pub follow: Follow,
-    /// Opened in its first turn.
+    /// `None` until the first read.
     tail: Option<Tail>,
-    /// How many its next read waits for. None if it was up to date, as after a handoff.
+    /// The permits that the next read waits for. It is 0 if the stream was up to date, as it is
+    /// when it must be read again after a handoff.
     permits: usize,
-    /// For the chunk that it reports with.
+    /// The permits and memory for the last chunk, which are held until that chunk is in a frame.
     room: Option<Box<(OwnedSemaphorePermit, Arc<EvictableMemory>)>>,
     group: Arc<TailGroup>,
 }
@@ -52,6 +57,7 @@ impl StreamTailer {
         Self { index, follow, tail: None, permits: 1, room: None, group }
     }
 
+    /// Waits for the stream's next chunk.
     pub async fn next(mut self) -> TailerResult {
         self.room = None;
         if let Some(tail) = &mut self.tail
@@ -63,13 +69,14 @@ impl StreamTailer {
         reading.await
     }
 
-    /// Has the next read begin where the chunk ends, now that it has been cut short.
+    /// Makes the next read begin where `chunk` ends, after the chunk has been truncated.
     pub fn resume_after(&mut self, chunk: &Chunk) {
         let rest = Chunk { info: chunk.info.clone(), start: chunk.end(), spans: Vec::new() };
         self.tail.as_mut().expect("the chunk came from it").take_back(rest);
     }
 
-    /// It waits out an overload. Giving up would bring the client back with all of its streams.
+    /// Reads a chunk, and takes permits and memory for it. It retries under overload, because
+    /// failing would make the client reconnect with all of its streams.
     async fn read(mut self) -> TailerResult {
         let TailGroup { node, context, permits } = &*self.group;
         let mut awaited_room = None;

@@ -37,7 +37,7 @@ fn document() -> Value {
             "license": {"name": env!("CARGO_PKG_LICENSE"), "identifier": env!("CARGO_PKG_LICENSE")},
         },
         "paths": paths,
-        // The last is for a cluster that runs without authentication.
+        // The empty entry is for a cluster that runs without authentication.
         "security": [{"bearer": []}, {"access_token": []}, {}],
         "components": {
             "schemas": definitions,

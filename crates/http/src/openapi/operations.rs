@@ -1,4 +1,7 @@
-//! What each route takes and answers. Lists of names are words of the vocabulary.
+//! The operations of the OpenAPI document: what each route takes and answers.
+//!
+//! Parameters and headers are given as names with spaces between them, which [`super::parameters`]
+//! defines.
 
 use freshet_core::batch::Routes;
 use freshet_core::listing::ListPage;
@@ -16,7 +19,7 @@ const PLACE: &str = "Stream-Next-Offset Stream-Up-To-Date Stream-Closed Stream-C
 const RECEIPT: &str = "Stream-Next-Offset Stream-Closed Freshet-Stream-Epoch \
     Producer-Epoch Producer-Seq";
 
-/// A status, what it means, and its headers.
+/// Each error status, with its description and its headers.
 const ERRORS: &[(u16, &str, &str)] = &[
     (400, "Malformed, or past the stream's end.", "Stream-Next-Offset"),
     (401, "The token is missing, wrong or has expired.", ""),
@@ -154,13 +157,13 @@ impl Operation {
         self
     }
 
-    /// The body of the 200.
+    /// Sets the content of the 200 response.
     fn with(mut self, content: Value) -> Self {
         self.0["responses"]["200"]["content"] = content;
         self
     }
 
-    /// A problem's body is a line that says what to change.
+    /// Adds these error statuses. The body of each is one line of text that says what to change.
     fn fails(mut self, statuses: &[u16]) -> Self {
         for &(status, meaning, headers) in ERRORS.iter().filter(|it| statuses.contains(&it.0)) {
             self = self.answers(status, meaning, &[headers]);

@@ -16,6 +16,7 @@ enum ValueKind {
 
 use ValueKind::*;
 
+/// The name, type and description of a parameter or header.
 type Definition = (&'static str, ValueKind, &'static str);
 
 const QUERY: &[Definition] = &[

@@ -4,7 +4,11 @@ use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Value, json};
 
-/// A field may be optional in one direction and not in the other, so each has its own generator.
+/// The schemas that the document refers to. Requests and responses have a generator each, since a
+/// field may be optional in one direction and not in the other.
+///
+/// Generated clients name their types after the schemas, so `#[schemars(rename)]` fixes each name
+/// independently of the Rust type's.
 pub struct Schemas {
     pub requests: SchemaGenerator,
     pub responses: SchemaGenerator,

@@ -13,10 +13,12 @@ use crate::records;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
 
-/// A POST, but for its body.
+/// The parsed headers of an append.
 pub struct AppendRequest {
+    /// The operation for the node, as yet without records.
     append: Append,
-    /// Whether the request has a valid Content-Type. One that only closes needs none.
+    /// Whether the request has a valid `Content-Type`. A request that only closes the stream needs
+    /// none.
     has_content_type: bool,
 }
 
@@ -45,6 +47,7 @@ impl AppendRequest {
         })
     }
 
+    /// Reads the body, appends its records, and responds once they are durable.
     pub async fn respond(
         self,
         name: StreamName,
@@ -62,6 +65,7 @@ impl AppendRequest {
         }
     }
 
+    /// Splits the body into records of at most `record_bytes`, and adds them to the operation.
     fn with_body(self, body: &[u8], record_bytes: usize) -> Result<Append, ApiError> {
         let Self { append, has_content_type } = self;
         match body {
@@ -82,8 +86,10 @@ impl AppendRequest {
     }
 }
 
+/// The response to an append that has succeeded.
 fn acknowledge(ack: Ack, producer_epoch: Option<u64>) -> ResponseBuilder {
-    // A producer tells new records from a duplicate by the status. Everybody else gets 204.
+    // An idempotent producer gets 200 for new records and 204 for a duplicate. Every other client
+    // gets 204.
     let stored = !ack.duplicate && ack.records.as_ref().is_some_and(|records| !records.is_empty());
     let status =
         if stored && producer_epoch.is_some() { StatusCode::OK } else { StatusCode::NO_CONTENT };

@@ -1,4 +1,4 @@
-//! Creates and appends.
+//! `PUT /v1/stream/{name}`: creates a stream, or forks another.
 
 use freshet_core::StreamName;
 use freshet_core::stream::fork::Fork;
@@ -18,7 +18,7 @@ use crate::records;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
 
-/// A PUT, but for its body.
+/// The parsed headers of a create.
 pub struct CreateRequest {
     settings: Settings,
     closed: bool,
@@ -49,7 +49,8 @@ impl CreateRequest {
         context: &RequestContext,
     ) -> Result<ResponseBuilder, ApiError> {
         let Self { settings, closed, location, fork } = self;
-        let (is_fork, streams) = (fork.is_some(), node.streams(context.requester()));
+        let is_fork = fork.is_some();
+        let streams = node.streams(context.requester());
         let body = receive(upload, access, context).await?;
         let outcome = match fork {
             // Boxed, so that no other request's future has to make room for it.
@@ -77,7 +78,8 @@ impl CreateRequest {
     }
 }
 
-/// The URL as the client wrote it, which behind a load balancer is not this node's own.
+/// The stream's URL, for the `Location` header. It uses the host that the client asked for, which
+/// behind a load balancer is not this node's own.
 fn location(head: &Parts, is_encrypted: bool) -> Vec<u8> {
     let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
     let path = head.uri.path().as_bytes();

@@ -11,7 +11,8 @@ use crate::error::ApiError;
 use crate::transport::ReceivedBody;
 use crate::{notation, records};
 
-/// The fork that the headers ask for, if any, as yet without records.
+/// Parses the headers that ask for a fork, if there are any. The body's records are added by
+/// [`create`].
 pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>, ApiError> {
     let (source, offset, sub_offset) = match fields.fork {
         [None, None, None] => return Ok(None),
@@ -39,6 +40,7 @@ fn source_name(path: &[u8]) -> Result<StreamName, ApiError> {
     StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)
 }
 
+/// Creates the fork, with the body's records after those that it inherits.
 pub async fn create(
     name: StreamName,
     mut fork: Box<Fork>,
@@ -47,7 +49,7 @@ pub async fn create(
     node: &Node,
 ) -> Result<Outcome, ApiError> {
     if !body.is_empty() {
-        // Only the source can say how a body without a type is split into records.
+        // A body without a `Content-Type` is split into records by the source's type.
         let content_type = match fork.content_type.take() {
             Some(content_type) => content_type,
             None => match inspect_source(&name, &fork.source, streams).await {
@@ -63,7 +65,8 @@ pub async fn create(
     Ok(streams.fork(name, *fork).await)
 }
 
-/// A request that is sent again may find its source deleted, and then the fork has the same type.
+/// Inspects the source, to learn its content type. A retried request may find the source deleted
+/// since the first attempt. The fork is then inspected instead, since it has the same type.
 async fn inspect_source(fork: &StreamName, source: &StreamName, streams: Streams<'_>) -> Outcome {
     match streams.call(source.clone(), Op::Inspect).await {
         Err(Refusal::Gone) => match streams.call(fork.clone(), Op::Inspect).await {

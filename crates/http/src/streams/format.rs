@@ -1,4 +1,5 @@
-//! The two shapes of a read's body: as the protocol has it, or each record with its number and time.
+//! The two formats of a read's body: the protocol's own, and `format=records`, which gives each
+//! record its number and time.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
@@ -10,9 +11,10 @@ use serde_json::value::RawValue;
 
 use crate::records;
 
-/// The most that a number, a time and punctuation add to a record.
+/// The most bytes that a number, a time and punctuation add to a record.
 const RECORD_METADATA_BYTES: usize = 80;
-/// Escapes may make a text twice as long, and this many bytes more. Beyond that it goes in base64.
+/// JSON escapes may make a text twice as long, plus this many bytes. A text that would grow more is
+/// sent in base64.
 const ESCAPES_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +23,7 @@ pub enum ReadFormat {
     Records,
 }
 
+/// One record, with its sequence number and the time at which it was stored.
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "Record")]
 pub struct NumberedRecord<'a> {
@@ -30,7 +33,8 @@ pub struct NumberedRecord<'a> {
     body: NumberedRecordBody<'a>,
 }
 
-/// `json` or `text` if the stream's content type and the record allow it.
+/// The record itself: `json` or `text` if the stream's content type and the record allow it, and
+/// otherwise `base64`.
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 enum NumberedRecordBody<'a> {
@@ -45,7 +49,7 @@ impl ReadFormat {
         if self == Self::Plain { &chunk.info.settings.content_type } else { &JSON }
     }
 
-    /// Cuts the chunk short if it has too many records for one body, and says whether it did.
+    /// Truncates the chunk if it has too many records for one body, and returns whether it did.
     pub fn shorten(self, chunk: &mut Chunk) -> bool {
         self == Self::Records && records::shorten(chunk)
     }
@@ -78,7 +82,7 @@ impl ReadFormat {
         let mut json = serde_json::Serializer::new(Vec::with_capacity(self.size(chunk)));
         serde::Serializer::collect_seq(&mut json, records).expect("a vector takes any plain data");
         let mut body = json.into_inner();
-        // A slow client is charged for the length, and must not hold on to more.
+        // Only the length is charged to the client, so the buffer must have no spare capacity.
         body.shrink_to_fit();
         body.into()
     }

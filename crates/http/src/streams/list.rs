@@ -1,4 +1,4 @@
-//! `GET /v1/streams`: the streams whose names begin alike, a page at a time.
+//! `GET /v1/streams`: lists the streams whose names have a prefix, a page at a time.
 
 use freshet_admission::cost;
 use freshet_core::StreamName;
@@ -28,7 +28,7 @@ impl ListStreamsRequest {
         let mut parsed = Self { prefix: String::new(), after: None, limit: MAX_LIMIT, coding };
         for pair in head.uri.query().unwrap_or_default().split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
-            // As a form has it, which is how `URLSearchParams` and its like write a space.
+            // A `+` is a space here, since that is how `URLSearchParams` and its like encode one.
             let value = value.replace('+', " ");
             match (key, &*notation::unescape(&value)?) {
                 ("prefix", prefix) if prefix.len() <= StreamName::MAX_BYTES => {

@@ -1,4 +1,7 @@
-//! The Durable Streams protocol. A request becomes an [`StreamRequest`] of validated parts, or a problem.
+//! The Durable Streams protocol, at `/v1/stream/{name}`, and the listing of streams.
+//!
+//! A request is handled in two steps. `parse` validates the path and headers before any of the body
+//! is read. Then `respond` reads the body, calls the node and builds the response.
 
 mod append;
 mod create;
@@ -29,8 +32,10 @@ use crate::notation;
 use crate::response::ResponseBuilder;
 use crate::transport::{RequestContext, Upload};
 
+/// The methods that a stream's path takes.
 pub const METHODS: &str = "GET, HEAD, POST, PUT, DELETE, OPTIONS";
 
+/// A validated and authorized request for one stream, without its body.
 pub struct StreamRequest {
     name: StreamName,
     operation: StreamOperation,
@@ -46,7 +51,7 @@ enum StreamOperation {
 }
 
 impl StreamRequest {
-    /// `name` is as it stands in the path.
+    /// Parses a request. `name` is the part of the path after `/v1/stream/`, still percent-encoded.
     pub fn parse(
         name: &str,
         head: &Parts,

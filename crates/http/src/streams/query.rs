@@ -7,7 +7,7 @@ use super::format::ReadFormat;
 use crate::error::ApiError;
 use crate::notation;
 
-/// `offset=now`.
+/// The start that `offset=now` asks for: the end of the stream.
 pub const NOW: Start = Start::Last(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +27,9 @@ pub enum LiveMode {
 
 impl ReadQuery {
     pub fn parse(query: &str) -> Result<Self, ApiError> {
-        let (mut from, mut live, mut cursor) = (None, None, None);
+        let mut from = None;
+        let mut live = None;
+        let mut cursor = None;
         let mut format = ReadFormat::Plain;
         for pair in query.split('&') {
             let (key, value) = pair.split_once('=').unwrap_or((pair, ""));
@@ -81,7 +83,8 @@ fn mode(value: &str) -> Result<LiveMode, ApiError> {
     }
 }
 
-/// A DELETE with any query at all is a trim or an error, so a misspelt trim deletes nothing.
+/// Parses the offset of a trim. A DELETE with any other query is an error, so a misspelt trim does
+/// not delete the stream.
 pub fn trim_point(query: &str) -> Result<Seq, ApiError> {
     let advice = "use ?before=<offset> to trim the stream, or no query at all to delete it";
     let offset = query.strip_prefix("before=").ok_or_else(|| ApiError::bad_request(advice))?;

@@ -1,4 +1,4 @@
-//! Reads that are answered in one piece: catch-up and long-poll.
+//! `GET /v1/stream/{name}`: catch-up reads and long-polls. Server-sent events are in [`sse`].
 
 use std::sync::Arc;
 
@@ -22,13 +22,14 @@ use crate::response::ResponseBuilder;
 use crate::timing::LONG_POLL_TIMEOUT;
 use crate::transport::RequestContext;
 
-/// A smaller live delivery may be going to thousands of readers at once, and is never compressed.
+/// The smallest response to a long-poll that is compressed. A smaller one may be going to thousands
+/// of readers at once, while a larger one is for a reader that is catching up.
 const MIN_COMPRESSED_LIVE_BYTES: usize = 64 << 10;
 
-/// A GET.
+/// The parsed query and headers of a read.
 pub struct ReadRequest {
     query: ReadQuery,
-    /// The entity tags of what the client has already.
+    /// The value of `If-None-Match`.
     cached: Option<Box<[u8]>>,
     coding: ContentCoding,
     /// The stream that an `EventSource` was reading before it reconnected.
@@ -42,12 +43,15 @@ impl ReadRequest {
         if query.live == Some(LiveMode::Sse)
             && let Some(EventId { next, stream }) = EventId::of(&head.headers)?
         {
-            (query.from, resumes) = (Start::At(next), stream);
+            query.from = Start::At(next);
+            resumes = stream;
         }
         let cached = head.headers.get(IF_NONE_MATCH).map(|tags| tags.as_bytes().into());
         Ok(Self { query, cached, coding: ContentCoding::accepted(&head.headers), resumes })
     }
 
+    /// Reads and responds. If there is no memory for the response, it drops the records, waits for
+    /// memory and reads again.
     pub async fn respond(
         self,
         name: StreamName,
@@ -113,8 +117,10 @@ impl ReadRequest {
         }
     }
 
-    /// No cache may answer without asking. A chunk at the tail is outdated by the next append, and
-    /// any other by deleting the stream and creating it again.
+    /// Builds the response for a chunk, or a 304.
+    ///
+    /// Caches must always revalidate it. A chunk at the tail is outdated by the next append, and
+    /// any other chunk by deleting the stream and creating it again.
     async fn render(
         &self,
         mut chunk: Chunk,
@@ -137,7 +143,7 @@ impl ReadRequest {
         let response = if varies { vary(response) } else { response };
         let caching = if tag.is_none() || chunk.spans.is_empty() { "no-store" } else { "no-cache" };
         let response = match tag {
-            // It stands for the records, and not for the bytes that they were compressed to.
+            // The tag is weak, since it identifies the records and not the compressed bytes.
             Some(tag) if compresses => response.text(ETAG, format!("W/{tag}")),
             Some(tag) => response.text(ETAG, tag),
             None => response,
@@ -168,7 +174,8 @@ impl ReadRequest {
     }
 }
 
-/// The first chunk that has news, or else the empty one that says where the tail is.
+/// Waits for a chunk that has records or ends the stream. On timeout, returns the empty chunk that
+/// says where the tail is.
 async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, Refusal> {
     let deadline = Instant::now() + LONG_POLL_TIMEOUT;
     let first = tail.next().await?;
@@ -182,7 +189,7 @@ async fn long_poll(tail: &mut Tail, context: &RequestContext) -> Result<Chunk, R
     }
 }
 
-/// Says where the reader stands after this chunk.
+/// A response with the headers that give the reader's position after this chunk.
 fn position_headers(status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
     ResponseBuilder::for_read(status)
         .offset(STREAM_NEXT_OFFSET, chunk.end())
@@ -190,8 +197,9 @@ fn position_headers(status: StatusCode, chunk: &Chunk) -> ResponseBuilder {
         .flag(STREAM_CLOSED, chunk.is_final())
 }
 
-/// Covers the headers too, since a 304 cannot take back a cached `Stream-Up-To-Date`. The time
-/// tells apart the streams of two clusters that have had the same address.
+/// The `ETag` of a chunk. It covers the headers too, since a 304 cannot remove a cached
+/// `Stream-Up-To-Date`. The time of the last record tells apart the streams of two clusters that
+/// have had the same address.
 fn entity_tag(chunk: &Chunk) -> String {
     let written = chunk.spans.last().map_or(0, |span| span.timestamp.0);
     let state = match (chunk.is_final(), chunk.is_up_to_date()) {

@@ -1,4 +1,4 @@
-//! The request headers of a create or an append, gathered in one pass.
+//! What creates and appends share: parsing their headers, and receiving their bodies.
 
 use bytes::Bytes;
 use freshet_core::batch::MAX_WRITER_SEQ_BYTES;
@@ -11,6 +11,8 @@ use crate::error::ApiError;
 use crate::notation;
 use crate::transport::{ReceivedBody, RequestContext, Upload};
 
+/// The raw values of the headers of a create or an append, gathered in one pass. Each method parses
+/// one setting.
 #[derive(Default)]
 pub struct WriteHeaders<'a> {
     content_type: Option<&'a [u8]>,
@@ -24,7 +26,7 @@ pub struct WriteHeaders<'a> {
     retention: Option<&'a [u8]>,
     create: Option<&'a [u8]>,
     if_next: Option<&'a [u8]>,
-    /// The source, the offset and the sub-offset.
+    /// `Stream-Forked-From`, `Stream-Fork-Offset` and `Stream-Fork-Sub-Offset`.
     pub fork: [Option<&'a [u8]>; 3],
 }
 
@@ -63,7 +65,7 @@ impl<'a> WriteHeaders<'a> {
         Some(ContentType::new(&text).map_err(ApiError::bad_request))
     }
 
-    /// The protocol ignores every value but `true`.
+    /// Whether `Stream-Closed` is `true`. The protocol ignores every other value.
     pub fn closes(&self) -> bool {
         self.closed.is_some_and(|value| value.eq_ignore_ascii_case(b"true"))
     }
@@ -92,6 +94,7 @@ impl<'a> WriteHeaders<'a> {
         Retention::from_secs(seconds).map(Some).map_err(ApiError::bad_request)
     }
 
+    /// The headers of an idempotent producer, if there are any.
     pub fn stamp(&self) -> Result<Option<Stamp>, ApiError> {
         match (self.producer_id, self.producer_epoch, self.producer_seq) {
             (None, None, None) => Ok(None),
@@ -110,7 +113,8 @@ impl<'a> WriteHeaders<'a> {
         }
     }
 
-    /// A copy, because the original is a slice of the connection's buffer.
+    /// The `Stream-Seq`. It is copied, since a slice would keep the connection's whole read buffer
+    /// alive.
     pub fn writer_seq(&self) -> Result<Option<Bytes>, ApiError> {
         match self.writer_seq {
             Some(seq) if !(1..=MAX_WRITER_SEQ_BYTES).contains(&seq.len()) => {
@@ -127,7 +131,8 @@ impl<'a> WriteHeaders<'a> {
     }
 }
 
-/// The body of a create or an append, if its token has lasted until it has all arrived.
+/// Reads the body of a create or an append. Fails if the token has expired by the time that the
+/// body is complete.
 pub async fn receive(
     upload: Upload,
     access: &Access,

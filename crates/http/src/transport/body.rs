@@ -1,4 +1,5 @@
-//! Response bodies.
+//! Response bodies as hyper sees them. Each chunk is charged to its tenant until it has been
+//! written to the socket.
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -15,14 +16,14 @@ use super::priority::SMALL_BODY_BYTES;
 use super::{EvictableMemory, RequestContext};
 use crate::response::ResponseBody;
 
-/// Content on its way to a client.
+/// A response body that charges each of its chunks to the request's tenant.
 #[derive(Default)]
 pub struct MeteredBody {
     content: ResponseBody,
-    /// `None` for the answer to a request that was not admitted, which has no content.
+    /// `None` if the request was not admitted. The body is then empty.
     context: Option<Arc<RequestContext>>,
-    /// Resolves when the last large parcel has been written. An HTTP/2 response does not end before
-    /// that, because only until it ends can it be reset to free the parcel.
+    /// Resolves when the last large chunk has been written. An HTTP/2 response is kept open until
+    /// then, because a response that has ended can no longer be reset to free the chunk.
     written: Option<oneshot::Receiver<Infallible>>,
 }
 
@@ -34,6 +35,7 @@ impl MeteredBody {
         Self { content, context: Some(context), written: None }
     }
 
+    /// Wraps the next piece of the body, and charges it to the tenant.
     fn meter(&mut self, bytes: Bytes, context: Arc<RequestContext>) -> BodyChunk {
         context.connection().note_use();
         let is_prepaid_in_use = context.has_prepaid_chunk.load(Relaxed);
@@ -44,7 +46,8 @@ impl MeteredBody {
         let mut _on_written = None;
         if context.is_multiplexed() && bytes.len() > SMALL_BODY_BYTES {
             let (sender, receiver) = oneshot::channel();
-            (_on_written, self.written) = (Some(sender), Some(receiver));
+            _on_written = Some(sender);
+            self.written = Some(receiver);
         }
         BodyChunk { bytes, memory, context, _on_written }
     }
@@ -90,7 +93,8 @@ impl Body for MeteredBody {
 /// A piece of a response body. It is accounted for until hyper has written it and drops it.
 pub struct BodyChunk {
     bytes: Bytes,
-    /// `None` for the one parcel that its exchange has paid for.
+    /// `None` for a small chunk that the request's own memory covers. A request has one such chunk
+    /// at a time.
     memory: Option<Arc<EvictableMemory>>,
     context: Arc<RequestContext>,
     _on_written: Option<oneshot::Sender<Infallible>>,

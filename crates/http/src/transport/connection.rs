@@ -1,4 +1,5 @@
-//! The life of one connection: its settings, and the ways in which it ends.
+//! Serves one connection: configures hyper, admits each request, and closes the connection when it
+//! is idle or the node shuts down.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -27,18 +28,20 @@ use crate::header::PREFER;
 use crate::response::ResponseBody;
 use crate::timing::{HTTP1_SHUTDOWN_GRACE, IDLE_CHECK_INTERVAL, IDLE_CHECKS, PATIENT_FROM_S};
 
-/// Requests beyond this many on an HTTP/2 connection wait in the client. A gateway with more tails
-/// opens more connections, which also spreads them over the node's threads.
+/// The most concurrent requests on an HTTP/2 connection. Any more wait in the client. A gateway
+/// with more tails opens more connections, which also spreads them over the node's threads.
 const MAX_HTTP2_STREAMS: u32 = 4096;
 
+/// The application behind a port. Each connection gets a clone.
 pub trait RequestHandler: Clone + Send + Sync + 'static {
-    /// This connection's way of telling whose a request is.
+    /// This connection's cache of its last token.
     fn auth_cache(&self) -> &ConnectionAuthCache;
 
     fn authenticate(&self, head: &Parts) -> Authentication {
         self.auth_cache().authenticate(head)
     }
 
+    /// Responds to a request that has been admitted.
     fn handle(
         handler: Arc<ConnectionHandler<Self>>,
         context: Arc<RequestContext>,
@@ -47,12 +50,12 @@ pub trait RequestHandler: Clone + Send + Sync + 'static {
         upload: Upload,
     ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static;
 
-    /// The answer to a request that is not admitted. It has no body, so that it holds no memory.
+    /// The response to a request that is not admitted. It has no body, so that it holds no memory.
     fn refuse(&self, head: &Parts) -> Response<()>;
 }
 
-/// A connection's own copy of the handler, so that its requests count references among themselves
-/// and not with every other core.
+/// A connection's own clone of the handler, so that its requests share a reference count only with
+/// each other, and not with every other core.
 pub struct ConnectionHandler<H>(H);
 
 impl<H> ConnectionHandler<H> {
@@ -63,16 +66,17 @@ impl<H> ConnectionHandler<H> {
 
 fn settings(executor: ConnectionExecutor) -> Builder<ConnectionExecutor> {
     let mut builder = Builder::new(executor);
-    // Without `writev`, hyper would copy each parcel, and the line would count it as written.
+    // Without `writev`, hyper would copy each body chunk into its buffer and drop it, and the
+    // chunk's memory would count as freed before it was written.
     builder.http1().max_buf_size(64 << 10).writev(true);
     builder
         .http2()
         .max_concurrent_streams(MAX_HTTP2_STREAMS)
-        // A gateway drops many readers at once.
+        // A gateway may cancel many tails at once, which h2 must not take for an attack.
         .max_pending_accept_reset_streams(4_096)
         .initial_stream_window_size(1 << 20)
-        // h2 hangs up when small frames, at 256 bytes each, fill half of this window. It must
-        // have room for one from every stream.
+        // h2 closes a connection whose small frames, counted at 256 bytes each, fill half of this
+        // window. There must be room for one such frame from every stream.
         .initial_connection_window_size(16 << 20)
         .max_header_list_size(16 << 10)
         .max_send_buf_size(64 << 10);
@@ -88,6 +92,8 @@ pub(super) async fn serve<H: RequestHandler>(
     executor.clone().run(pin!(drive(socket, handler, connection, executor))).await;
 }
 
+/// Polls hyper until the connection ends, and shuts it down gracefully when it is idle or the node
+/// is closing.
 async fn drive<H: RequestHandler>(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     handler: H,
@@ -119,7 +125,7 @@ async fn drive<H: RequestHandler>(
     };
     tokio::select! {
         biased;
-        // An error here is the client's, and it has been told if it could be.
+        // An error here is the client's fault, and hyper has told the client if it could.
         _ = poll_fn(|context| account(protocol.as_mut().poll(context))) => return,
         () = shutdown => {}
         () = until_unused(&connection, 0) => {}
@@ -142,7 +148,8 @@ fn admit_and_handle<H: RequestHandler>(
     let Authentication { tenant, auth, missed_cache } = handler.get().authenticate(&head);
     let signature = if missed_cache { cost::VERIFY_SIGNATURE } else { 0 };
     connection.cpu_debt.fetch_add(cost::PARSE_HEADERS + signature, Relaxed);
-    let (upload, is_http2) = (Upload::new(&head, body), head.version == Version::HTTP_2);
+    let upload = Upload::new(&head, body);
+    let is_http2 = head.version == Version::HTTP_2;
     let reset = || is_http2.then(|| executor.abort_handle());
     let context = match RequestContext::admit(
         connection.open_request(tenant),
@@ -159,7 +166,8 @@ fn admit_and_handle<H: RequestHandler>(
             return upload.discard().map(move |()| (refusal, open).0).left_future();
         }
     };
-    // Boxed here, or hyper would copy its kilobytes several times, and for each refusal too.
+    // The future is boxed here. Otherwise hyper would move its kilobytes several times, for refused
+    // requests too.
     let answer = H::handle(handler.clone(), context.clone(), auth, head, upload).boxed();
     let answer = answer.map(move |mut response| {
         let should_make_room = || {
@@ -174,14 +182,15 @@ fn admit_and_handle<H: RequestHandler>(
     answer.right_future()
 }
 
-/// What the client says of its patience, in `Prefer: wait=SECONDS` (RFC 7240).
+/// The patience that the client declares with `Prefer: wait=SECONDS` (RFC 7240), if it does.
 fn preference(head: &Parts) -> Option<Patience> {
     let mut preferences = head.headers.get(PREFER)?.to_str().ok()?.split([',', ';']);
     let seconds: u64 = preferences.find_map(|it| it.trim().strip_prefix("wait="))?.parse().ok()?;
     Some(if seconds < PATIENT_FROM_S { Patience::GivesUp } else { Patience::Waits })
 }
 
-/// Resolves when nothing has moved on the connection for too long, given `quiet` rounds so far.
+/// Resolves when [`IDLE_CHECKS`] checks in a row have found the connection unused. The count starts
+/// at `quiet`.
 async fn until_unused(connection: &ConnectionState, mut quiet: u32) {
     while quiet < IDLE_CHECKS {
         sleep(IDLE_CHECK_INTERVAL).await;

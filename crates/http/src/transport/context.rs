@@ -1,4 +1,5 @@
-//! An admitted request and its response, and what they may take on their tenant's account.
+//! The context of an admitted request, through which it takes CPU and memory on its tenant's
+//! account.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,50 +20,58 @@ use super::priority::{self, SMALL_BODY_BYTES};
 use super::state::{ConnectionState, OpenRequest};
 use crate::timing::TAIL_MEMORY_WAIT;
 
-/// What an open request holds, with a body or a piece of a response of up to [`PREPAID_BYTES`].
+/// The memory that an open request is charged, which includes [`PREPAID_BYTES`].
 const REQUEST_BYTES: usize = 3 << 10;
+/// The largest request body or response chunk that needs no charge of its own.
 pub(super) const PREPAID_BYTES: usize = 1 << 10;
-/// What each stream that a request tails adds to that.
+/// The memory that a request is charged for each stream that it tails.
 const TAIL_BYTES: usize = 4 << 10;
 
 pub(super) const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
 
-/// It lasts until the last piece of the response has been written.
+/// An admitted request's tenant, connection and memory. It lives until the last chunk of the
+/// response has been written.
 pub struct RequestContext {
     open: OpenRequest,
     requester: Requester,
-    /// Resets the request. `None` over HTTP/1.1, where the connection pays for its one request.
+    /// Resets the request's HTTP/2 stream. `None` over HTTP/1.1, where the connection's memory
+    /// covers its one request.
     reset: Option<AbortHandle>,
     memory: Mutex<RequestMemory>,
-    /// Whether a piece of the response is living on the memory that the request has paid for.
+    /// Whether a chunk of the response is using the request's [`PREPAID_BYTES`].
     pub(super) has_prepaid_chunk: AtomicBool,
 }
 
 #[derive(Default)]
 struct RequestMemory {
-    /// The request's own, except while it counts as an upload, a tail or a response.
+    /// The request's charge in the pool for requests. `None` while it is counted as an upload, a
+    /// tail or a response instead.
     request: Option<MemoryPermit>,
+    /// The memory of the request's tails, in the pool for connections and in the second count of
+    /// tails.
     tails: Option<(Arc<EvictableMemory>, MemoryPermit)>,
-    /// The size of a response that found no room.
+    /// The size of the response for which [`RequestContext::room_for`] last found no memory.
     wanted_bytes: Option<usize>,
-    /// The room that was then waited for.
+    /// The memory that [`RequestContext::wait_for_room`] then obtained for that response.
     room: Option<MemoryPermit>,
 }
 
 impl RequestContext {
-    /// Admits a request, unless its client would give up before its turn at the processors. It is then
-    /// given back, with the seconds after which to retry.
+    /// Admits a request, unless its predicted wait for CPU is longer than its client's patience. In
+    /// that case it returns the request, with its `Retry-After` in seconds.
     pub(super) fn admit(
         open: OpenRequest,
         tenant: Tenant,
         declared: Option<Patience>,
         reset: impl FnOnce() -> Option<AbortHandle>,
     ) -> Result<Arc<Self>, (OpenRequest, u32)> {
-        let (connection, is_alone) = (&open.connection, open.is_alone);
+        let connection = &open.connection;
+        let is_alone = open.is_alone;
         let patience = declared.unwrap_or(if is_alone { Patience::Waits } else { open.patience });
         let delay = || connection.admission.scheduler.delay(tenant, patience);
         let wait = match patience {
-            // One waiting request for each connection is as much backpressure as there can be.
+            // A request that is alone on its connection always waits. Its client sends no more
+            // meanwhile, which is all the backpressure that there can be.
             Patience::Waits if is_alone => Duration::ZERO,
             Patience::Waits => delay(),
             Patience::GivesUp => open.unread_for + delay(),
@@ -94,11 +103,12 @@ impl RequestContext {
         &self.connection().admission
     }
 
-    /// Whether no other request was open on its connection when it came.
+    /// Whether no other request was open on the connection when this one arrived.
     pub(super) fn is_alone(&self) -> bool {
         self.open.is_alone
     }
 
+    /// Whether the request came over HTTP/2.
     pub(super) fn is_multiplexed(&self) -> bool {
         self.reset.is_some()
     }
@@ -117,15 +127,16 @@ impl RequestContext {
         }
     }
 
-    /// Waits until the tenant may have this much [processor time](freshet_admission::cost).
+    /// Waits until the tenant may use this much [CPU time](freshet_admission::cost).
     pub fn acquire_cpu(&self, cost: u32) -> impl Future<Output = ()> {
         self.admission().scheduler.acquire_cpu(self.requester.tenant, self.requester.patience, cost)
     }
 
-    /// The same for work that is done in parts. It has a queue of its own, so it is admitted anew.
+    /// Queues work that takes its CPU time in parts. Such work has a queue of its own, so the
+    /// request is refused if the wait in that queue is too long.
     pub fn begin_long_work(&self, total_cost: u32) -> Result<LongWork<'_>, Refusal> {
-        let (scheduler, Requester { tenant, patience, .. }) =
-            (&self.admission().scheduler, self.requester);
+        let scheduler = &self.admission().scheduler;
+        let Requester { tenant, patience, .. } = self.requester;
         if !self.is_alone()
             && scheduler.delay_of_long_work(tenant, patience) > patience.longest_wait()
         {
@@ -134,7 +145,7 @@ impl RequestContext {
         Ok(scheduler.begin_long_work(tenant, patience, total_cost))
     }
 
-    /// Waits for memory, for as long as the client will.
+    /// Waits for memory, for as long as the client's patience allows.
     pub(super) fn take(
         &self,
         pool: &ClientPool,
@@ -161,12 +172,12 @@ impl RequestContext {
         taking.await.flatten().ok_or(NO_MEMORY)
     }
 
-    /// Lets `pool` take `memory` back by ending this request.
+    /// Allows `pool` to reclaim `memory` by ending this request.
     fn hold(&self, pool: &ClientPool, memory: MemoryPermit) -> Arc<EvictableMemory> {
         EvictableMemory::new(pool, memory, self.open.connection.clone(), self.reset.clone())
     }
 
-    /// What the request itself takes, wherever that is counted.
+    /// The memory of the request itself, in whichever pool it is counted.
     pub(super) fn own_bytes(&self) -> usize {
         if self.is_multiplexed() { REQUEST_BYTES } else { 0 }
     }
@@ -178,19 +189,21 @@ impl RequestContext {
         self.memory.lock().request = self.is_multiplexed().then(charge);
     }
 
-    /// To be called when the request has begun to wait for its client, and is counted elsewhere.
+    /// Ends that charge, when the request has begun to wait for its client and is counted in
+    /// another pool.
     pub(super) fn stop_counting_as_request(&self) {
         self.memory.lock().request = None;
     }
 
-    /// Takes the memory for tailing so many streams, until [`Self::end_tails`].
+    /// Takes the memory for tailing this many streams, and keeps it until [`Self::end_tails`].
     pub async fn reserve_tails(&self, streams: usize) -> Result<(), Refusal> {
         let pool = &self.admission().connections;
         let bytes = self.own_bytes() + streams * TAIL_BYTES;
         let Admission { tails, .. } = self.admission();
         let tenant = self.requester.tenant;
         let memory = match streams {
-            // Most of what this costs is its connection, which has been admitted.
+            // A tail over HTTP/1.1 is not refused: most of its cost is its connection, which has
+            // been admitted.
             1 if !self.is_multiplexed() => pool.charge(tenant, bytes),
             1 if tails.used() < tails.limit() => {
                 self.take_within(TAIL_MEMORY_WAIT, pool, bytes, priority::EARLY_TAIL).await?
@@ -202,14 +215,16 @@ impl RequestContext {
         Ok(())
     }
 
-    /// To be called when the response is complete, so that the client did not cancel it.
+    /// Releases the tails' memory when the response is complete. A context that is dropped without
+    /// this call counts as a tail that its client cancelled.
     pub(super) fn end_tails(&self) {
         self.memory.lock().tails = None;
     }
 
-    /// Fails if a replay would keep a crowd of new connections waiting. They are accepted in turn, and
-    /// a replay that is never read holds its connection's memory until it counts as stalled. A tenant
-    /// with few connections is spared.
+    /// Refuses a read from the start of a stream over HTTP/1.1 while new connections are
+    /// backlogged. They are accepted one by one as memory comes free, and a replay whose client
+    /// never reads holds its connection's memory until it counts as stalled. A tenant with few
+    /// connections is not refused.
     pub fn admit_replay(&self) -> Result<(), Refusal> {
         let has_many_connections =
             || self.admission().connections.memory().is_heavy_user(self.requester.tenant);
@@ -223,8 +238,9 @@ impl RequestContext {
         }
     }
 
-    /// Fails if the tenant's clients have left too many responses unread to make one of this size.
-    /// What was to go into it must then be dropped, and may be read again after [`Self::wait_for_room`].
+    /// Checks that the tenant has memory for a response of this size, which it lacks if its clients
+    /// have left too many responses unread. On failure the caller must drop the records, and may
+    /// read them again after [`Self::wait_for_room`].
     pub fn room_for(&self, bytes: usize) -> Result<(), Refusal> {
         let pool = &self.admission().responses;
         if bytes <= PREPAID_BYTES || pool.admits(self.requester.tenant, priority::of_body(bytes)) {
@@ -238,15 +254,15 @@ impl RequestContext {
         Err(NO_MEMORY)
     }
 
-    /// The same, and counts the bytes for as long as the result is kept.
+    /// Like [`Self::room_for`], and charges the bytes until the result is dropped.
     pub fn keep_for_response(&self, bytes: usize) -> Result<Arc<EvictableMemory>, Refusal> {
         self.room_for(bytes)?;
         let pool = &self.admission().responses;
         Ok(self.hold(pool, pool.charge(self.requester.tenant, bytes)))
     }
 
-    /// Waits for the room that [`Self::room_for`] has just not found. Returns false if it has not been
-    /// refused any, or the wait is in vain.
+    /// Waits for the memory that [`Self::room_for`] has just refused. Returns false if it refused
+    /// none, or if the wait times out.
     pub async fn wait_for_room(&self) -> bool {
         let Some(bytes) = self.memory.lock().wanted_bytes.take() else { return false };
         let Ok(room) = self.reserve_response(bytes).await else { return false };
@@ -259,32 +275,31 @@ impl RequestContext {
         self.take(&self.admission().responses, bytes, priority::of_body(bytes)).await
     }
 
-    /// Takes the memory to keep records until the client is ready for them.
+    /// Takes memory for records that are read before the client is ready for them, if that needs no
+    /// wait.
     pub fn try_read_ahead(&self, bytes: usize) -> Option<Arc<EvictableMemory>> {
         let pool = &self.admission().responses;
-        Some(
-            self.hold(
-                pool,
-                pool.try_take(self.requester.tenant, bytes, read_ahead_priority(bytes))?,
-            ),
-        )
+        let memory = pool.try_take(self.requester.tenant, bytes, read_ahead_priority(bytes))?;
+        Some(self.hold(pool, memory))
     }
 
-    /// The same, with a wait of any length.
+    /// Like [`Self::try_read_ahead`], but waits for as long as it has to.
     pub async fn read_ahead(&self, bytes: usize) -> Arc<EvictableMemory> {
         let pool = &self.admission().responses;
         let memory = pool.take_eventually(self.requester.tenant, bytes, read_ahead_priority(bytes));
         self.hold(pool, memory.await)
     }
 
-    /// Counts a piece of the response until it has been written. `None` if it is paid for already.
+    /// Charges a chunk of the response until it has been written. Returns `None` if
+    /// [`PREPAID_BYTES`] cover it.
     pub(super) fn hold_response(
         &self,
         bytes: usize,
         may_be_prepaid: bool,
     ) -> Option<Arc<EvictableMemory>> {
         let mut memory = self.memory.lock();
-        (memory.request, memory.room) = (None, None);
+        memory.request = None;
+        memory.room = None;
         let own_bytes = if memory.tails.is_some() { 0 } else { self.own_bytes() };
         if may_be_prepaid && bytes <= PREPAID_BYTES && own_bytes == 0 {
             return None;

@@ -1,4 +1,5 @@
-//! Memory that a request holds until its client acts, and that its pool may take back.
+//! Memory that a request holds until its client acts, and that its pool may reclaim by ending the
+//! request.
 
 use std::sync::{Arc, Weak};
 
@@ -10,14 +11,16 @@ use parking_lot::Mutex;
 use super::state::ConnectionState;
 use crate::timing::EVICTION_GRACE;
 
-/// A transfer counts as idle until it has moved this much more, so a trickle does not keep it alive.
+/// The bytes that a transfer must move to count as progress, so that a trickle (slowloris) does not
+/// keep it alive.
 const PROGRESS_BYTES: usize = 64 << 10;
 
 /// The memory of a tail, an upload or a piece of a response.
 pub struct EvictableMemory {
     memory: MemoryPermit,
     connection: Arc<ConnectionState>,
-    /// Ends the request, and spares its connection. Over HTTP/1.1 only an upload has such a way.
+    /// Ends the request without closing its connection. Over HTTP/1.1 only an upload can be ended
+    /// so.
     abort: Option<AbortHandle>,
     state: Mutex<TransferProgress>,
     _registration: Registration,
@@ -31,7 +34,7 @@ struct TransferProgress {
 }
 
 impl EvictableMemory {
-    /// `memory` must be from `pool`.
+    /// Registers `memory` for eviction with `pool`, which it must be from.
     pub(super) fn new(
         pool: &ClientPool,
         memory: MemoryPermit,
@@ -48,7 +51,7 @@ impl EvictableMemory {
         self.memory.bytes()
     }
 
-    /// From now on, it is idle unless the client keeps it moving.
+    /// Starts the idle clock, which only the client's progress resets.
     pub(super) fn begin_transfer(&self) {
         self.state.lock().idle_since = Some(self.connection.now());
     }
@@ -61,7 +64,8 @@ impl EvictableMemory {
         let mut state = self.state.lock();
         state.moved_bytes += bytes;
         if state.moved_bytes >= PROGRESS_BYTES {
-            (state.idle_since, state.moved_bytes) = (Some(self.connection.now()), 0);
+            state.idle_since = Some(self.connection.now());
+            state.moved_bytes = 0;
             self.connection.note_use();
         }
     }

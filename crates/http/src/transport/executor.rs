@@ -1,7 +1,7 @@
-//! An HTTP/2 connection and its requests take turns in one task.
+//! Runs an HTTP/2 connection and all of its requests in one task.
 //!
-//! With a task for each request, they would fight from several cores over the connection's lock and
-//! its memory, and each answer would be a write of its own.
+//! With a task for each request, several cores would contend for the connection's lock and its
+//! memory, and each response would be a write of its own.
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -16,23 +16,25 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::task::{unconstrained, yield_now};
 
-/// Enough to read requests, submit them, and write whatever was answered at once.
+/// How often the connection and its requests are polled before the task yields. It is enough to
+/// read requests, submit them, and write the responses that were ready at once.
 const POLLS_PER_YIELD: usize = 3;
 
-/// Where hyper hands in each new request.
+/// The executor on which hyper spawns a connection's requests. [`Self::run`] polls them.
 #[derive(Clone, Default)]
 pub struct ConnectionExecutor(Arc<Mutex<NewRequests>>);
 
 #[derive(Default)]
 struct NewRequests {
     requests: Vec<BoxFuture<'static, ()>>,
-    /// For the request that hyper is about to hand in.
+    /// Makes the next request that hyper spawns abortable.
     next_abort: Option<AbortRegistration>,
 }
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for ConnectionExecutor {
     fn execute(&self, request: F) {
-        // Otherwise they would share one task's ration of work, and most be polled in vain.
+        // Otherwise all requests would share one task's cooperative budget in tokio, and most would
+        // be polled in vain.
         let request = unconstrained(request);
         let mut new = self.0.lock();
         let request = match new.next_abort.take() {
@@ -44,14 +46,16 @@ impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Connect
 }
 
 impl ConnectionExecutor {
-    /// A handle that drops the request for which hyper is calling the service, and so resets it.
+    /// A handle that resets the request for which hyper is now calling the service, by dropping its
+    /// future.
     pub fn abort_handle(&self) -> AbortHandle {
         let (handle, registration) = AbortHandle::new_pair();
         self.0.lock().next_abort = Some(registration);
         handle
     }
 
-    /// Requests that are still open when the connection ends are dropped with it.
+    /// Polls the connection and its requests until the connection ends. Requests that are still
+    /// open then are dropped.
     pub async fn run(self, mut connection: Pin<&mut impl Future<Output = ()>>) {
         let mut requests = FuturesUnordered::new();
         let flag = Arc::<WakeFlag>::default();
@@ -81,7 +85,8 @@ impl ConnectionExecutor {
     }
 }
 
-/// Wakes the task only between turns. Within one, the runtime would rouse another thread for it.
+/// A waker that only sets a flag while the task is running, and wakes the task only if it is
+/// asleep. If tokio saw a wake-up of a running task, it would wake another thread to look for work.
 #[derive(Default)]
 struct WakeFlag {
     is_woken: AtomicBool,

@@ -1,7 +1,8 @@
-//! Counts the HTTP/2 frames that a client sends, to learn what hyper does not tell: whether it gives up.
+//! Counts a client's HTTP/2 frames, to tell whether it gives up on its requests. hyper does not
+//! report that.
 //!
 //! A backlogged connection is read late. A request that its client has cancelled meanwhile is then
-//! answered before its reset is read, so only the frames show the cancellation.
+//! answered before its `RST_STREAM` is read, so only the frames show the cancellation.
 
 use std::time::Duration;
 
@@ -15,22 +16,26 @@ const HEADER_BYTES: usize = 9;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 
-/// A client gives up if it cancels more than one request in so many, and so many cancellations in all.
-/// A gateway's users close their tabs far less often than that.
+/// A client counts as one that gives up if it cancels more than one request in this many. A
+/// gateway's users close their tabs far less often than that.
 const REQUESTS_PER_CANCELLATION: i64 = 16;
+/// The number of cancellations above that rate that it takes.
 const CANCELLATIONS: i64 = 8;
 /// A connection is closed once the requests that were reset as soon as they were sent outnumber the
-/// others by this many. That is the "rapid reset" attack, which gets round the limit on open streams.
+/// others by this many. That is the HTTP/2 rapid reset attack (CVE-2023-44487), which gets round
+/// the limit on open streams.
 const MAX_RAPID_RESETS: i64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct FrameCounter {
-    /// `None` until the first bytes have shown.
+    /// `None` until the first bytes have shown which protocol this is.
     is_http2: Option<bool>,
+    /// The part of the next frame's header that has been read.
     header: Vec<u8>,
     payload_left: usize,
     new_requests: u32,
-    /// Rises with each cancellation, and falls with each request.
+    /// A leaky bucket: each cancellation adds [`REQUESTS_PER_CANCELLATION`], and each request takes
+    /// 1 away.
     cancellations: i64,
     was_kept_waiting: bool,
     impatient_until: Instant,
@@ -42,7 +47,7 @@ impl FrameCounter {
         self.is_http2 == Some(true)
     }
 
-    /// Takes the bytes of one read.
+    /// Counts the frames in the bytes of one read from the socket.
     pub fn count(&mut self, mut bytes: &[u8]) {
         let mut first_new_stream = u32::MAX;
         while !bytes.is_empty() && self.is_http2 != Some(false) {
@@ -87,8 +92,8 @@ impl FrameCounter {
         std::mem::take(&mut self.new_requests)
     }
 
-    /// Says how long the next reads have had to wait. A client that cancels only because it has been
-    /// kept waiting for longer than is promised does not count as one that gives up.
+    /// Records how long the connection has waited to be read. A client that cancels only after
+    /// waiting for longer than is promised does not count as one that gives up.
     pub fn note_wait(&mut self, waited: Duration) {
         self.was_kept_waiting = waited > Patience::Waits.longest_wait();
     }
@@ -97,8 +102,8 @@ impl FrameCounter {
         self.rapid_resets > MAX_RAPID_RESETS
     }
 
-    /// Judges the client by the frames so far. Its `cancelled_tails` since the last call were also
-    /// cancellations, but that is how a tail ends.
+    /// The client's patience, judged by its frames so far. The `cancelled_tails` since the last
+    /// call are not held against it, since cancelling is the normal way to end a tail.
     pub fn patience(&mut self, cancelled_tails: usize, now: impl Fn() -> Instant) -> Patience {
         let excused = cancelled_tails as i64 * REQUESTS_PER_CANCELLATION;
         self.cancellations = (self.cancellations - excused).max(0);
@@ -106,7 +111,8 @@ impl FrameCounter {
             self.cancellations = 0;
         }
         if self.cancellations >= CANCELLATIONS * REQUESTS_PER_CANCELLATION {
-            (self.cancellations, self.impatient_until) = (0, now() + IMPATIENT_FOR);
+            self.cancellations = 0;
+            self.impatient_until = now() + IMPATIENT_FOR;
         }
         let has_given_up = self.impatient_until != Instant::default();
         if has_given_up && now() < self.impatient_until {

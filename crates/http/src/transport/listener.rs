@@ -1,4 +1,4 @@
-//! Accepting connections, and ending them all in good order.
+//! Accepts connections, and shuts them all down gracefully.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -34,7 +34,8 @@ pub async fn serve(
         // This fails only if the client is gone already, which the first read will find.
         let _ = socket.set_nodelay(true);
         let (hang_up, hung_up) = AbortHandle::new_pair();
-        let (handler, tenant) = (handler.clone(), handler.auth_cache().first_tenant());
+        let handler = handler.clone();
+        let tenant = handler.auth_cache().first_tenant();
         let connection =
             ConnectionState::open(admission.clone(), tenant, closing.child_token(), hang_up)
                 .await?;
@@ -68,7 +69,8 @@ pub async fn serve(
         backlog_waited += admission.host.now() - began;
         tokio::task::consume_budget().await;
     }
-    // Whoever is still in the backlog believes itself connected, and would be reset.
+    // Clients in the kernel's backlog believe that they are connected, and closing the listener
+    // would reset them.
     while let Some(socket) = accept_queued(&listener) {
         open(socket, false).now_or_never();
     }
@@ -85,24 +87,27 @@ async fn serve_encrypted(
     handler: impl RequestHandler,
     connection: Arc<ConnectionState>,
 ) {
-    // A failure is the client's, and rustls has told it.
+    // A failed handshake is the client's fault, and rustls has sent it an alert.
     if let Ok(Ok(socket)) = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
         connection::serve(Box::new(socket), handler, connection).await;
     }
 }
 
+/// Serves one connection that is open already, until it ends.
 pub async fn serve_one(
     socket: impl Duplex + 'static,
     handler: impl RequestHandler,
     admission: Arc<Admission>,
 ) {
-    let (closing, (hang_up, hung_up)) = (CancellationToken::new(), AbortHandle::new_pair());
+    let closing = CancellationToken::new();
+    let (hang_up, hung_up) = AbortHandle::new_pair();
     let tenant = handler.auth_cache().first_tenant();
     if let Some(connection) = ConnectionState::open(admission, tenant, closing, hang_up).await {
         let _ = Abortable::new(connection::serve(socket, handler, connection), hung_up).await;
     }
 }
 
+/// Accepts a connection if one is waiting in the kernel's backlog.
 fn accept_queued(listener: &TcpListener) -> Option<TcpStream> {
     Some(tokio::task::unconstrained(listener.accept()).now_or_never()?.ok()?.0)
 }

@@ -1,7 +1,9 @@
-//! HTTP/1.1 and HTTP/2, plain or in TLS, under [admission control](freshet_admission).
+//! HTTP/1.1 and HTTP/2, plain or in TLS, under [admission control](freshet_admission). It knows
+//! nothing of streams.
 //!
-//! A request is admitted on its head alone, and becomes an [`RequestContext`]. Whatever it then holds or
-//! does is charged to its tenant. While its tenant is short of processor time or memory, its
+//! The [`listener`] accepts a [`connection`], which admits or refuses each request by its headers
+//! alone. An admitted request gets a [`RequestContext`], through which all the memory and CPU that
+//! it uses are charged to its tenant. While that tenant is short of either, the connection's
 //! [`socket`] is not read.
 
 mod body;

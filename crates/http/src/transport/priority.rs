@@ -1,20 +1,24 @@
-//! How far a tenant that has a pool to itself may fill it, by what the memory is for.
+//! The [`Priority`] of each use of memory: the fraction of its pool that a single tenant may fill
+//! with it.
 
 use freshet_admission::Priority;
 
-/// Bodies up to this size go ahead of larger ones, so that a client that hoards those does not stop
-/// the appends of its whole tenant.
+/// The largest body that counts as small. Small bodies go ahead of larger ones, so that a client
+/// that stalls on large ones does not stop the appends of its whole tenant.
 pub const SMALL_BODY_BYTES: usize = 4 << 10;
-/// The same for what a tail has missed in a moment, beside replays.
+/// The largest body that counts as medium, such as the records that a tail has just missed. Medium
+/// bodies go ahead of replays.
 const MEDIUM_BODY_BYTES: usize = 128 << 10;
 
+/// Accepting a connection.
 pub(super) const CONNECTION: Priority = Priority::fraction(15, 16);
 /// Letting a connection's buffers grow, which only makes it faster.
 pub(super) const BUFFERS: Priority = Priority::fraction(1, 2);
-/// While tails have under half of the pool they go before new connections, so that a crowd of those
-/// cannot displace readers that poll.
+/// A tail, while tails have under half of the pool. It then goes ahead of new connections, so that
+/// a flood of those cannot displace readers that poll.
 pub(super) const EARLY_TAIL: Priority = Priority::fraction(63, 64);
-/// Beyond that they stop before connections do, so that a node that is full of readers still takes appends.
+/// Any further tail. These are refused before connections are, so that a node that is full of
+/// readers still takes appends.
 pub(super) const TAIL: Priority = Priority::fraction(7, 8).long_lived();
 /// Reading more requests from a connection, and taking on a large one that has been read.
 pub(super) const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
@@ -24,7 +28,7 @@ const SMALL_BODY: Priority = Priority::fraction(15, 16);
 const MEDIUM_BODY: Priority = Priority::fraction(7, 8);
 const LARGE_BODY: Priority = Priority::fraction(3, 4);
 
-/// Of an upload or a response.
+/// The priority of an upload or a response of this size.
 pub(super) fn of_body(bytes: usize) -> Priority {
     match bytes {
         ..=SMALL_BODY_BYTES => SMALL_BODY,

@@ -1,7 +1,7 @@
-//! A client's socket, which is read only in its turn, and whose small writes are gathered.
+//! A client's socket, which is read only when admission control allows it.
 //!
-//! This is where backpressure reaches the client. While the socket waits for processor time or
-//! memory, its requests stay in the kernel's buffers, and then in the client.
+//! This is where backpressure reaches the client. While the connection waits for CPU or memory, its
+//! requests stay in the kernel's buffers, and then in the client.
 
 use std::io::{IoSlice, Result};
 use std::pin::Pin;
@@ -21,30 +21,33 @@ use super::priority::MORE_REQUESTS;
 use super::state::ConnectionState;
 use crate::timing::READ_BURST;
 
-/// How much is read in one poll of a connection. h2 would otherwise parse all that the socket has,
-/// into memory that nothing counts, before the first of those requests was seen.
+/// The bytes that are read in one poll of a connection. Without a limit, h2 would parse all that
+/// the socket has into uncounted memory before the first of those requests was admitted.
 const READ_PER_POLL_BYTES: usize = 16 << 10;
-/// The same until a valid token has come. A connection pays for its reads afterwards, and one that is
-/// evicted never does, so a crowd of new ones would get a thousand heads each parsed for nothing.
+/// The bytes that are read in one poll until a valid token has come. A connection pays for its
+/// reads afterwards, and an evicted one never does. So without this limit, each of a flood of new
+/// connections would get a thousand requests parsed for free.
 const ANONYMOUS_READ_BYTES: usize = 512;
+/// The most bytes in one [`ReadBurst`].
 const READ_BURST_BYTES: usize = 2 << 20;
-/// How much of that is read in one poll.
+/// The bytes that are read in one poll during a [`ReadBurst`].
 const LARGE_READ_BYTES: usize = 256 << 10;
-/// A connection is backlogged if one poll has brought so many requests.
+/// A connection counts as backlogged if one poll has brought this many requests.
 const BACKLOGGED_REQUESTS: u32 = 32;
-/// The processor time that a connection may owe before it has to wait for a turn.
+/// The CPU time that a connection may owe before it has to wait in the scheduler's queue.
 const MAX_CPU_DEBT: u32 = cost::of_reading(READ_PER_POLL_BYTES);
 /// About the memory of the requests that one poll brings.
 const REQUESTS_PER_POLL_BYTES: usize = 256 << 10;
-/// A connection's buffers stay at their first size until it reads this much without answering.
+/// hyper's buffers keep their initial size until the connection reads this much without writing.
 const SMALL_BUFFER_BYTES: usize = 8 << 10;
-/// They also do if each read is only this large.
+/// The size of a read that is too small to make those buffers grow.
 const TRICKLE_BYTES: usize = 4 << 10;
 
 pub(super) struct ThrottledSocket<S> {
     socket: S,
     connection: Arc<ConnectionState>,
-    /// What has been read in this poll of the connection. Whoever polls it sets this back to zero.
+    /// The bytes read in this poll of the connection. The connection's task resets it after each
+    /// poll.
     read_in_poll_bytes: Arc<AtomicUsize>,
     frames: FrameCounter,
     waiting: Option<ReadWait>,
@@ -54,10 +57,16 @@ pub(super) struct ThrottledSocket<S> {
     has_written: bool,
 }
 
-/// A wait to be read. It says how long it took, and what turn it has won.
+/// A connection's wait to be read. It gives the time waited, and a burst if the connection was
+/// backlogged.
 type ReadWait = BoxFuture<'static, (Duration, Option<ReadBurst>)>;
 
-/// A backlogged connection's turn at being read.
+/// A backlogged connection's permission to be read without waiting, for a limited time and number
+/// of bytes.
+///
+/// A burst is meant to empty the connection. Every request then waits for one round of bursts,
+/// however many others its connection brings, and few overtake each other. An empty socket does not
+/// end the burst, since most of the backlog may still be in the client.
 struct ReadBurst {
     ends: Instant,
     left_bytes: usize,
@@ -86,7 +95,8 @@ impl<S> ThrottledSocket<S> {
     /// their queues, so it waits behind them.
     fn poll_readable(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let connection = &self.connection;
-        // Within a turn, the requests take their memory unasked. So it ends when that runs short.
+        // During a burst, requests take memory without waiting for it. So the burst ends when
+        // memory runs short.
         let has_memory =
             || connection.admission.requests.memory().admits(connection.tenant(), MORE_REQUESTS);
         self.burst.take_if(|burst| {
@@ -101,7 +111,8 @@ impl<S> ThrottledSocket<S> {
         }
         if let Some(waiting) = &mut self.waiting {
             let (waited, burst) = ready!(waiting.poll_unpin(context));
-            (self.waiting, self.burst) = (None, burst);
+            self.waiting = None;
+            self.burst = burst;
             self.frames.note_wait(waited);
             self.connection.begin_read(self.patience, waited);
         }
@@ -113,9 +124,10 @@ impl<S> ThrottledSocket<S> {
         }
     }
 
-    /// Pays for what the connection has done. If it may not read on at once, returns the wait.
+    /// Pays the connection's CPU debt. Returns a wait if the connection may not be read at once.
     fn begin_waiting(&mut self, patience: Patience) -> Option<ReadWait> {
-        let (connection, tenant) = (&self.connection, self.connection.tenant());
+        let connection = &self.connection;
+        let tenant = self.connection.tenant();
         let is_multiplexed = self.frames.is_http2();
         let is_backlogged =
             is_multiplexed && self.frames.take_new_requests() >= BACKLOGGED_REQUESTS;
@@ -131,8 +143,9 @@ impl<S> ThrottledSocket<S> {
                 return None;
             }
         }
-        let (admission, pause, began) =
-            (connection.admission.clone(), connection.pause_reading(), connection.now());
+        let admission = connection.admission.clone();
+        let pause = connection.pause_reading();
+        let began = connection.now();
         let waiting = async move {
             let Admission { scheduler, requests, host, .. } = &*admission;
             match is_backlogged {
@@ -176,7 +189,8 @@ impl<S> ThrottledSocket<S> {
     }
 
     fn note_write(&mut self, written: Poll<Result<usize>>) -> Poll<Result<usize>> {
-        (self.has_written, self.read_since_write_bytes) = (true, 0);
+        self.has_written = true;
+        self.read_since_write_bytes = 0;
         self.connection.note_write(written.is_pending());
         written
     }
@@ -252,10 +266,12 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ThrottledSocket<S> {
         self.note_write(written)
     }
 
-    /// h2 copies a frame into its buffer if it is small, and otherwise makes a system call for it
-    /// alone. Small means under 256 bytes if the socket has vectored writes, and under 1 KiB if not,
-    /// and an event with one short record falls in between. h2 asks before its first write, so
-    /// until then the answer is no. Afterwards vectored writes save a large frame a second call.
+    /// Says no until the first write, so that h2 gathers small frames into one system call.
+    ///
+    /// h2 copies a small frame into its buffer, and makes a system call for any other frame alone.
+    /// Small means under 256 bytes if the socket has vectored writes, and under 1 KiB if not, and
+    /// an event with one short record falls in between. h2 picks the limit before its first write.
+    /// Afterwards, vectored writes save a large frame a second system call.
     fn is_write_vectored(&self) -> bool {
         self.has_written && self.socket.is_write_vectored()
     }

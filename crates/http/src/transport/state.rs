@@ -1,4 +1,4 @@
-//! The state that the requests of one connection share: its memory, its debt of processor time, and
+//! The state that the requests of one connection share: its memory, the CPU time that it owes, and
 //! whether it is in use.
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
@@ -14,52 +14,61 @@ use tokio_util::sync::CancellationToken;
 use super::priority;
 use crate::timing::ACCEPT_BACKLOG_LASTS;
 
-/// A connection with small buffers, and one request over HTTP/1.1.
+/// The memory that a connection is charged. It covers small buffers, and one request over HTTP/1.1.
 const CONNECTION_BYTES: usize = 32 << 10;
-/// How much of that it uses until it has sent something. So one that a pool has opened ahead of use
-/// is evicted after those that have sent anything else than a token.
+/// The size that eviction assumes for a connection that has sent nothing yet. It is smaller, so a
+/// connection that a client's pool has opened ahead of use is evicted after those that have sent
+/// bytes but no valid token.
 const SILENT_BYTES: usize = 8 << 10;
-/// What its buffers add once they have grown, which they do for good.
+/// The further memory of a connection whose buffers have grown. They never shrink again.
 const GROWN_BUFFERS_BYTES: usize = 96 << 10;
-/// h2 keeps tables as large as the most streams that were ever open at once.
+/// The memory of one entry in h2's table of streams, which stays as large as the most streams that
+/// were ever open at once.
 const STREAM_SLOT_BYTES: usize = 1 << 10;
-/// Slots are paid for so many at a time, after the first so many.
+/// Entries of that table are charged in steps of this many. The first step is free.
 const SLOTS_AT_ONCE: usize = 16;
 
 pub(super) struct ConnectionState {
     pub admission: Arc<Admission>,
-    /// This connection's own token: waiting on the node's would share one lock among all readers.
+    /// Cancelled at shutdown. It is a child of the node's token, since waiting on that one would
+    /// share one lock among all readers.
     pub closing: CancellationToken,
+    /// Closes the connection at once.
     hang_up: AbortHandle,
     state: Mutex<ConnectionInner>,
-    /// The cost of what the connection has done, which it must pay before it reads much more.
+    /// The CPU time that the connection has used and not yet paid for. It must pay before it reads
+    /// much more.
     pub cpu_debt: AtomicU32,
-    /// The bytes still to come of the large bodies whose reading has been paid for.
+    /// The bytes still to come of large bodies whose CPU cost of reading was paid in advance.
     pub prepaid_bytes: AtomicUsize,
     /// The tails that the client has cancelled since its patience was last judged.
     pub cancelled_tails: AtomicUsize,
-    /// The number of reasons for which the node has stopped reading.
+    /// The number of [`ReadPause`]s that exist. The socket is not read while there is one.
     pauses: AtomicUsize,
-    /// Whether anything has happened since [`Self::was_used`].
+    /// Whether the connection has been used since the last call of [`Self::was_used`].
     used: AtomicBool,
     _registration: Registration,
 }
 
 struct ConnectionInner {
-    /// Charged to the tenant of its tokens. A gateway's, which brings those of several tenants, is
-    /// charged to the default tenant, so that it is not evicted for what one of them does.
+    /// The connection's memory, charged to the tenant of its tokens. A gateway's connection brings
+    /// the tokens of several tenants. It is charged to the default tenant, so that it is not
+    /// evicted for what one of them does.
     memory: MemoryPermit,
+    /// Whether nothing has been read from the socket yet.
     is_silent: bool,
     has_grown_buffers: bool,
+    /// The entries of h2's table of streams that `memory` covers.
     paid_slots: usize,
     open_requests: usize,
-    /// Those that are over, but whose responses may not have been written yet.
+    /// The requests that are over, but whose responses may not have been written yet.
     finished_requests: usize,
-    /// Of its latest request. Its reads wait in this tenant's queues.
+    /// The tenant of the latest request, in whose queues the connection waits to be read.
     tenant: Tenant,
     patience: Patience,
+    /// How long the connection waited before its latest read.
     unread_for: Duration,
-    /// When it was opened, or last had a request with a valid token.
+    /// When the connection was opened, or last had a request with a valid token.
     last_used: Instant,
     last_paused: Instant,
     backlog_until: Instant,
@@ -114,7 +123,7 @@ impl ConnectionState {
         self.state.lock().tenant
     }
 
-    /// To be called if it has come through a standing queue of new connections.
+    /// Records that the connection has come through a standing backlog in the accept queue.
     pub fn note_accept_backlog(&self) {
         self.state.lock().backlog_until = self.now() + ACCEPT_BACKLOG_LASTS;
     }
@@ -123,16 +132,17 @@ impl ConnectionState {
         self.now() < self.state.lock().backlog_until
     }
 
-    /// Whether other connections need its memory.
+    /// Whether other connections are waiting for memory, which closing this one would free.
     pub fn is_memory_wanted(&self) -> bool {
         self.has_accept_backlog()
             || !self.admission.connections.admits(self.usage().0, priority::CONNECTION)
     }
 
-    /// Sets what the requests of the next read are told of their client.
+    /// Sets the patience and the wait that the requests in the next read will inherit.
     pub fn begin_read(&self, patience: Patience, unread_for: Duration) {
         let mut state = self.state.lock();
-        (state.patience, state.unread_for) = (patience, unread_for);
+        state.patience = patience;
+        state.unread_for = unread_for;
     }
 
     /// Counts a request as open, whether or not it is admitted.
@@ -177,7 +187,8 @@ impl ConnectionState {
         self.recharge(state, state.memory.tenant());
     }
 
-    /// The memory is in use already, so it is not asked for. If there is no room, the pool makes some.
+    /// Updates the connection's charge. The memory is in use already, so there is no wait: if the
+    /// pool is overdrawn, it evicts.
     fn recharge(&self, state: &mut ConnectionInner, payer: Tenant) {
         let grown_bytes = if state.has_grown_buffers { GROWN_BUFFERS_BYTES } else { 0 };
         let bytes = CONNECTION_BYTES + grown_bytes + state.paid_slots * STREAM_SLOT_BYTES;
@@ -196,7 +207,8 @@ impl ConnectionState {
         }
     }
 
-    /// To be called after each poll of the connection, which writes all that the socket takes.
+    /// Stops counting finished requests, unless the socket is blocked. Call it after each poll of
+    /// the connection, which writes all that the socket takes.
     pub fn free_finished_slots(&self) {
         let mut state = self.state.lock();
         if state.write_blocked_since.is_none() {
@@ -204,8 +216,8 @@ impl ConnectionState {
         }
     }
 
-    /// Stops the socket being read until the result is dropped. That must happen in the connection's
-    /// own task, which then reads on.
+    /// Stops the socket from being read until the result is dropped. Dropping it wakes no task, so
+    /// it must be dropped in the connection's own.
     pub fn pause_reading(self: &Arc<Self>) -> ReadPause {
         self.pauses.fetch_add(1, Relaxed);
         ReadPause(self.clone())
@@ -215,7 +227,8 @@ impl ConnectionState {
         self.pauses.load(Relaxed) > 0
     }
 
-    /// Since when a lack of progress has been the client's fault, and not that of a pause.
+    /// Since when a lack of progress has been the client's fault. `None` while the node has paused
+    /// reading and is not blocked on writing.
     pub fn waiting_for_client_since(&self) -> Option<Instant> {
         let state = self.state.lock();
         state.write_blocked_since.or((!self.is_paused()).then_some(state.last_paused))
@@ -249,6 +262,7 @@ impl Holder for ConnectionState {
     }
 }
 
+/// A guard that keeps a connection's socket from being read.
 pub(super) struct ReadPause(Arc<ConnectionState>);
 
 impl Drop for ReadPause {
@@ -258,14 +272,14 @@ impl Drop for ReadPause {
     }
 }
 
-/// One request's place on its connection.
+/// A guard that counts one request as open on its connection.
 pub(super) struct OpenRequest {
     pub connection: Arc<ConnectionState>,
-    /// No other request was open when it came.
+    /// Whether no other request was open when this one arrived.
     pub is_alone: bool,
-    /// What the connection has shown of its client.
+    /// The patience that the client has shown on this connection.
     pub patience: Patience,
-    /// How long it may have lain in the socket.
+    /// The longest that the request can have waited in the socket.
     pub unread_for: Duration,
 }
 

@@ -22,24 +22,28 @@ use super::{EvictableMemory, RequestContext, priority};
 use crate::error::ApiError;
 use crate::timing::{DISCARD_TIMEOUT, SHARED_UPLOAD_MEMORY_WAIT, UPLOAD_TIMEOUT};
 
+/// The most that is read and thrown away of a refused request's body.
 const DISCARD_BYTES: usize = 64 << 20;
-/// A larger body waits once to be read. On a busy node, a wait for each piece would take minutes.
+/// A body larger than this pays the CPU cost of reading it in advance, and so waits only once. On a
+/// busy node, a wait for each piece would take minutes.
 const PREPAY_READING_FROM_BYTES: usize = 32 << 10;
+/// The size of the blocks of a [`PartialBody`].
 const BLOCK_BYTES: usize = 256 << 10;
 
 /// A request body that has not been read yet.
 pub struct Upload {
     body: Incoming,
-    /// The client is sending nothing: it waits to be told to continue, or has stalled.
+    /// Whether the client is sending nothing, because it waits for `100 Continue` or has stalled.
     is_withheld: bool,
-    /// No body is ever inflated, and to store one as it came would surprise its readers.
+    /// Whether the body has a `Content-Encoding`. Such a body is refused: the node never
+    /// decompresses one, and storing it compressed would surprise its readers.
     is_compressed: bool,
 }
 
 /// A request body that has arrived in full.
 pub struct ReceivedBody {
     pub bytes: Bytes,
-    /// None for a small one, which its exchange has paid for.
+    /// The body's memory. `None` for a small body, which the request's own memory covers.
     pub memory: Option<MemoryPermit>,
 }
 
@@ -59,7 +63,7 @@ impl Upload {
         Self { body, is_withheld: head.headers.contains_key(EXPECT), is_compressed }
     }
 
-    /// Receives the body, and then waits for the request's turn.
+    /// Receives the body, and then waits for the CPU to process it.
     pub async fn read(
         self,
         limit_bytes: usize,
@@ -70,12 +74,12 @@ impl Upload {
         Ok(body)
     }
 
-    /// Waits for the turn of a request that has no use for a body.
+    /// Drops the body, and waits for `cost` of CPU time.
     pub fn ignore(self, cost: u32, context: &RequestContext) -> impl Future<Output = ()> {
         context.acquire_cpu(cost)
     }
 
-    /// Receives the body of a request that waits for its turns by itself.
+    /// Receives the body, and leaves it to the caller to wait for CPU.
     pub async fn receive(
         mut self,
         limit_bytes: usize,
@@ -92,13 +96,14 @@ impl Upload {
         Err(self.refuse(error).await)
     }
 
+    /// Discards the body, so that the client gets to see `error`, and returns that error.
     pub async fn refuse(self, error: ApiError) -> ApiError {
         self.discard().await;
         error
     }
 
-    /// Lets the body run out. Closing on a client that is still sending resets the connection, and
-    /// it would see that in place of its answer.
+    /// Reads the body and throws it away. Closing a socket while the client is still sending resets
+    /// the connection, and the client would see the reset instead of its response.
     pub(super) async fn discard(mut self) {
         let discard = async {
             let mut bytes = 0;
@@ -123,7 +128,8 @@ impl Upload {
             let advice = "send the body as it is, with no Content-Encoding";
             return Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, advice));
         }
-        // Asking for a body that the client withholds tells it to go on, so that needs memory first.
+        // Polling a withheld body makes hyper send `100 Continue`, so that must wait until there is
+        // memory.
         let first =
             if self.is_withheld { None } else { self.next_piece().now_or_never().transpose()? };
         let first = match first {
@@ -139,7 +145,8 @@ impl Upload {
         // Boxed, so that the usual request carries no room for this.
         let rest = Box::pin(self.collect_rest(first, partial, declared, limit_bytes));
         let outcome = Abortable::new(rest, evicted).await;
-        // A client that has stalled is told at once, and not waited for again.
+        // An upload that was evicted has stalled, so the refusal is sent without waiting to discard
+        // the rest.
         self.is_withheld |= outcome.is_err();
         outcome.unwrap_or(Err(NO_MEMORY.into()))
     }
@@ -200,7 +207,8 @@ impl ReceivedBody {
         let pool = &context.admission().requests;
         let memory = match bytes.len() {
             ..=PREPAID_BYTES => None,
-            // It is in memory already, and its connection is not read while the pool is short.
+            // The body is in memory already, so it is charged without a wait. The connection is not
+            // read while the pool is short.
             length if upload.is_none() && context.is_multiplexed() => {
                 Some(pool.memory().charge(context.requester().tenant, length))
             }
@@ -210,29 +218,30 @@ impl ReceivedBody {
     }
 }
 
-/// The start of a body.
+/// The part of a body that has arrived so far.
 ///
-/// It is kept in blocks of one size. A single buffer that doubles leaves behind a trail of smaller
-/// ones, which the allocator holds on to and no budget counts.
+/// It is kept in blocks of one size. A single buffer that doubles would leave behind a trail of
+/// smaller ones, which the allocator keeps and no pool counts.
 struct PartialBody<'a> {
     full: Vec<Vec<u8>>,
     last: Vec<u8>,
     memory: Option<Arc<EvictableMemory>>,
-    /// Refuses the request, if the pool takes that memory back.
+    /// Refuses the request, if the pool evicts `memory`.
     evict: AbortHandle,
     context: &'a RequestContext,
 }
 
 impl PartialBody<'_> {
-    /// Takes the memory for the whole body. Uploads that each took only what had come could fill the
-    /// pool between them, with none able to finish.
+    /// Takes the memory for the whole body at once. If each upload took memory only as its bytes
+    /// arrived, they could fill the pool between them and deadlock.
     async fn reserve(&mut self, body_bytes: usize) -> Result<(), Refusal> {
         let Self { context, evict, memory, .. } = self;
         let bytes = body_bytes + context.own_bytes();
         if bytes <= memory.as_ref().map_or(PREPAID_BYTES, |memory| memory.bytes()) {
             return Ok(());
         }
-        let (pool, priority) = (&context.admission().uploads, priority::of_body(body_bytes));
+        let pool = &context.admission().uploads;
+        let priority = priority::of_body(body_bytes);
         let patience = context.requester().patience;
         let limit =
             if context.is_alone() { patience.longest_wait() } else { SHARED_UPLOAD_MEMORY_WAIT };

@@ -1,6 +1,7 @@
-//! Streams as a person looks at them: a page of names, and the beginnings of the newest records.
+//! The routes of the console's stream browser: a page of names, and previews of a stream's newest
+//! records.
 //!
-//! Being an admin gives no right to read, so each call asks for that too.
+//! An admin's token gives no right to read streams, so each route checks for that right too.
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
@@ -17,7 +18,7 @@ use crate::error::ApiError;
 use crate::timing::CONSOLE_LONG_POLL_TIMEOUT;
 
 const PAGE_NAMES: usize = 50;
-/// Of a stream that is faster than anybody reads, the rest are skipped.
+/// The most records in one response. If a stream has grown by more, the older ones are skipped.
 const NEWEST_RECORDS: u64 = 50;
 const PREVIEW_BYTES: usize = 512;
 
@@ -41,7 +42,8 @@ pub async fn streams(
 #[derive(Deserialize)]
 pub struct RecordsQuery {
     name: String,
-    /// With `stream`, the `place` that the last answer gave. Without one the answer comes at once.
+    /// Where to go on. This and `stream` come from the `place` in the previous response. Without
+    /// it, the newest records are returned at once.
     from: Option<Seq>,
     stream: Option<String>,
 }
@@ -92,7 +94,8 @@ fn describe(name: StreamName, chunk: &Chunk) -> Value {
     })
 }
 
-/// Text if the body is text, and otherwise hexadecimal, with the number of bytes that it shows.
+/// The start of a record, as text if it is printable and otherwise in hexadecimal, and the number
+/// of bytes that this covers.
 fn preview(body: &[u8]) -> (String, usize) {
     let is_odd = |it: char| it.is_control() && !it.is_whitespace();
     if let Ok(text) = str::from_utf8(body).map(|it| &it[..it.floor_char_boundary(PREVIEW_BYTES)])
@@ -104,7 +107,8 @@ fn preview(body: &[u8]) -> (String, usize) {
     (shown.iter().map(|byte| format!("{byte:02x} ")).collect(), shown.len())
 }
 
-/// The page starts afresh after a 404, whichever way it has lost its place.
+/// Turns a refusal into a 503 if waiting may help, and otherwise into a 404, at which the page
+/// restarts its tail.
 fn refused(refusal: Refusal) -> ApiError {
     match refusal {
         Refusal::Overloaded(_) | Refusal::Unavailable | Refusal::Damaged(_) => {

@@ -1,16 +1,17 @@
-//! The console: a page that is built into the binary, and the calls that only it makes.
+//! The console: a web page that is built into the binary, and the routes that only that page uses.
 
 mod browse;
 mod overview;
 
 use axum::Router;
 use axum::routing::get;
-use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 
 use crate::admin::state::AdminState;
 
-/// The page shows what strangers wrote, and holds an admin's token. With Trusted Types and no
-/// policy for making them, a browser refuses to turn any string into markup.
+/// The page's content security policy. The page shows untrusted records and holds an admin's token,
+/// so it must be safe from XSS. With Trusted Types required and no way to make them, a browser
+/// refuses to turn any string into markup.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
     frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'";
 
@@ -43,14 +44,14 @@ pub fn routes() -> Router<AdminState> {
         let headers = [
             (CONTENT_TYPE, media_type(path)),
             (CONTENT_SECURITY_POLICY, POLICY),
-            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (CACHE_CONTROL, "no-cache"),
         ];
         routes.route(path, get((headers, body)))
     })
 }
 
-/// The files need no token: they are the same for every cluster, and they are what asks for one.
+/// Whether the path is one of the page's files. They need no token: they are the same for every
+/// cluster, and the page has to load before it can ask for one.
 pub fn is_file(path: &str) -> bool {
     FILES.iter().any(|&(file, _)| file == path)
 }

@@ -1,4 +1,5 @@
-//! The whole cluster in one answer, from the map and the heartbeats that the node has anyway.
+//! `GET /console/overview`: the nodes, shards and handoffs of the whole cluster. It is made from
+//! the map and the heartbeats that this node has already, so it calls no other node.
 
 use std::collections::HashMap;
 
@@ -12,9 +13,10 @@ use crate::timing::WAL_STALLED_AFTER;
 
 pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
-    let (map, survey) = (node.map(), node.survey());
+    let map = node.map();
+    let heartbeats = node.survey();
     let nodes = map.members.iter().map(|(epoch, member)| {
-        let report = survey.get(epoch).map(|heartbeat| &heartbeat.report);
+        let report = heartbeats.get(epoch).map(|heartbeat| &heartbeat.report);
         json!({
             "epoch": epoch,
             "url": member.url,
@@ -24,7 +26,7 @@ pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, Ap
             "batches": report.map(|report| report.durable),
         })
     });
-    let loads: HashMap<_, _> = survey
+    let loads: HashMap<_, _> = heartbeats
         .iter()
         .flat_map(|(&by, beat)| beat.report.loads.iter().map(move |it| ((Some(by), it.shard), *it)))
         .collect();

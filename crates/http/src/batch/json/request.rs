@@ -1,4 +1,5 @@
-//! From JSON to items. A field that is not known is an error, so a misspelling changes nothing.
+//! Parses the JSON bodies of batch calls. An unknown field is an error, so a misspelt one is not
+//! silently ignored.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::batch::{Bounded, Follow, Item};
@@ -13,6 +14,7 @@ use serde_json::value::RawValue;
 use crate::error::ApiError;
 use crate::{notation, records};
 
+/// One item of a batch call: an operation on one stream.
 #[derive(Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[schemars(rename = "Step")]
@@ -26,26 +28,29 @@ pub enum JsonItem<'a> {
     Delete { stream: StreamName },
 }
 
+/// The arguments of a create or an append.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Writing")]
 pub struct JsonWrite<'a> {
     stream: StreamName,
     content_type: Option<String>,
-    /// For a JSON stream.
+    /// The records, for a JSON stream.
     #[serde(borrow)]
     #[schemars(with = "Option<Vec<serde_json::Value>>")]
     records: Option<&'a RawValue>,
-    /// For any stream, in place of `records`.
+    /// The records in base64, for any stream, in place of `records`.
     #[schemars(with = "Option<Vec<String>>")]
     base64: Option<Bounded<String>>,
     #[serde(default)]
     close: bool,
-    /// In seconds, as is `retention`.
+    /// The seconds without a read or a write after which the stream expires. `retention` is in
+    /// seconds too.
     ttl: Option<u64>,
     expires_at: Option<String>,
     retention: Option<u64>,
-    /// This, `producer`, `stream_seq` and `if_next` are for appends only.
+    /// Create the stream if it does not exist. This, `producer`, `stream_seq` and `if_next` are for
+    /// appends only.
     #[serde(default)]
     create: bool,
     producer: Option<JsonProducer>,
@@ -53,6 +58,7 @@ pub struct JsonWrite<'a> {
     if_next: Option<Seq>,
 }
 
+/// Identifies an append of an idempotent producer, so that a retry is not stored twice.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Producer")]
@@ -62,6 +68,7 @@ struct JsonProducer {
     seq: u64,
 }
 
+/// A stream and where to start in it: at most one of `from`, `last` and `since`.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Reading")]
@@ -123,7 +130,8 @@ impl JsonWrite<'_> {
     }
 
     fn append(&self) -> Result<Append, ApiError> {
-        let (content_type, expiry) = (self.content_type()?, self.expiry()?);
+        let content_type = self.content_type()?;
+        let expiry = self.expiry()?;
         if !self.create && (expiry != Expiry::Never || self.retention.is_some()) {
             return Err(ApiError::bad_request(
                 "an append takes ttl, expires_at or retention only with create",

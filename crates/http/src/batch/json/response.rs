@@ -1,4 +1,4 @@
-//! From outcomes to JSON.
+//! Writes the results of batch calls as JSON.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, Refusal};
@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use crate::notation;
 
+/// The result of one item.
 #[derive(Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 #[schemars(rename = "Said")]
@@ -19,10 +20,12 @@ pub enum JsonResult<'a> {
     Appended(JsonReceipt),
     Read(JsonPage<'a>),
     Deleted {},
-    /// With a `code`, a `message`, and `next`, `first`, `epoch` or `expected` where they help.
+    /// A failure, with a `code`, a `message`, and `next`, `first`, `epoch` or `expected` where they
+    /// help.
     Error(Value),
 }
 
+/// A stream's settings and extent.
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "State")]
 pub struct JsonStreamState<'a> {
@@ -40,6 +43,7 @@ pub struct JsonStreamState<'a> {
     stream_epoch: StreamEpoch,
 }
 
+/// The acknowledgement of an append.
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "Receipt")]
 pub struct JsonReceipt {
@@ -50,6 +54,7 @@ pub struct JsonReceipt {
     stream_epoch: StreamEpoch,
 }
 
+/// The records of a read, and the reader's position after them.
 #[derive(Serialize, JsonSchema)]
 #[schemars(rename = "Page")]
 pub struct JsonPage<'a> {
@@ -81,7 +86,7 @@ pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
         Ok(Answer::Fork(_)) => JsonResult::Error(error(&Refusal::Unknown)),
         Err(refusal) => JsonResult::Error(error(refusal)),
     });
-    // One at a time, since a page holds a copy of its records.
+    // The results are built one at a time, since a page holds a copy of its records.
     write(bytes, |json| json.collect_seq(results));
 }
 
@@ -103,10 +108,12 @@ pub fn write_line(stream: &StreamName, chunk: &Result<Chunk, Refusal>, bytes: &m
 
 type JsonSerializer<'a> = serde_json::Serializer<&'a mut Vec<u8>>;
 
+/// Appends a JSON value to `bytes`, as one line.
 fn write(bytes: &mut Vec<u8>, value: impl FnOnce(&mut JsonSerializer) -> serde_json::Result<()>) {
     let start = bytes.len();
     value(&mut JsonSerializer::new(bytes)).expect("a vector takes any plain data");
-    // Records keep the white space that they came with, and only there can JSON have line breaks.
+    // Records keep the white space that they came with. In JSON a raw line break can only be white
+    // space, so it is safe to replace.
     bytes[start..].iter_mut().filter(|byte| matches!(byte, b'\n' | b'\r')).for_each(|b| *b = b' ');
     bytes.push(b'\n');
 }

@@ -1,7 +1,8 @@
-//! The `id` of a server-sent event, which an `EventSource` sends back when it reconnects.
+//! The `id` of a server-sent event, which an `EventSource` sends back as `Last-Event-ID` when it
+//! reconnects.
 //!
-//! It is the offset after the event, a colon, and the stream's ID. Without that, a reader could be
-//! taken into the middle of a later stream of the same name.
+//! It is the offset after the event, a colon, and the stream's ID. Without the stream's ID, a
+//! reader could resume in the middle of a later stream of the same name.
 
 use freshet_core::stream::Chunk;
 use freshet_core::{Seq, StreamId};
@@ -13,7 +14,7 @@ use crate::offset::Offset;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EventId {
     pub next: Seq,
-    /// None for a bare offset.
+    /// `None` if the client sent only an offset.
     pub stream: Option<StreamId>,
 }
 
@@ -38,7 +39,8 @@ impl EventId {
         Some(Self { next: Offset::parse(offset.as_bytes())?, stream })
     }
 
-    /// The one after this chunk. It is written for each reader, and `Display` would be slower.
+    /// Writes the ID of the event for this chunk. It runs once for each reader, so it avoids
+    /// `Display`, which is slower.
     pub fn write(chunk: &Chunk, out: &mut Vec<u8>) {
         let StreamId { node, serial } = chunk.info.id;
         out.extend_from_slice(Offset::from(chunk.end()).as_bytes());

@@ -15,36 +15,36 @@ use crate::offset::Offset;
 use crate::streams::format::ReadFormat;
 use crate::transport::{EvictableMemory, RequestContext};
 
-/// The payload that goes into one frame. It is a multiple of 3, so base64 pads only the last.
+/// The most payload in one frame. It is a multiple of 3, so that base64 pads only the last frame.
 const FRAME_PAYLOAD_BYTES: usize = 96 << 10;
 /// Enough for an id, a control event, and the framing of a data event of one line.
 const FRAMING_BYTES: usize = 208;
 
-/// The frames of a chunk's data event and of its control event. A response must not end in good
-/// order between two of them.
+/// An iterator over the frames of a chunk's data event and control event. A response must not end
+/// cleanly between two of these frames.
 ///
-/// The id belongs to the first event. A browser takes it at the moment that it hands over the
-/// records, so a cut at any byte leaves the two in step.
+/// The `id` is on the first event. A browser records it at the moment that it delivers the records,
+/// so if the connection breaks at any byte, the reader neither skips nor repeats a record.
 pub struct EventFrames {
     first: Option<Bytes>,
-    /// What has yet to be encoded.
+    /// The part of the body that has yet to be encoded.
     payload: Bytes,
     is_textual: bool,
-    /// It goes out with the last frame.
+    /// The control event, which is sent with the last frame.
     control: Option<ControlEvent>,
-    /// For a payload that outlasts the first frame.
+    /// Accounts for the payload if it is too large for the first frame.
     _memory: Option<Arc<EvictableMemory>>,
 }
 
 struct ControlEvent {
     next: Offset,
-    /// None if the stream has ended.
+    /// `None` if the stream has ended.
     cursor: Option<u64>,
     is_up_to_date: bool,
 }
 
 impl EventFrames {
-    /// Refuses if the tenant has no room for them.
+    /// Encodes the first frame. Fails if the tenant has no memory for the response.
     pub fn new(
         chunk: &Chunk,
         format: ReadFormat,
@@ -97,7 +97,7 @@ impl EventFrames {
         if let Some(control) = self.control.take_if(|_| self.payload.is_empty()) {
             control.write(&mut frame);
         }
-        // A slow client is charged for the length, and must not hold on to more.
+        // Only the length is charged to the client, so the buffer must have no spare capacity.
         frame.shrink_to_fit();
         frame.into()
     }

@@ -26,6 +26,8 @@ use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::{SSE_LIFETIME_JITTER_MS, SSE_MIN_LIFETIME};
 use crate::transport::RequestContext;
 
+/// Responds with the events of `tail`, until the stream ends, the token expires or the response's
+/// lifetime is over. `resumes` is the stream that the client was reading before it reconnected.
 pub async fn respond(
     mut tail: Tail,
     resumes: Option<StreamId>,
@@ -56,27 +58,32 @@ pub async fn respond(
         + SSE_MIN_LIFETIME
         + Duration::from_millis(host.random() % SSE_LIFETIME_JITTER_MS);
     let reader = SseReader { tail, context: context.clone(), format, cursor, ended };
-    // One wait for the whole response: setting a timer for each event cost a fifth of a fan-out.
+    // There is one timer for the whole response. A timer for each event took a fifth of the CPU of
+    // a fan-out.
     let context = context.clone();
     let end = async move { context.sleep_unless_closing(deadline).await };
     let rest =
         stream::unfold(reader, SseReader::next).take_until(end).take_until(access.invalidated());
-    // Both of those end the response between chunks, so that no client is left with half an event.
+    // The deadline and the token both end the response between chunks, so no client is left with
+    // half an event.
     let frames = stream::iter([opening]).chain(rest).flat_map(stream::iter);
     Ok(response.content(ResponseBody::Streaming(frames.boxed())))
 }
 
+/// Reads the chunks after the first, and turns each into frames.
 struct SseReader {
     tail: Tail,
     context: Arc<RequestContext>,
     format: ReadFormat,
     cursor: u64,
-    /// The stream has, or a chunk was cut short, and the client must come back for the rest.
+    /// Whether the response is over, because the stream has ended, or because a chunk was truncated
+    /// and the client must reconnect for the rest.
     ended: bool,
 }
 
 impl SseReader {
-    /// A refusal just ends the response. The client comes back, and is then told with a status.
+    /// The frames of the next chunk. A refusal just ends the response: the client reconnects, and
+    /// then gets the refusal's status.
     async fn next(mut self) -> Option<(EventFrames, Self)> {
         if self.ended {
             return None;

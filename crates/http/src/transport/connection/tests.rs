@@ -182,7 +182,7 @@ async fn an_unfinished_body_holds_up_only_large_ones_and_only_until_it_is_evicte
 }
 
 #[tokio::test(start_paused = true)]
-async fn more_large_bodies_than_fit_at_once_take_turns() {
+async fn more_large_bodies_than_fit_at_once_are_served_one_after_another() {
     let admission = scarce();
     let upload = async |_| status(&mut post(&admission, 90_000, 90_000).await).await;
     assert_eq!(join_all((0..9).map(upload)).await, ["200"; 9]);
