@@ -54,10 +54,10 @@ test("the console", async (t) => {
     await until(async () => (await page.locator("#nodes tr").count()) === 4);
     // A third of the load comes to this node, and the store takes 30 ms at least.
     await until(async () => Math.abs((await legend("Appends")) - 1000) < 200);
-    await until(async () => (await legend("p50")) >= 30 && (await legend("Log PUT p99")) >= 100);
+    await until(async () => (await legend("p50")) >= 30 && (await legend("WAL PUT p99")) >= 100);
     // Fifty PUTs a second cost $650 a month.
-    await until(async () => Math.abs((await legend("Every node's log")) - 4 * 650) < 400);
-    await until(async () => Math.abs((await legend("All of this node's")) - 650) < 150);
+    await until(async () => Math.abs((await legend("The cluster's WALs")) - 4 * 650) < 400);
+    await until(async () => Math.abs((await legend("This node in all")) - 650) < 150);
     await until(async () => (await page.locator("figure path[d*=L]").count()) === 9);
   });
 

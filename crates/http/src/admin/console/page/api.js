@@ -2,8 +2,8 @@
 
 import { byId } from "./view.js";
 
-// Longer than the node keeps a call waiting.
-const PATIENCE_MS = 15_000;
+// How long a call may take. It is longer than the node keeps a long-poll waiting.
+const TIMEOUT_MS = 15_000;
 const dialog = byId("sign-in");
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -21,7 +21,7 @@ export async function get(path, query = {}, signal = undefined) {
   const response = await fetch(`${path}?${new URLSearchParams(given)}`, {
     headers: token ? { authorization: `Bearer ${token}` } : {},
     cache: "no-store",
-    signal: AbortSignal.any([AbortSignal.timeout(PATIENCE_MS), signal].filter(Boolean)),
+    signal: AbortSignal.any([AbortSignal.timeout(TIMEOUT_MS), signal].filter(Boolean)),
   });
   if (!response.ok) throw new Refusal(response.status, await response.text());
   return response;
@@ -35,7 +35,8 @@ export function askForToken(why) {
 }
 
 dialog.querySelector("form").addEventListener("submit", () => {
-  // Anything else could not be sent in a header, and so would never be refused either.
+  // Keeps only what a header can hold. With anything else `fetch` would throw, and the page would
+  // never get the 401 that makes it ask again.
   sessionStorage.setItem("token", byId("token").value.replace(/[^!-~]/g, ""));
   location.reload();
 });

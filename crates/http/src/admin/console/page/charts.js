@@ -4,7 +4,7 @@ import { Chart } from "./chart.js";
 import { byId, dollars, duration, rate } from "./view.js";
 
 const MONTH_S = 30 * 24 * 3600;
-// In dollars for each request.
+// S3's list prices, in dollars for each request.
 const PRICES = { put: 5e-6, list: 5e-6, get: 0.4e-6 };
 
 const line = (label, color, read) => ({ label, color: `var(--${color})`, read });
@@ -18,8 +18,8 @@ function ownCost(interval) {
   return MONTH_S * sum(Object.entries(PRICES).map(([method, price]) => perS(method) * price));
 }
 
-function logsCost(interval) {
-  const putsPerS = [...interval.last.batches.keys()].map((epoch) => interval.logPutsPerS(epoch));
+function walCost(interval) {
+  const putsPerS = [...interval.last.batches.keys()].map((epoch) => interval.walPutsPerS(epoch));
   return MONTH_S * PRICES.put * sum(putsPerS);
 }
 
@@ -33,7 +33,7 @@ export const charts = [
   new Chart(byId("latency"), duration, 0.01, [
     line("p99", "blue", writes(0.99)),
     line("p50", "green", writes(0.5)),
-    line("Log PUT p99", "amber", (it) =>
+    line("WAL PUT p99", "amber", (it) =>
       it.quantile(0.99, "freshet_store_request_duration_seconds", {
         method: ["put"],
         folder: ["log"],
@@ -41,7 +41,7 @@ export const charts = [
     ),
   ]),
   new Chart(byId("cost"), dollars, 10, [
-    line("Every node's log", "blue", logsCost),
-    line("All of this node's", "green", ownCost),
+    line("The cluster's WALs", "blue", walCost),
+    line("This node in all", "green", ownCost),
   ]),
 ];

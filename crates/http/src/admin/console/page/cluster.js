@@ -2,8 +2,8 @@
 
 import { badge, byId, clock, count, dot, html, plural, rate, size, svg } from "./view.js";
 
-const MOODS = { failover: "bad", drain: "busy", move: "plain", placement: "good" };
-// For nodes, in the order in which they are first seen. Red is left for trouble.
+const SEVERITIES = { failover: "bad", drain: "busy", move: "plain", placement: "good" };
+// The colours of nodes, in the order in which they are first seen. Red is kept for faults.
 const HUES = [245, 160, 75, 305, 200, 120, 345];
 
 const hues = new Map();
@@ -20,15 +20,15 @@ function colorOf(epoch) {
 function stateOf({ sealed, weight, stalled }, shards) {
   if (sealed) return ["Sealed", "bad"];
   if (stalled) return ["Stalled", "bad"];
-  if (weight === 0) return shards.length ? ["Draining", "busy"] : ["Relaying", "plain"];
+  if (weight === 0) return shards.length ? ["Draining", "busy"] : ["Relay only", "plain"];
   return ["Serving", "good"];
 }
 
-export function verdictOn({ shards, nodes, balanced }, metrics) {
+export function healthOf({ shards, nodes, balanced }, metrics) {
   const stopped = shards.filter((shard) => shard.stopped).length;
   if (stopped) return [`${plural(stopped, "shard")} stopped`, "bad"];
-  if (metrics.sum("freshet_database_silence_seconds") > 2) return ["The database is silent", "bad"];
-  if (metrics.sum("freshet_store_silence_seconds") > 2) return ["The store is silent", "bad"];
+  if (metrics.sum("freshet_database_silence_seconds") > 2) return ["The database does not answer", "bad"];
+  if (metrics.sum("freshet_store_silence_seconds") > 2) return ["The object store does not answer", "bad"];
   if (nodes.some((node) => node.sealed)) return ["Failing over", "busy"];
   return balanced ? ["Healthy", "good"] : ["Balancing", "busy"];
 }
@@ -42,16 +42,15 @@ export function showCluster(overview, metrics, interval) {
 
 function showTotals({ nodes, shards }, metrics) {
   const totals = {
-    "Nodes": count(nodes.filter((node) => !node.sealed).length),
-    "Shards": count(shards.length),
-    "Cluster ops/s": count(total(shards, "ops_per_s")),
-    "Live readers here": count(metrics.sum("freshet_readers")),
-    "Warm streams here": count(metrics.sum("freshet_warm_streams")),
-    "Merges due here": count(metrics.sum("freshet_merges_due")),
-    "Memory here": size(metrics.sum("process_resident_memory_bytes")),
+    nodes: count(nodes.filter((node) => !node.sealed).length),
+    shards: count(shards.length),
+    requests: count(total(shards, "ops_per_s")),
+    readers: count(metrics.sum("freshet_readers")),
+    cached: count(metrics.sum("freshet_warm_streams")),
+    compactions: count(metrics.sum("freshet_merges_due")),
+    memory: size(metrics.sum("process_resident_memory_bytes")),
   };
-  const tile = ([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value));
-  byId("totals").replaceChildren(...Object.entries(totals).map(tile));
+  for (const [name, value] of Object.entries(totals)) byId(`total-${name}`).textContent = value;
 }
 
 function showShards(shards) {
@@ -60,11 +59,11 @@ function showShards(shards) {
   const bar = (shard, index) => {
     const [x, height] = [place(shard), 0.12 + (0.88 * shard.ops_per_s) / busiest];
     const width = (place(shards[index + 1]) - x) * 0.88;
-    const state = shard.stopped ?? `node ${shard.owner ?? "none"}, ${shard.ops_per_s} ops/s`;
+    const state = shard.stopped ?? `node ${shard.owner ?? "none"}, ${shard.ops_per_s} requests/s`;
     const title = svg("title", {}, `Shard ${shard.start}: ${state}`);
     return svg("rect", { x, y: 1 - height, width, height, color: colorOf(shard.owner) }, title);
   };
-  // A tooltip would go with its bar.
+  // Replacing the bars would close a tooltip that is open.
   if (!byId("shards").matches(":hover")) byId("shards").replaceChildren(...shards.map(bar));
 }
 
@@ -79,7 +78,7 @@ function showNodes({ nodes, shards, node_epoch }, interval) {
       cell(badge(...stateOf(node, own))),
       figure(count(own.length)),
       figure(count(total(own, "ops_per_s"))),
-      figure(rate(interval.logPutsPerS(node.epoch))),
+      figure(rate(interval.walPutsPerS(node.epoch))),
       figure(size(total(own, "run_bytes"))),
     ];
     return html("tr", {}, ...cells);
@@ -90,7 +89,7 @@ function showNodes({ nodes, shards, node_epoch }, interval) {
 function showHandoffs(handoffs) {
   const row = ({ at, cause, from, to, shards }) => {
     const way = cell(from === null ? `to ${to}` : `${from} → ${to}`);
-    const cells = [cell(clock(at)), cell(badge(cause, MOODS[cause])), way];
+    const cells = [cell(clock(at)), cell(badge(cause, SEVERITIES[cause])), way];
     return html("tr", {}, ...cells, figure(plural(shards, "shard")));
   };
   const none = html("tr", {}, html("td", { class: "note" }, "None yet."));

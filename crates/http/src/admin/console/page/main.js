@@ -2,7 +2,7 @@
 
 import { askForToken, get, sleep } from "./api.js";
 import { charts } from "./charts.js";
-import { showCluster, verdictOn } from "./cluster.js";
+import { showCluster, healthOf } from "./cluster.js";
 import { Interval, Metrics } from "./metrics.js";
 import { openBrowser } from "./streams.js";
 import { byId } from "./view.js";
@@ -12,8 +12,8 @@ const SMOOTHING = 5;
 
 let samples = [];
 
-function announce(text, mood, isStale = false) {
-  Object.assign(byId("verdict"), { textContent: text, className: `badge ${mood}` });
+function announce(text, severity, isStale = false) {
+  Object.assign(byId("health"), { textContent: text, className: `badge ${severity}` });
   document.querySelector("main").classList.toggle("stale", isStale);
 }
 
@@ -28,9 +28,9 @@ async function refresh() {
   const interval = new Interval(samples[0], samples.at(-1));
   if (samples.length > 1) charts.forEach((chart) => chart.add(interval));
   showCluster(overview, metrics, interval);
-  announce(...verdictOn(overview, metrics));
+  announce(...healthOf(overview, metrics));
   const release = metrics.select("freshet_build_info")[0].labels.version;
-  byId("whereabouts").textContent = `${release}, seen from node ${overview.node_epoch ?? "–"}`;
+  byId("version").textContent = `${release}, seen from node ${overview.node_epoch ?? "–"}`;
 }
 
 for (let isFirst = true; ; await sleep(1000)) {

@@ -1,4 +1,4 @@
-// One reading of /metrics, and what the difference between two says.
+// Parses /metrics, and computes rates and quantiles from two samples of it.
 
 export class Metrics {
   #series = new Map();
@@ -11,7 +11,7 @@ export class Metrics {
     }
   }
 
-  // `wanted` gives, for some labels, the values that count.
+  // The series of a metric. `wanted` maps labels to the values that a series must have one of.
   select(name, wanted = {}) {
     const fits = ({ labels }) => Object.keys(wanted).every((it) => wanted[it].includes(labels[it]));
     return (this.#series.get(name) ?? []).filter(fits);
@@ -22,7 +22,7 @@ export class Metrics {
   }
 }
 
-// The stretch of time between two samples.
+// The time between two samples.
 export class Interval {
   constructor(first, last) {
     Object.assign(this, { first, last, seconds: (last.at - first.at) / 1000 });
@@ -51,8 +51,8 @@ export class Interval {
     return NaN;
   }
 
-  // A node writes one object for each batch, and its heartbeat says how many it has written.
-  logPutsPerS(epoch) {
+  // A node writes one object for each WAL batch, and its heartbeat says how many it has written.
+  walPutsPerS(epoch) {
     const [first, last] = [this.first, this.last].map((it) => it.batches.get(epoch));
     return Math.max(0, (last - first) / this.seconds || 0);
   }

@@ -4,10 +4,10 @@ import { get, sleep } from "./api.js";
 import { byId, clock, html, plural, size } from "./view.js";
 
 const KEPT_RECORDS = 200;
-// The stream has gone, or no longer has the place where the tail was.
+// The status that means that the stream is gone, or no longer has the position of the tail.
 const PLACE_LOST = 404;
 
-// Gives a signal for each new job, and aborts the one before.
+// Returns a function that makes an abort signal for a new job, and aborts the previous job.
 function onlyLatest() {
   let latest;
   return () => {

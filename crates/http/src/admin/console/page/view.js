@@ -16,7 +16,7 @@ export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 export const dot = (color) => html("span", { class: "dot", color });
-export const badge = (text, mood) => html("span", { class: `badge ${mood}` }, text);
+export const badge = (text, severity) => html("span", { class: `badge ${severity}` }, text);
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
