@@ -15,12 +15,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal, Mismatch};
+use crate::fork_ref_checks::Reviews;
 use crate::metadata::MetadataClient;
 use crate::metadata::claims::Claims;
 use crate::metadata::map_watcher::MapWatcher;
 use crate::pause_detector::PauseDetector;
 use crate::quarantine::Quarantine;
-use crate::relay::Reviews;
 use crate::table_hash::TableHasher;
 
 /// Everything outside the node.

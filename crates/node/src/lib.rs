@@ -12,6 +12,8 @@ mod config;
 mod context;
 mod control;
 mod fatal;
+mod fork_ref_checks;
+mod listener;
 mod memory;
 mod metadata;
 mod new_owners;

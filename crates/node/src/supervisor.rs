@@ -13,8 +13,8 @@ use tokio::sync::Notify;
 use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::Fatal;
+use crate::listener::listen;
 use crate::owner::Owner;
-use crate::peer;
 use crate::relay::Relay;
 
 /// A node that has been sealed takes no shards for this long, in case the cause is still there.
@@ -147,7 +147,7 @@ impl Supervisor {
         let (network, listener) = (self.network.clone(), owner.clone());
         let _peers = context
             .host
-            .spawn(ThreadPool::Control, async move { peer::listen(&*network, &listener).await });
+            .spawn(ThreadPool::Control, async move { listen(&*network, &listener).await });
         let conditional = loop {
             let (ledger, _) = context.trusted_ledger(&Wanted::Objects(epoch, Vec::new())).await;
             // Until its first mark, nothing keeps a cluster from being emptied and created anew.

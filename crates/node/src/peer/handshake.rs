@@ -18,7 +18,7 @@ use crate::context::NodeContext;
 
 /// What a connection is for.
 #[derive(Clone, Copy)]
-pub(super) enum Purpose {
+pub(crate) enum Purpose {
     Link,
     Probe,
 }
@@ -40,7 +40,7 @@ type Hello = [u64; 8];
 type Welcome = [u64; 5];
 
 /// This process as the calling end of connections.
-pub(super) struct Dialer {
+pub(crate) struct Dialer {
     pub context: Arc<NodeContext>,
     network: Arc<dyn Network>,
     /// Tells this process from others across its node epochs.
@@ -85,7 +85,7 @@ impl Dialer {
 }
 
 /// Returns what the dialer wants, and the number that its process goes by.
-pub(super) async fn welcome(
+pub(crate) async fn welcome(
     context: &NodeContext,
     connection: &mut Connection,
     own: NodeEpoch,

@@ -1,14 +1,9 @@
 //! Links between a relay and an owner. Each carries any number of requests at once, in order.
 
-mod dial;
-mod handshake;
-mod link;
-mod links;
-mod listen;
-mod pipe;
-mod probe;
+mod caller;
+pub(crate) mod handshake;
+pub(crate) mod pipe;
+pub(crate) mod probe;
 pub mod wire;
 
-pub(crate) use link::{Caller, Link};
-pub(crate) use links::Links;
-pub(crate) use listen::listen;
+pub(crate) use caller::Caller;

@@ -226,7 +226,7 @@ impl Outbox {
 
 /// Reads until the connection ends. `progress` is called whenever bytes arrive, and `receive` with
 /// the messages of each packet.
-pub(super) async fn read_packets<T: DeserializeOwned>(
+pub(crate) async fn read_packets<T: DeserializeOwned>(
     mut from: impl AsyncRead + Unpin,
     progress: impl Fn(),
     mut receive: impl FnMut(&mut dyn Iterator<Item = T>),

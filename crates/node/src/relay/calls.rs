@@ -17,10 +17,10 @@ use hashbrown::HashTable;
 use tokio::sync::oneshot;
 
 use super::Relay;
+use super::link::Link;
 use super::pacer::Deferral;
 use super::series::{Sequel, SeriesId};
 use crate::admission::{Requester, TrafficClass};
-use crate::peer::Link;
 use crate::peer::wire::{Call, CallKey, CallKind};
 
 /// A little under the 10 s within which a client is promised an answer.

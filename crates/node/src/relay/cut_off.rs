@@ -12,8 +12,8 @@ use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
+use super::links::Links;
 use crate::context::NodeContext;
-use crate::peer::Links;
 
 /// Peers that have failed are sealed within this time of becoming unreachable. If they are not,
 /// although the database answers, it is this node that is cut off.

@@ -2,13 +2,17 @@
 
 mod calls;
 mod cut_off;
+mod dial;
 mod fates;
 mod feeds;
 mod forks;
 mod held;
 mod inherited;
+mod link;
+mod links;
 mod listing;
 mod pacer;
+mod prober;
 mod ref_checks;
 mod series;
 mod stand_in;
@@ -27,12 +31,12 @@ use tokio::sync::Notify;
 
 use self::fates::InDoubtWrites;
 use self::held::HoldReason;
-pub(crate) use self::ref_checks::Reviews;
+use self::link::Link;
+use self::links::Links;
 pub use self::series::OrderedCalls;
 pub use self::tail::Tail;
 use crate::context::NodeContext;
 use crate::peer::wire::PeerResponse;
-use crate::peer::{Link, Links};
 use crate::stripes::Stripes;
 
 /// How often the calls are looked over: while some are held, and otherwise.

@@ -20,8 +20,8 @@ use tokio::sync::Notify;
 
 use super::Relay;
 use super::calls::{LEAST_PATIENCE, Pending, Queue, Route};
+use super::link::Link;
 use super::series::Sequel;
-use crate::peer::Link;
 use crate::peer::wire::{Call, CallKey};
 
 /// The least time from one window to the next: about one batch of the log.

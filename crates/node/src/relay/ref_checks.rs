@@ -4,7 +4,6 @@
 //! and may lose some: merges find every anchor that costs anything, and so does a request to a
 //! source that waits for nothing else.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,48 +12,11 @@ use freshet_core::stream::Refusal;
 use freshet_core::stream::fork::{ForkRefCheck, ForkReply, ForkStep};
 use freshet_host::Event;
 use futures::future::join_all;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use super::Relay;
 
-const MOST_QUEUED: usize = 4096;
-const PARALLEL_REVIEWS: usize = 64;
 const REST: Duration = Duration::from_millis(20);
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(500);
-
-#[derive(Default)]
-pub(crate) struct Reviews {
-    queue: Mutex<Queue>,
-    asked: Notify,
-}
-
-#[derive(Default)]
-struct Queue {
-    order: VecDeque<ForkRefCheck>,
-    members: BTreeSet<ForkRefCheck>,
-}
-
-impl Reviews {
-    pub fn ask(&self, ref_check: ForkRefCheck) {
-        let mut queue = self.queue.lock();
-        if queue.order.len() < MOST_QUEUED && queue.members.insert(ref_check.clone()) {
-            queue.order.push_back(ref_check);
-            self.asked.notify_one();
-        }
-    }
-
-    /// Whether there is room for those who can wait, beside those who cannot.
-    pub fn is_mostly_free(&self) -> bool {
-        self.queue.lock().order.len() < MOST_QUEUED / 2
-    }
-
-    fn take(&self) -> Vec<ForkRefCheck> {
-        let Queue { order, members } = &mut *self.queue.lock();
-        let taken = order.drain(..order.len().min(PARALLEL_REVIEWS));
-        taken.filter(|ref_check| members.remove(ref_check)).collect()
-    }
-}
 
 impl Relay {
     pub async fn review_anchors(self: Arc<Self>) {

@@ -12,11 +12,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
-use super::handshake::{self, Purpose};
-use super::pipe::{self, Outbox};
-use super::wire::{PeerRequest, PeerResponse};
-use super::{Caller, probe};
 use crate::owner::Owner;
+use crate::peer::handshake::{self, Purpose};
+use crate::peer::pipe::{self, Outbox};
+use crate::peer::wire::{PeerRequest, PeerResponse};
+use crate::peer::{Caller, probe};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
 /// Several times the longest gap between a relay's pings.

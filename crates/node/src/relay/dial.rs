@@ -1,5 +1,5 @@
 //! One link to an owner: made, watched with pings, and made again when lost. A link that falls
-//! silent accuses nobody by itself: it starts a [probe](super::probe).
+//! silent accuses nobody by itself: it starts a [probe](super::prober).
 
 use std::io;
 use std::sync::Arc;
@@ -9,12 +9,12 @@ use std::time::Duration;
 use freshet_core::NodeEpoch;
 use freshet_host::{Connection, Event};
 
-use super::handshake::Purpose;
+use super::Relay;
 use super::link::{Link, Remote};
-use super::pipe;
-use super::probe::{Finding, TICK};
-use super::wire::PeerResponse;
-use crate::relay::Relay;
+use super::prober::{Finding, TICK};
+use crate::peer::handshake::Purpose;
+use crate::peer::pipe;
+use crate::peer::wire::PeerResponse;
 
 /// In ticks: when a silent peer is probed, when it is reported, when its link is given up, and when
 /// an unused one is.

@@ -10,13 +10,13 @@ use freshet_host::{Network, Task, ThreadPool};
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
 
+use super::Relay;
 use super::dial::{PROBED, UNREACHABLE};
-use super::handshake::Dialer;
 use super::link::Link;
-use super::probe::{Prober, TICK};
+use super::prober::{Prober, TICK};
 use crate::context::NodeContext;
 use crate::owner::Owner;
-use crate::relay::Relay;
+use crate::peer::handshake::Dialer;
 
 /// A node keeps links to this many successors, so that a death is noticed in an idle cluster too.
 const NEIGHBOURS: usize = 4;
