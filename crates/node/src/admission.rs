@@ -1,4 +1,6 @@
-//! Whose a call is, and how far it may fill its owner's memory for calls that wait.
+//! Which tenant a call belongs to, and its priority for the memory that an owner has for waiting calls.
+//!
+//! A priority is the fraction of that memory which may be in use for the call still to be admitted.
 
 use std::sync::Arc;
 
@@ -6,21 +8,23 @@ use freshet_admission::{MemoryPermit, MemoryPool, Patience, Priority, Tenant};
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
-/// For work that nobody waits for, such as expiring streams.
+/// The priority of work that nobody waits for, such as expiring streams.
 pub(crate) const BACKGROUND: Priority = Priority::fraction(1, 14);
-/// For a call that may wait long and in vain, and so must leave room for those that will not.
+/// The priority of a call that may wait long and then fail, such as an append that has arrived out of
+/// order. It must leave room for calls that will succeed.
 pub(crate) const SPECULATIVE: Priority = Priority::fraction(2, 7);
+/// The priority of large calls and answers.
 pub(crate) const NORMAL: Priority = Priority::fraction(4, 7);
-/// Up to this size, a call or an answer gets memory before larger ones, so that replays and large
-/// appends do not hold it up.
-const SMALL_BYTES: usize = 16 << 10;
+/// Up to this size, a call or an answer gets memory before larger ones, so that long reads and
+/// large appends do not hold it up.
+const SMALL_CALL_BYTES: usize = 16 << 10;
 
 /// The client on whose behalf a call is made.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Requester {
     pub tenant: Tenant,
     pub patience: Patience,
-    /// When the request came, if that was before the call. It is answered within 10 s of then.
+    /// When the client's request arrived, if it has queued since. The call's deadline counts from then.
     pub arrived: Option<Instant>,
 }
 
@@ -34,14 +38,15 @@ impl From<Tenant> for Requester {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct TrafficClass {
     pub tenant: Tenant,
-    /// The call has been refused before, or a tail is behind and is owed its records within 2 s.
-    /// Memory that comes free goes to such calls before new ones.
+    /// Whether the call has been refused before, or is from a tail that is behind and is owed its
+    /// records within 2 s. Memory that comes free goes to such calls before new ones.
     pub is_urgent: bool,
 }
 
 impl TrafficClass {
+    /// Takes `bytes` from `pool`, if it has room at the priority of a call of this class and size.
     pub(crate) fn try_take(self, pool: &Arc<MemoryPool>, bytes: usize) -> Option<MemoryPermit> {
-        let priority = match (bytes <= SMALL_BYTES, self.is_urgent) {
+        let priority = match (bytes <= SMALL_CALL_BYTES, self.is_urgent) {
             (true, true) => Priority::fraction(7, 8),
             (true, false) => Priority::fraction(3, 4),
             (false, true) => Priority::fraction(2, 3),

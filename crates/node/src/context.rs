@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeConfig;
 use crate::fatal::{Fatal, FatalSignal, Mismatch};
-use crate::fork_ref_checks::Reviews;
+use crate::fork_ref_checks::ForkRefCheckQueue;
 use crate::metadata::MetadataClient;
 use crate::metadata::claims::Claims;
 use crate::metadata::map_watcher::MapWatcher;
@@ -99,7 +99,7 @@ pub(crate) struct NodeContext {
     pub identity: ClusterIdentity,
     pub hasher: TableHasher,
     pub fatal: FatalSignal,
-    pub ref_checks: Reviews,
+    pub ref_checks: ForkRefCheckQueue,
     pub pause_detector: PauseDetector,
     pub quarantine: Quarantine,
     pub claims: Claims,
@@ -120,7 +120,7 @@ impl NodeContext {
         let bucket = RetryingStore::new(store, host.clone());
         let identity = ClusterIdentity::load(&metadata, &bucket, if_empty).await?;
         let run_reader = Arc::new(RunReader::new(bucket.clone(), config.cache_sizes()));
-        let ref_checks = Reviews::default();
+        let ref_checks = ForkRefCheckQueue::default();
         Ok(Arc::new(Self {
             admission: Admission::new(&host, config.threads, config.client_memory()),
             recovery_budget: RecoveryBudget::new(config.recovery_bytes()),

@@ -1,4 +1,9 @@
-//! The queue of fork references to check. Owners and the relay fill it, and the relay empties it.
+//! The queue of fork references to check. The owner and the relay add to it, and the relay runs the
+//! checks.
+//!
+//! A check is correct whichever node runs it, however late and however often. So the queue is only
+//! in memory, and may lose checks. Compaction queues one again for every reference that keeps any
+//! records alive, and so does a request to a deleted source that only its references keep.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -6,38 +11,52 @@ use freshet_core::stream::fork::ForkRefCheck;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-const MOST_QUEUED: usize = 4096;
-const PARALLEL_REVIEWS: usize = 64;
+const CAPACITY: usize = 4096;
 
 #[derive(Default)]
-pub(crate) struct Reviews {
-    queue: Mutex<Queue>,
-    pub asked: Notify,
+pub(crate) struct ForkRefCheckQueue {
+    queued: Mutex<QueuedChecks>,
+    added: Notify,
 }
 
 #[derive(Default)]
-struct Queue {
+struct QueuedChecks {
     order: VecDeque<ForkRefCheck>,
+    /// The same checks as in `order`, for finding duplicates.
     members: BTreeSet<ForkRefCheck>,
 }
 
-impl Reviews {
-    pub fn ask(&self, ref_check: ForkRefCheck) {
-        let mut queue = self.queue.lock();
-        if queue.order.len() < MOST_QUEUED && queue.members.insert(ref_check.clone()) {
-            queue.order.push_back(ref_check);
-            self.asked.notify_one();
+impl ForkRefCheckQueue {
+    /// Queues a check, unless it is queued already or the queue is full.
+    pub fn ask(&self, check: ForkRefCheck) {
+        let mut queued = self.queued.lock();
+        if queued.order.len() < CAPACITY && queued.members.insert(check.clone()) {
+            queued.order.push_back(check);
+            self.added.notify_one();
         }
     }
 
-    /// Whether there is room for those who can wait, beside those who cannot.
+    /// Whether the queue is less than half full. Background work adds checks only then, which leaves
+    /// room for those that requests add.
     pub fn is_mostly_free(&self) -> bool {
-        self.queue.lock().order.len() < MOST_QUEUED / 2
+        self.queued.lock().order.len() < CAPACITY / 2
     }
 
-    pub fn take(&self) -> Vec<ForkRefCheck> {
-        let Queue { order, members } = &mut *self.queue.lock();
-        let taken = order.drain(..order.len().min(PARALLEL_REVIEWS));
-        taken.filter(|ref_check| members.remove(ref_check)).collect()
+    /// Waits until there are checks, and takes the oldest, up to `limit`.
+    pub async fn take(&self, limit: usize) -> Vec<ForkRefCheck> {
+        loop {
+            let checks = self.queued.lock().take(limit);
+            if !checks.is_empty() {
+                return checks;
+            }
+            self.added.notified().await;
+        }
+    }
+}
+
+impl QueuedChecks {
+    fn take(&mut self, limit: usize) -> Vec<ForkRefCheck> {
+        let oldest = self.order.drain(..self.order.len().min(limit));
+        oldest.filter(|check| self.members.remove(check)).collect()
     }
 }

@@ -1,10 +1,10 @@
-//! Serving other nodes: their relays' links, and their liveness probes.
+//! The listener for other nodes: it serves their relays' links, and answers their liveness probes.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use freshet_core::codec;
 use freshet_host::{Backoff, Connection, Network, ThreadPool};
@@ -14,29 +14,31 @@ use parking_lot::Mutex;
 
 use crate::owner::Owner;
 use crate::peer::handshake::{self, Purpose};
-use crate::peer::pipe::{self, Outbox};
+use crate::peer::packets::read_packets;
+use crate::peer::send_buffer::SendBuffer;
 use crate::peer::wire::{PeerRequest, PeerResponse};
 use crate::peer::{Caller, probe};
+use crate::timing::relay::{LINK_IDLE_TIMEOUT, PEER_HANDSHAKE_TIMEOUT};
 
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(2);
-/// Several times the longest gap between a relay's pings.
-const SILENCE_LIMIT: Duration = Duration::from_secs(20);
-const MOST_CONNECTIONS: usize = 4096;
+const MAX_CONNECTIONS: usize = 4096;
 
-/// Each calling process's latest connection. It is locked while its calls are being taken.
-type Latest = Mutex<BTreeMap<u64, Arc<Turn>>>;
+/// The current link from each process, by process ID.
+type InboundLinks = Mutex<BTreeMap<u64, Arc<InboundLink>>>;
 
-struct Turn {
-    outbox: Arc<Outbox>,
+struct InboundLink {
+    send_buffer: Arc<SendBuffer>,
+    /// Held while the requests of one packet are handed to the owner.
     taking_calls: Mutex<()>,
 }
 
-/// Runs on the vital lane, so that a busy node still answers probes.
+/// Accepts connections for `owner`. It must run on the control thread, so that a busy node still
+/// answers probes.
 ///
-/// Dropping this ends every connection, which is how relays learn that the epoch is over.
-pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
+/// Dropping the future ends every connection, which is how relays learn that the epoch is over.
+pub(crate) async fn listen_forever(network: &dyn Network, owner: &Arc<Owner>) -> Infallible {
     let host = &owner.context.host;
-    let (latest, mut connections) = (Arc::<Latest>::default(), FuturesUnordered::new());
+    let links = Arc::<InboundLinks>::default();
+    let mut connections = FuturesUnordered::new();
     let mut backoff = Backoff::new(host, "accepting peers");
     loop {
         tokio::select! {
@@ -44,9 +46,10 @@ pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
             Some(ended) = connections.next() => if let Err(error) = ended {
                 tracing::debug!(%error, "a link from a peer has ended");
             },
-            accepted = network.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+            accepted = network.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok(connection) => {
-                    connections.push(host.spawn(ThreadPool::Control, serve(owner.clone(), latest.clone(), connection)));
+                    let serving = serve_connection(owner.clone(), links.clone(), connection);
+                    connections.push(host.spawn(ThreadPool::Control, serving));
                 }
                 Err(error) => backoff.wait(error).await,
             },
@@ -54,57 +57,61 @@ pub(crate) async fn listen(network: &dyn Network, owner: &Arc<Owner>) {
     }
 }
 
-async fn serve(
+async fn serve_connection(
     owner: Arc<Owner>,
-    latest: Arc<Latest>,
+    links: Arc<InboundLinks>,
     mut connection: Connection,
 ) -> io::Result<()> {
     let context = owner.context.clone();
-    let welcome = handshake::welcome(&context, &mut connection, owner.epoch);
-    match context.host.timeout(HANDSHAKE_LIMIT, welcome).await.ok_or(io::ErrorKind::TimedOut)?? {
+    let handshake = handshake::accept(&context, &mut connection, owner.epoch);
+    let accepted = context.host.timeout(PEER_HANDSHAKE_TIMEOUT, handshake).await;
+    match accepted.ok_or(io::ErrorKind::TimedOut)?? {
         (Purpose::Probe, _) => probe::answer(&context, connection).await,
         (Purpose::Link, process) => {
-            context
-                .host
-                .spawn(ThreadPool::Requests, serve_link(owner, latest, connection, process))
-                .await
+            let serving = serve_link(owner, links, connection, process);
+            context.host.spawn(ThreadPool::Requests, serving).await
         }
     }
 }
 
+/// Fences the process's previous link, and then serves this one. The relay will repeat the calls of
+/// the previous link, so if that could still deliver them later, a change could be applied twice.
 async fn serve_link(
     owner: Arc<Owner>,
-    latest: Arc<Latest>,
+    links: Arc<InboundLinks>,
     connection: Connection,
     process: u64,
 ) -> io::Result<()> {
-    // The relay will send again what it sent on its last link. If that link's calls could still
-    // come in after those, a change could be made twice.
-    let outbox = Arc::new(Outbox::within(&owner.outboxes, process));
-    let turn = Arc::new(Turn { outbox, taking_calls: Mutex::default() });
-    // `latest` stays locked, so that a third link cannot start while the second waits for the first.
-    if let Some(earlier) = latest.lock().insert(process, turn.clone()) {
-        let _not_now = earlier.taking_calls.lock();
-        earlier.outbox.close();
+    let send_buffer = Arc::new(SendBuffer::in_pool(&owner.outboxes, process));
+    let link = Arc::new(InboundLink { send_buffer, taking_calls: Mutex::default() });
+    // `links` stays locked, so that a third link cannot start while the second waits for the first.
+    if let Some(earlier) = links.lock().insert(process, link.clone()) {
+        let _no_more_calls = earlier.taking_calls.lock();
+        earlier.send_buffer.close();
     }
-    let ended = converse(&owner, connection, &turn).await;
-    turn.outbox.close();
-    latest.lock().retain(|_, other| !Arc::ptr_eq(other, &turn));
+    let ended = serve_requests(&owner, connection, &link).await;
+    link.send_buffer.close();
+    links.lock().retain(|_, other| !Arc::ptr_eq(other, &link));
     ended
 }
 
-async fn converse(owner: &Arc<Owner>, connection: Connection, turn: &Turn) -> io::Result<()> {
-    let (host, caller) = (&owner.context.host, Caller::Remote(turn.outbox.clone()));
-    let (from, to) = tokio::io::split(connection);
-    let receive = |requests: &mut dyn Iterator<Item = PeerRequest>| {
-        let _taking = turn.taking_calls.lock();
+async fn serve_requests(
+    owner: &Arc<Owner>,
+    connection: Connection,
+    link: &InboundLink,
+) -> io::Result<()> {
+    let host = &owner.context.host;
+    let caller = Caller::Remote(link.send_buffer.clone());
+    let (reader, writer) = tokio::io::split(connection);
+    let on_packet = |requests: &mut dyn Iterator<Item = PeerRequest>| {
+        let _taking = link.taking_calls.lock();
         if caller.is_gone() {
             return;
         }
         for request in requests {
             match request {
                 PeerRequest::Call(call) => owner.submit(call, &caller),
-                PeerRequest::List(inquiry) => owner.list(inquiry, &caller),
+                PeerRequest::List(request) => owner.list(request, &caller),
                 PeerRequest::Ping => caller.send(PeerResponse::Pong),
                 PeerRequest::Map(after) => owner.context.map_watcher.peek(|map| {
                     if map.position > after {
@@ -117,15 +124,15 @@ async fn converse(owner: &Arc<Owner>, connection: Connection, turn: &Turn) -> io
     let trailer =
         |packet: &mut Vec<u8>| codec::encode(&PeerResponse::Durable(owner.durable()), packet);
     let heard = AtomicBool::new(true);
-    let silence = async {
+    let idle_timeout = async {
         while heard.swap(false, Relaxed) {
-            host.sleep(SILENCE_LIMIT).await;
+            host.sleep(LINK_IDLE_TIMEOUT).await;
         }
     };
     tokio::select! {
         biased;
-        read = pipe::read_packets(from, || heard.store(true, Relaxed), receive) => read,
-        written = turn.outbox.drain(host, to, trailer) => written,
-        () = silence => Err(io::ErrorKind::TimedOut.into()),
+        read = read_packets(reader, || heard.store(true, Relaxed), on_packet) => read,
+        written = link.send_buffer.drain(host, writer, trailer) => written,
+        () = idle_timeout => Err(io::ErrorKind::TimedOut.into()),
     }
 }

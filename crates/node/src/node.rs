@@ -163,7 +163,7 @@ impl Node {
         state.epoch.as_ref().is_some_and(|(_, watch)| !watch.is_early())
             && !state.draining
             && self.supervisor.context.pause_detector.is_steady()
-            && !self.supervisor.relay.cut_off.is_certain()
+            && !self.supervisor.relay.isolation.is_isolated()
     }
 
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does
@@ -184,7 +184,7 @@ impl Node {
         let mut gauges = Gauges {
             cached_bytes: context.run_reader.cached_bytes(),
             waiting_bytes: context.admission.requests.memory().used(),
-            readers: relay.readers(),
+            readers: relay.subscriptions.count_readers(),
             unchecked_limit_bytes: context.config.log_bytes(),
             waiting_limit_bytes: context.admission.requests.memory().limit(),
             store_silence_s: context.bucket.stalled().as_secs_f64(),

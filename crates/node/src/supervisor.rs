@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use crate::context::NodeContext;
 use crate::control::{Controller, recover};
 use crate::fatal::Fatal;
-use crate::listener::listen;
+use crate::listener::listen_forever;
 use crate::owner::Owner;
 use crate::relay::Relay;
 
@@ -53,22 +53,17 @@ impl Supervisor {
         struct Shut(Arc<Supervisor>);
         impl Drop for Shut {
             fn drop(&mut self) {
-                self.0.relay.shut();
+                self.0.relay.shut_down();
                 self.0.state.send_modify(|state| (state.epoch, state.over) = (None, true));
             }
         }
         let _shut = Shut(self.clone());
-        let (context, relay) = (self.context.clone(), self.relay.clone());
+        let context = self.context.clone();
         let _follower = self
             .context
             .host
             .spawn(ThreadPool::Requests, async move { context.map_watcher.run().await });
-        let _relay =
-            self.context.host.spawn(ThreadPool::Requests, async move { relay.run().await });
-        let _pacer =
-            self.context.host.spawn(ThreadPool::Requests, self.relay.clone().pace_deferred_calls());
-        let _reviews =
-            self.context.host.spawn(ThreadPool::Requests, self.relay.clone().review_anchors());
+        let _relay = self.relay.start();
         let (vital, live) = (self.context.clone(), self.context.clone());
         let _pulse = [
             self.context
@@ -84,7 +79,7 @@ impl Supervisor {
             .host
             .spawn(ThreadPool::Requests, async move { context.quarantine.run(&context).await });
         let relay = self.relay.clone();
-        let claims = async move { relay.context.watch_claims(|| relay.links.own_epoch()).await };
+        let claims = async move { relay.context.watch_claims(|| relay.peers.own_epoch()).await };
         let _claims = self.context.host.spawn(ThreadPool::Requests, claims);
         let supervisor = async {
             tokio::select! {
@@ -92,7 +87,7 @@ impl Supervisor {
                 () = self.leave.notified() => {}
                 () = self.live() => {}
             }
-            let last = self.relay.links.own_epoch();
+            let last = self.relay.peers.own_epoch();
             self.context.host.timeout(LEAVE_LIMIT, self.bury(last)).await;
         };
         if let Err(fatal) = self.context.fatal.guard(supervisor).await {
@@ -130,8 +125,7 @@ impl Supervisor {
             sealed: false,
         };
         let epoch = context.metadata.join(member.clone()).await;
-        self.relay.links.set_own_epoch(epoch);
-        self.relay.drop_links(|node| node == epoch);
+        self.relay.peers.set_own_epoch(epoch);
         context.quarantine.set_epoch(epoch);
         let owner = Owner::new(context.clone(), epoch);
         let watch = Controller::new(self.relay.clone(), owner.clone());
@@ -147,7 +141,7 @@ impl Supervisor {
         let (network, listener) = (self.network.clone(), owner.clone());
         let _peers = context
             .host
-            .spawn(ThreadPool::Control, async move { listen(&*network, &listener).await });
+            .spawn(ThreadPool::Control, async move { listen_forever(&*network, &listener).await });
         let conditional = loop {
             let (ledger, _) = context.trusted_ledger(&Wanted::Objects(epoch, Vec::new())).await;
             // Until its first mark, nothing keeps a cluster from being emptied and created anew.
@@ -174,7 +168,7 @@ impl Supervisor {
         let (relay, local) = (self.relay.clone(), owner.clone());
         let _local = context
             .host
-            .spawn(ThreadPool::Requests, async move { relay.link_locally(local).await });
+            .spawn(ThreadPool::Requests, async move { relay.pool.run_local_link(local).await });
         self.state.send_modify(|state| state.epoch = Some((owner.clone(), watch.clone())));
         tracing::info!(%epoch, "joined the cluster");
         tokio::select! {

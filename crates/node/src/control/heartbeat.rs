@@ -23,7 +23,7 @@ pub(super) fn longest_gap(map: &ClusterMap) -> Duration {
 impl Controller {
     /// The node asks for no shards during its `probation`, unless nobody else will have them.
     pub async fn keep_beating(self: Arc<Self>, probation: Duration) {
-        let (context, links) = (&self.context, &self.relay.links);
+        let (context, links) = (&self.context, &self.relay.peers);
         let (begun, mut settled, mut free_since) = (context.host.now(), false, None);
         let _loads = context.host.spawn(ThreadPool::Requests, self.clone().measure_loads());
         loop {
@@ -38,12 +38,12 @@ impl Controller {
             free_since = has_free.then(|| free_since.unwrap_or(now));
             let is_needed = free_since.is_some_and(|since| now - since >= UNCLAIMED);
             settled |= (is_needed || now - begun >= probation)
-                && links.get(self.owner.epoch).is_some()
+                && links.link(self.owner.epoch).is_some()
                 && links.has_tried_neighbours(&map);
             let report = NodeReport {
                 settled,
                 unreachable: links.unreachable(&map),
-                doubted: links.doubted(),
+                doubted: links.suspected(),
                 stalled: context.bucket.stalled(),
                 log_lag: self.owner.stalled(),
                 behind: self.last_behind.lock().is_some_and(|at| now - at < BEHIND_FOR),

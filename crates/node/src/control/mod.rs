@@ -100,7 +100,7 @@ impl Controller {
         loop {
             let map = self.context.map();
             let beat = failure_detector::heartbeat_interval(&map);
-            let refused = self.relay.links.refused_wards(&map);
+            let refused = self.relay.peers.refused_neighbours(&map);
             // A new elder may be the steward, and must not place shards by a survey that is seconds old.
             let is_elder = self.is_elder(&map);
             if !std::mem::replace(&mut was_elder, is_elder) && is_elder {
@@ -119,7 +119,7 @@ impl Controller {
                 let survey = self.survey();
                 let silence = refused.iter().filter_map(|node| Some(survey.get(node)?.age)).max();
                 let limit =
-                    failure_detector::dead_after_refusals(&map, self.relay.links.refused().len());
+                    failure_detector::dead_after_refusals(&map, self.relay.peers.refused().len());
                 let to_go = silence.map(|age| limit.saturating_sub(age));
                 next_alarm = asked + to_go.unwrap_or_default();
             }
@@ -182,7 +182,7 @@ impl Controller {
         let in_contact = contact.map_or(Duration::ZERO, |(since, until)| until - since);
         drop(contact);
 
-        let links = &self.relay.links;
+        let links = &self.relay.peers;
         let late = failure_detector::late_nodes(map, survey, in_contact);
         if self.is_elder(map) {
             late.iter().for_each(|&other| _ = links.prober.probe(other));

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use freshet_admission::MemoryPermit;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::pipe::Outbox;
+use super::send_buffer::SendBuffer;
 use super::wire::PeerResponse;
 
-/// The owner's end: where answers and updates go. Cheap to clone.
+/// The relay that made a call, as the owner sees it: where answers and updates go. Cheap to clone.
 #[derive(Clone)]
 pub(crate) enum Caller {
-    /// Bounded by the relay's limit on calls, and the owner's on entries.
+    /// This node's own relay. The channel needs no bound of its own, because the relay limits its
+    /// calls, and the owner limits the WAL entries that updates come from.
     Local(UnboundedSender<PeerResponse>),
-    Remote(Arc<Outbox>),
-    /// The owner's own errands.
+    Remote(Arc<SendBuffer>),
+    /// The owner itself has made the call, and needs no answer.
     Nobody,
 }
 
@@ -22,39 +23,43 @@ impl Caller {
     pub fn send(&self, response: PeerResponse) {
         match self {
             Self::Local(responses) => drop(responses.send(response)),
-            Self::Remote(outbox) => outbox.send(&response),
+            Self::Remote(buffer) => buffer.send(&response),
             Self::Nobody => {}
         }
     }
 
-    /// Whatever is sent later may overtake this. Its `memory` is held until it has been sent.
+    /// Sends a response that may be large, and that later ones may overtake. `memory` is held until
+    /// it has been sent.
     pub fn send_bulky(&self, response: PeerResponse, memory: Option<MemoryPermit>) {
         match self {
-            Self::Remote(outbox) => outbox.send_bulky(&response, memory),
+            Self::Remote(buffer) => buffer.send_bulk(&response, memory),
             Self::Local(_) | Self::Nobody => self.send(response),
         }
     }
 
+    /// See [`SendBuffer::quantum_bytes`].
     pub fn turn_bytes(&self) -> usize {
         match self {
-            Self::Remote(outbox) => outbox.turn_bytes(),
+            Self::Remote(buffer) => buffer.quantum_bytes(),
             Self::Local(_) | Self::Nobody => usize::MAX,
         }
     }
 
+    /// See [`SendBuffer::max_read_bytes`].
     pub fn read_bytes(&self) -> usize {
         match self {
-            Self::Remote(outbox) => outbox.read_bytes(),
+            Self::Remote(buffer) => buffer.max_read_bytes(),
             Self::Local(_) | Self::Nobody => usize::MAX,
         }
     }
 
     pub fn is_congested(&self) -> bool {
-        matches!(self, Self::Remote(outbox) if outbox.is_congested())
+        matches!(self, Self::Remote(buffer) if buffer.is_congested())
     }
 
+    /// Whether the link has closed.
     pub fn is_gone(&self) -> bool {
-        matches!(self, Self::Remote(outbox) if outbox.is_closed())
+        matches!(self, Self::Remote(buffer) if buffer.is_closed())
     }
 }
 

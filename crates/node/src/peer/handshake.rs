@@ -1,7 +1,8 @@
-//! How two nodes prove to each other that they know the cluster's secret, without sending it.
+//! Mutual authentication by HMAC challenge and response: two nodes prove to each other that they know
+//! the cluster's secret, without sending it.
 //!
-//! A copy of the database knows the secret too, and its map lists the original's nodes. So they also
-//! compare their claims on the bucket, which are equal only if they use the same database.
+//! A copy of the database knows the secret too, and its map lists the original's nodes. So the nodes
+//! also compare their claims on the bucket, which are equal only if they use the same database.
 
 use std::io;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    /// The first word of a connection. Its last byte is the version of the peer protocol.
+    /// The first eight bytes of a connection. The last is the version of the peer protocol.
     const fn magic(self) -> u64 {
         u64::from_be_bytes(match self {
             Self::Link => *b"freshet4",
@@ -33,17 +34,17 @@ impl Purpose {
     }
 }
 
-/// The magic, the dialer's epoch, the epoch that it wants, its process, two random numbers, and the
-/// generation and nonce of its claim.
+/// The dialer's first message: the magic, its epoch, the epoch that it wants to reach, its process
+/// ID, two random numbers, and the generation and nonce of its claim.
 type Hello = [u64; 8];
-/// The listener's epoch, two random numbers, and the generation and nonce of its claim.
+/// The listener's reply: its epoch, two random numbers, and the generation and nonce of its claim.
 type Welcome = [u64; 5];
 
-/// This process as the calling end of connections.
+/// This process as the dialling end of connections.
 pub(crate) struct Dialer {
     pub context: Arc<NodeContext>,
     network: Arc<dyn Network>,
-    /// Tells this process from others across its node epochs.
+    /// A random ID for this process, which stays the same across its node epochs.
     process: u64,
     /// This node's latest epoch.
     pub epoch: AtomicU64,
@@ -54,7 +55,8 @@ impl Dialer {
         Self { process: context.host.random(), epoch: AtomicU64::new(0), context, network }
     }
 
-    /// Connects to `node`. Returns `None` if it is no longer at its address, or in the map.
+    /// Connects to `node`. Returns `None` if it is not in the map, or something else answers at its
+    /// address.
     pub async fn connect(
         &self,
         node: NodeEpoch,
@@ -66,15 +68,17 @@ impl Dialer {
         let Some(address) = address else { return Ok(None) };
         let mut connection = self.network.connect(&address).await?;
 
-        let (own, random) = (self.epoch.load(Relaxed), || context.host.random());
+        let own = self.epoch.load(Relaxed);
+        let random = || context.host.random();
         let pairing = context.claims.pairing();
         let [generation, nonce] = claim_words(pairing.claim);
         let hello =
             [purpose.magic(), own, node.0, self.process, random(), random(), generation, nonce];
-        connection.write_all(&words(&hello)).await?;
+        connection.write_all(&encode_words(&hello)).await?;
         let welcome = read_words(&mut connection).await?;
-        let genuine = check(&mut connection, proof(&pairing, b"listener", hello, welcome)).await?;
-        if !genuine || welcome[0] != node.0 {
+        let is_genuine =
+            verify_proof(&mut connection, proof(&pairing, b"listener", hello, welcome)).await?;
+        if !is_genuine || welcome[0] != node.0 {
             return Ok(None);
         }
         let proof = proof(&pairing, b"dialer", hello, welcome).finalize().into_bytes();
@@ -84,8 +88,9 @@ impl Dialer {
     }
 }
 
-/// Returns what the dialer wants, and the number that its process goes by.
-pub(crate) async fn welcome(
+/// The listener's side of the handshake. Returns what the connection is for, and the dialer's
+/// process ID.
+pub(crate) async fn accept(
     context: &NodeContext,
     connection: &mut Connection,
     own: NodeEpoch,
@@ -98,10 +103,12 @@ pub(crate) async fn welcome(
     let pairing = context.claims.pairing();
     let [generation, nonce] = claim_words(pairing.claim);
     let welcome = [own.0, context.host.random(), context.host.random(), generation, nonce];
-    let mut reply = words(&welcome);
+    let mut reply = encode_words(&welcome);
     reply.extend(proof(&pairing, b"listener", hello, welcome).finalize().into_bytes());
     connection.write_all(&reply).await?;
-    if check(connection, proof(&pairing, b"dialer", hello, welcome)).await? && wanted == own.0 {
+    if verify_proof(connection, proof(&pairing, b"dialer", hello, welcome)).await?
+        && wanted == own.0
+    {
         compare_claims(context, hello, welcome).map(|()| (purpose, process))
     } else {
         Err(io::Error::other("the caller does not know the cluster's secret"))
@@ -112,8 +119,9 @@ fn claim_words(claim: BucketClaim) -> [u64; 2] {
     [claim.generation.0, claim.nonce]
 }
 
-/// Claims also differ for a moment after the database has restarted, until the node that is behind has
-/// asked it again. So this is an error to retry, and no sign that the peer has gone.
+/// Fails if the two nodes have different claims on the bucket. That also happens for a moment after
+/// the database has restarted, until both have queried it again. So the failure is one to retry, and
+/// does not show that the peer has gone.
 fn compare_claims(context: &NodeContext, hello: Hello, welcome: Welcome) -> io::Result<()> {
     if hello.last_chunk::<2>() == welcome.last_chunk() {
         return Ok(());
@@ -123,17 +131,17 @@ fn compare_claims(context: &NodeContext, hello: Hello, welcome: Welcome) -> io::
 }
 
 fn proof(pairing: &Pairing, role: &[u8], hello: Hello, welcome: Welcome) -> Hmac<Sha256> {
-    let mac = Hmac::new_from_slice(&words(&pairing.peer_secret)).expect("any key will do");
-    mac.chain_update(role).chain_update(words(&hello)).chain_update(words(&welcome))
+    let mac = Hmac::new_from_slice(&encode_words(&pairing.peer_secret)).expect("any key will do");
+    mac.chain_update(role).chain_update(encode_words(&hello)).chain_update(encode_words(&welcome))
 }
 
-async fn check(connection: &mut Connection, expected: Hmac<Sha256>) -> io::Result<bool> {
+async fn verify_proof(connection: &mut Connection, expected: Hmac<Sha256>) -> io::Result<bool> {
     let mut proof = [0; 32];
     connection.read_exact(&mut proof).await?;
     Ok(expected.verify_slice(&proof).is_ok())
 }
 
-fn words(words: &[u64]) -> Vec<u8> {
+fn encode_words(words: &[u64]) -> Vec<u8> {
     words.iter().flat_map(|word| word.to_be_bytes()).collect()
 }
 

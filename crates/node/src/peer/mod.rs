@@ -1,9 +1,15 @@
-//! Links between a relay and an owner. Each carries any number of requests at once, in order.
+//! The protocol between nodes.
+//!
+//! A *link* is a connection from a relay to an owner, which multiplexes any number of requests and
+//! delivers them in order. It begins with a [`handshake`], and then carries the messages of [`wire`]
+//! in [`packets`]. A [`probe`] uses a connection of its own. The relay dials and the listener
+//! accepts; this module knows neither of them.
 
 mod caller;
 pub(crate) mod handshake;
-pub(crate) mod pipe;
+pub(crate) mod packets;
 pub(crate) mod probe;
+pub(crate) mod send_buffer;
 pub mod wire;
 
 pub(crate) use caller::Caller;

@@ -1,4 +1,4 @@
-//! What a relay and an owner say to each other.
+//! The messages between a relay and an owner.
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::ClusterMap;
@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::TrafficClass;
 
+/// A message from a relay to an owner.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerRequest {
     Call(Call),
     Ping,
-    /// From a node that cannot reach the database: any map that is newer than this.
+    /// Asks for the cluster map, if it is newer than this. Sent when the database is silent.
     Map(LogPosition),
     List(ListRequest),
 }
@@ -26,10 +27,10 @@ pub enum PeerRequest {
 pub struct ListRequest {
     pub serial: u64,
     pub tenant: Tenant,
-    /// In order. Unless the owner serves them all, it answers that it is unavailable.
+    /// The name hashes to cover, in order. An owner that does not serve them all refuses the request.
     pub hashes: Vec<HashRange>,
     pub names: NameRange,
-    /// Of the whole page.
+    /// The most streams in the whole page, of which this owner's are only a part.
     pub limit: usize,
 }
 
@@ -41,37 +42,39 @@ impl ListRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListResponse {
     pub page: ListPage,
-    /// Those of its streams that seem to have expired, or whose oldest records do.
+    /// The streams in the page that seem to have expired, or whose oldest records do.
     pub lapsed: Vec<StreamName>,
 }
 
+/// One operation on one stream, which a relay asks of the stream's owner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
-    /// Unique in the cluster's life, so it also serves as the ID of a stream that the call creates.
+    /// The call's ID. It is unique in the cluster's life, so a stream that the call creates gets it too.
     pub id: StreamId,
     pub name: StreamName,
-    /// The tenure that the relay means. An owner waits for a later one, and turns away an earlier.
+    /// The epoch of the stream's shard, according to the relay's map. An owner that has yet to reach
+    /// that epoch makes the call wait, and one that is past it turns the call away.
     pub epoch: StreamEpoch,
-    /// Set if an earlier sending may have taken effect.
+    /// When the call was first sent, if that attempt may have taken effect.
     pub first_sent: Option<LogicalTime>,
     pub class: TrafficClass,
     pub kind: CallKind,
 }
 
 impl Call {
-    /// One that no client has made, and that creates nothing.
+    /// A call that no client has made. It has no ID of its own, so it must create nothing.
     pub(crate) fn internal(name: StreamName, epoch: StreamEpoch, kind: CallKind) -> Self {
-        let (id, first_sent, class) = Default::default();
-        Self { id, name, epoch, first_sent, class, kind }
+        let class = TrafficClass::default();
+        Self { id: StreamId::default(), name, epoch, first_sent: None, class, kind }
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CallKind {
     Do(Op),
-    /// Read, and send every later update of the stream over this link.
+    /// Reads, and subscribes this link to the stream's later updates.
     Follow(Read),
-    /// Has no answer.
+    /// Ends this link's subscription. It gets no answer.
     Unfollow,
     Fork(Box<ForkStep>),
 }
@@ -91,7 +94,7 @@ impl CallKind {
         }
     }
 
-    /// Whether a stream can take it twice with the effect and the answer of once.
+    /// Whether the call is idempotent: making it twice has the effect and the answer of making it once.
     pub fn is_repeatable(&self) -> bool {
         !matches!(self, Self::Do(op) if !op.is_repeatable())
     }
@@ -105,7 +108,7 @@ impl CallKind {
         1024 + self.record_bytes()
     }
 
-    /// The size of the records that it brings.
+    /// The size of the records in the call.
     pub fn record_bytes(&self) -> usize {
         match self {
             Self::Do(op) => op.bytes(),
@@ -115,29 +118,30 @@ impl CallKind {
     }
 }
 
-/// Finds a call again in its relay.
+/// Identifies a call in its relay's call table.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CallKey {
     pub hash: NameHash,
     pub serial: u64,
 }
 
+/// A message from an owner to a relay.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PeerResponse {
     Answer(CallKey, Outcome),
-    /// The call has had no effect, and the tenure that it meant is over or ending.
+    /// The call has had no effect, because the shard's epoch that it named is over or ending.
     NotOwner(CallKey),
     Update(StreamName, Update),
-    /// The owner's durable prefix. It ends every packet, and so also answers a ping.
+    /// The owner's durable prefix. It ends every packet.
     Durable(BatchNo),
     Map(Box<ClusterMap>),
-    /// To a ping. Updates flow without one, and so do not show that the owner can hear.
+    /// The answer to a ping. Unlike an update, it shows that the owner can still hear the relay.
     Pong,
-    /// To the inquiry with this serial.
+    /// The answer to the list request with this serial.
     List(u64, Result<ListResponse, Refusal>),
 }
 
-/// Something durable has happened to a stream that the relay follows.
+/// Something durable has happened to a stream that the relay subscribes to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Update {
     Written {

@@ -1,175 +1,130 @@
-//! The part of a node that takes any request and sees it through to the stream's owner.
+//! The relay: the part of a node that takes any request to the stream's owner, wherever that is.
+//!
+//! Each of its parts uses only those listed before it:
+//!
+//! - [`peers`] keeps a link to each owner, and knows which peers have fallen silent;
+//! - [`calls`] sends calls over the links in order, and holds them through a handoff or an overload;
+//! - [`tails`] shares one subscription among all of this node's readers of a stream;
+//! - [`forks`] and [`list`] serve the requests that involve more than one owner;
+//! - [`maintenance`] is the loop that keeps all of these in step with the cluster map.
+//!
+//! An append enters at [`CallTable::submit`], and its answer at [`CallTable::receive_answer`].
+//!
+//! Locks are taken in this order: subscriptions, calls, the pacer or the peer table, and then those
+//! of the local owner.
 
 mod calls;
-mod cut_off;
-mod dial;
-mod fates;
-mod feeds;
 mod forks;
-mod held;
-mod inherited;
-mod link;
-mod links;
-mod listing;
-mod pacer;
-mod prober;
-mod ref_checks;
-mod series;
-mod stand_in;
-mod tail;
+mod list;
+mod maintenance;
+mod peers;
+mod tails;
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::time::Duration;
+use std::convert::Infallible;
+use std::sync::{Arc, Weak};
 
-use freshet_admission::MemoryPool;
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::ClusterMap;
-use freshet_host::Network;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
+use freshet_host::{Network, Task, ThreadPool};
 
-use self::fates::InDoubtWrites;
-use self::held::HoldReason;
-use self::link::Link;
-use self::links::Links;
-pub use self::series::OrderedCalls;
-pub use self::tail::Tail;
+pub use self::calls::OrderedCalls;
+use self::calls::{CallTable, DeferredCalls};
+use self::forks::{ForkCreator, ForkRefChecker, InheritedReader};
+use self::list::ListClient;
+use self::maintenance::Maintenance;
+pub(crate) use self::peers::PeerTable;
+use self::peers::{IsolationDetector, LinkObserver, PeerLink, PeerPool};
+use self::tails::Subscriptions;
+pub use self::tails::Tail;
 use crate::context::NodeContext;
 use crate::peer::wire::PeerResponse;
-use crate::stripes::Stripes;
 
-/// How often the calls are looked over: while some are held, and otherwise.
-const ANXIOUS: Duration = Duration::from_millis(20);
-const CALM: Duration = Duration::from_millis(250);
-
-/// Locks are taken in this order: feeds, calls, the pacer or links, and then the local owner's.
+/// Builds and starts the relay's parts, and hands each response from an owner to the right one.
 pub(crate) struct Relay {
     pub context: Arc<NodeContext>,
-    pub links: Links,
-    calls: Stripes<calls::Queues>,
-    feeds: Stripes<feeds::Feeds>,
-    stand_ins: stand_in::StandIns,
-    inquiries: listing::Inquiries,
-    serial: AtomicU64,
-    pacer: pacer::Pacer,
-    inbox_memory: Arc<MemoryPool>,
-    /// The worst that has come up since the calls were last looked over.
-    hindrance: Mutex<HoldReason>,
-    stirred: Notify,
-    pub cut_off: cut_off::CutOff,
+    pub peers: Arc<PeerTable>,
+    pub pool: Arc<PeerPool>,
+    pub isolation: Arc<IsolationDetector>,
+    pub calls: Arc<CallTable>,
+    pub subscriptions: Arc<Subscriptions>,
+    pub lists: ListClient,
+    pub forks: ForkCreator,
+    inherited_reader: Arc<InheritedReader>,
+}
+
+/// The relay's background tasks, which stop when this is dropped.
+pub(crate) struct RelayTasks {
+    _fork_ref_checker: Task<Infallible>,
+    _deferred_calls: Task<Infallible>,
+    _maintenance: Task<Infallible>,
 }
 
 impl Relay {
     pub fn new(context: Arc<NodeContext>, network: Arc<dyn Network>) -> Arc<Self> {
-        Arc::new(Self {
-            links: Links::new(context.clone(), network),
-            calls: Stripes::default(),
-            feeds: Stripes::default(),
-            stand_ins: stand_in::StandIns::default(),
-            inquiries: listing::Inquiries::default(),
-            serial: AtomicU64::new(0),
-            pacer: pacer::Pacer::default(),
-            inbox_memory: MemoryPool::new(context.config.inbox_bytes()),
-            hindrance: Mutex::default(),
-            stirred: Notify::new(),
-            cut_off: cut_off::CutOff::default(),
-            context,
+        Arc::new_cyclic(|relay: &Weak<Self>| {
+            let pool = Arc::new(PeerPool::new(context.clone(), network, relay.clone()));
+            let peers = pool.table.clone();
+            let isolation = Arc::new(IsolationDetector::new(context.clone(), peers.clone()));
+            let calls = Arc::new(CallTable::new(context.clone(), pool.clone()));
+            Self {
+                subscriptions: Subscriptions::new(calls.clone(), isolation.clone()),
+                lists: ListClient::new(calls.clone()),
+                forks: ForkCreator::new(calls.clone()),
+                inherited_reader: Arc::new(InheritedReader::new(calls.clone())),
+                context,
+                peers,
+                pool,
+                isolation,
+                calls,
+            }
         })
     }
 
-    /// Says that a held call may be able to go on.
-    pub fn stir(&self) {
-        self.hold(HoldReason::Other);
-    }
-
-    fn hold(&self, hindrance: HoldReason) {
-        let mut worst = self.hindrance.lock();
-        if *worst < hindrance {
-            *worst = hindrance;
-            self.stirred.notify_one();
+    pub fn start(&self) -> RelayTasks {
+        let host = &self.context.host;
+        let maintenance = Maintenance::new(
+            self.calls.clone(),
+            self.subscriptions.clone(),
+            self.isolation.clone(),
+        );
+        let deferred_calls = DeferredCalls::new(self.calls.clone());
+        let fork_ref_checker = ForkRefChecker::new(self.calls.clone());
+        RelayTasks {
+            _maintenance: host.spawn(ThreadPool::Requests, maintenance.run_forever()),
+            _deferred_calls: host.spawn(ThreadPool::Requests, deferred_calls.send_forever()),
+            _fork_ref_checker: host.spawn(ThreadPool::Requests, fork_ref_checker.run_forever()),
         }
     }
 
-    pub fn receive(self: &Arc<Self>, link: &Arc<Link>, response: PeerResponse) {
+    /// Closes every link, and fails the calls that are waiting and all that come later.
+    pub fn shut_down(&self) {
+        self.peers.remove(|_| true);
+        self.calls.shut_down();
+    }
+}
+
+impl LinkObserver for Relay {
+    fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse) {
         match response {
-            PeerResponse::Answer(ticket, outcome) => self.answer(link, ticket, outcome),
-            PeerResponse::NotOwner(ticket) => self.turn_back(link, ticket),
-            PeerResponse::Update(name, update) => self.deliver(&name, update),
-            PeerResponse::List(serial, found) => self.inquiries.answer(serial, found),
+            PeerResponse::Answer(key, outcome) => {
+                self.calls.receive_answer(link, key, outcome, |read, referral| {
+                    self.inherited_reader.complete(read, referral);
+                });
+            }
+            PeerResponse::NotOwner(key) => self.calls.receive_not_owner(link, key),
+            PeerResponse::Update(name, update) => self.subscriptions.receive(&name, update),
+            PeerResponse::List(serial, response) => self.lists.receive(serial, response),
+            // The link's own task deals with these.
             PeerResponse::Durable(_) | PeerResponse::Map(_) | PeerResponse::Pong => {}
         }
     }
 
-    pub fn reset_readers_of(&self, owner: NodeEpoch) {
+    fn on_link_lost(&self, peer: NodeEpoch) {
         let map = self.context.map();
-        self.reset_readers(|hash| map.shard_of(hash).owner() == Some(owner));
+        self.subscriptions.interrupt(|hash| map.shard_of(hash).owner() == Some(peer));
+        self.calls.hold_signal.request_scan();
     }
 
-    /// Keeps links, readers and held calls in step with the cluster map.
-    pub async fn run(self: &Arc<Self>) {
-        let (host, mut maps) = (&self.context.host, self.context.map_watcher.maps());
-        let mut known = Arc::<ClusterMap>::default();
-        let (mut asked, mut next_hurry) = (host.now(), host.now());
-        let (mut known_routes, mut next_pass) = (None, host.now());
-        let mut fates = InDoubtWrites::default();
-        loop {
-            let map = maps.borrow_and_update().clone();
-            self.follow_members(&map);
-            if self.cut_off.update(&self.context, &self.links, &map) {
-                tracing::warn!("this node is cut off from its peers, and is not ready");
-                self.reset_readers(|_| true);
-            }
-            if map.position != known.position {
-                self.reset_readers(|hash| {
-                    let (before, now) = (known.shard_of(hash), map.shard_of(hash));
-                    (before.epoch, &before.ownership) != (now.epoch, &now.ownership)
-                });
-                known = map;
-            }
-            self.shed_unread();
-            self.stand_ins.start(self);
-            // A dead owner leaves tens of thousands of calls held, too many to look over in vain.
-            let routes = Some((known.position, self.links.lively()));
-            if routes != known_routes
-                || host.now() >= next_pass
-                || *self.hindrance.lock() == HoldReason::Other
-            {
-                (known_routes, next_pass) = (routes, host.now() + CALM);
-                *self.hindrance.lock() = HoldReason::None;
-                let found = self.attend_to_held(&mut fates);
-                let mut worst = self.hindrance.lock();
-                *worst = found.max(*worst);
-            }
-            let holding = *self.hindrance.lock() != HoldReason::None;
-            // In a failover every node holds calls, and the database has more urgent work.
-            if holding && host.now() >= next_hurry {
-                next_hurry = host.now() + self.context.map_watcher.pace() * 4;
-                self.context.map_watcher.hurry();
-            }
-            // A map grows with the cluster, and a slow database is slow for every node at once.
-            let patience = CALM.max(self.context.map_watcher.pace() * 25);
-            if self.context.map_watcher.silence() > patience && host.now() - asked >= patience {
-                asked = host.now();
-                let links = self.links.open();
-                let some = links.iter().cycle().skip(host.random() as usize % 1024);
-                some.take(links.len().min(3)).for_each(|link| link.ask_for_map(known.position));
-            }
-            let anxious = ANXIOUS.max(self.context.map_watcher.pace() * 2).min(CALM);
-            // A burst of calls that are turned back is looked over once, not once for each.
-            host.sleep(ANXIOUS / 4).await;
-            tokio::select! {
-                biased;
-                _ = maps.changed() => {}
-                () = self.stirred.notified() => {}
-                () = host.sleep(if holding { anxious } else { CALM }) => {}
-            }
-        }
-    }
-
-    /// Fails what is waiting, and whatever comes later.
-    pub fn shut(&self) {
-        self.drop_links(|_| true);
-        self.abandon_calls();
+    fn on_peer_changed(&self) {
+        self.calls.hold_signal.request_scan();
     }
 }

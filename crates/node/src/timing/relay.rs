@@ -1,1 +1,120 @@
-//! The timers of the relay and of the links between peers.
+//! The timers of the relay, and of the links between relays and owners.
+
+use std::time::Duration;
+
+// Calls.
+
+/// How long after its request arrived a call fails, if it has no answer. It is a little under the
+/// 10 s within which a client is promised one, because deadlines are checked only periodically.
+pub(crate) const CALL_DEADLINE: Duration = Duration::from_millis(9500);
+/// The time that an append needs to become durable, with a margin. A call gets this long even if
+/// its request has already queued until the deadline, and a deferred call with less left is refused.
+pub(crate) const MIN_CALL_TIME: Duration = Duration::from_millis(1500);
+
+// The maintenance loop, which sends held calls and enforces deadlines.
+
+/// The shortest time between two runs of the loop, so that a burst of wake-ups causes one scan.
+pub(crate) const MAINTENANCE_DEBOUNCE: Duration = Duration::from_millis(5);
+/// The interval while calls are held, which is the delay that the relay adds to a handoff. A large
+/// cluster stretches it, as far as [`MAINTENANCE_IDLE_INTERVAL`].
+pub(crate) const MAINTENANCE_BUSY_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval while no call is held, and the age at which a scan of all calls is repeated.
+pub(crate) const MAINTENANCE_IDLE_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the database may be silent before the relay asks its peers for the cluster map. A large
+/// cluster stretches it.
+pub(crate) const ASK_PEERS_FOR_MAP_AFTER: Duration = Duration::from_millis(250);
+
+// Backpressure from owners.
+
+/// The shortest time from one window of deferred calls to the next: about one WAL batch.
+pub(crate) const PACER_ROUND: Duration = Duration::from_millis(20);
+/// The same after a refusal: about the time for which a call occupies an owner's WAL or memory.
+pub(crate) const PACER_PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
+/// A window that the owner takes longer than this to read is too large, and the next is halved.
+pub(crate) const PACER_SLOW_ROUND: Duration = Duration::from_millis(200);
+
+// Tails, listings and forks.
+
+/// The mean pause before a tail repeats a read that was refused. Each pause is jittered by half.
+pub(crate) const TAIL_RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How long an interrupted reader has to subscribe again before the relay does so for it, and the
+/// pause between the relay's attempts.
+pub(crate) const RESUBSCRIBE_PAUSE: Duration = Duration::from_secs(1);
+/// The pause before a listing asks again for the parts that no owner has answered. A large cluster
+/// stretches it.
+pub(crate) const LIST_RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How often a list request checks whether its link has closed, since that wakes nobody.
+pub(crate) const LIST_LINK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause between rounds of fork reference checks, which keeps them from displacing clients.
+pub(crate) const FORK_REF_CHECK_PAUSE: Duration = Duration::from_millis(20);
+/// The same after a round in which a check failed, most likely because of a failover.
+pub(crate) const FORK_REF_CHECK_PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
+
+// The liveness of peers, counted in ticks.
+
+/// The unit in which a peer's silence is counted. Ticks, unlike a clock, stop while this node is
+/// paused or starved, so a node that is late itself is slow to accuse others (as in Lifeguard).
+pub(crate) const PEER_TICK: Duration = Duration::from_millis(200);
+/// Ticks of silence after which a peer is probed. A healthy peer answers a ping within one.
+pub(crate) const PROBE_AFTER_TICKS: u32 = 2;
+/// Ticks with a ping unanswered after which new calls are held instead of sent. A held call is
+/// known to have had no effect, whereas one that is sent to a dead peer is in doubt.
+pub(crate) const HOLD_CALLS_AFTER_TICKS: u32 = 3;
+/// Ticks of silence after which a peer is reported as suspected, ahead of being unreachable.
+pub(crate) const SUSPECTED_AFTER_TICKS: u32 = UNREACHABLE_AFTER_TICKS / 2;
+/// Ticks of silence after which a peer is reported as unreachable, and an attempt to connect to it
+/// is started afresh.
+pub(crate) const UNREACHABLE_AFTER_TICKS: u32 = 6;
+/// Ticks for which any bytes count as a sign of life in place of a pong, which can be stuck behind
+/// large answers.
+pub(crate) const PONG_OVERDUE_TICKS: u32 = 5;
+/// Ticks with a ping unanswered after which a link is closed. It is long, because closing a link
+/// puts its calls in doubt and interrupts its readers.
+pub(crate) const LINK_BROKEN_AFTER_TICKS: u32 = 15;
+/// Ticks without a call after which a link is closed, unless it leads to a neighbour.
+pub(crate) const LINK_UNUSED_AFTER_TICKS: u32 = 450;
+/// The most ticks between two pings on an idle link, which a node with many links waits.
+pub(crate) const MAX_PING_INTERVAL_TICKS: u32 = 25;
+/// Ticks without an answer after which a probe replaces its connection.
+pub(crate) const PROBE_RECONNECT_AFTER_TICKS: u32 = 6;
+/// Ticks for which a probe goes on after it was last asked for, so that its connection is reused.
+pub(crate) const PROBE_LINGER_TICKS: u32 = 15;
+/// The shortest time between the first attempts to connect to a peer, which may be about to listen.
+pub(crate) const FAST_REDIAL_INTERVAL: Duration = Duration::from_millis(50);
+/// Added between later attempts, so that there is one in each tick.
+pub(crate) const SLOW_REDIAL_PAUSE: Duration = PEER_TICK.saturating_sub(FAST_REDIAL_INTERVAL);
+/// How long a node may reach no peer before it concludes that it is the one that is isolated. Peers
+/// that had really failed would have been sealed by then.
+pub(crate) const ISOLATED_AFTER: Duration = Duration::from_millis(1500);
+
+// Connections between nodes.
+
+/// How long an incoming connection has to authenticate. Until then it may be anybody's.
+pub(crate) const PEER_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often an owner checks that a link has brought any bytes, and closes it if not.
+pub(crate) const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the answering end keeps a probe's connection that has fallen silent.
+pub(crate) const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The shortest time between two writes on a busy link. System calls are most of what relaying
+/// costs, and the store takes a hundred times as long.
+pub(crate) const PACKET_COALESCING_DELAY: Duration = Duration::from_micros(500);
+/// How long one message that is not sent as bulk should hold up the messages behind it.
+pub(crate) const LINK_QUANTUM: Duration = Duration::from_millis(100);
+
+const _: () = {
+    assert!(MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
+    assert!(MAINTENANCE_BUSY_INTERVAL.as_millis() <= MAINTENANCE_IDLE_INTERVAL.as_millis());
+    assert!(PACER_ROUND.as_millis() < PACER_SLOW_ROUND.as_millis());
+
+    // A peer is probed before it is accused, and accused before its link is closed.
+    assert!(PROBE_AFTER_TICKS < SUSPECTED_AFTER_TICKS);
+    assert!(UNREACHABLE_AFTER_TICKS < LINK_BROKEN_AFTER_TICKS);
+    // A call on a dead link is taken back in time to be sent again.
+    let link_broken = PEER_TICK.saturating_mul(LINK_BROKEN_AFTER_TICKS);
+    assert!(link_broken.as_millis() + MIN_CALL_TIME.as_millis() < CALL_DEADLINE.as_millis());
+    // The answering end does not close a connection whose dialling end is healthy.
+    let ping_interval = PEER_TICK.saturating_mul(MAX_PING_INTERVAL_TICKS);
+    assert!(2 * ping_interval.as_millis() < LINK_IDLE_TIMEOUT.as_millis());
+    let probe_reconnect = PEER_TICK.saturating_mul(PROBE_RECONNECT_AFTER_TICKS);
+    assert!(probe_reconnect.as_millis() < PROBE_IDLE_TIMEOUT.as_millis());
+};

@@ -1,0 +1,223 @@
+//! The messages that wait to be written to a link, and the loop that writes them as
+//! [packets](super::packets).
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_admission::{MemoryPermit, MemoryPool, Priority, Tenant};
+use freshet_core::codec;
+use freshet_host::Host;
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+use super::packets::{MAX_KEPT_BUFFER_BYTES, MAX_PACKET_BYTES, encode_packet};
+use crate::timing::relay::{LINK_QUANTUM, PACKET_COALESCING_DELAY};
+
+/// A backlog is cut into packets of about this size. A peer acts only on whole packets, so it would
+/// seem silent for as long as one huge packet took to arrive.
+const PACKET_BYTES: usize = 32 << 10;
+/// The most of a bulk message that goes into one packet.
+const SLICE_BYTES: usize = 16 << 10;
+/// The largest answer to a read, in units of [`LINK_QUANTUM`]. On a slow link, a few whole chunks
+/// would otherwise keep the reads behind them waiting past their deadline.
+const QUANTA_PER_READ: usize = 4;
+/// The smallest packet whose writing is timed. A smaller one says little about the link's speed.
+const MIN_MEASURED_BYTES: usize = 2 << 10;
+/// With this much unsent, the link is congested, and whatever can be refused or held is.
+const CONGESTED_BYTES: usize = 32 << 20;
+/// With this much unsent, the peer is taken not to be reading, and the link is closed.
+const OVERFLOW_BYTES: usize = 96 << 20;
+/// An owner's send buffers share a memory pool, in which each link counts as a tenant. A link that
+/// the pool no longer admits at these priorities is congested, or is closed, before it reaches the
+/// two sizes above. So memory stays bounded however many peers stall at once.
+const CONGESTED_PRIORITY: Priority = Priority::fraction(2, 3);
+const OVERFLOW_PRIORITY: Priority = Priority::fraction(7, 8);
+/// A link is never closed for less than this, which is enough for the largest append's update.
+const MIN_OVERFLOW_BYTES: usize = 10 << 20;
+
+const _: () = assert!(2 * OVERFLOW_BYTES <= MAX_PACKET_BYTES);
+
+#[derive(Default)]
+pub(crate) struct SendBuffer {
+    state: Mutex<SendBufferState>,
+    filled: Notify,
+}
+
+#[derive(Default)]
+struct SendBufferState {
+    /// Whole packets' worth of messages, which go before those in `unsent`.
+    full: VecDeque<Vec<u8>>,
+    full_bytes: usize,
+    /// The messages of the packet that is being filled.
+    unsent: Vec<u8>,
+    /// What is left of each bulk message, with the memory that it holds.
+    bulk: VecDeque<(Bytes, Option<MemoryPermit>)>,
+    bulk_bytes: usize,
+    /// The bytes that the link carries in a [`LINK_QUANTUM`], going by the last packet that was measured.
+    quantum_bytes: Option<usize>,
+    /// `None` at a relay's end, where calls already count against memory until they are answered.
+    memory: Option<MemoryPermit>,
+    closed: bool,
+}
+
+impl SendBufferState {
+    fn bytes(&self) -> usize {
+        self.full_bytes + self.unsent.len() + self.bulk_bytes
+    }
+
+    /// Moves the next packet's messages into an empty buffer. Returns whether more are waiting.
+    fn take_messages(&mut self, messages: &mut Vec<u8>) -> bool {
+        let Some(full) = self.full.pop_front() else {
+            std::mem::swap(messages, &mut self.unsent);
+            return false;
+        };
+        self.full_bytes -= full.len();
+        *messages = full;
+        true
+    }
+
+    /// Whether this link has used up its share of the pool at this priority.
+    fn exceeds(&mut self, priority: Priority) -> bool {
+        self.update_memory();
+        self.memory.as_ref().is_some_and(|own| !own.pool().admits(own.tenant(), priority))
+    }
+
+    fn update_memory(&mut self) {
+        let bytes = self.bytes();
+        self.memory.iter_mut().for_each(|memory| memory.resize(bytes));
+    }
+
+    /// Takes the next slice of a bulk message, and says whether it ends its message.
+    fn take_slice(&mut self) -> (Bytes, bool) {
+        let Some((message, _)) = self.bulk.front_mut() else { return (Bytes::new(), false) };
+        let slice = message.split_to(message.len().min(SLICE_BYTES));
+        self.bulk_bytes -= slice.len();
+        (slice, self.bulk.pop_front_if(|(rest, _)| rest.is_empty()).is_some())
+    }
+}
+
+impl SendBuffer {
+    /// A buffer for the link from process `peer`, whose contents count against `pool`.
+    pub fn in_pool(pool: &Arc<MemoryPool>, peer: u64) -> Self {
+        let memory = Some(pool.charge(Tenant::from_hash(peer), 0));
+        Self {
+            state: Mutex::new(SendBufferState { memory, ..SendBufferState::default() }),
+            ..Self::default()
+        }
+    }
+
+    pub fn send(&self, message: &impl Serialize) {
+        self.fill(|state| codec::encode(message, &mut state.unsent));
+    }
+
+    /// Sends a message that later ones may overtake, if it is longer than a slice.
+    pub fn send_bulk(&self, message: &impl Serialize, memory: Option<MemoryPermit>) {
+        let mut bytes = Vec::new();
+        codec::encode(message, &mut bytes);
+        self.fill(|state| {
+            if bytes.len() <= SLICE_BYTES {
+                state.unsent.extend(bytes);
+            } else {
+                state.bulk_bytes += bytes.len();
+                state.bulk.push_back((bytes.into(), memory));
+            }
+        });
+    }
+
+    fn fill(&self, add: impl FnOnce(&mut SendBufferState)) {
+        let mut state = self.state.lock();
+        if state.closed {
+            return;
+        }
+        let was_empty = state.bytes() == 0;
+        if state.unsent.len() >= PACKET_BYTES {
+            let full =
+                std::mem::replace(&mut state.unsent, Vec::with_capacity(PACKET_BYTES * 9 / 8));
+            state.full_bytes += full.len();
+            state.full.push_back(full);
+        }
+        add(&mut state);
+        let overflows = state.bytes() > MIN_OVERFLOW_BYTES
+            && (state.bytes() > OVERFLOW_BYTES || state.exceeds(OVERFLOW_PRIORITY));
+        drop(state);
+        if overflows {
+            self.close();
+        } else if was_empty {
+            self.filled.notify_one();
+        }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        let mut state = self.state.lock();
+        state.bytes() > CONGESTED_BYTES || state.bytes() > 0 && state.exceeds(CONGESTED_PRIORITY)
+    }
+
+    /// The size of a message that would hold up the link for about one [`LINK_QUANTUM`].
+    pub fn quantum_bytes(&self) -> usize {
+        self.state.lock().quantum_bytes.unwrap_or(SLICE_BYTES).max(MIN_MEASURED_BYTES)
+    }
+
+    /// The most bytes of records to put into the answer to one read.
+    pub fn max_read_bytes(&self) -> usize {
+        let measured = self.state.lock().quantum_bytes;
+        measured.map_or(usize::MAX, |quantum| {
+            quantum.max(MIN_MEASURED_BYTES).saturating_mul(QUANTA_PER_READ)
+        })
+    }
+
+    pub fn close(&self) {
+        *self.state.lock() = SendBufferState { closed: true, ..SendBufferState::default() };
+        self.filled.notify_one();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().closed
+    }
+
+    /// Writes packets until the buffer is closed. `trailer` may add a message to each packet.
+    pub async fn drain(
+        &self,
+        host: &Host,
+        mut writer: impl AsyncWrite + Unpin,
+        trailer: impl Fn(&mut Vec<u8>),
+    ) -> io::Result<()> {
+        let mut messages = Vec::new();
+        let mut packet = Vec::new();
+        while !self.is_closed() {
+            let (has_more, (slice, is_last)) = {
+                let mut state = self.state.lock();
+                let has_more = state.take_messages(&mut messages);
+                state.update_memory();
+                (has_more, state.take_slice())
+            };
+            if messages.is_empty() && slice.is_empty() {
+                self.filled.notified().await;
+                continue;
+            }
+            let coalescing =
+                (slice.is_empty() && !has_more).then(|| host.sleep(PACKET_COALESCING_DELAY));
+            encode_packet(&mut packet, &slice, is_last, |payload| {
+                payload.extend_from_slice(&messages);
+                trailer(payload);
+            });
+            let begun = host.now();
+            writer.write_all(&packet).await?;
+            writer.flush().await?;
+            if packet.len() >= MIN_MEASURED_BYTES {
+                let packets = LINK_QUANTUM.div_duration_f32(host.now() - begun);
+                self.state.lock().quantum_bytes = Some((packet.len() as f32 * packets) as usize);
+            }
+            for buffer in [&mut messages, &mut packet] {
+                buffer.clear();
+                buffer.shrink_to(MAX_KEPT_BUFFER_BYTES);
+            }
+            OptionFuture::from(coalescing).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+//! The task that sends deferred calls as the [pacer](super::pacer) releases them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use freshet_core::stream::Refusal;
+use freshet_host::yield_now;
+
+use super::pending::{Deferral, RelayedCall};
+use super::queue::CallQueue;
+use super::table::CallTable;
+use crate::timing::relay::{MIN_CALL_TIME, PACER_ROUND};
+
+/// How many calls are sent before other tasks get the thread.
+const CALLS_PER_YIELD: usize = 256;
+
+pub(crate) struct DeferredCalls {
+    calls: Arc<CallTable>,
+}
+
+impl DeferredCalls {
+    pub fn new(calls: Arc<CallTable>) -> Self {
+        Self { calls }
+    }
+
+    pub async fn send_forever(self) -> Infallible {
+        let host = &self.calls.context.host;
+        let pacer = &self.calls.pacer;
+        loop {
+            pacer.wait_until_active().await;
+            pacer.begin_rounds(host.now());
+            host.sleep(PACER_ROUND).await;
+            for keys in pacer.take_windows(host.now()).chunks(CALLS_PER_YIELD) {
+                for &key in keys {
+                    self.calls.with_call(key, |queue, index| self.send(queue, index));
+                }
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Sends a call that the pacer has released. A change that the owner refused while later changes
+    /// were in flight first waits for their answers. If any of them was applied, sending this one
+    /// would break their order, so the client gets the refusal.
+    fn send(&self, queue: &mut CallQueue, index: usize) {
+        let calls = &self.calls;
+        let host = &calls.context.host;
+        let pending = &queue.calls[index];
+        let Some(Deferral { shortage, refused_on }) = &pending.deferral else { return };
+        let shortage = *shortage;
+        let refused_on = refused_on.clone().filter(|_| pending.must_not_be_overtaken());
+        let is_overtaken =
+            refused_on.is_some() && queue.last_applied_serial > pending.call.id.serial;
+        let is_out_of_time = host.now() + MIN_CALL_TIME > pending.deadline;
+        if is_overtaken || is_out_of_time || pending.is_cancelled() {
+            return queue.remove(index).complete(host, Err(Refusal::Overloaded(shortage)));
+        }
+        let is_change_in_flight = |later: &RelayedCall| later.sent.is_some() && later.is_change();
+        match refused_on.filter(|_| queue.calls.range(index + 1..).any(is_change_in_flight)) {
+            Some(link) => calls.pacer.defer(&mut queue.calls[index], queue.hash, &link, shortage),
+            None => calls.dispatch(queue, index, &calls.route(queue.hash), None),
+        }
+    }
+}

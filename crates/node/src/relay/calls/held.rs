@@ -1,0 +1,149 @@
+//! Held calls: those that cannot be sent just now, or whose link was lost before they were answered.
+//!
+//! A handoff or a failover holds calls instead of failing them, and they go on in their order. A
+//! change whose link was lost is sent again in only two cases: the owner can recognise it as a
+//! repeat and it has no [`Successors`], or the old owner's WAL shows
+//! [what became of it](super::in_doubt).
+
+use std::sync::Arc;
+
+use freshet_core::stream::{Answer, Outcome, Refusal};
+use freshet_host::{Event, Instant};
+
+use super::hold_signal::HoldReason;
+use super::in_doubt::{InDoubtWrites, WriteResolution};
+use super::pending::{RelayedCall, Successors};
+use super::queue::CallQueue;
+use super::route::CallRoute;
+use super::table::CallTable;
+use crate::peer::wire::CallKind;
+use crate::relay::peers::IsolationDetector;
+
+/// Scans the call table for held and overdue calls.
+pub(crate) struct HeldCalls {
+    calls: Arc<CallTable>,
+    isolation: Arc<IsolationDetector>,
+    in_doubt: InDoubtWrites,
+}
+
+impl HeldCalls {
+    pub fn new(calls: Arc<CallTable>, isolation: Arc<IsolationDetector>) -> Self {
+        let in_doubt = InDoubtWrites::new(calls.context.clone(), calls.hold_signal.clone());
+        Self { calls, isolation, in_doubt }
+    }
+
+    /// Recovers calls from lost links, fails the overdue ones, and sends those that can be sent.
+    /// Returns why the rest are still held.
+    ///
+    /// The streams that have waited longest go first. After a failover the new owners take seconds
+    /// to load them all, and in any other order some stream would wait for the outage plus all that.
+    pub fn scan(&mut self) -> HoldReason {
+        let calls = self.calls.clone();
+        let now = calls.context.host.now();
+        let mut reason = HoldReason::None;
+        for hash in calls.find_queues(|call| call.is_held() || self.is_overdue(call, now)) {
+            calls.with_queue(hash, |queue| reason = reason.max(self.scan_queue(queue, now)));
+        }
+        self.in_doubt.end_scan();
+        reason
+    }
+
+    /// Whether to stop waiting for a call. An isolated node does so at once, because another node
+    /// can serve the client. But a peer that refuses connections shows that the network works, and
+    /// in that case only tails are ended early.
+    fn is_overdue(&self, pending: &RelayedCall, now: Instant) -> bool {
+        let is_tail = matches!(pending.call.kind, CallKind::Follow(_));
+        now >= pending.deadline
+            || self.isolation.is_isolated()
+                && (is_tail || self.calls.pool.table.refused().is_empty())
+    }
+
+    fn scan_queue(&mut self, queue: &mut CallQueue, now: Instant) -> HoldReason {
+        let route = self.calls.route(queue.hash);
+        let mut is_behind_waiting_change = false;
+        for _ in 0..queue.calls.len() {
+            let mut pending = queue.calls.pop_front().expect("each is put back at most once");
+            let is_change = pending.is_change();
+            let overdue = self.is_overdue(&pending, now).then(|| match &pending.deferral {
+                Some(deferral) => Err(Refusal::Overloaded(deferral.shortage)),
+                None => Err(Refusal::Unavailable),
+            });
+            let outcome = self.recover_from_lost_link(&mut pending, &route).or(overdue);
+            if outcome.is_some() || pending.sent.is_none() {
+                queue.end_attempt(&pending);
+            }
+            let host = &self.calls.context.host;
+            if let Some(outcome) = outcome {
+                pending.complete(host, outcome);
+                continue;
+            }
+            match &route {
+                _ if pending.sent.is_some() || pending.deferral.is_some() => {}
+                _ if pending.is_cancelled() => continue,
+                CallRoute::Stopped(reason) => {
+                    pending.complete(host, Err(Refusal::Damaged(reason.clone())));
+                    continue;
+                }
+                CallRoute::Open(link, epoch) if !(is_change && is_behind_waiting_change) => {
+                    pending.send(link, *epoch);
+                }
+                CallRoute::Open(..) | CallRoute::Blocked => {}
+            }
+            let is_in_flight = match &route {
+                CallRoute::Open(link, epoch) => pending.is_in_flight_on(link, *epoch),
+                CallRoute::Blocked | CallRoute::Stopped(_) => false,
+            };
+            is_behind_waiting_change |= is_change && !is_in_flight;
+            queue.calls.push_back(pending);
+        }
+        let is_any_held = queue.calls.iter().any(RelayedCall::is_held);
+        if is_any_held { route.hold_reason() } else { HoldReason::None }
+    }
+
+    /// If the call's link is lost, either returns its outcome or makes it ready to be sent again. If
+    /// it is too early to do either, the call stays with the lost link until a later scan.
+    fn recover_from_lost_link(
+        &mut self,
+        pending: &mut RelayedCall,
+        route: &CallRoute,
+    ) -> Option<Outcome> {
+        let (link, sent) = pending.sent.as_ref().filter(|(link, _)| link.is_closed())?;
+        let owner = link.peer;
+        let sent = *sent;
+        let context = &self.calls.context;
+        let is_repeatable = pending.call.kind.is_repeatable();
+        if !is_repeatable || pending.successors != Successors::None {
+            let has_new_link = matches!(route, CallRoute::Open(link, _) if !link.is_closed());
+            let own_epoch = self.calls.pool.table.own_epoch();
+            let resolution = context.map_watcher.peek(|map| {
+                // An owner that is alive and reachable may yet store the change, and its WAL will
+                // not be finished soon, so waiting would settle nothing.
+                if map.is_live(owner) && has_new_link {
+                    return Some(WriteResolution::Unknown);
+                }
+                self.in_doubt.resolve(&pending.call, owner, sent, own_epoch, map)
+            });
+            match resolution? {
+                WriteResolution::Unknown => return Some(Err(Refusal::Unknown)),
+                WriteResolution::Absent { overtaken } => {
+                    context.host.note(Event::ChangeAbsentFromLog);
+                    pending.sent = None;
+                    let is_too_late = overtaken || pending.successors == Successors::Answered;
+                    return is_too_late.then_some(Err(Refusal::Unavailable));
+                }
+                WriteResolution::Stored(ack) if !is_repeatable => {
+                    context.host.note(Event::AppendFoundInLog);
+                    return Some(Ok(Answer::Appended(ack)));
+                }
+                // The new owner will recognise the repeat, and answer it.
+                WriteResolution::Stored(_) => {}
+            }
+        }
+        if pending.is_change() {
+            pending.call.first_sent.get_or_insert(sent);
+            context.host.note(Event::CallSentAgain);
+        }
+        pending.sent = None;
+        None
+    }
+}

@@ -1,0 +1,23 @@
+//! Calls on their way to an owner and back.
+//!
+//! Every call stays in the [`table`] until it has an outcome. Usually it is sent at once. If its
+//! owner cannot be reached, or its link is lost, it is [`held`]. If its owner is overloaded, it is
+//! [`deferred`]. In every case, changes to one stream are sent in the order of their submission.
+
+mod deferred;
+mod held;
+mod hold_signal;
+mod in_doubt;
+mod ordered;
+mod pacer;
+mod pending;
+mod queue;
+mod route;
+mod table;
+
+pub(super) use deferred::DeferredCalls;
+pub(super) use held::HeldCalls;
+pub(super) use hold_signal::HoldReason;
+pub use ordered::OrderedCalls;
+pub(super) use pending::RelayedCall;
+pub(super) use table::{CallFuture, CallTable};

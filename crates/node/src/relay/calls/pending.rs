@@ -1,0 +1,117 @@
+//! A call that has been submitted, and has no outcome yet.
+
+use std::sync::Arc;
+
+use freshet_admission::{MemoryPermit, Patience};
+use freshet_core::stream::{Outcome, Refusal, Shortage};
+use freshet_core::{LogicalTime, StreamEpoch};
+use freshet_host::{Event, Host, Instant};
+use tokio::sync::oneshot;
+
+use crate::peer::wire::Call;
+use crate::relay::peers::PeerLink;
+
+pub(crate) struct RelayedCall {
+    /// What is sent. Its `epoch` is the earliest that the call may still be sent to.
+    pub call: Call,
+    /// While the call is in flight: its link, and a logical time no later than its sending.
+    pub(super) sent: Option<(Arc<PeerLink>, LogicalTime)>,
+    pub(super) group: Option<OrderGroup>,
+    pub(super) successors: Successors,
+    pub(super) patience: Patience,
+    /// Set while the call waits in the [pacer](super::pacer).
+    pub(super) deferral: Option<Deferral>,
+    pub deadline: Instant,
+    pub(super) outcome: oneshot::Sender<Outcome>,
+    pub(super) _memory: MemoryPermit,
+}
+
+/// Identifies the changes made through one [`OrderedCalls`](super::OrderedCalls). Its number is a
+/// serial, and so is lower than the serial of any of those changes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct OrderGroup(pub u64);
+
+/// How far the later changes of a call's [`OrderGroup`] to the same stream have got. If any of them
+/// may have been applied, sending the call again could apply it out of order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Successors {
+    /// There are none, or only the same producer's next appends, which cannot overtake it.
+    None,
+    /// At least one has been submitted.
+    Submitted,
+    /// At least one has been answered.
+    Answered,
+}
+
+/// Why a call is deferred.
+pub(super) struct Deferral {
+    pub shortage: Shortage,
+    /// The link on which the owner refused it. `None` if it was deferred before being sent.
+    pub refused_on: Option<Arc<PeerLink>>,
+}
+
+impl RelayedCall {
+    /// Sends the call to the owner in `epoch`, unless that owner has already turned it away.
+    pub(super) fn send(&mut self, link: &Arc<PeerLink>, epoch: StreamEpoch) {
+        if epoch >= self.call.epoch {
+            self.call.epoch = epoch;
+            self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
+            link.send_call(self.call.clone());
+        }
+    }
+
+    /// Gives the client its outcome.
+    pub fn complete(self, host: &Host, outcome: Outcome) {
+        use Refusal::{Damaged, Overloaded, StaleProducer, StoreFull, Unavailable, Unknown};
+        // These refusals, unlike the others, do not show that no earlier attempt took effect.
+        let is_inconclusive = matches!(
+            outcome,
+            Err(Overloaded(_) | Unavailable | StoreFull | Damaged(_) | StaleProducer { .. })
+        );
+        let outcome =
+            if is_inconclusive && self.may_have_applied() { Err(Unknown) } else { outcome };
+        if outcome == Err(Unknown) {
+            host.note(Event::OutcomeUnknown);
+        }
+        let _ = self.outcome.send(outcome);
+    }
+
+    pub(super) fn is_change(&self) -> bool {
+        self.call.kind.is_change()
+    }
+
+    /// Whether the client has stopped waiting for the outcome.
+    pub(super) fn is_cancelled(&self) -> bool {
+        self.outcome.is_closed()
+    }
+
+    /// Whether the call is neither deferred nor in flight on an open link.
+    pub(super) fn is_held(&self) -> bool {
+        self.deferral.is_none() && self.sent.as_ref().is_none_or(|(link, _)| link.is_closed())
+    }
+
+    pub(super) fn is_in_flight_on(&self, link: &Arc<PeerLink>, epoch: StreamEpoch) -> bool {
+        self.sent.as_ref().is_some_and(|(own, at)| Arc::ptr_eq(own, link) && at.epoch == epoch)
+    }
+
+    /// Whether this is a change that some attempt so far may have applied.
+    pub(super) fn may_have_applied(&self) -> bool {
+        self.is_change() && (self.sent.is_some() || self.call.first_sent.is_some())
+    }
+
+    /// Whether the relay must keep this from being applied after a later change. It need not for a
+    /// producer's append that only the producer's next ones follow: the owner orders those.
+    pub(super) fn must_not_be_overtaken(&self) -> bool {
+        self.is_change()
+            && (self.call.kind.stamp().is_none() || self.successors != Successors::None)
+    }
+
+    /// Whether this and `previous` are consecutive appends of one producer.
+    pub(super) fn is_next_append_after(&self, previous: &Self) -> bool {
+        let stamps = self.call.kind.stamp().zip(previous.call.kind.stamp());
+        stamps.is_some_and(|(next, previous)| {
+            (&next.producer, next.epoch) == (&previous.producer, previous.epoch)
+                && next.counter.checked_sub(1) == Some(previous.counter)
+        })
+    }
+}

@@ -1,0 +1,42 @@
+//! Finding the link over which a stream's calls can be sent.
+
+use std::sync::Arc;
+
+use freshet_core::{NameHash, StreamEpoch};
+
+use super::hold_signal::HoldReason;
+use crate::context::NodeContext;
+use crate::relay::peers::{PeerLink, PeerPool};
+
+/// Where a stream's calls can go just now.
+pub(super) enum CallRoute {
+    /// The link to the owner, and the epoch in which it owns the stream's shard.
+    Open(Arc<PeerLink>, StreamEpoch),
+    /// The shard has no live owner, or the link to it is not ready. Calls wait.
+    Blocked,
+    /// The shard has been stopped, for the given reason. Calls fail.
+    Stopped(String),
+}
+
+impl CallRoute {
+    pub fn find(context: &NodeContext, pool: &PeerPool, hash: NameHash) -> Self {
+        let (owner, epoch) = context.map_watcher.peek(|map| {
+            let shard = map.shard_of(hash);
+            let live = shard.owner().filter(|&owner| map.is_live(owner));
+            // A stopped shard can have a live owner: during a retry, or after a failed audit.
+            let serving = live.filter(|_| map.stop_reason(shard).is_none());
+            (serving.ok_or_else(|| map.outage(shard)), shard.epoch)
+        });
+        match owner {
+            Ok(owner) => {
+                pool.ready_link(owner).map_or(Self::Blocked, |link| Self::Open(link, epoch))
+            }
+            Err(outage) => outage.map_or(Self::Blocked, Self::Stopped),
+        }
+    }
+
+    /// Why a call with this route is held, if it is.
+    pub fn hold_reason(&self) -> HoldReason {
+        if matches!(self, Self::Blocked) { HoldReason::NoRoute } else { HoldReason::Other }
+    }
+}

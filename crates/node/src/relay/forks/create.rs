@@ -1,0 +1,169 @@
+//! Creating a fork, in three steps: check that its name is free, add a fork reference to its source,
+//! and only then create it.
+//!
+//! If the steps are cut short, the source is left with a reference to no fork, which a
+//! [check](super::ref_checks) removes. A fork is never left without its reference.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_admission::Tenant;
+use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
+use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start};
+use freshet_core::{LogicalTime, Seq, StreamName};
+
+use super::requests::{fork_step, inspect};
+use crate::context::NodeContext;
+use crate::peer::wire::CallKind;
+use crate::relay::calls::CallTable;
+use crate::timing::relay::CALL_DEADLINE;
+
+/// An attempt fails if the fork's name is created or deleted between the first step and the last.
+const ATTEMPTS: usize = 3;
+
+pub(crate) struct ForkCreator {
+    calls: Arc<CallTable>,
+}
+
+/// Queues a check of a new fork reference when it is dropped, even if that is because the client has
+/// hung up. It is disarmed once the reference is known to have its fork, or not to exist.
+struct ForkRefGuard<'a> {
+    context: &'a NodeContext,
+    check: Option<ForkRefCheck>,
+}
+
+impl ForkRefGuard<'_> {
+    fn disarm(mut self) {
+        self.check = None;
+    }
+}
+
+impl Drop for ForkRefGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(check) = self.check.take() {
+            self.context.ref_checks.ask(check);
+        }
+    }
+}
+
+impl ForkCreator {
+    pub fn new(calls: Arc<CallTable>) -> Self {
+        Self { calls }
+    }
+
+    pub async fn create(&self, tenant: Tenant, name: &StreamName, fork: &Fork) -> Outcome {
+        let _memory = self.calls.memory().charge(tenant, fork.bodies.packed().len());
+        let attempts = async {
+            for _ in 0..ATTEMPTS {
+                if let Some(answer) = self.attempt(tenant, name, fork).await? {
+                    return Ok(answer);
+                }
+            }
+            Err(Refusal::Unavailable)
+        };
+        let host = &self.calls.context.host;
+        host.timeout(CALL_DEADLINE, attempts).await.unwrap_or(Err(Refusal::Unknown))
+    }
+
+    /// Gives `None` if nothing has been created, and another attempt may succeed.
+    async fn attempt(
+        &self,
+        tenant: Tenant,
+        name: &StreamName,
+        fork: &Fork,
+    ) -> Result<Option<Answer>, Refusal> {
+        let (probed, source) = futures::join!(
+            fork_step(&self.calls, tenant, name, ForkStep::Probe),
+            inspect(&self.calls, tenant, &fork.source)
+        );
+        match probed? {
+            ForkReply::Vacant(since) => {
+                self.add_ref_and_create(tenant, name, fork, source?, since).await
+            }
+            ForkReply::Taken(info, lineage) if fork.describes(&info, &lineage) => {
+                Ok(Some(Answer::Found(info)))
+            }
+            _ => Err(Refusal::Exists),
+        }
+    }
+
+    /// The second and third steps of an attempt, which found the fork's name free at time `since`.
+    async fn add_ref_and_create(
+        &self,
+        tenant: Tenant,
+        name: &StreamName,
+        fork: &Fork,
+        source: Info,
+        since: LogicalTime,
+    ) -> Result<Option<Answer>, Refusal> {
+        let mut settings = source.settings.clone();
+        if fork.content_type.as_ref().is_some_and(|own| *own != settings.content_type) {
+            return Err(Refusal::WrongContentType { expected: settings.content_type });
+        }
+        settings.expiry = fork.expiry.unwrap_or(settings.expiry);
+        settings.retention = fork.retention.or(settings.retention);
+        let (point, partial_record) = self.find_fork_point(tenant, fork, &source).await?;
+
+        let id = self.calls.next_id();
+        let check = ForkRefCheck { source: fork.source.clone(), fork: name.clone(), id, since };
+        let guard = ForkRefGuard { context: &self.calls.context, check: Some(check) };
+        let add_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
+        let added = fork_step(&self.calls, tenant, &fork.source, add_ref).await;
+        let (fork_ref, depth, at) = match added {
+            Ok(ForkReply::RefAdded { fork_ref, depth, at }) => (fork_ref, depth, at),
+            // The reference may exist, but the fork does not, so the client can safely retry.
+            Ok(_) | Err(Refusal::Unknown) => return Err(Refusal::Unavailable),
+            Err(refusal) => {
+                guard.disarm();
+                return Err(refusal);
+            }
+        };
+
+        let lineage = Lineage {
+            source: fork.source.clone(),
+            stream: source.id,
+            offset: fork.offset.unwrap_or(fork_ref.records.end),
+            sub_offset: fork.sub_offset,
+            fork_ref,
+            depth,
+        };
+        let bodies = fork.bodies_after(partial_record.as_ref());
+        let create = Create { settings, bodies, closed: fork.closed };
+        let step = ForkStep::Create { id, lineage, create, at };
+        match self.calls.submit(tenant, name.clone(), step.into()).await {
+            Ok(created) => {
+                guard.disarm();
+                Ok(Some(created))
+            }
+            Err(Refusal::Exists | Refusal::Unavailable) => Ok(None),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// The fork point, where `None` means the source's end. If the client has asked for a point
+    /// within a record, also returns the part of that record which the fork inherits.
+    async fn find_fork_point(
+        &self,
+        tenant: Tenant,
+        fork: &Fork,
+        source: &Info,
+    ) -> Result<(Option<Seq>, Option<Bytes>), Refusal> {
+        let offset = match fork.offset {
+            _ if fork.sub_offset == 0 => return Ok((fork.offset, None)),
+            None => return Err(Refusal::BeyondRecord),
+            Some(offset) if source.settings.content_type.is_json() => {
+                return Ok((Some(offset + fork.sub_offset), None));
+            }
+            Some(offset) => offset,
+        };
+        let read = Op::Read(Read { from: Start::At(offset), stream: Some(source.id) });
+        let answer = self.calls.submit(tenant, fork.source.clone(), CallKind::Do(read)).await?;
+        let Answer::Read(chunk) = answer else { return Err(Refusal::Unavailable) };
+        let record = chunk.bodies().next().unwrap_or_default();
+        match record.split_at_checked(usize::try_from(fork.sub_offset).unwrap_or(usize::MAX)) {
+            None => Err(Refusal::BeyondRecord),
+            Some((_, [])) => Ok((Some(offset + 1), None)),
+            Some((part, _)) => Ok((Some(offset), Some(Bytes::copy_from_slice(part)))),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Listing streams by scatter-gather: every owner is asked for its part of a page, and the parts are
+//! merged.
+//!
+//! Progress is tracked in ranges of name hashes, not in shards. So a shard that splits or moves
+//! during a listing can neither hide a name nor return one twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use freshet_admission::Tenant;
+use freshet_core::cluster::ClusterMap;
+use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
+use freshet_core::stream::{Answer, Op, Refusal, Shortage};
+use freshet_core::{HashRange, NodeEpoch, StreamName};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::calls::CallTable;
+use crate::admission::NORMAL;
+use crate::context::NodeContext;
+use crate::peer::wire::{CallKind, ListRequest, ListResponse};
+use crate::timing::relay::{CALL_DEADLINE, LIST_LINK_CHECK_INTERVAL, LIST_RETRY_PAUSE};
+
+/// How many owners one listing asks at a time.
+const PARALLEL_OWNERS: usize = 64;
+
+type ListOutcome = Result<ListResponse, Refusal>;
+
+pub(crate) struct ListClient {
+    context: Arc<NodeContext>,
+    calls: Arc<CallTable>,
+    /// The requests that wait for an owner's response, by serial.
+    in_flight: Mutex<BTreeMap<u64, oneshot::Sender<ListOutcome>>>,
+}
+
+/// Forgets a request when the listing stops waiting for it.
+struct ListRequestGuard<'a> {
+    client: &'a ListClient,
+    serial: u64,
+}
+
+impl Drop for ListRequestGuard<'_> {
+    fn drop(&mut self) {
+        self.client.in_flight.lock().remove(&self.serial);
+    }
+}
+
+impl ListClient {
+    pub(super) fn new(calls: Arc<CallTable>) -> Self {
+        Self { context: calls.context.clone(), calls, in_flight: Mutex::default() }
+    }
+
+    pub async fn list(
+        &self,
+        tenant: Tenant,
+        names: NameRange,
+        limit: usize,
+    ) -> Result<ListPage, Refusal> {
+        let page = async {
+            let memory = self.context.admission.requests.take(tenant, ListRequest::BYTES, NORMAL);
+            let _memory = memory.await.ok_or(Refusal::Overloaded(Shortage::Memory))?;
+            let (page, expired) = self.gather(tenant, &names, limit.clamp(1, MAX_LIMIT)).await?;
+            let streams =
+                page.streams.into_iter().map(|listed| self.apply_expiry(tenant, listed, &expired));
+            let streams = try_join_all(streams).await?.into_iter().flatten().collect();
+            Ok(ListPage { streams, ..page })
+        };
+        self.context.host.timeout(CALL_DEADLINE, page).await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// Takes an owner's response to the request with this serial.
+    pub(super) fn receive(&self, serial: u64, outcome: ListOutcome) {
+        if let Some(sender) = self.in_flight.lock().remove(&serial) {
+            let _ = sender.send(outcome);
+        }
+    }
+
+    /// Asks owners until every hash is covered. Returns the merged page, and the names in it that
+    /// seem to have expired, wholly or in part.
+    async fn gather(
+        &self,
+        tenant: Tenant,
+        names: &NameRange,
+        limit: usize,
+    ) -> Result<(ListPage, BTreeSet<StreamName>), Refusal> {
+        let NodeContext { host, map_watcher, .. } = &*self.context;
+        let mut page = ListPage::default();
+        let mut expired = BTreeSet::new();
+        let mut unanswered = vec![HashRange::ALL];
+        loop {
+            let owners = group_by_owner(&self.context.map(), std::mem::take(&mut unanswered))?;
+            let requests = stream::iter(owners).map(|(owner, hashes)| async move {
+                let request = ListRequest {
+                    serial: self.calls.next_serial(),
+                    tenant,
+                    hashes: hashes.clone(),
+                    names: names.clone(),
+                    limit,
+                };
+                (hashes, self.ask_owner(owner, request).await)
+            });
+            let mut outcomes = requests.buffer_unordered(PARALLEL_OWNERS);
+            while let Some((hashes, outcome)) = outcomes.next().await {
+                match outcome {
+                    Ok(response) => {
+                        page.absorb(response.page, limit);
+                        expired.extend(response.lapsed);
+                    }
+                    Err(Refusal::Unavailable | Refusal::Overloaded(_)) => unanswered.extend(hashes),
+                    Err(refusal) => return Err(refusal),
+                }
+            }
+            if unanswered.is_empty() {
+                return Ok((page, expired));
+            }
+            unanswered.sort_by_key(|range| range.start);
+            map_watcher.hurry();
+            host.sleep(LIST_RETRY_PAUSE.max(map_watcher.pace() * 4)).await;
+        }
+    }
+
+    async fn ask_owner(&self, owner: Option<NodeEpoch>, request: ListRequest) -> ListOutcome {
+        let link = owner.and_then(|owner| self.calls.pool.ready_link(owner));
+        let link = link.ok_or(Refusal::Unavailable)?;
+        let (sender, mut response) = oneshot::channel();
+        self.in_flight.lock().insert(request.serial, sender);
+        let _guard = ListRequestGuard { client: self, serial: request.serial };
+        link.send_list(request);
+        while !link.is_closed() {
+            let received = self.context.host.timeout(LIST_LINK_CHECK_INTERVAL, &mut response);
+            if let Some(outcome) = received.await {
+                return outcome.unwrap_or(Err(Refusal::Unavailable));
+            }
+        }
+        Err(Refusal::Unavailable)
+    }
+
+    /// Inspects a stream that is among the `expired`, and returns what is left of it, if anything. A
+    /// listing may show an expiry only once it is durable, and inspecting makes the owner log it.
+    async fn apply_expiry(
+        &self,
+        tenant: Tenant,
+        listed: ListedStream,
+        expired: &BTreeSet<StreamName>,
+    ) -> Result<Option<ListedStream>, Refusal> {
+        if !expired.contains(&listed.name) {
+            return Ok(Some(listed));
+        }
+        match self.calls.submit(tenant, listed.name.clone(), CallKind::Do(Op::Inspect)).await {
+            Ok(Answer::Found(info)) => Ok(Some(ListedStream::new(listed.name, info))),
+            Ok(_) | Err(Refusal::NotFound | Refusal::Gone) => Ok(None),
+            Err(refusal) => Err(refusal),
+        }
+    }
+}
+
+/// Cuts `ranges` at the shards' boundaries, and groups the parts by owner. Those that have no live
+/// owner just now are under `None`.
+fn group_by_owner(
+    map: &ClusterMap,
+    ranges: Vec<HashRange>,
+) -> Result<BTreeMap<Option<NodeEpoch>, Vec<HashRange>>, Refusal> {
+    let mut owners = BTreeMap::<_, Vec<_>>::new();
+    for range in ranges {
+        let mut rest = Some(range);
+        while let Some(range) = rest {
+            let shard = map.shard_of(range.start);
+            if let Some(reason) = map.outage(shard) {
+                return Err(Refusal::Damaged(reason));
+            }
+            let (part, after) = range.cut_after(shard.range.last);
+            owners.entry(shard.owner().filter(|&node| map.is_live(node))).or_default().push(part);
+            rest = after;
+        }
+    }
+    Ok(owners)
+}

@@ -1,0 +1,187 @@
+//! The task behind the link to one peer: it connects, receives responses, sends pings, and connects
+//! again when the link is lost.
+//!
+//! A link that falls silent accuses nobody by itself. It only starts a [probe](super::prober).
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_host::{Connection, Event};
+
+use super::link::{LinkObserver, PeerLink, RemoteLink};
+use super::prober::ProbeStatus;
+use super::table::PeerTable;
+use crate::context::NodeContext;
+use crate::peer::handshake::Purpose;
+use crate::peer::packets::read_packets;
+use crate::peer::wire::PeerResponse;
+use crate::timing::relay::{
+    FAST_REDIAL_INTERVAL, LINK_BROKEN_AFTER_TICKS, LINK_UNUSED_AFTER_TICKS,
+    MAX_PING_INTERVAL_TICKS, PEER_TICK, PONG_OVERDUE_TICKS, PROBE_AFTER_TICKS, SLOW_REDIAL_PAUSE,
+    UNREACHABLE_AFTER_TICKS,
+};
+
+/// How many failed attempts to connect are repeated quickly.
+const FAST_REDIALS: u32 = 2;
+/// A node with more links than this pings the idle ones as rarely as it may.
+const MANY_LINKS: usize = 32;
+/// Any other node waits one tick between idle pings for each this many nodes in the cluster.
+const NODES_PER_PING_TICK: usize = 32;
+
+pub(super) struct PeerConnection {
+    pub context: Arc<NodeContext>,
+    pub table: Arc<PeerTable>,
+    pub observer: Arc<dyn LinkObserver>,
+    pub node: NodeEpoch,
+    /// Ticks for which the peer has been silent. The peer table reads it.
+    pub silent_ticks: Arc<AtomicU32>,
+}
+
+impl PeerConnection {
+    /// Keeps the link up until it falls out of use, and then removes the peer from the table.
+    pub async fn run(self) {
+        let host = &self.context.host;
+        let node = self.node;
+        loop {
+            let redial_interval = host.sleep(FAST_REDIAL_INTERVAL);
+            let timeout = async {
+                for _ in 0..UNREACHABLE_AFTER_TICKS {
+                    host.sleep(PEER_TICK).await;
+                    self.count_silent_tick();
+                }
+            };
+            let connected = tokio::select! {
+                biased;
+                connected = self.table.dialer.connect(node, Purpose::Link) => connected,
+                () = timeout => continue,
+            };
+            let refused = match connected {
+                Ok(Some(connection)) => match self.run_link_until_unused(connection).await {
+                    Ok(()) => return self.table.remove(|unused| unused == node),
+                    Err(error) => {
+                        tracing::debug!(%node, %error, "a link to a peer has ended");
+                        false
+                    }
+                },
+                Ok(None) => true,
+                Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
+            };
+            self.table.update(node, None, refused);
+            redial_interval.await;
+            if refused {
+                // A probe would only be refused too.
+                self.silent_ticks.fetch_add(1, Relaxed);
+            } else {
+                self.count_silent_tick();
+            }
+            if self.silent_ticks.load(Relaxed) > FAST_REDIALS {
+                host.sleep(SLOW_REDIAL_PAUSE).await;
+            }
+        }
+    }
+
+    /// Adds a tick to the peer's silence, and has the peer probed if that is now long enough.
+    fn count_silent_tick(&self) -> ProbeStatus {
+        let ticks = self.silent_ticks.fetch_add(1, Relaxed) + 1;
+        if ticks < PROBE_AFTER_TICKS {
+            return ProbeStatus::default();
+        }
+        self.table.prober.probe(self.node)
+    }
+
+    /// Runs one link over `connection`. Fails if the link breaks.
+    async fn run_link_until_unused(&self, connection: Connection) -> io::Result<()> {
+        let remote = Arc::<RemoteLink>::default();
+        let link = PeerLink::remote(self.node, remote.clone());
+        let (reader, writer) = tokio::io::split(connection);
+        let on_bytes = || {
+            remote.ticks_since_bytes.store(0, Relaxed);
+            if remote.ticks_since_pong.load(Relaxed) <= PONG_OVERDUE_TICKS {
+                remote.unanswered_ticks.store(0, Relaxed);
+                self.silent_ticks.store(0, Relaxed);
+            }
+        };
+        let mut is_in_table = false;
+        let on_packet = |responses: &mut dyn Iterator<Item = PeerResponse>| {
+            for response in responses {
+                match response {
+                    PeerResponse::Durable(prefix) => remote.durable_prefix.store(prefix.0, Relaxed),
+                    PeerResponse::Pong => {
+                        remote.pongs.fetch_add(1, Relaxed);
+                        remote.ticks_since_pong.store(0, Relaxed);
+                        on_bytes();
+                    }
+                    PeerResponse::Map(map) => {
+                        if self.context.map_watcher.adopt(*map) {
+                            self.context.host.note(Event::MapFromPeer);
+                        }
+                    }
+                    response => self.observer.on_response(&link, response),
+                }
+            }
+            // The link is used only after its first packet, which shows that the peer has stopped
+            // taking calls from any earlier link.
+            if !std::mem::replace(&mut is_in_table, true) {
+                self.table.update(self.node, Some(link.clone()), false);
+            }
+        };
+        tokio::select! {
+            biased;
+            read = read_packets(reader, on_bytes, on_packet) => read?,
+            written = remote.send_buffer.drain(&self.context.host, writer, |_| {}) => written?,
+            pinged = self.ping_until_unused(&remote) => return pinged,
+        }
+        Err(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    /// Pings the peer and counts its silence. Fails if the silence lasts too long.
+    async fn ping_until_unused(&self, remote: &RemoteLink) -> io::Result<()> {
+        let host = &self.context.host;
+        let mut unused_ticks = 0;
+        loop {
+            let mut pause = PEER_TICK;
+            let is_ping_due = unused_ticks % self.idle_ping_interval_ticks() == 0;
+            if is_ping_due || remote.unanswered_ticks.load(Relaxed) > 0 {
+                let probe = self.count_silent_tick();
+                remote.ticks_since_pong.fetch_add(1, Relaxed);
+                // Closing a link repeats its calls and its readers' reads, which would only add to
+                // the load on a peer that is alive but slow.
+                let is_flowing =
+                    remote.ticks_since_bytes.fetch_add(1, Relaxed) < LINK_BROKEN_AFTER_TICKS;
+                let is_only_slow =
+                    probe.silent_ticks < UNREACHABLE_AFTER_TICKS && (probe.is_busy || is_flowing);
+                match remote.unanswered_ticks.fetch_add(1, Relaxed) {
+                    0 => drop(remote.ping()),
+                    LINK_BROKEN_AFTER_TICKS.. if !is_only_slow => {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    _ => {}
+                }
+            } else {
+                // Idle links align their ticks, so that one wake-up serves them all.
+                let into_tick = host.now().0.as_nanos() % PEER_TICK.as_nanos();
+                pause -= Duration::from_nanos(into_tick as u64);
+            }
+            host.sleep(pause).await;
+            unused_ticks = if remote.was_used.swap(false, Relaxed) { 0 } else { unused_ticks + 1 };
+            if unused_ticks > LINK_UNUSED_AFTER_TICKS && !self.is_neighbour() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn idle_ping_interval_ticks(&self) -> u32 {
+        if self.table.count() > MANY_LINKS {
+            return MAX_PING_INTERVAL_TICKS;
+        }
+        let nodes = self.context.map_watcher.peek(|map| map.members.len());
+        ((nodes / NODES_PER_PING_TICK) as u32).clamp(1, MAX_PING_INTERVAL_TICKS)
+    }
+
+    fn is_neighbour(&self) -> bool {
+        self.table.neighbours(&self.context.map()).any(|neighbour| neighbour == self.node)
+    }
+}

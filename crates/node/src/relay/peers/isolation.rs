@@ -1,0 +1,60 @@
+//! Noticing that this node is isolated and can serve no stream, so that its clients go elsewhere.
+//!
+//! A node that is cut off from everything never hears that it has been sealed. If it stayed ready,
+//! the load balancer would keep sending it requests that can only time out, and its tails would
+//! stay silent for as long as the partition lasted.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use freshet_core::cluster::ClusterMap;
+use freshet_core::timing::STORE_STALL_TIMEOUT;
+use freshet_host::Instant;
+use parking_lot::Mutex;
+
+use super::table::PeerTable;
+use crate::context::NodeContext;
+use crate::timing::relay::ISOLATED_AFTER;
+
+pub(crate) struct IsolationDetector {
+    context: Arc<NodeContext>,
+    peers: Arc<PeerTable>,
+    /// Since when the node has been cut off from its peers, and has served no shard of its own.
+    suspected_since: Mutex<Option<Instant>>,
+    is_isolated: AtomicBool,
+}
+
+impl IsolationDetector {
+    pub fn new(context: Arc<NodeContext>, peers: Arc<PeerTable>) -> Self {
+        let is_isolated = AtomicBool::new(false);
+        Self { context, peers, suspected_since: Mutex::default(), is_isolated }
+    }
+
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated.load(Relaxed)
+    }
+
+    /// Looks at the evidence again. Returns whether the node has just become isolated.
+    pub fn update(&self, map: &ClusterMap) -> bool {
+        let Self { context, peers, .. } = self;
+        let own_epoch = peers.own_epoch();
+        let serves_own_shards = || {
+            map.shards_of(own_epoch).next().is_some()
+                && context.bucket.stalled() < STORE_STALL_TIMEOUT
+        };
+        // A node that still reaches some peer may hear from it that the others have sealed it.
+        let is_excluded = || !map.is_live(own_epoch) && !peers.unreachable(map).is_empty();
+        let is_suspected = (peers.reaches_nobody(map) || is_excluded()) && !serves_own_shards();
+
+        let now = context.host.now();
+        let mut since = self.suspected_since.lock();
+        *since = is_suspected.then(|| since.unwrap_or(now));
+        // If the database is silent too, there is no need to wait and see whether the peers failed.
+        let is_isolated = since.is_some_and(|since| {
+            now - since >= ISOLATED_AFTER
+                || context.map_watcher.silence() >= STORE_STALL_TIMEOUT / 2
+        });
+        let was_isolated = self.is_isolated.swap(is_isolated, Relaxed);
+        is_isolated && !was_isolated
+    }
+}

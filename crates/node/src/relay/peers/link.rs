@@ -1,0 +1,156 @@
+//! The relay's end of a link to an owner. The node's own owner is reached over a link too, but with
+//! function calls in place of a connection.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use freshet_core::{BatchNo, LogPosition, NodeEpoch};
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::owner::Owner;
+use crate::peer::Caller;
+use crate::peer::send_buffer::SendBuffer;
+use crate::peer::wire::{Call, ListRequest, PeerRequest, PeerResponse};
+use crate::timing::relay::HOLD_CALLS_AFTER_TICKS;
+
+/// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
+/// tick for as long as anything comes back, so four mean a queueing delay of 600 ms. A peer that is
+/// dead or paused never has more than three.
+const BACKLOGGED_PINGS: u64 = 4;
+
+/// Is told what happens on the links. The relay implements it, so that the links need not know the
+/// parts that are built on them.
+pub(crate) trait LinkObserver: Send + Sync {
+    fn on_response(&self, link: &Arc<PeerLink>, response: PeerResponse);
+    /// The link to `peer` has closed. Its calls will get no answer, and its subscriptions are over.
+    fn on_link_lost(&self, peer: NodeEpoch);
+    /// A link has come up, or an attempt to connect has ended.
+    fn on_peer_changed(&self);
+}
+
+/// One link to an owner. Once closed it stays closed, and the next connection is a new link.
+pub(crate) struct PeerLink {
+    pub peer: NodeEpoch,
+    transport: LinkTransport,
+    is_closed: AtomicBool,
+}
+
+enum LinkTransport {
+    Local(Arc<Owner>, Caller),
+    Remote(Arc<RemoteLink>),
+}
+
+/// The state that a link shares with the task that runs its connection.
+#[derive(Default)]
+pub(super) struct RemoteLink {
+    pub send_buffer: SendBuffer,
+    /// The owner's durable prefix, as of its last packet.
+    pub durable_prefix: AtomicU64,
+    /// Ticks since the first ping that no sign of life has followed.
+    pub unanswered_ticks: AtomicU32,
+    pub ticks_since_pong: AtomicU32,
+    pub ticks_since_bytes: AtomicU32,
+    /// The counts of pings sent and of pongs received. Both queue among the calls and the answers,
+    /// so their difference measures the link's backlog.
+    pings: AtomicU64,
+    pub pongs: AtomicU64,
+    /// Whether a call or a list request has been sent since the last tick.
+    pub was_used: AtomicBool,
+}
+
+impl RemoteLink {
+    /// Sends a ping, and returns the count of pongs at which it has been answered.
+    pub fn ping(&self) -> u64 {
+        let number = self.pings.fetch_add(1, Relaxed) + 1;
+        self.send_buffer.send(&PeerRequest::Ping);
+        number
+    }
+
+    fn send_request(&self, request: &PeerRequest) {
+        self.was_used.store(true, Relaxed);
+        self.send_buffer.send(request);
+    }
+}
+
+impl PeerLink {
+    pub(super) fn local(owner: Arc<Owner>, responses: UnboundedSender<PeerResponse>) -> Arc<Self> {
+        Self::new(owner.epoch, LinkTransport::Local(owner, Caller::Local(responses)))
+    }
+
+    pub(super) fn remote(peer: NodeEpoch, remote: Arc<RemoteLink>) -> Arc<Self> {
+        Self::new(peer, LinkTransport::Remote(remote))
+    }
+
+    fn new(peer: NodeEpoch, transport: LinkTransport) -> Arc<Self> {
+        Arc::new(Self { peer, transport, is_closed: AtomicBool::new(false) })
+    }
+
+    pub fn send_call(&self, call: Call) {
+        match &self.transport {
+            LinkTransport::Local(owner, caller) => owner.submit(call, caller),
+            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Call(call)),
+        }
+    }
+
+    pub fn send_list(&self, request: ListRequest) {
+        match &self.transport {
+            LinkTransport::Local(owner, caller) => owner.list(request, caller),
+            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::List(request)),
+        }
+    }
+
+    /// Asks the peer for its cluster map, if that is newer than `position`.
+    pub fn ask_for_map(&self, position: LogPosition) {
+        if let Some(remote) = self.as_remote() {
+            remote.send_buffer.send(&PeerRequest::Map(position));
+        }
+    }
+
+    /// The owner's durable prefix, as last heard. A call that is sent now can be logged only after it.
+    pub fn durable_prefix(&self) -> BatchNo {
+        match &self.transport {
+            LinkTransport::Local(owner, _) => owner.durable(),
+            LinkTransport::Remote(remote) => BatchNo(remote.durable_prefix.load(Relaxed)),
+        }
+    }
+
+    /// Whether calls should be sent now: the link is open, answers its pings and is not congested.
+    pub fn is_ready(&self) -> bool {
+        !self.is_closed()
+            && self.as_remote().is_none_or(|remote| {
+                remote.unanswered_ticks.load(Relaxed) < HOLD_CALLS_AFTER_TICKS
+                    && !remote.send_buffer.is_congested()
+            })
+    }
+
+    /// Whether the owner is answering, but calls queue on their way to it or back.
+    pub fn is_backlogged(&self) -> bool {
+        self.as_remote().is_some_and(|remote| {
+            remote.pings.load(Relaxed) >= remote.pongs.load(Relaxed) + BACKLOGGED_PINGS
+        })
+    }
+
+    /// Sends a ping behind the calls so far, and returns its number for [`Self::has_answered`].
+    pub fn ping(&self) -> u64 {
+        self.as_remote().map_or(0, RemoteLink::ping)
+    }
+
+    pub fn has_answered(&self, ping: u64) -> bool {
+        self.as_remote().is_none_or(|remote| remote.pongs.load(Relaxed) >= ping)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    pub(super) fn close(&self) {
+        self.is_closed.store(true, Relaxed);
+    }
+
+    fn as_remote(&self) -> Option<&RemoteLink> {
+        match &self.transport {
+            LinkTransport::Local(..) => None,
+            LinkTransport::Remote(remote) => Some(remote),
+        }
+    }
+}

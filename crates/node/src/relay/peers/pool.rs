@@ -1,0 +1,89 @@
+//! The pool of links to owners: it makes each link when it is first needed.
+
+use std::sync::{Arc, Weak};
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::ClusterMap;
+use freshet_host::{Network, ThreadPool};
+use tokio::sync::mpsc;
+
+use super::connection::PeerConnection;
+use super::link::{LinkObserver, PeerLink};
+use super::table::PeerTable;
+use crate::context::NodeContext;
+use crate::owner::Owner;
+use crate::peer::handshake::Dialer;
+
+/// How many of the local owner's responses are received at a time. Tokio makes a task yield after
+/// 128 receives, so receiving them singly would fall behind a flood of calls.
+const LOCAL_RESPONSE_BATCH: usize = 1024;
+
+pub(crate) struct PeerPool {
+    context: Arc<NodeContext>,
+    pub table: Arc<PeerTable>,
+}
+
+/// Removes the link to the local owner when it is dropped.
+struct LocalLinkGuard<'a> {
+    table: &'a PeerTable,
+    epoch: NodeEpoch,
+}
+
+impl Drop for LocalLinkGuard<'_> {
+    fn drop(&mut self) {
+        self.table.remove(|node| node == self.epoch);
+    }
+}
+
+impl PeerPool {
+    pub fn new(
+        context: Arc<NodeContext>,
+        network: Arc<dyn Network>,
+        observer: Weak<dyn LinkObserver>,
+    ) -> Self {
+        let dialer = Arc::new(Dialer::new(context.clone(), network));
+        Self { context, table: Arc::new(PeerTable::new(dialer, observer)) }
+    }
+
+    /// The link to `node`, if calls can be sent on it now. If there is no link, one is on its way.
+    pub fn ready_link(&self, node: NodeEpoch) -> Option<Arc<PeerLink>> {
+        self.link_or_dial(node).filter(|link| link.is_ready())
+    }
+
+    /// Closes the links to nodes that are no longer live, and dials new neighbours.
+    pub fn apply_map(&self, map: &ClusterMap) {
+        let own_epoch = self.table.own_epoch();
+        // An epoch beyond the map's position has joined since this map was made.
+        self.table
+            .remove(|node| !map.is_live(node) && node.0 <= map.position.0 && node != own_epoch);
+        for neighbour in self.table.neighbours(map) {
+            self.link_or_dial(neighbour);
+        }
+    }
+
+    /// Links the relay to this node's own owner, until the future is dropped.
+    pub async fn run_local_link(&self, owner: Arc<Owner>) {
+        let Some(observer) = self.table.observer.upgrade() else { return };
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let link = PeerLink::local(owner, sender);
+        let _guard = LocalLinkGuard { table: &self.table, epoch: link.peer };
+        self.table.add_local(link.clone());
+        let mut responses = Vec::new();
+        while receiver.recv_many(&mut responses, LOCAL_RESPONSE_BATCH).await > 0 {
+            responses.drain(..).for_each(|response| observer.on_response(&link, response));
+        }
+    }
+
+    fn link_or_dial(&self, node: NodeEpoch) -> Option<Arc<PeerLink>> {
+        self.table.link_or_add(node, |silent_ticks| {
+            let connection = PeerConnection {
+                context: self.context.clone(),
+                table: self.table.clone(),
+                observer: self.table.observer.upgrade()?,
+                node,
+                silent_ticks,
+            };
+            Some(self.context.host.spawn(ThreadPool::Requests, connection.run()))
+        })
+    }
+}

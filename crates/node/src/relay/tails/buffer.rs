@@ -1,0 +1,106 @@
+//! The updates that one reader has yet to take.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use freshet_admission::MemoryPermit;
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+
+use crate::peer::wire::Update;
+
+/// A reader that is further behind than this catches up by reading instead.
+const MAX_BUFFERED_BYTES: usize = 1 << 20;
+
+/// An update, counted against memory once for all the readers that have yet to take it.
+pub(super) struct SharedUpdate {
+    pub update: Update,
+    pub _memory: MemoryPermit,
+}
+
+/// A reader that keeps up has one update at a time, so buffering it allocates nothing.
+pub(super) type BufferedUpdates = SmallVec<[Arc<SharedUpdate>; 2]>;
+
+#[derive(Default)]
+pub(super) struct UpdateBuffer(Mutex<UpdateBufferState>);
+
+#[derive(Default)]
+struct UpdateBufferState {
+    updates: BufferedUpdates,
+    bytes: usize,
+    /// Whether updates may have been missed since the last read. If so, no more are buffered.
+    has_gap: bool,
+    waker: Option<Waker>,
+    /// Whether the stream has a TTL, in which case its owner must always know of this reader.
+    has_ttl: bool,
+}
+
+impl UpdateBuffer {
+    /// Adds an update and returns true, or marks a gap if the reader is too far behind.
+    pub fn push(&self, update: &Arc<SharedUpdate>, bytes: usize) -> bool {
+        let mut state = self.0.lock();
+        let has_room = !state.has_gap && state.bytes < MAX_BUFFERED_BYTES;
+        if has_room {
+            state.updates.push(update.clone());
+            state.bytes += bytes;
+        } else {
+            state.mark_gap();
+        }
+        unlock_and_wake(state);
+        has_room
+    }
+
+    /// Discards the buffered updates, and tells the reader that it must read to catch up.
+    pub fn mark_gap(&self) {
+        let mut state = self.0.lock();
+        state.mark_gap();
+        unlock_and_wake(state);
+    }
+
+    /// Starts buffering afresh. To be called before a read, which covers whatever has been missed.
+    pub fn reset(&self) {
+        let mut state = self.0.lock();
+        *state = UpdateBufferState { has_ttl: state.has_ttl, ..UpdateBufferState::default() };
+    }
+
+    /// Takes the buffered updates once there are any. Gives `None` if there is a gap.
+    pub fn poll(&self, context: &Context) -> Poll<Option<BufferedUpdates>> {
+        let mut state = self.0.lock();
+        if state.updates.is_empty() && !state.has_gap {
+            state.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        state.bytes = 0;
+        Poll::Ready((!state.has_gap).then(|| std::mem::take(&mut state.updates)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().bytes == 0
+    }
+
+    pub fn has_gap(&self) -> bool {
+        self.0.lock().has_gap
+    }
+
+    pub fn has_ttl(&self) -> bool {
+        self.0.lock().has_ttl
+    }
+
+    pub fn set_has_ttl(&self) {
+        self.0.lock().has_ttl = true;
+    }
+}
+
+impl UpdateBufferState {
+    fn mark_gap(&mut self) {
+        self.updates = BufferedUpdates::new();
+        self.bytes = 0;
+        self.has_gap = true;
+    }
+}
+
+fn unlock_and_wake(mut state: MutexGuard<UpdateBufferState>) {
+    let waker = state.waker.take();
+    drop(state);
+    waker.into_iter().for_each(Waker::wake);
+}

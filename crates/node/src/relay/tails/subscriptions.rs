@@ -1,0 +1,151 @@
+//! This node's tailing readers, by stream. An owner sends each update to a relay once, and the relay
+//! fans it out to however many readers there are.
+
+use std::sync::{Arc, Weak};
+
+use freshet_admission::{MemoryPool, Priority, Tenant};
+use freshet_core::{NameHash, StreamName};
+use freshet_host::Event;
+use hashbrown::HashTable;
+use parking_lot::Mutex;
+use slab::Slab;
+
+use super::buffer::{SharedUpdate, UpdateBuffer};
+use crate::context::NodeContext;
+use crate::peer::wire::Update;
+use crate::relay::calls::CallTable;
+use crate::relay::peers::IsolationDetector;
+use crate::stripes::Stripes;
+use crate::table_hash::StreamKey;
+
+/// Roughly the memory that an update takes apart from its records.
+const UPDATE_OVERHEAD_BYTES: usize = 128;
+
+pub(crate) struct Subscriptions {
+    pub(super) context: Arc<NodeContext>,
+    pub(super) calls: Arc<CallTable>,
+    pub(super) isolation: Arc<IsolationDetector>,
+    stripes: Stripes<HashTable<Subscription>>,
+    /// Limits the updates that are buffered for all readers together.
+    memory: Arc<MemoryPool>,
+    /// The readers that wait to be [resubscribed](super::resubscribe).
+    interrupted: Mutex<Vec<InterruptedReader>>,
+}
+
+/// The readers of one stream.
+struct Subscription {
+    name: StreamName,
+    key: StreamKey,
+    readers: Slab<Arc<UpdateBuffer>>,
+}
+
+/// A reader of a stream with a TTL, whose owner may no longer know of it.
+pub(super) struct InterruptedReader {
+    pub name: StreamName,
+    pub buffer: Weak<UpdateBuffer>,
+}
+
+impl Subscriptions {
+    pub fn new(calls: Arc<CallTable>, isolation: Arc<IsolationDetector>) -> Arc<Self> {
+        Arc::new(Self {
+            context: calls.context.clone(),
+            memory: MemoryPool::new(calls.context.config.inbox_bytes()),
+            calls,
+            isolation,
+            stripes: Stripes::default(),
+            interrupted: Mutex::default(),
+        })
+    }
+
+    /// Adds a reader, and returns its index for [`Self::remove_reader`]. The owner learns of the
+    /// subscription from the reader's first read.
+    pub(super) fn add_reader(
+        &self,
+        name: &StreamName,
+        hash: NameHash,
+        buffer: Arc<UpdateBuffer>,
+    ) -> usize {
+        let key = self.context.hasher.key(name, hash);
+        let mut stripe = self.stripes.lock(hash);
+        let entry = stripe.entry(key.table_hash, |it| it.name == *name, |it| it.key.table_hash);
+        let new = || Subscription { name: name.clone(), key, readers: Slab::with_capacity(1) };
+        entry.or_insert_with(new).into_mut().readers.insert(buffer)
+    }
+
+    /// Removes a reader, and ends the subscription if it was the last.
+    pub(super) fn remove_reader(&self, name: &StreamName, hash: NameHash, index: usize) {
+        let key = self.context.hasher.key(name, hash);
+        let mut stripe = self.stripes.lock(hash);
+        let Ok(mut entry) = stripe.find_entry(key.table_hash, |it| it.name == *name) else {
+            unreachable!("a subscription lasts as long as its readers");
+        };
+        entry.get_mut().readers.remove(index);
+        if entry.get().readers.is_empty() {
+            // The lock is still held, so that the next reader's subscription is sent after this.
+            self.calls.unsubscribe(entry.remove().0.name, hash);
+        }
+    }
+
+    /// Takes an update from an owner, and buffers it for each of the stream's readers.
+    pub fn receive(&self, name: &StreamName, update: Update) {
+        let record_bytes =
+            if let Update::Written { span, .. } = &update { span.bytes() } else { 0 };
+        let bytes = UPDATE_OVERHEAD_BYTES + record_bytes;
+        let memory = self.memory.try_take(Tenant::DEFAULT, bytes, Priority::MAX);
+        let update = memory.map(|_memory| Arc::new(SharedUpdate { update, _memory }));
+        let hash = self.context.hash(name);
+        let key = self.context.hasher.key(name, hash);
+        let stripe = self.stripes.lock(hash);
+        let Some(subscription) = stripe.find(key.table_hash, |it| it.name == *name) else { return };
+        for (_, buffer) in &subscription.readers {
+            let is_buffered = match &update {
+                Some(update) => buffer.push(update, bytes),
+                None => {
+                    buffer.mark_gap();
+                    false
+                }
+            };
+            if !is_buffered {
+                self.context.host.note(Event::ReaderLagged);
+            }
+        }
+    }
+
+    /// Tells the readers of some streams that they may have missed updates. Each then reads again,
+    /// which also renews the subscription.
+    pub fn interrupt(&self, is_affected: impl Fn(NameHash) -> bool) {
+        for stripe in self.stripes.each() {
+            for subscription in stripe.iter().filter(|it| is_affected(it.key.hash)) {
+                for (_, buffer) in &subscription.readers {
+                    buffer.mark_gap();
+                    if buffer.has_ttl() {
+                        let name = subscription.name.clone();
+                        let buffer = Arc::downgrade(buffer);
+                        self.interrupted.lock().push(InterruptedReader { name, buffer });
+                    }
+                }
+            }
+        }
+    }
+
+    pub(super) fn take_interrupted(&self) -> Vec<InterruptedReader> {
+        std::mem::take(&mut *self.interrupted.lock())
+    }
+
+    /// Discards all buffered updates if their memory has run out. Otherwise stalled readers of
+    /// streams that get no further update would keep that memory for ever.
+    pub fn reclaim_memory(&self) {
+        if self.memory.admits(Tenant::DEFAULT, Priority::MAX) {
+            return;
+        }
+        for stripe in self.stripes.each() {
+            let buffers = stripe.iter().flat_map(|it| &it.readers).map(|(_, buffer)| buffer);
+            buffers.filter(|buffer| !buffer.is_empty()).for_each(|buffer| buffer.mark_gap());
+        }
+    }
+
+    pub fn count_readers(&self) -> usize {
+        let stripes = self.stripes.each();
+        stripes.map(|stripe| stripe.iter().map(|it| it.readers.len()).sum::<usize>()).sum()
+    }
+}
