@@ -1,8 +1,12 @@
-//! The one encoding of everything that Freshet stores or sends to itself.
+//! The binary encoding of everything that Freshet stores or sends between nodes: postcard.
+//!
+//! It has no field names or tags, so the order of a type's fields and variants is part of the
+//! format.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+/// Why bytes could not be decoded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("the bytes are malformed")]
@@ -11,7 +15,8 @@ pub enum DecodeError {
     Version(u8),
 }
 
-/// A value that outlives the release that wrote it, and so begins with its format's version.
+/// A value that may be read by a different release than wrote it. Its encoding begins with a
+/// version byte, which must be raised whenever the type, or any type inside it, changes shape.
 pub trait Versioned: Serialize + for<'de> Deserialize<'de> {
     const VERSION: u8;
 

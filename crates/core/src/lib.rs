@@ -1,5 +1,9 @@
-//! What Freshet knows without doing any I/O: names, records, the rules of a stream, the cluster
-//! map, and the decisions that are taken from them.
+//! Freshet's data types and decisions, without any I/O, clock or randomness. Everything here is a
+//! pure function, so it can be tested directly and behaves the same in the simulation.
+//!
+//! [`stream`] has the rules of one stream, and [`cluster`] the rules of which node owns it. Start
+//! with those two. [`batch`] and [`listing`] are messages that clients and nodes share, [`codec`]
+//! is the binary encoding, and [`timing`] lists the timers.
 
 pub mod batch;
 pub mod cluster;
@@ -8,6 +12,7 @@ pub mod listing;
 mod name;
 mod numbers;
 mod portion;
+mod producer_id;
 mod record;
 pub mod stream;
 pub mod timing;

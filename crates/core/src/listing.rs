@@ -1,10 +1,12 @@
-//! Listing streams by prefix: what is asked, and pages, which add up.
+//! Listing streams by prefix. Names are hashed across shards, so a listing is scatter-gather: every
+//! owner returns a page, and the pages are combined.
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::stream::{ContentType, Info};
 use crate::{Seq, StreamName};
 
+/// The most streams in one page.
 pub const MAX_LIMIT: usize = 1000;
 
 /// The names that begin with `prefix` and sort after `after`, as bytes.
@@ -15,7 +17,7 @@ pub struct NameRange {
 }
 
 impl NameRange {
-    /// None of them sorts before this.
+    /// A lower bound: no name in the range sorts before it.
     pub fn start(&self) -> &str {
         self.after.as_ref().map_or("", StreamName::as_str).max(&self.prefix)
     }
@@ -24,7 +26,7 @@ impl NameRange {
         name.starts_with(&self.prefix) && self.after.as_ref().is_none_or(|it| it.as_str() < name)
     }
 
-    /// Whether they all sort before `name`.
+    /// Whether every name in the range sorts before `name`.
     pub fn end_before(&self, name: &str) -> bool {
         name > self.prefix.as_str() && !name.starts_with(&self.prefix)
     }
@@ -43,7 +45,8 @@ pub struct ListedStream {
     pub closed: bool,
 }
 
-/// A content type with quotes in it cannot be borrowed from JSON.
+/// Decodes through an owned string, since a content type with quotes in it cannot be borrowed from
+/// JSON.
 fn escaped<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ContentType, D::Error> {
     ContentType::new(&String::deserialize(deserializer)?).map_err(de::Error::custom)
 }
@@ -64,8 +67,8 @@ pub struct ListPage {
 }
 
 impl ListPage {
-    /// Adds the page that other shards gave to the same question. The sum is complete only as far
-    /// as both are.
+    /// Combines this page with the one that other shards returned for the same request. The result
+    /// is complete only as far as both pages are.
     pub fn absorb(&mut self, other: Self, limit: usize) {
         self.streams.extend(other.streams);
         self.streams.sort_by(|a, b| a.name.cmp(&b.name));

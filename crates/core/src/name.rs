@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::stream::ProducerId;
+use crate::producer_id::ProducerId;
 
 /// A valid stream name. Cheap to clone.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline, with = "String"))]
 pub struct StreamName(Arc<str>);
 
+/// Why a text is not a valid stream name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadName {
     #[error("give the stream a name")]
@@ -65,8 +66,8 @@ impl fmt::Debug for StreamName {
 
 impl<'de> Deserialize<'de> for StreamName {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct Name;
-        impl de::Visitor<'_> for Name {
+        struct NameVisitor;
+        impl de::Visitor<'_> for NameVisitor {
             type Value = StreamName;
             fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 f.write_str("a stream name")
@@ -75,11 +76,12 @@ impl<'de> Deserialize<'de> for StreamName {
                 StreamName::new(name).map_err(E::custom)
             }
         }
-        deserializer.deserialize_str(Name)
+        deserializer.deserialize_str(NameVisitor)
     }
 }
 
-/// Drawn once per cluster, so that nobody can prepare names that crowd into one shard.
+/// The seed with which a cluster hashes stream names. It is random, so that nobody can prepare
+/// names in advance that all fall in one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HashSeed(pub u64);
 
@@ -89,12 +91,13 @@ impl HashSeed {
     }
 }
 
-/// Where a name falls among the shards. A shard is known by the first hash in its range.
+/// The hash of a stream name, which decides the stream's shard. A shard's ID is the first hash in
+/// its range.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NameHash(pub u64);
 
 impl NameHash {
-    /// The hash of one of the stream's producers. Whoever knows the seed can predict it.
+    /// The hash of one of this stream's producers. It is predictable to anyone who knows the seed.
     pub fn of_producer(self, producer: &ProducerId) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64_with_seed(producer.as_str().as_bytes(), self.0))
     }
@@ -126,12 +129,13 @@ impl HashRange {
         (self.start..=self.last).contains(&hash)
     }
 
-    /// The part of all hashes that this range holds, from 0 to 1.
+    /// The fraction of all hashes that this range holds, from 0 to 1.
     pub fn share(self) -> f64 {
         (self.last.0.saturating_sub(self.start.0) as f64 + 1.0) / (u64::MAX as f64)
     }
 
-    /// The part up to `last`, which must not lie before the range, and the rest if there is any.
+    /// Splits the range into the hashes up to `last` and the rest, if any. `last` must not lie
+    /// before the range.
     pub fn cut_after(self, last: NameHash) -> (Self, Option<Self>) {
         let rest = (last < self.last).then(|| Self { start: NameHash(last.0 + 1), ..self });
         (Self { last: last.min(self.last), ..self }, rest)

@@ -1,4 +1,4 @@
-//! Numbers that have a meaning, each with a type of its own.
+//! Counters, times and IDs, each with a type of its own so that none can be mistaken for another.
 
 use std::fmt;
 use std::ops::{Add, Sub};
@@ -38,27 +38,32 @@ macro_rules! counter {
 }
 
 counter! {
-    /// A record's place in its stream: 0, 1, 2, ...
+    /// A record's sequence number in its stream: 0, 1, 2, ...
     Seq
 }
 counter! {
-    /// A command's place in the command log: 1, 2, 3, ...
+    /// A command's position in the command log: 1, 2, 3, ...
     LogPosition
 }
 counter! {
-    /// One life of one node. It is the position of the command with which the node joined.
+    /// A node's identity from its joining to its sealing: the position of its `Join` command. A
+    /// node that restarts or rejoins gets a new epoch, so the number also serves as a fencing
+    /// token.
     NodeEpoch
 }
 counter! {
-    /// A claim's place in the bucket's chain of claims: 1, 2, 3, ...
+    /// The number of a database's claim on the bucket, among all claims on that bucket: 1, 2, 3,
+    /// ...
     Generation
 }
 counter! {
-    /// How many owners a shard has had.
+    /// A shard's ownership epoch, like a Kafka leader epoch: it rises each time the shard gets an
+    /// owner.
     StreamEpoch
 }
 counter! {
-    /// A batch's place in its node epoch's write-ahead log, and the slot that is written for it.
+    /// The number of a batch in a node epoch's write-ahead log, and of the slot that is written for
+    /// it.
     BatchNo
 }
 
@@ -80,14 +85,14 @@ impl Add<Duration> for Timestamp {
     }
 }
 
-/// A point in a shard's history, told without a clock: just before this owner cut this batch.
+/// A logical clock for one shard: the moment just before the owner of this epoch cut this batch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogicalTime {
     pub epoch: StreamEpoch,
     pub batch: BatchNo,
 }
 
-macro_rules! minted {
+macro_rules! unique_id {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,11 +118,12 @@ macro_rules! minted {
     };
 }
 
-minted! {
-    /// One creation of a name. No two streams share one, whatever their names.
+unique_id! {
+    /// The identity of a stream. A name that is deleted and created again gets a new one.
     StreamId
 }
-minted! {
-    /// A checkpoint, a part of a run or a stream object. No key in the bucket is ever used twice.
+unique_id! {
+    /// The identity of a checkpoint, a part of a run or a stream object. No ID is used twice, so no
+    /// object in the bucket is ever overwritten.
     ObjectId
 }

@@ -1,6 +1,7 @@
-//! Cutting a sequence off by its size.
+//! Limiting a sequence by its size in bytes.
 
-/// The items that it takes to reach `bytes`. The last may go beyond, so that none is too large.
+/// The first items, up to and including the one that brings their total size to `bytes`. The last
+/// may overshoot, so an item that is larger than `bytes` is still returned.
 pub fn portion<T>(
     items: impl IntoIterator<Item = T>,
     bytes: usize,

@@ -1,4 +1,5 @@
-//! Records, kept in the groups in which they were appended so that none needs an allocation.
+//! Records. They stay in the groups in which they were appended, so that no record needs an
+//! allocation of its own.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
@@ -8,7 +9,8 @@ use crate::{Seq, Timestamp};
 
 /// The bodies of the records of one append, packed into one buffer. Cheap to clone.
 ///
-/// Each record is a byte of flags, kept as room for headers, then a length and the body.
+/// Each record is a byte of flags, which is reserved for future headers, then a varint length, then
+/// the body.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "Bytes")]
 pub struct Bodies {
@@ -16,6 +18,7 @@ pub struct Bodies {
     packed: Bytes,
 }
 
+/// The error for a record that exceeds a size limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("split the record: at most {limit_bytes} bytes fit in one")]
 pub struct RecordTooLarge {
@@ -33,7 +36,7 @@ const NO_FLAGS: u8 = 0;
 impl Bodies {
     /// The largest record that can be stored. A node may be set to accept only smaller ones.
     pub const MAX_RECORD_BYTES: usize = Self::MAX_APPEND_BYTES;
-    /// The most that one append may hold in all of its records, not counting their framing.
+    /// The most bytes that one append may hold in all of its records, not counting their framing.
     pub const MAX_APPEND_BYTES: usize = 8 << 20;
     pub const MAX_APPEND_RECORDS: usize = 100_000;
 
@@ -130,7 +133,7 @@ pub struct Span {
 }
 
 impl Span {
-    /// The number that follows the last record.
+    /// The sequence number after the last record's.
     pub fn end(&self) -> Seq {
         self.first + self.bodies.count()
     }

@@ -1,9 +1,9 @@
 //! Heads and entries folded together, and ops decided against whatever they add up to.
 
-use freshet_core::stream::fork::{self, decide_step};
+use freshet_core::stream::fork;
 use freshet_core::stream::{
-    Context, Decision, Entry, Op, StreamHead, StreamUsage, Use, decide, due_expiry_change,
-    due_retention_trim,
+    Context, Decision, Entry, Op, StreamHead, StreamUsage, Use, decide, decide_fork_step,
+    due_expiry_change, due_retention_trim,
 };
 use freshet_core::{LogicalTime, StreamName, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) -> Option<()> {
             ForkStep::Entry(entry) => head.apply(&entry),
             ForkStep::Fork(step) => {
                 let context = Context::default();
-                if let Decision::Log(stream, change, _) = decide_step(&head, step, &context) {
+                if let Decision::Log(stream, change, _) = decide_fork_step(&head, step, &context) {
                     head.apply(&Entry { name: name.clone(), stream, change });
                 }
             }

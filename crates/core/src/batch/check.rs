@@ -1,19 +1,21 @@
-//! What a batch must be like before a node sees any of it. A client applies the same checks, so
-//! that one bad record does not spoil a batch of good ones.
+//! The validation of a batch before a node runs any of it. Clients apply the same checks, so that
+//! one bad record does not get a batch of good ones rejected.
 
 use serde::de::IgnoredAny;
 
 use super::{Item, MAX_READS};
 use crate::stream::{Append, BadProducerId, ContentType, Create, Expiry, Op, ProducerId};
-use crate::{Bodies, RecordTooLarge};
+use crate::{Bodies, RecordTooLarge, Timestamp};
 
-/// The protocol's numbers must be exact in JavaScript.
+/// The largest number in the protocol: JavaScript's `Number.MAX_SAFE_INTEGER`.
 pub const MAX_NUMBER: u64 = (1 << 53) - 1;
 /// The end of the year 9999, the last time that a header can state.
-const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
-/// A stream keeps its latest for good.
+const LATEST_EXPIRY: Timestamp = Timestamp(253_402_300_799_999);
+/// The size limit of a writer's sequence, which stays in the stream's head until the next replaces
+/// it.
 pub const MAX_WRITER_SEQ_BYTES: usize = 256;
 
+/// Why an item of a batch is invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Invalid {
     #[error(transparent)]
@@ -42,7 +44,7 @@ pub enum Invalid {
     TooManyReads,
 }
 
-/// Finds the first item that is at fault.
+/// Validates a batch. An error gives the index of the first invalid item.
 pub fn check(items: &[Item]) -> Result<(), (usize, Invalid)> {
     let mut reads = 0;
     items.iter().enumerate().try_for_each(|(index, Item { op, .. })| {
@@ -70,8 +72,8 @@ fn check_append(append: &Append) -> Result<(), Invalid> {
         require(fits, BadProducerId.into())?;
         require(stamp.epoch.max(stamp.counter) <= MAX_NUMBER, Invalid::ProducerNumber)?;
     }
-    if let Some(mark) = &append.writer_seq {
-        require((1..=MAX_WRITER_SEQ_BYTES).contains(&mark.len()), Invalid::WriterSeq)?;
+    if let Some(writer_seq) = &append.writer_seq {
+        require((1..=MAX_WRITER_SEQ_BYTES).contains(&writer_seq.len()), Invalid::WriterSeq)?;
     }
     append.or_create.map_or(Ok(()), check_expiry)?;
     check_bodies(&append.bodies, &append.content_type)
@@ -81,7 +83,7 @@ fn check_expiry(expiry: Expiry) -> Result<(), Invalid> {
     match expiry {
         Expiry::Never => Ok(()),
         Expiry::Idle { seconds } => require(seconds <= MAX_NUMBER, Invalid::Expiry),
-        Expiry::At(time) => require(time.0 <= MAX_TIMESTAMP_MS, Invalid::Expiry),
+        Expiry::At(time) => require(time <= LATEST_EXPIRY, Invalid::Expiry),
     }
 }
 
@@ -110,7 +112,7 @@ mod tests {
 
     use super::*;
     use crate::stream::{Stamp, Start};
-    use crate::{StreamName, Timestamp, codec};
+    use crate::{StreamName, codec};
 
     /// Makes a value as the wire would, past the checks of its constructor.
     fn smuggled<T: serde::de::DeserializeOwned>(value: impl serde::Serialize) -> T {

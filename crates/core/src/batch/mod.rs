@@ -1,4 +1,4 @@
-//! The batch calls as they travel between a client and a node: many streams in one request.
+//! The messages of the batch API, in which one request to a node covers many streams.
 //!
 //! The binary encoding is a version byte followed by these types in [`crate::codec`]'s form.
 
@@ -26,36 +26,37 @@ pub const MAX_ITEMS: usize = 10_000;
 pub const MAX_READS: usize = 64;
 pub const MAX_REQUEST_BYTES: usize = 16 << 20;
 
-/// One step of a batch. Its answer is a [`crate::stream::Outcome`].
+/// One operation of a batch, on one stream. Its result is a [`crate::stream::Outcome`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Item {
     pub name: StreamName,
     pub op: Op,
 }
 
-/// One of the streams of a tail.
+/// One of the streams that a tail request follows, and where to start.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Follow {
     pub name: StreamName,
     pub from: Start,
 }
 
-/// What a tail says about the stream at `index` in its request. A refusal is its last word on it.
+/// One message of a tail's response, about the stream at `index` in the request. A refusal is the
+/// last message about that stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
     pub index: usize,
     pub chunk: Result<Chunk, Refusal>,
 }
 
-/// The list in a request. Decoding stops at [`MAX_ITEMS`], since an item takes far more room in
-/// memory than on the wire.
+/// A list that fails to decode if it has more than [`MAX_ITEMS`] items. An item takes far more room
+/// in memory than on the wire, so the limit on a request's bytes is not enough.
 #[derive(Debug)]
 pub struct Bounded<T>(pub Vec<T>);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Bounded<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct List<T>(PhantomData<T>);
-        impl<'de, T: Deserialize<'de>> de::Visitor<'de> for List<T> {
+        struct BoundedVisitor<T>(PhantomData<T>);
+        impl<'de, T: Deserialize<'de>> de::Visitor<'de> for BoundedVisitor<T> {
             type Value = Vec<T>;
             fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 write!(f, "a list of at most {MAX_ITEMS} items")
@@ -71,7 +72,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Bounded<T> {
                 Ok(items)
             }
         }
-        deserializer.deserialize_seq(List(PhantomData)).map(Self)
+        deserializer.deserialize_seq(BoundedVisitor(PhantomData)).map(Self)
     }
 }
 

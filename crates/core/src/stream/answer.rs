@@ -1,49 +1,41 @@
-//! What a stream answers.
+//! The results of operations on a stream.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
-use super::{ContentType, Settings};
-use crate::{Seq, Span, StreamEpoch, StreamId};
+use super::{ContentType, Info};
+use crate::{Seq, Span, StreamEpoch};
 
+/// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
 
+/// The result of an op that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// To a create that made the stream.
+    /// A create made the stream.
     Created(Info),
-    /// To an inspect, a trim, or a create of a stream that already existed just so.
+    /// The stream's state after an inspect, a trim, or a create that found the same stream there.
     Found(Info),
     Appended(Ack),
     Read(Chunk),
     Deleted,
-    /// From one node to another.
+    /// The reply to a [`ForkStep`](super::fork::ForkStep). It passes only between nodes.
     Fork(Box<ForkReply>),
 }
 
 impl From<ForkReply> for Answer {
-    fn from(word: ForkReply) -> Self {
-        Self::Fork(Box::new(word))
+    fn from(reply: ForkReply) -> Self {
+        Self::Fork(Box::new(reply))
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Info {
-    pub id: StreamId,
-    pub settings: Settings,
-    /// The oldest record that is kept.
-    pub first: Seq,
-    /// The tail: the number that the next record will get.
-    pub next: Seq,
-    pub closed: bool,
-    pub epoch: StreamEpoch,
-}
-
+/// The acknowledgement of an append.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
-    /// The numbers of the append's records. Unknown only for a duplicate from long ago.
+    /// The sequence numbers of the append's records. `None` for a duplicate whose original is too
+    /// old to be remembered.
     pub records: Option<Range<Seq>>,
     /// The append had been stored before, and this one changed nothing.
     pub duplicate: bool,
@@ -83,8 +75,8 @@ impl Chunk {
     }
 }
 
-/// Why an op was not done. After any of these but `Unknown`, it has had no effect and will have
-/// none.
+/// Why an op failed. Every refusal but `Unknown` is definite: the op has had no effect and never
+/// will.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("no stream has this name; create it first")]
@@ -133,7 +125,7 @@ pub enum Refusal {
     Lost { first: Seq, next: Seq },
 }
 
-/// What an overloaded node has too little of.
+/// The resource that an overloaded node is short of.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
 )]
@@ -151,7 +143,7 @@ pub enum Shortage {
 impl Shortage {
     pub const ALL: [Self; 4] = [Self::Cpu, Self::Memory, Self::Log, Self::Link];
 
-    /// The reason that responses and metrics give for the refusal.
+    /// The shortage's name in responses and metrics.
     pub const fn name(self) -> &'static str {
         match self {
             Self::Cpu => "cpu",

@@ -1,7 +1,8 @@
-//! What the write-ahead log holds: changes that have been decided, each complete in itself.
+//! The entries of the write-ahead log (WAL): changes that have already been decided.
 //!
-//! No entry needs an earlier one to be understood. That is why any node can turn a dead node's log
-//! into a checkpoint without loading a single stream.
+//! Each entry can be applied without reading the stream's earlier state, like a blind write in an
+//! LSM tree. That is why any node can turn a dead node's WAL into a checkpoint without loading a
+//! stream.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use super::fork::{ForkRef, Lineage};
 use super::{ProducerId, ProducerState, Retention, Settings, Stamp, TailState};
 use crate::{LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
+/// One change to one stream, as the WAL stores it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub name: StreamName,
@@ -17,70 +19,86 @@ pub struct Entry {
     pub change: Change,
 }
 
+/// What an entry does to its stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     Write(Write),
-    /// Records before `before` are gone, but for those that forks have anchored.
+    /// Removes the records before `before`. Those that forks refer to stay stored for the forks.
     Trim {
         before: Seq,
         at: Timestamp,
     },
-    /// Somebody read a stream that expires when it is left alone.
+    /// Records a read of a stream with a TTL, which puts off its expiry.
     Touch {
         at: Timestamp,
     },
-    /// `cleared` is the first moment after this deletion.
+    /// Deletes the stream, and leaves a tombstone. `cleared` is the first logical time after that.
     Delete {
         cleared: LogicalTime,
         at: Timestamp,
     },
-    /// The deletion of a stream that has anchors. The real one follows when the last of them goes.
+    /// Deletes a stream for clients, but keeps it for its forks. A `Delete` follows once the last
+    /// fork reference is dropped.
     SoftDelete {
         cleared: LogicalTime,
     },
+    /// Adds a fork's reference to this stream's records.
     AddRef {
         fork: StreamId,
         fork_ref: Box<ForkRef>,
     },
+    /// Drops the reference of a fork that no longer exists, or never will.
     DropRef {
         fork: StreamId,
     },
-    /// Readers began to tail a stream with a TTL, or the last of them left. It is also a touch.
+    /// Records that readers began to tail a stream with a TTL, or that the last one left. It also
+    /// counts as a `Touch`.
     Tailed {
         at: Timestamp,
         tailed: TailState,
     },
 }
 
-/// Any of a creation, some records and a closing, which take effect together.
+/// An atomic change that may create the stream, append records and close the stream, in that order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
     pub creation: Option<Box<Creation>>,
     pub span: Span,
     pub stamp: Option<Stamp>,
-    /// The stamp's producer has a row of its own, and is not inline in the head.
+    /// Whether the stamp's producer has a row of its own, instead of being inline in the head.
     pub overflow: bool,
     pub writer_seq: Option<Bytes>,
     pub close: bool,
     /// The stream's retention, if these records begin a new one of its [cohorts](super::Cohorts).
     pub cohort: Option<Retention>,
-    /// The call that asked for it. A relay that never got its answer looks for this in the log.
+    /// The ID of the call that asked for this write. If the owner fails before it answers, the
+    /// relay searches the WAL for this ID to learn whether the write took effect.
     pub call: StreamId,
 }
 
+/// What a write needs to create its stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Creation {
     pub settings: Settings,
-    /// Every earlier stream of this name was deleted before this moment.
+    /// A logical time after the deletion of every earlier stream of this name.
     pub cleared: LogicalTime,
+    /// The source, if the stream is a fork.
     pub lineage: Option<Lineage>,
 }
 
 impl Write {
     /// A write that adds these records and does nothing else.
     pub fn of(span: Span, call: StreamId) -> Self {
-        let (creation, stamp, overflow, writer_seq, close, cohort) = Default::default();
-        Self { creation, span, stamp, overflow, writer_seq, close, cohort, call }
+        Self {
+            creation: None,
+            span,
+            stamp: None,
+            overflow: false,
+            writer_seq: None,
+            close: false,
+            cohort: None,
+            call,
+        }
     }
 }
 
@@ -103,7 +121,7 @@ impl Change {
         }
     }
 
-    /// Whether records that are stored may be of no more use after this change.
+    /// Whether this change may turn stored records into garbage for compaction to remove.
     pub fn obsoletes(&self) -> bool {
         !matches!(
             self,
@@ -111,14 +129,15 @@ impl Change {
         )
     }
 
-    /// Whether nothing that came before this change matters after it.
+    /// Whether this change replaces all earlier state under the name: it is a creation or a
+    /// deletion.
     pub fn is_fresh_start(&self) -> bool {
         matches!(self, Self::Delete { .. } | Self::Write(Write { creation: Some(_), .. }))
     }
 }
 
 impl Entry {
-    /// Roughly the memory that the entry takes, with all that it points to.
+    /// The entry's approximate size in memory, including everything that it points to.
     pub fn bytes(&self) -> usize {
         let fixed = size_of::<Self>() + self.name.as_str().len();
         let Change::Write(write) = &self.change else { return fixed };

@@ -1,19 +1,13 @@
-//! When a stream expires, and what is logged to keep one with a TTL alive.
+//! The rules of expiry: when a stream is deleted for its age, and which uses of it must be logged.
 //!
-//! A TTL counts from the last use, and being tailed is a use that lasts. The log has one entry when
-//! readers arrive and one when they have left, so that a new owner knows to wait for them. If the
-//! second is missing, the shard's next owner sets the time until which they count, once and for all.
-
-use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
+//! A TTL counts from the last use, and a stream is in use for as long as it is tailed. So the owner
+//! logs one entry when the first reader arrives and one when the last has left. A new owner that
+//! finds the first entry without the second gives the readers a fixed time to reconnect.
 
 use super::rules::deletion;
-use super::{Change, Context, Expiry, StreamHead};
-use crate::Timestamp;
-use crate::timing::{MAX_TTL_SLACK, MIN_TAIL_LINGER};
+use super::{Change, Context, StreamHead, TailState};
 
-/// What the owner knows of a stream's use, beyond its log.
+/// What the owner knows of a stream's use, beyond what it has logged.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StreamUsage {
     pub call: Use,
@@ -23,30 +17,19 @@ pub struct StreamUsage {
 /// How the call that is being decided uses the stream.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Use {
-    /// It only inspects the stream, or forks it.
+    /// The call only inspects the stream, or forks it.
     #[default]
     None,
-    /// It reads or changes the stream.
+    /// The call reads or changes the stream.
     Once,
-    /// It begins a tail.
+    /// The call begins to tail the stream.
     Tail,
 }
 
-/// Whether readers are tailing the stream, as its owner or a stretch of its log knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TailState {
-    /// There is no news of any.
-    #[default]
-    No,
-    Now,
-    /// The last one left at this time. For readers that were cut off and may be back, it is the
-    /// time until which they are waited for.
-    Until(Timestamp),
-}
-
-/// The expiry or the sign of use that is due, to be logged before any op is decided.
+/// The change that the owner must log before it decides any op: the stream's deletion if it has
+/// expired, or else a record of its use, if one is due.
 ///
-/// Expiry is a deletion like any other, so no clock can bring back a stream that was seen gone.
+/// Expiry is logged like any other deletion, so a clock that goes back cannot revive a stream.
 pub fn due_expiry_change(
     head: &StreamHead,
     usage: StreamUsage,
@@ -69,7 +52,8 @@ pub fn due_expiry_change(
         if !head.is_tailed() {
             return Some(Change::Tailed { at: now, tailed: TailState::Now });
         }
-        // Listings and compactions see only the log, and keep asking about a stream that is overdue.
+        // Listings and compactions see only what is logged. Without a touch, they would keep asking
+        // the owner about a tailed stream whose logged deadline has passed.
         return (is_overdue || needs_touch).then_some(Change::Touch { at: now });
     }
     match usage.tailed {
@@ -78,59 +62,5 @@ pub fn due_expiry_change(
             Some(Change::Tailed { at, tailed: usage.tailed })
         }
         _ => needs_touch.then_some(Change::Touch { at: now }),
-    }
-}
-
-/// How long a stream outlives its last use.
-#[derive(Clone, Copy, Debug)]
-pub struct Ttl(Duration);
-
-impl Ttl {
-    /// Uses this soon after an entry are not logged. The stream lives this much longer to make up.
-    fn slack(self) -> Duration {
-        (self.0 / 16).min(MAX_TTL_SLACK)
-    }
-
-    /// How long a stream must have had no readers before that is logged.
-    pub fn linger(self) -> Duration {
-        self.slack().max(MIN_TAIL_LINGER)
-    }
-
-    fn deadline(self, last_use: Timestamp) -> Timestamp {
-        last_use + self.0 + self.slack()
-    }
-}
-
-impl StreamHead {
-    /// The stream's TTL, if it has one that use can extend. Nothing extends a TTL of zero.
-    pub fn ttl(&self) -> Option<Ttl> {
-        match self.settings()?.expiry {
-            Expiry::Idle { seconds: seconds @ 1.. } => Some(Ttl(Duration::from_secs(seconds))),
-            _ => None,
-        }
-    }
-
-    /// Whether the log says that readers have arrived, and not yet that they have left.
-    pub fn is_tailed(&self) -> bool {
-        self.tailed == TailState::Now
-    }
-
-    /// The last use that the log knows of. It lies ahead while readers are being waited for.
-    pub fn last_use(&self) -> Timestamp {
-        match self.tailed {
-            TailState::Until(left) => left.max(self.touched),
-            TailState::No | TailState::Now => self.touched,
-        }
-    }
-
-    /// When the stream expires, going by its log alone. Only its owner knows of later use.
-    pub fn deadline(&self) -> Option<Timestamp> {
-        match self.settings()?.expiry {
-            Expiry::Never => None,
-            Expiry::At(deadline) => Some(deadline),
-            Expiry::Idle { seconds } => {
-                Some(Ttl(Duration::from_secs(seconds)).deadline(self.last_use()))
-            }
-        }
     }
 }

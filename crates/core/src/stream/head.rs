@@ -1,45 +1,51 @@
-//! A stream's state apart from its records.
+//! The stream head: all of a stream's state except its records.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{ForkLinks, ForkRef};
+use super::fork::{ForkLinks, ForkRef, KeptRecords, Lineage};
 use super::producer::StampCheck;
 use super::{
-    Change, Cohorts, Entry, Info, ProducerId, ProducerState, Producers, Settings, Stamp, TailState,
+    Change, Cohorts, Entry, Expiry, Info, ProducerId, ProducerState, Producers, Settings, Stamp,
+    TailState, Ttl,
 };
 use crate::{LogicalTime, Seq, StreamEpoch, StreamId, Timestamp};
 
-/// What a stretch of a name's entries adds up to.
+/// A stream's state, or a *delta* to it: the effect of some consecutive entries under one name.
 ///
-/// A run stores the head of its own stretch only, so a checkpoint costs what changed and not what
-/// exists. The heads of consecutive stretches [`absorb`](Self::absorb) each other, and the sum of
-/// all of them is the stream's state.
+/// Each run stores only the delta of its own entries, so a checkpoint's cost depends on what
+/// changed and not on what exists. Deltas are combined, oldest first, with
+/// [`absorb`](Self::absorb), which is associative, like a merge operator in RocksDB. All deltas
+/// combined give the stream's state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamHead {
     pub id: StreamId,
     pub origin: Origin,
     /// The first record that has not been trimmed away.
     pub first: Seq,
+    /// The sequence number that the next record will get.
     pub next: Seq,
     pub closed: bool,
-    /// The time of the latest entry. It never goes back, and so neither do records' timestamps.
+    /// The time of the latest use. It never decreases, and so neither do records' timestamps.
     pub touched: Timestamp,
+    /// The last writer's sequence (`Stream-Seq`) that was accepted.
     pub writer_seq: Option<Bytes>,
     /// The stream's first few producers.
     pub producers: Producers,
-    /// The stream has further producers, each in a row of its own.
+    /// Whether the stream has further producers, each in a row of its own.
     pub overflowed: bool,
+    /// When the records are due to be trimmed, if the stream has a retention.
     pub cohorts: Cohorts,
     pub fork_links: Option<Box<ForkLinks>>,
-    /// What the stretch's last [`Change::Tailed`] said, if it has one.
+    /// The state in the delta's last [`Change::Tailed`], if it has one.
     pub tailed: TailState,
 }
 
-/// The last creation or deletion in a stretch.
+/// The last creation or deletion in a delta. `cleared` is a logical time after every deletion of
+/// the name so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// There was none. In the sum of all stretches, the name is unused.
+    /// The delta has neither. In a stream's full state, this means that the name is unused.
     #[default]
     Earlier,
     Created {
@@ -53,12 +59,13 @@ pub enum Origin {
 }
 
 impl StreamHead {
+    /// Applies the stream's next entry.
     pub fn apply(&mut self, entry: &Entry) {
         if entry.change.is_fresh_start() {
             *self = Self::default();
         }
         self.id = entry.stream;
-        let at = match &entry.change {
+        let used_at = match &entry.change {
             Change::Write(write) => {
                 if let Some(creation) = &write.creation {
                     let (settings, cleared) = (creation.settings.clone(), creation.cleared);
@@ -98,24 +105,25 @@ impl StreamHead {
                 self.origin = Origin::Deleted { cleared };
                 at
             }
-            // None of these is a use of the stream.
+            // The remaining changes are not uses of the stream, so they leave `touched` alone.
             &Change::SoftDelete { cleared } => {
-                return self.fork_links.get_or_insert_default().soft_deleted = Some(cleared);
+                self.fork_links.get_or_insert_default().soft_deleted = Some(cleared);
+                return;
             }
             Change::AddRef { fork, fork_ref } => {
-                return self
-                    .fork_links
-                    .get_or_insert_default()
-                    .add_fork_ref(*fork, ForkRef::clone(fork_ref));
+                let links = self.fork_links.get_or_insert_default();
+                links.add_fork_ref(*fork, ForkRef::clone(fork_ref));
+                return;
             }
             Change::DropRef { fork } => {
-                return self.fork_links.get_or_insert_default().drop_fork_ref(*fork);
+                self.fork_links.get_or_insert_default().drop_fork_ref(*fork);
+                return;
             }
         };
-        self.touched = self.touched.max(at);
+        self.touched = self.touched.max(used_at);
     }
 
-    /// Adds the head of the stretch that follows this one.
+    /// Combines this delta with the one that follows it.
     pub fn absorb(&mut self, newer: Self) {
         if newer.is_fresh_start() {
             *self = newer;
@@ -139,17 +147,17 @@ impl StreamHead {
         }
     }
 
-    /// Whether nothing that came before this stretch matters.
+    /// Whether this delta replaces all earlier ones, because it has a creation or a deletion.
     pub fn is_fresh_start(&self) -> bool {
         self.origin != Origin::Earlier
     }
 
-    /// Whether the stretch ends with the stream deleted, if only for clients and not for its forks.
+    /// Whether the delta ends with the stream deleted or soft-deleted.
     pub fn is_deleted(&self) -> bool {
         matches!(self.origin, Origin::Deleted { .. }) || self.is_soft_deleted()
     }
 
-    /// Whether the stream with this ID is stored under the name, if only for its forks.
+    /// Whether this is the head of the stream with this ID, even if that is soft-deleted.
     pub(super) fn is(&self, id: StreamId) -> bool {
         self.id == id && self.stored_settings().is_some()
     }
@@ -159,6 +167,7 @@ impl StreamHead {
         self.stored_settings().filter(|_| !self.is_soft_deleted())
     }
 
+    /// The stream's settings, even if it is soft-deleted.
     pub(super) fn stored_settings(&self) -> Option<&Settings> {
         match &self.origin {
             Origin::Created { settings, .. } => Some(settings),
@@ -175,7 +184,7 @@ impl StreamHead {
         Some(Info { id, settings: self.stored_settings()?.clone(), first, next, closed, epoch })
     }
 
-    /// A moment that follows every deletion of this name, if the head knows of one.
+    /// A logical time after every deletion of this name, if the delta has a creation or a deletion.
     pub fn cleared(&self) -> Option<LogicalTime> {
         match self.origin {
             Origin::Created { cleared, .. } | Origin::Deleted { cleared } => Some(cleared),
@@ -183,23 +192,14 @@ impl StreamHead {
         }
     }
 
-    /// When time will next change the stream: it expires, or its oldest records do.
-    pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.deadline().into_iter().chain(self.trim_due()).min()
-    }
-
-    pub(super) fn trim_due(&self) -> Option<Timestamp> {
-        self.cohorts.due().filter(|_| self.first < self.next && !self.is_soft_deleted())
-    }
-
-    /// Whether the producer may have a row of its own, which must be known before an append of its
-    /// is decided.
+    /// Whether the producer may have a row of its own. If so, the owner must look for that row
+    /// before it decides the producer's append.
     pub fn may_have_row_for(&self, producer: &ProducerId) -> bool {
         self.overflowed && self.settings().is_some() && self.producers.get(producer).is_none()
     }
 
-    /// Whether an append with this stamp has overtaken its predecessor. `row` is the producer's
-    /// own, if it has one.
+    /// Whether an append with this stamp has arrived before its producer's previous append. `row`
+    /// is the producer's row, if it has one.
     pub fn awaits_predecessor_of(&self, stamp: &Stamp, row: Option<&ProducerState>) -> bool {
         let stamp_check = StampCheck::of(stamp, self.producers.get(&stamp.producer).or(row));
         !self.closed
@@ -207,5 +207,107 @@ impl StreamHead {
                 stamp_check,
                 StampCheck::OutOfOrder { .. } | StampCheck::OutOfOrderInNewEpoch
             )
+    }
+}
+
+/// Expiry and retention.
+impl StreamHead {
+    /// The stream's TTL, if it has one that use can extend. Nothing extends a TTL of zero.
+    pub fn ttl(&self) -> Option<Ttl> {
+        match self.settings()?.expiry {
+            Expiry::Idle { seconds: seconds @ 1.. } => Some(Ttl::from_secs(seconds)),
+            _ => None,
+        }
+    }
+
+    /// Whether the readers' arrival has been logged, and their departure has not.
+    pub fn is_tailed(&self) -> bool {
+        self.tailed == TailState::Now
+    }
+
+    /// The last logged use. It lies in the future while disconnected readers are expected back.
+    pub fn last_use(&self) -> Timestamp {
+        match self.tailed {
+            TailState::Until(left) => left.max(self.touched),
+            TailState::No | TailState::Now => self.touched,
+        }
+    }
+
+    /// When the stream expires, judging by its logged uses. Only its owner knows of later ones.
+    pub fn deadline(&self) -> Option<Timestamp> {
+        match self.settings()?.expiry {
+            Expiry::Never => None,
+            Expiry::At(deadline) => Some(deadline),
+            Expiry::Idle { seconds } => Some(Ttl::from_secs(seconds).deadline(self.last_use())),
+        }
+    }
+
+    /// The next time at which the stream expires or its oldest records do.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.deadline().into_iter().chain(self.trim_due()).min()
+    }
+
+    pub(super) fn trim_due(&self) -> Option<Timestamp> {
+        self.cohorts.due().filter(|_| self.first < self.next && !self.is_soft_deleted())
+    }
+}
+
+/// Forks.
+impl StreamHead {
+    /// The stream's source, if it is a fork.
+    pub fn lineage(&self) -> Option<&Lineage> {
+        self.fork_links.as_ref()?.lineage.as_ref()
+    }
+
+    /// The first record that is stored under this name, and not under a source's.
+    pub fn fork_point(&self) -> Seq {
+        self.lineage().map_or(Seq(0), |lineage| lineage.fork_ref.records.end)
+    }
+
+    /// Whether the stream has been deleted for clients, but is still stored for its forks.
+    pub fn is_soft_deleted(&self) -> bool {
+        self.soft_deleted().is_some()
+    }
+
+    pub(super) fn soft_deleted(&self) -> Option<LogicalTime> {
+        self.fork_links.as_ref()?.soft_deleted
+    }
+
+    /// The references that forks hold to this stream, each with its fork's ID.
+    pub fn fork_refs(&self) -> impl Iterator<Item = (StreamId, &ForkRef)> {
+        let fork_refs = self.fork_links.iter().flat_map(|fork_links| &fork_links.fork_refs);
+        fork_refs.map(|(&fork, fork_ref)| (fork, fork_ref))
+    }
+
+    /// Splits the head into a head without fork references, and deltas of up to `per_page`
+    /// references each, so that no stored row is huge. [Absorbing](Self::absorb) them restores the
+    /// head. Returns `None` if the references fit in one page.
+    pub fn page_fork_refs(&self, per_page: usize) -> Option<(Self, Vec<Self>)> {
+        let (bare, pages) = self.fork_links.as_ref()?.paginate(per_page)?;
+        let page =
+            |links| Self { id: self.id, fork_links: Some(Box::new(links)), ..Self::default() };
+        let bare = Self { fork_links: Some(Box::new(bare)), ..self.clone() };
+        Some((bare, pages.into_iter().map(page).collect()))
+    }
+
+    /// The fork references that keep trimmed records, or a soft-deleted stream, from being removed.
+    pub fn costly_fork_refs(&self) -> impl Iterator<Item = (StreamId, &ForkRef)> {
+        self.fork_refs()
+            .filter(|(_, fork_ref)| self.is_soft_deleted() || fork_ref.records.start < self.first)
+    }
+
+    pub(super) fn has_fork_refs(&self) -> bool {
+        self.fork_refs().next().is_some()
+    }
+
+    /// The records that a compaction of this delta's runs must keep. Other deltas' fork references
+    /// do not matter: earlier ones cover only earlier records, and later ones only records that
+    /// this delta has not trimmed.
+    pub fn kept(&self) -> KeptRecords {
+        let from = if self.is_soft_deleted() { Seq(u64::MAX) } else { self.first };
+        KeptRecords::new(
+            from,
+            self.costly_fork_refs().map(|(_, fork_ref)| fork_ref.records.clone()),
+        )
     }
 }

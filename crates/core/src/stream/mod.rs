@@ -1,25 +1,39 @@
-//! One stream: what may be asked of it, the rules that decide, and the state that results.
+//! One stream as a state machine: its operations, the rules that decide them, and its state.
 //!
-//! An [`Op`] meets the stream's [`StreamHead`] in [`decide`]. If it changes anything, the result is an
-//! [`Entry`] for the write-ahead log. Heads are nothing but sums of entries.
+//! An owner handles an [`Op`] in three steps:
+//!
+//! 1. [`decide`] compares the op with the stream's [`StreamHead`], and returns a [`Decision`].
+//! 2. If the op changes the stream, the owner writes an [`Entry`] to the write-ahead log (WAL), and
+//!    applies it to the head with [`StreamHead::apply`].
+//! 3. Once the entry is durable, the owner sends the [`Answer`].
+//!
+//! A head is only ever changed by applying entries, so replaying the WAL rebuilds it exactly.
 
 mod answer;
 mod entry;
 mod expiry;
 pub mod fork;
+mod fork_rules;
 mod head;
+mod info;
 mod op;
 mod producer;
 mod retention;
 mod rules;
 mod settings;
+mod ttl;
 
-pub use answer::{Ack, Answer, Chunk, Info, Outcome, Refusal, Shortage};
+pub use answer::{Ack, Answer, Chunk, Outcome, Refusal, Shortage};
 pub use entry::{Change, Creation, Entry, Write};
-pub use expiry::{StreamUsage, TailState, Ttl, Use, due_expiry_change};
+pub use expiry::{StreamUsage, Use, due_expiry_change};
+pub use fork_rules::decide_fork_step;
 pub use head::{Origin, StreamHead};
+pub use info::Info;
 pub use op::{Append, Create, Op, Read, Start};
-pub use producer::{BadProducerId, ProducerId, ProducerState, Producers, Stamp};
+pub use producer::{ProducerState, Producers, Stamp};
 pub use retention::{BadRetention, Cohorts, Retention};
 pub use rules::{Context, Decision, decide, due_retention_trim};
 pub use settings::{BadContentType, ContentType, Expiry, Settings};
+pub use ttl::{TailState, Ttl};
+
+pub use crate::producer_id::{BadProducerId, ProducerId};

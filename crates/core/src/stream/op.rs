@@ -1,4 +1,4 @@
-//! What can be asked of a stream.
+//! The operations on a stream.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{ContentType, Expiry, ProducerId, Retention, Settings, Stamp};
 use crate::{Bodies, Seq, StreamId, Timestamp};
 
+/// One operation of a client on one stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     Create(Create),
@@ -13,12 +14,14 @@ pub enum Op {
     Read(Read),
     /// Asks for the stream's state, and does not count as a use of it.
     Inspect,
+    /// Removes the records before this sequence number.
     Trim {
         before: Seq,
     },
     Delete,
 }
 
+/// Creates a stream, with its first records. It also succeeds if the same stream already exists.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Create {
     pub settings: Settings,
@@ -32,18 +35,21 @@ pub struct Append {
     /// Must be the stream's, unless there are no records.
     pub content_type: ContentType,
     pub bodies: Bodies,
+    /// Makes the append idempotent.
     pub stamp: Option<Stamp>,
-    /// The writer's own mark, which must sort after the last one that the stream accepted.
+    /// The writer's sequence (`Stream-Seq`). It must sort after the last one that the stream
+    /// accepted.
     pub writer_seq: Option<Bytes>,
-    /// Append only if the first record would get this number.
+    /// A condition: append only if the first record would get this sequence number.
     pub if_next: Option<Seq>,
     /// Create the stream, with this expiry, if it does not exist.
     pub or_create: Option<Expiry>,
-    /// For a stream that this creates.
+    /// The retention of the stream, if this append creates it.
     pub retention: Option<Retention>,
     pub close: bool,
 }
 
+/// Reads one chunk of records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
     pub from: Start,
@@ -51,6 +57,7 @@ pub struct Read {
     pub stream: Option<StreamId>,
 }
 
+/// Where a read begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {
     /// The oldest record that is kept.
@@ -72,7 +79,8 @@ impl Op {
         !matches!(self, Self::Read(_) | Self::Inspect)
     }
 
-    /// Whether one stream can take the op twice with the effect and the answer of once.
+    /// Whether the op is idempotent: on the same stream, sending it twice has the effect and the
+    /// answer of sending it once.
     pub fn is_repeatable(&self) -> bool {
         match self {
             Self::Append(append) => append.stamp.is_some() || append.bodies.is_empty(),
@@ -80,7 +88,7 @@ impl Op {
         }
     }
 
-    /// The records that the op brings.
+    /// The records that the op would store.
     pub fn records(&self) -> impl Iterator<Item = &[u8]> {
         let bodies = match self {
             Self::Create(Create { bodies, .. }) | Self::Append(Append { bodies, .. }) => {
@@ -99,7 +107,7 @@ impl Op {
         }
     }
 
-    /// The size of the records that the op brings.
+    /// The size in bytes of the records that the op would store.
     pub fn bytes(&self) -> usize {
         match self {
             Self::Create(Create { bodies, .. }) | Self::Append(Append { bodies, .. }) => {

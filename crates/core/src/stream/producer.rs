@@ -1,41 +1,24 @@
-//! What a stream remembers of its producers, so that a retry is never stored twice.
+//! Idempotent producers, as in Kafka: what a stream remembers of each, so that a retried append is
+//! never stored twice.
 //!
 //! A stream's first few producers are *inline*: they live in its head. All later ones *overflow*
-//! into rows of their own in the runs. A producer never changes sides, so there is one place to look
-//! for it, and each log entry says which.
+//! into rows of their own in the runs. A producer never moves between the two, so there is one
+//! place to look for it, and each WAL entry says which.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::producer_id::ProducerId;
 use crate::{Seq, Span};
 
-/// How many of a producer's latest appends can be answered again with their own numbers.
+/// For how many of a producer's latest appends a retry is told the original's sequence numbers.
 const REMEMBERED_APPENDS: u32 = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ProducerId(Arc<str>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("use a producer ID of 1 to {} bytes", ProducerId::MAX_BYTES)]
-pub struct BadProducerId;
-
-impl ProducerId {
-    pub const MAX_BYTES: usize = 256;
-
-    pub fn new(id: &str) -> Result<Self, BadProducerId> {
-        (1..=Self::MAX_BYTES).contains(&id.len()).then(|| Self(id.into())).ok_or(BadProducerId)
-    }
-
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-}
-
-/// Names one append for good: the counter starts at 0 in each of the producer's epochs.
+/// The identity of one append: its producer's ID, epoch and counter. The counter starts at 0 in
+/// each epoch, and a higher epoch fences the producer's older instances.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     pub producer: ProducerId,
@@ -43,7 +26,7 @@ pub struct Stamp {
     pub counter: u64,
 }
 
-/// How a stamp relates to what its producer has sent before.
+/// The result of comparing a stamp with its producer's earlier appends.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum StampCheck {
     Next,
@@ -75,35 +58,36 @@ impl StampCheck {
     }
 }
 
-/// `appends` appends in a row, of `records` records each, with no other writer's between them.
+/// A run-length encoding of a producer's history: `appends` consecutive appends of `records`
+/// records each, from `first` on, with no other writer's records between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Streak {
+struct AppendStreak {
     first: Seq,
     records: u32,
     appends: u32,
 }
 
-impl Streak {
+impl AppendStreak {
     fn start_of(self, append: u32) -> Seq {
         self.first + u64::from(append) * u64::from(self.records)
     }
 }
 
-/// One producer's state in one stream, as a stretch of the log leaves it. Like heads, the states of
-/// consecutive stretches [`absorb`](Self::absorb) each other.
+/// One producer's state in one stream, or a delta to it. Like a stream head's, its deltas are
+/// combined with [`absorb`](Self::absorb).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProducerState {
     epoch: u64,
     counter: u64,
     /// The latest appends, oldest first, ending with `counter`. A lone writer needs one streak.
-    latest: SmallVec<[Streak; 1]>,
+    latest: SmallVec<[AppendStreak; 1]>,
 }
 
 impl ProducerState {
     /// The state that a single append leaves.
     pub(super) fn after(stamp: &Stamp, span: &Span) -> Self {
         let records = (span.end() - span.first) as u32;
-        let latest = [Streak { first: span.first, records, appends: 1 }].into();
+        let latest = [AppendStreak { first: span.first, records, appends: 1 }].into();
         Self { epoch: stamp.epoch, counter: stamp.counter, latest }
     }
 
@@ -123,7 +107,7 @@ impl ProducerState {
         self.latest.iter().fold(0, |sum, streak| sum.saturating_add(streak.appends))
     }
 
-    /// Adds the state from the stretch that follows this one.
+    /// Combines this delta with the one that follows it.
     pub fn absorb(&mut self, newer: Self) {
         let follows = newer.counter.checked_sub(newer.remembered().into()) == Some(self.counter);
         if newer.epoch != self.epoch || !follows {
@@ -156,7 +140,8 @@ impl ProducerState {
 /// The producers that are inline in a head.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producers {
-    /// Most streams only ever have one, and a tree's first node is ten times its size.
+    /// The first producer is kept outside the map, because most streams have only one and a
+    /// `BTreeMap`'s first node is ten times its size.
     first: Option<(ProducerId, ProducerState)>,
     others: BTreeMap<ProducerId, ProducerState>,
 }

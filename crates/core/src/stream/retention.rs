@@ -1,4 +1,5 @@
-//! Retention by age. A head knows when its records fall due, so the trim needs no record read.
+//! Retention by age. The head records when each group of records is due to be trimmed, so trimming
+//! reads no records.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -7,10 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Seq, Timestamp};
 
-/// Records are kept for at least this many seconds, and shown for at most a sixteenth longer.
+/// How long a stream keeps its records, in seconds. A record may stay readable for up to a
+/// sixteenth longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention(NonZeroU32);
 
+/// The error for a retention that is out of range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("give a retention of 1 to {} seconds", u32::MAX)]
 pub struct BadRetention;
@@ -29,12 +32,13 @@ impl Retention {
     }
 }
 
-/// A stream's records, in groups that are trimmed together. Each takes in a sixteenth of the
-/// retention, so there are about 17 at most, however many records there are.
+/// A stream's records in *cohorts*: groups that are trimmed together, like Kafka's log segments.
+/// Each spans a sixteenth of the retention, so there are about 17 at most, however many records
+/// there are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cohorts(Vec<Cohort>);
 
-/// It ends where the next begins.
+/// The records from `first` up to the next cohort's, which are trimmed at `due`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Cohort {
     first: Seq,
@@ -55,17 +59,18 @@ impl Cohorts {
         self.0.extend(newer.0);
     }
 
-    /// Lets go of those that end at or before `first`. The latest has no end yet.
+    /// Drops the cohorts that end at or before `first`. The latest has no end yet, and so stays.
     pub(super) fn trim(&mut self, first: Seq) {
         let begun = self.0.iter().take_while(|cohort| cohort.first <= first).count();
         self.0.drain(..begun.saturating_sub(1));
     }
 
+    /// When the oldest cohort is due to be trimmed.
     pub(super) fn due(&self) -> Option<Timestamp> {
         self.0.first().map(|oldest| oldest.due)
     }
 
-    /// The first record that is not due, if any is not.
+    /// The first record that is not yet due to be trimmed, if there is one.
     pub(super) fn kept_at(&self, now: Timestamp) -> Option<Seq> {
         self.0.iter().find(|cohort| now < cohort.due).map(|cohort| cohort.first)
     }

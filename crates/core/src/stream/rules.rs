@@ -1,7 +1,7 @@
-//! The rules of a stream, as pure functions of its head.
+//! The rules of a stream: [`decide`] is a pure function from a head and an op to a decision.
 //!
-//! The head includes changes that are accepted but not yet durable. Whoever calls these functions
-//! must hold back the answer until everything that it rests on is.
+//! The head includes changes that are accepted but not yet durable. So the caller must hold back
+//! each answer until every change that it depends on is durable.
 
 use super::producer::StampCheck;
 use super::{
@@ -10,48 +10,52 @@ use super::{
 };
 use crate::{LogicalTime, Seq, Span, StreamId, Timestamp};
 
-/// What the rules need to know of the world.
+/// Everything that a decision depends on besides the head and the op.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Context<'a> {
     pub now: Timestamp,
-    /// The first moment after any change that is decided now.
+    /// The first logical time after any change that is decided now.
     pub after: LogicalTime,
-    /// Every deletion that the shard has forgotten came before this moment.
+    /// A logical time after every deletion whose tombstone compaction has dropped from the shard.
     pub forgotten: LogicalTime,
-    /// The call's ID, and so that of any stream that it creates. It is the same when the op is sent
-    /// again, which is how a create knows its own work.
+    /// The call's ID, which becomes the ID of any stream that the call creates. A resent op has the
+    /// same ID, so a resent create recognizes the stream that its first attempt made.
     pub call: StreamId,
-    /// For a change that is sent again: a moment no later than its first sending.
+    /// For a change that a relay has resent: a logical time no later than its first attempt.
     pub first_sent: Option<LogicalTime>,
-    /// The most producers that a head takes inline. Owners need not agree on it.
+    /// The most producers that a head holds inline. Owners need not agree on it.
     pub inline_producers: usize,
     /// The row of the append's producer, if it has one. The caller must have looked for it wherever
     /// [`StreamHead::may_have_row_for`] says so.
     pub producer_row: Option<&'a ProducerState>,
 }
 
+/// What the owner is to do with an op.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decision {
     /// Log this change to the stream with this ID, then give the answer.
     Log(StreamId, Change, Answer),
-    /// Nothing changes.
+    /// Give this outcome. Nothing changes.
     Answer(Outcome),
-    /// Answer with records.
+    /// Read the records, and answer with them.
     Read(Read, Info),
-    /// The append has overtaken its predecessor. If that does not turn up, refuse it so.
+    /// The append has arrived before its producer's previous one. Hold it in the reorder buffer,
+    /// and give this refusal if the previous one does not arrive in time.
     OutOfOrder(Append, Refusal),
 }
 
-/// The trim that the stream's retention calls for, to be logged after [`lapse`](super::lapse).
+/// The trim that the stream's retention calls for now, to be logged after
+/// [`due_expiry_change`](super::due_expiry_change).
 ///
-/// It is no use of the stream, so it takes the time of the entry before it.
+/// The trim carries the time of the last use, so that it does not count as a use and extend a TTL.
 pub fn due_retention_trim(head: &StreamHead, now: Timestamp) -> Option<Change> {
     let before = || head.cohorts.kept_at(now).unwrap_or(head.next);
     (head.trim_due()? <= now).then(|| Change::Trim { before: before(), at: head.touched })
 }
 
+/// Decides what `op` does to the stream whose state is `head`.
 pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
-    if op.is_change() && may_have_ended_since(head, context) {
+    if op.is_change() && may_have_been_deleted_since_sent(head, context) {
         return refuse(Refusal::Unknown);
     }
     match (op, head.info(context.after.epoch)) {
@@ -81,13 +85,19 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
     }
 }
 
+/// The change that deletes the stream: a soft deletion while forks refer to it.
 pub(super) fn deletion(head: &StreamHead, context: &Context) -> Change {
     let (cleared, at) = (context.after, context.now);
-    if head.is_anchored() { Change::SoftDelete { cleared } } else { Change::Delete { cleared, at } }
+    if head.has_fork_refs() {
+        Change::SoftDelete { cleared }
+    } else {
+        Change::Delete { cleared, at }
+    }
 }
 
-/// Whether a change's first sending may have gone to a stream that has since been deleted.
-pub(super) fn may_have_ended_since(head: &StreamHead, context: &Context) -> bool {
+/// Whether a resent change's first attempt may have gone to a stream that has since been deleted.
+/// Its outcome is then unknown, and it must not be applied to a later stream of the same name.
+pub(super) fn may_have_been_deleted_since_sent(head: &StreamHead, context: &Context) -> bool {
     context
         .first_sent
         .is_some_and(|sent| sent < head.soft_deleted().unwrap_or(cleared(head, context)))
@@ -97,6 +107,7 @@ pub(super) fn refuse(refusal: Refusal) -> Decision {
     Decision::Answer(Err(refusal))
 }
 
+/// A logical time after every deletion of this name, whether or not its tombstone is still there.
 pub(super) fn cleared(head: &StreamHead, context: &Context) -> LogicalTime {
     head.cleared().unwrap_or(context.forgotten)
 }
@@ -118,8 +129,8 @@ fn create_by_append(head: &StreamHead, append: Append, context: &Context) -> Dec
     let Some(expiry) = append.or_create else { return refuse(Refusal::NotFound) };
     let (content_type, retention) = (append.content_type.clone(), append.retention);
     let settings = Settings { content_type, expiry, retention };
-    let newborn = StreamHead { id: context.call, ..StreamHead::default() };
-    let mut decision = self::append(&newborn, &settings, append, context);
+    let created = StreamHead { id: context.call, ..StreamHead::default() };
+    let mut decision = self::append(&created, &settings, append, context);
     if let Decision::Log(_, Change::Write(write), _) = &mut decision {
         write.creation =
             Some(Box::new(Creation { settings, cleared: cleared(head, context), lineage: None }));
@@ -140,7 +151,8 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     let stamp_check = append.stamp.as_ref().map(|stamp| StampCheck::of(stamp, known));
     match stamp_check {
         Some(StampCheck::Stale { epoch }) => return refuse(Refusal::StaleProducer { epoch }),
-        // Before the check for closing: an append that was stored must never be told otherwise.
+        // This comes before the check for a closed stream, since a retry of a stored append must
+        // succeed.
         Some(StampCheck::Duplicate { records, highest }) => {
             return duplicate(records, Some(highest));
         }
@@ -175,7 +187,8 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         closed_at: close.then(|| span.end()),
         epoch,
     };
-    // With no record left, the runs have forgotten when the latest cohort is due.
+    // A stream without records starts a new cohort, since the runs no longer say when the last is
+    // due.
     let joins = |retention| head.first < next && head.cohorts.admits(span.timestamp, retention);
     let cohort = settings.retention.filter(|&it| !span.bodies.is_empty() && !joins(it));
     let head_is_full = head.overflowed || head.producers.count() >= context.inline_producers;

@@ -1,4 +1,4 @@
-//! What is fixed when a stream is created.
+//! A stream's settings.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 use super::Retention;
 use crate::Timestamp;
 
+/// The properties of a stream that are fixed when it is created.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     pub content_type: ContentType,
@@ -22,11 +23,12 @@ impl From<ContentType> for Settings {
     }
 }
 
+/// When a whole stream is deleted automatically.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expiry {
     #[default]
     Never,
-    /// The stream ends once nobody has read or written it for this long.
+    /// A TTL: the stream is deleted once nobody has read or written it for this long.
     Idle {
         seconds: u64,
     },
@@ -38,6 +40,7 @@ pub enum Expiry {
 #[cfg_attr(feature = "schema", derive(schemars::JsonSchema), schemars(inline, with = "String"))]
 pub struct ContentType(Cow<'static, str>);
 
+/// The error for a text that is not one valid media type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("send one Content-Type of the form type/subtype, in at most 256 characters of ASCII")]
 pub struct BadContentType;
@@ -48,7 +51,7 @@ impl ContentType {
     pub const TEXT: Self = Self(Cow::Borrowed("text/plain"));
 
     pub fn new(text: &str) -> Result<Self, BadContentType> {
-        // Nearly every stream has one of these, and then neither it nor a request allocates.
+        // Nearly every stream has one of these types, which need no allocation.
         if let Some(usual) = [Self::BINARY, Self::JSON, Self::TEXT].iter().find(|t| t.0 == text) {
             return Ok(usual.clone());
         }
@@ -73,6 +76,7 @@ impl ContentType {
         self.0.get(..5).is_some_and(|kind| kind.eq_ignore_ascii_case("text/"))
     }
 
+    /// The type and subtype without parameters, as the MIME Sniffing standard defines it.
     fn essence(&self) -> &str {
         self.0.split(';').next().unwrap_or_default().trim()
     }

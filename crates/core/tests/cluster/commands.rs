@@ -11,7 +11,7 @@ use proptest::sample::Index;
 
 use crate::fleet::{Fleet, gap, member};
 
-/// The makings of a command, which mean something only beside a map.
+/// Random numbers from which `command` makes a command that fits a given map.
 type Dice = (u8, [Index; 3]);
 
 fn command(map: &ClusterMap, (kind, [shard, node, new_owner]): Dice) -> Command {
@@ -111,7 +111,7 @@ proptest! {
 }
 
 #[test]
-fn an_order_for_a_shard_that_has_since_moved_or_split_is_ignored() {
+fn a_plan_for_a_shard_that_has_since_moved_or_split_is_ignored() {
     let (node, new_owner) = (NodeEpoch(1), NodeEpoch(2));
     let map = Fleet::of([1, 1]).map;
     let shard = map.shards_of(node).next().unwrap();

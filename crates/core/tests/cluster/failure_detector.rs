@@ -64,7 +64,7 @@ fn silence_is_suspected_in_time_for_a_handoff_and_a_refusal_shortens_the_wait() 
 }
 
 #[test]
-fn a_node_that_all_peers_refuse_does_not_take_one_late_beat_for_a_death() {
+fn a_node_that_all_peers_refuse_does_not_take_one_late_heartbeat_for_a_death() {
     let mut scene = Scene::of(&[1; 3]);
     scene.observer.refused.extend([NodeEpoch(2), NodeEpoch(3)]);
     scene.node(3).age = heartbeat_interval(&scene.map) * 2;
@@ -84,7 +84,7 @@ fn the_end_of_an_outage_of_the_database_seals_nobody() {
 }
 
 #[test]
-fn a_node_that_is_sealed_or_not_yet_surveyed_is_left_alone_and_given_nothing() {
+fn a_node_that_is_sealed_or_has_no_heartbeat_yet_is_left_alone_and_given_nothing() {
     let mut scene = Scene::of(&[1; 3]);
     scene.node(2).age = LONG;
     scene.map.apply(Command::Seal(NodeEpoch(2)));
@@ -179,7 +179,7 @@ fn a_cluster_cut_in_two_keeps_one_side_fit() {
 }
 
 #[test]
-fn a_node_is_not_blamed_for_neighbours_that_died_between_the_rare_beats_of_a_large_cluster() {
+fn a_node_is_not_blamed_for_neighbours_that_died_between_the_rare_heartbeats_of_a_large_cluster() {
     let mut scene = Scene::of(&[1; 1000]);
     for dead in [8, 9] {
         scene.node(dead).age = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-//! Nodes that do as they are told, under a load that a test chooses.
+//! A model cluster that carries out the balancer's plans, under a load that a test chooses.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,7 +7,7 @@ use freshet_core::cluster::placement::{choose_owners, plan_changes};
 use freshet_core::cluster::*;
 use freshet_core::{BatchNo, NameHash, NodeEpoch};
 
-/// Far more rounds of orders than any change needs.
+/// Far more rounds of plans than any change needs.
 const ROUNDS: usize = 40;
 
 #[derive(Default)]
@@ -64,12 +64,13 @@ impl Fleet {
         plan_changes(&self.map, &self.heartbeats(), &self.fit())
     }
 
-    /// Follows orders until there are none, and returns the part of all hashes that was moved.
+    /// Carries out plans until there are none, and returns the fraction of all hashes that was
+    /// moved.
     pub fn settle(&mut self) -> f64 {
         self.settle_until(<[_]>::is_empty)
     }
 
-    /// The same, but stops before the first round of orders that `is_last` picks.
+    /// As above, but stops before the first round of plans that `is_last` picks.
     pub fn settle_until(&mut self, is_last: impl Fn(&[PlanChange]) -> bool) -> f64 {
         let free = self.map.shards().iter().filter(|shard| shard.ownership == Ownership::Free);
         self.map.apply(Command::Assign(choose_owners(

@@ -89,7 +89,7 @@ fn pinned_shards_stay_where_they_were_put_until_they_are_let_go() {
 }
 
 #[test]
-fn an_order_from_before_a_pin_does_not_undo_it() {
+fn a_plan_from_before_a_pin_does_not_undo_it() {
     let mut fleet = Fleet::of([1; 2]);
     let shard = fleet.map.shards_of(NodeEpoch(1)).next().unwrap().clone();
     fleet.map.apply(Command::Pin { shard: shard.id(), node: shard.owner() });
@@ -107,7 +107,7 @@ fn light_or_even_traffic_moves_nothing() {
 }
 
 #[test]
-fn orders_that_are_under_way_are_not_given_again() {
+fn plans_that_are_under_way_are_not_made_again() {
     let mut fleet = Fleet::of([1; 8]);
     fleet.join([1; 4]);
     fleet.map.apply(Command::ChangePlans(fleet.plan_changes()));
@@ -190,7 +190,7 @@ fn a_failure_moves_no_shard_between_the_nodes_that_are_well() {
 }
 
 #[test]
-fn an_heir_that_has_been_named_stays_the_heir_while_it_is_fit() {
+fn a_planned_new_owner_is_kept_while_it_is_fit() {
     let mut fleet = Fleet::of([1; 4]);
     let (dead, named) = (NodeEpoch(1), NodeEpoch(2));
     fleet.map.apply(Command::Seal(dead));
@@ -211,7 +211,7 @@ fn an_heir_that_has_been_named_stays_the_heir_while_it_is_fit() {
 }
 
 #[test]
-fn heirs_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
+fn new_owners_that_are_chosen_at_once_for_a_hundred_nodes_are_not_the_same_few() {
     let mut fleet = Fleet::of(repeat_n(1, 1000));
     let lost = (1..=100).map(NodeEpoch);
     lost.clone().for_each(|node| fleet.map.apply(Command::Seal(node)));

@@ -15,11 +15,11 @@ fn join(map: &mut ClusterMap) -> NodeEpoch {
     NodeEpoch(map.position.0)
 }
 
-/// A new node is given the shard and begins to adopt it, says `last_words`, and is sealed.
-fn adopt_and_die(map: &mut ClusterMap, last_words: Option<JobEvent>) -> NodeEpoch {
+/// A new node is given the shard and begins to adopt it, says `final_report`, and is sealed.
+fn adopt_and_die(map: &mut ClusterMap, final_report: Option<JobEvent>) -> NodeEpoch {
     let node = join(map);
     map.apply(Command::Assign(vec![NewOwner { shard: SHARD, node }]));
-    for event in [JobEvent::Begun(node)].into_iter().chain(last_words) {
+    for event in [JobEvent::Begun(node)].into_iter().chain(final_report) {
         map.apply(Command::Jobs(event, vec![ADOPTION]));
     }
     map.apply(Command::Seal(node));
@@ -35,8 +35,8 @@ fn adopt_and_die(map: &mut ClusterMap, last_words: Option<JobEvent>) -> NodeEpoc
 #[test]
 fn a_job_that_completes_between_deaths_is_never_quarantined() {
     let mut map = ClusterMap::default();
-    for last_words in [None, None, Some(JobEvent::Completed)].into_iter().cycle().take(15) {
-        adopt_and_die(&mut map, last_words);
+    for final_report in [None, None, Some(JobEvent::Completed)].into_iter().cycle().take(15) {
+        adopt_and_die(&mut map, final_report);
         assert_eq!(map.shard_of(SHARD).ownership, Ownership::Free);
     }
 }

@@ -1,4 +1,5 @@
-//! Checkpoints and merges cut a log anywhere and join it in any grouping. The head must not care.
+//! Checkpoints cut a log into deltas anywhere, and compactions combine them in any grouping. The
+//! resulting head must be the same.
 
 use freshet_core::stream::{Append, Change, Expiry, Op, Retention, Start, StreamHead};
 use freshet_core::{Seq, Timestamp, codec};
@@ -7,13 +8,13 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use serde::Serialize;
 
-use crate::forks::{fork_ref, unanchor};
+use crate::forks::{drop_ref, fork_ref};
 use crate::owner::{INLINE_PRODUCERS, Owner, Rows, create, records, stamped};
 
 const IDLE: Expiry = Expiry::Idle { seconds: 16 };
 
 #[derive(Clone, Debug)]
-enum Deed {
+enum Action {
     Burst {
         producer: usize,
         size: usize,
@@ -31,30 +32,30 @@ enum Deed {
     },
 }
 
-fn deed() -> impl Strategy<Value = Deed> {
+fn action() -> impl Strategy<Value = Action> {
     let marked = |mark: u8| Append { writer_seq: Some(vec![mark].into()), ..records(1) };
     prop_oneof![
         12 => (0usize..3, 0usize..3, prop_oneof![1usize..3, 1usize..40])
-            .prop_map(|(producer, size, appends)| Deed::Burst { producer, size, appends }),
-        2 => (0usize..3).prop_map(|producer| Deed::Restart { producer }),
-        3 => any::<u8>().prop_map(move |mark| Deed::Ask(Op::Append(marked(mark)))),
-        3 => (0u64..60).prop_map(|before| Deed::Ask(Op::Trim { before: Seq(before) })),
-        3 => Just(Deed::Ask(Op::read(Start::Oldest))),
-        1 => Just(Deed::Ask(Op::Append(Append { close: true, ..records(0) }))),
-        2 => (0u64..3).prop_map(Deed::AddRef),
-        4 => (0u64..3).prop_map(Deed::DropRef),
-        1 => Just(Deed::Ask(Op::Delete)),
-        1 => Just(Deed::Ask(create(IDLE))),
-        4 => (-10_000i64..20_000).prop_map(|ms| Deed::Wait { ms }),
+            .prop_map(|(producer, size, appends)| Action::Burst { producer, size, appends }),
+        2 => (0usize..3).prop_map(|producer| Action::Restart { producer }),
+        3 => any::<u8>().prop_map(move |mark| Action::Ask(Op::Append(marked(mark)))),
+        3 => (0u64..60).prop_map(|before| Action::Ask(Op::Trim { before: Seq(before) })),
+        3 => Just(Action::Ask(Op::read(Start::Oldest))),
+        1 => Just(Action::Ask(Op::Append(Append { close: true, ..records(0) }))),
+        2 => (0u64..3).prop_map(Action::AddRef),
+        4 => (0u64..3).prop_map(Action::DropRef),
+        1 => Just(Action::Ask(Op::Delete)),
+        1 => Just(Action::Ask(create(IDLE))),
+        4 => (-10_000i64..20_000).prop_map(|ms| Action::Wait { ms }),
     ]
 }
 
-fn history(deeds: Vec<Deed>) -> Owner {
+fn history(actions: Vec<Action>) -> Owner {
     let mut owner = Owner::with_stream(IDLE);
     let mut producers = [(0, 0); 3];
-    for deed in deeds {
-        match deed {
-            Deed::Burst { producer, size, appends } => {
+    for action in actions {
+        match action {
+            Action::Burst { producer, size, appends } => {
                 let (epoch, counter) = &mut producers[producer];
                 for _ in 0..appends {
                     let append = stamped(producer, *epoch, *counter, size);
@@ -63,11 +64,11 @@ fn history(deeds: Vec<Deed>) -> Owner {
                     *counter = if stored { *counter + 1 } else { 0 };
                 }
             }
-            Deed::Restart { producer } => producers[producer] = (producers[producer].0 + 1, 0),
-            Deed::Ask(op) => drop(owner.ask(op)),
-            Deed::AddRef(fork) => drop(owner.take(fork_ref(owner.head.id, fork))),
-            Deed::DropRef(fork) => drop(owner.take(unanchor(fork))),
-            Deed::Wait { ms } => owner.now_ms = owner.now_ms.saturating_add_signed(ms),
+            Action::Restart { producer } => producers[producer] = (producers[producer].0 + 1, 0),
+            Action::Ask(op) => drop(owner.ask(op)),
+            Action::AddRef(fork) => drop(owner.take(fork_ref(owner.head.id, fork))),
+            Action::DropRef(fork) => drop(owner.take(drop_ref(fork))),
+            Action::Wait { ms } => owner.now_ms = owner.now_ms.saturating_add_signed(ms),
         }
     }
     owner
@@ -79,7 +80,7 @@ fn encoded(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-/// As a run stores it, with its anchors in pages if it has more than one.
+/// The head after a run has stored it, with its fork references in pages if it has more than one.
 fn stored_and_loaded(head: &StreamHead) -> StreamHead {
     let load = |head: &StreamHead| codec::decode::<StreamHead>(&encoded(head)).unwrap();
     let (bare, pages) = head.page_fork_refs(1).unwrap_or((head.clone(), Vec::new()));
@@ -93,10 +94,10 @@ proptest! {
 
     #[test]
     fn stretches_absorbed_in_any_grouping_equal_the_entries_applied_one_by_one(
-        deeds in vec(deed(), 0..40),
+        actions in vec(action(), 0..40),
         cuts_and_joins in vec(any::<(Index, Index)>(), 0..30),
     ) {
-        let Owner { head, rows, log, .. } = history(deeds);
+        let Owner { head, rows, log, .. } = history(actions);
         let cuts: Vec<_> = cuts_and_joins.iter().map(|(cut, _)| cut.index(log.len())).collect();
         let mut stretches = Vec::new();
         for (at, entry) in log.iter().enumerate() {
@@ -117,11 +118,11 @@ proptest! {
     }
 
     #[test]
-    fn no_stretch_has_more_than_a_few_producers_and_cohorts(
-        deeds in vec(deed(), 0..200),
+    fn no_delta_has_more_than_a_few_producers_and_cohorts(
+        actions in vec(action(), 0..200),
         start in any::<Index>(),
     ) {
-        let log = history(deeds).log;
+        let log = history(actions).log;
         let mut head = StreamHead::default();
         for entry in &log[start.index(log.len())..] {
             head.apply(entry);
@@ -132,9 +133,9 @@ proptest! {
     }
 
     #[test]
-    fn numbers_have_no_gaps_and_timestamps_never_go_back(deeds in vec(deed(), 0..40)) {
+    fn numbers_have_no_gaps_and_timestamps_never_go_back(actions in vec(action(), 0..40)) {
         let (mut next, mut latest) = (Seq(0), Timestamp(0));
-        for entry in history(deeds).log {
+        for entry in history(actions).log {
             if entry.change.is_fresh_start() {
                 (next, latest) = (Seq(0), Timestamp(0));
             }
@@ -148,8 +149,8 @@ proptest! {
 }
 
 #[test]
-fn anchors_that_come_and_go_within_a_stretch_leave_nothing_in_its_head() {
-    let forks = |count| (0..count).flat_map(|fork| [Deed::AddRef(fork), Deed::DropRef(fork)]);
+fn fork_refs_that_come_and_go_within_a_delta_leave_nothing_in_it() {
+    let forks = |count| (0..count).flat_map(|fork| [Action::AddRef(fork), Action::DropRef(fork)]);
     let stretch_after_creation = |count| {
         let mut head = StreamHead::default();
         history(forks(count).collect()).log[1..].iter().for_each(|entry| head.apply(entry));

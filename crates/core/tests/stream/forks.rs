@@ -1,4 +1,4 @@
-//! An anchor is dropped only when its fork cannot exist, whatever arrives late.
+//! A fork reference is dropped only when its fork cannot exist, whatever arrives late.
 
 use freshet_core::stream::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal};
@@ -8,16 +8,17 @@ use crate::owner::{Owner, create, records};
 
 const ID: StreamId = StreamId { node: NodeEpoch(9), serial: 9 };
 
-fn word(owner: &mut Owner, step: ForkStep) -> ForkReply {
+fn reply(owner: &mut Owner, step: ForkStep) -> ForkReply {
     match owner.take(step) {
-        Ok(Answer::Fork(word)) => *word,
+        Ok(Answer::Fork(reply)) => *reply,
         other => panic!("{other:?}"),
     }
 }
 
-/// The birth that follows a probe of the name as it is now, and the question that may overtake it.
+/// Probes the name, and returns the `Create` that would follow and the `Resolve` that may overtake
+/// it.
 fn probe(owner: &mut Owner) -> (ForkStep, ForkStep) {
-    let ForkReply::Vacant(since) = word(owner, ForkStep::Probe) else {
+    let ForkReply::Vacant(since) = reply(owner, ForkStep::Probe) else {
         panic!("the name is taken")
     };
     let name = StreamName::new("s").unwrap();
@@ -34,18 +35,18 @@ pub fn fork_ref(source: StreamId, serial: u64) -> ForkStep {
     ForkStep::AddRef { source, id, fork, since: LogicalTime::default(), point: None }
 }
 
-pub fn unanchor(serial: u64) -> ForkStep {
+pub fn drop_ref(serial: u64) -> ForkStep {
     ForkStep::DropRef { id: StreamId { serial, ..ID } }
 }
 
 #[test]
-fn a_fork_that_was_barred_is_never_born() {
+fn a_fork_that_was_aborted_is_never_created() {
     let mut owner = Owner::default();
-    let (creation, settle) = probe(&mut owner);
-    assert_eq!(word(&mut owner, settle), ForkReply::Aborted);
+    let (creation, resolve) = probe(&mut owner);
+    assert_eq!(reply(&mut owner, resolve), ForkReply::Aborted);
     assert_eq!(owner.take(creation.clone()), Err(Refusal::Unavailable));
 
-    // Not even once a merge has dropped the tombstone.
+    // Not even once a compaction has dropped the tombstone.
     owner.forgotten = std::mem::take(&mut owner.head).cleared().unwrap();
     assert_eq!(owner.take(creation), Err(Refusal::Unavailable));
     let (afresh, _) = probe(&mut owner);
@@ -53,11 +54,11 @@ fn a_fork_that_was_barred_is_never_born() {
 }
 
 #[test]
-fn a_fork_that_another_stream_has_barred_is_not_born_after_that_one() {
+fn a_fork_whose_name_was_taken_is_not_created_once_the_name_is_free_again() {
     let mut owner = Owner::default();
-    let (creation, settle) = probe(&mut owner);
+    let (creation, resolve) = probe(&mut owner);
     owner.ask(create(Expiry::Never)).unwrap();
-    assert_eq!(word(&mut owner, settle), ForkReply::Aborted);
+    assert_eq!(reply(&mut owner, resolve), ForkReply::Aborted);
     assert_eq!(owner.take(creation.clone()), Err(Refusal::Exists));
     owner.ask(Op::Delete).unwrap();
     assert_eq!(owner.take(creation), Err(Refusal::Unavailable));
@@ -66,32 +67,32 @@ fn a_fork_that_another_stream_has_barred_is_not_born_after_that_one() {
 #[test]
 fn a_fork_is_alive_until_it_and_its_own_forks_are_deleted() {
     let mut owner = Owner::default();
-    let (creation, settle) = probe(&mut owner);
+    let (creation, resolve) = probe(&mut owner);
     owner.take(creation.clone()).unwrap();
     owner.take(fork_ref(ID, 0)).unwrap();
     owner.ask(Op::Delete).unwrap();
-    assert_eq!(word(&mut owner, settle.clone()), ForkReply::Alive);
-    owner.take(unanchor(0)).unwrap();
-    assert_eq!(word(&mut owner, settle), ForkReply::Aborted);
+    assert_eq!(reply(&mut owner, resolve.clone()), ForkReply::Alive);
+    owner.take(drop_ref(0)).unwrap();
+    assert_eq!(reply(&mut owner, resolve), ForkReply::Aborted);
     assert_eq!(owner.take(creation), Err(Refusal::Unavailable));
 }
 
 #[test]
-fn a_source_that_expires_keeps_its_name_until_its_last_anchor_goes() {
+fn a_source_that_expires_keeps_its_name_until_its_last_fork_ref_goes() {
     let mut owner = Owner::with_stream(Expiry::At(Timestamp(10)));
     let source = owner.head.id;
     (0..2).for_each(|serial| drop(owner.take(fork_ref(source, serial))));
     owner.now_ms = 10;
     assert_eq!(owner.ask(Op::Inspect), Err(Refusal::Gone));
     assert_eq!(owner.take(fork_ref(source, 2)), Err(Refusal::Gone));
-    owner.take(unanchor(0)).unwrap();
+    owner.take(drop_ref(0)).unwrap();
     assert_eq!(owner.ask(create(Expiry::Never)), Err(Refusal::Gone));
-    owner.take(unanchor(1)).unwrap();
+    owner.take(drop_ref(1)).unwrap();
     assert_eq!(owner.ask(Op::Inspect), Err(Refusal::NotFound));
 }
 
 #[test]
-fn a_trim_spares_the_anchored_records_and_no_others() {
+fn a_trim_spares_the_records_that_forks_refer_to_and_no_others() {
     let mut owner = Owner::with_stream(Expiry::Never);
     owner.append(records(2)).unwrap();
     owner.take(fork_ref(owner.head.id, 0)).unwrap();
@@ -102,12 +103,12 @@ fn a_trim_spares_the_anchored_records_and_no_others() {
 }
 
 #[test]
-fn a_source_takes_only_so_many_anchors_at_a_time() {
+fn a_source_takes_only_so_many_fork_refs_at_a_time() {
     let mut owner = Owner::with_stream(Expiry::Never);
     let (source, most) = (owner.head.id, Fork::MAX_PER_SOURCE as u64);
     (0..most).for_each(|serial| drop(owner.take(fork_ref(source, serial)).unwrap()));
     assert_eq!(owner.take(fork_ref(source, most)), Err(Refusal::TooManyForks));
     owner.take(fork_ref(source, 0)).expect("one that is sent again is no new one");
-    owner.take(unanchor(0)).unwrap();
+    owner.take(drop_ref(0)).unwrap();
     owner.take(fork_ref(source, most)).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_core::stream::fork::{ForkStep, decide_step};
+use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::*;
 use freshet_core::{BatchNo, Bodies, LogicalTime, NodeEpoch, StreamId, StreamName, Timestamp};
 
@@ -72,7 +72,7 @@ impl Owner {
     }
 
     pub fn take(&mut self, step: ForkStep) -> Outcome {
-        self.carry_out(decide_step(&self.head, step, &self.context(None)))
+        self.carry_out(decide_fork_step(&self.head, step, &self.context(None)))
     }
 
     fn carry_out(&mut self, decision: Decision) -> Outcome {

@@ -1,4 +1,4 @@
-//! What nodes ask each other about forks, and answer. No client sends or sees any of it.
+//! The messages about forks that pass between nodes. No client sends or sees them.
 
 use std::ops::Range;
 
@@ -8,11 +8,13 @@ use super::{ForkRef, Lineage};
 use crate::stream::{Create, Info};
 use crate::{LogicalTime, Seq, StreamId, StreamName, Timestamp};
 
+/// A request to the owner of a fork's name, or to the owner of its source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ForkStep {
-    /// To the fork's name: is it free?
+    /// Asks the fork's owner whether the name is free.
     Probe,
-    /// To the source: keep the records before `point`, or all so far, for the fork with this ID.
+    /// Asks the source to keep its records before `point`, or all so far, for the fork with this
+    /// `id`.
     AddRef {
         source: StreamId,
         id: StreamId,
@@ -20,42 +22,48 @@ pub enum ForkStep {
         since: LogicalTime,
         point: Option<Seq>,
     },
-    /// To the fork's name, once the anchor is durable. The fork's clock starts no earlier than
-    /// `at`.
+    /// Asks the fork's owner to create the fork, once the source's reference is durable. The fork's
+    /// timestamps start no earlier than `at`.
     Create { id: StreamId, lineage: Lineage, create: Create, at: Timestamp },
-    /// To the fork's name: say that the fork exists, or see to it that it never will.
+    /// Asks the fork's owner to confirm that the fork exists, or else to make sure that it never
+    /// will.
     Resolve { id: StreamId, since: LogicalTime },
-    /// To the source, once the fork is [barred](Word::Barred).
+    /// Asks the source to drop a fork's reference, once the fork is [aborted](ForkReply::Aborted).
     DropRef { id: StreamId },
-    /// To a source: a read for one of its forks, which neither a trim nor a deletion stops.
+    /// Asks a source for records on behalf of a fork, even if they are trimmed or soft-deleted.
     ReadSource(SourceRange),
 }
 
+/// The records of a source that a read of its fork needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceRange {
     pub stream: StreamId,
     pub records: Range<Seq>,
-    /// Skip the records that are older.
+    /// Records with an earlier timestamp are skipped.
     pub since: Timestamp,
 }
 
+/// The reply to a [`ForkStep`], or to a read of a fork's inherited records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ForkReply {
-    /// No stream has the name, as of this moment.
+    /// No stream has the name at this logical time.
     Vacant(LogicalTime),
     /// A fork has the name.
     Taken(Info, Lineage),
-    /// With the depth that the fork will have, and a time no earlier than any record's.
+    /// The source holds the reference. `depth` is the depth that the fork will have, and `at` is no
+    /// earlier than any inherited record's timestamp.
     RefAdded {
         fork_ref: ForkRef,
         depth: u8,
         at: Timestamp,
     },
+    /// The fork exists.
     Alive,
-    /// The fork does not exist, and no call that is still on its way can create it.
+    /// The fork does not exist, and no call that is still in flight can create it.
     Aborted,
     RefDropped,
-    /// To a read that begins before the fork point: these records are to be had from the source.
+    /// The read begins before the fork point, so the relay must fetch these records from the
+    /// source.
     Inherited {
         info: Info,
         source: StreamName,
@@ -68,7 +76,7 @@ impl ForkStep {
         !matches!(self, Self::Probe | Self::ReadSource(_))
     }
 
-    /// The size of the records that the step brings.
+    /// The size in bytes of the records that the step would store.
     pub fn bytes(&self) -> usize {
         if let Self::Create { create, .. } = self { create.bodies.packed().len() } else { 0 }
     }

@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
-use freshet_core::stream::fork::{ForkStep, decide_step};
+use freshet_core::stream::fork::ForkStep;
 use freshet_core::stream::{
     self, Answer, Change, Context, Decision, Entry, Op, Outcome, ProducerId, Refusal, Shortage,
+    decide_fork_step,
 };
 use freshet_core::{LogicalTime, NameHash, StreamEpoch, StreamId, StreamName};
 use freshet_host::Event;
@@ -214,7 +215,7 @@ impl Owner {
             CallKind::Follow(read) => stream::decide(&stream.head, Op::Read(read), &context),
             CallKind::Fork(step) => {
                 source_range = matches!(*step, ForkStep::ReadSource(_)).then(|| step.clone());
-                decide_step(&stream.head, *step, &context)
+                decide_fork_step(&stream.head, *step, &context)
             }
             CallKind::Unfollow => unreachable!("it needs no decision"),
         };

@@ -1,16 +1,18 @@
-//! The rules of forks, as pure functions of one head: the fork's, or its source's.
+//! The rules of [forks](super::fork), as pure functions of one head: the fork's, or its source's.
 
 use std::ops::Range;
 
-use super::{Fork, ForkRef, ForkReply, ForkStep, Lineage, SourceRange};
-use crate::stream::rules::{cleared, may_have_ended_since, refuse};
-use crate::stream::{
+use super::fork::{Fork, ForkRef, ForkReply, ForkStep, Lineage, SourceRange};
+use super::rules::{cleared, may_have_been_deleted_since_sent, refuse};
+use super::{
     Answer, Change, Context, Create, Creation, Decision, Info, Read, Refusal, Start, StreamHead,
     Write,
 };
 use crate::{BatchNo, LogicalTime, Seq, Span, StreamId, StreamName, Timestamp};
 
-pub fn decide_step(head: &StreamHead, step: ForkStep, context: &Context) -> Decision {
+/// Decides one step of creating, reading or cleaning up after a fork, as [`decide`](super::decide)
+/// does for a client's op.
+pub fn decide_fork_step(head: &StreamHead, step: ForkStep, context: &Context) -> Decision {
     match step {
         ForkStep::Probe => probe(head, context),
         ForkStep::AddRef { source, .. }
@@ -19,34 +21,36 @@ pub fn decide_step(head: &StreamHead, step: ForkStep, context: &Context) -> Deci
         {
             refuse(Refusal::NotFound)
         }
-        ForkStep::AddRef { id, fork, since, point, .. } => fork_ref(head, id, fork, since, point),
+        ForkStep::AddRef { id, fork, since, point, .. } => add_ref(head, id, fork, since, point),
         ForkStep::Create { id, lineage, create, at } => {
-            bear(head, id, lineage, create, at, context)
+            create_fork(head, id, lineage, create, at, context)
         }
-        ForkStep::Resolve { id, since } => settle(head, id, since, context),
-        ForkStep::DropRef { id } => unanchor(head, id, context),
-        ForkStep::ReadSource(source_range) => lend(head, source_range, context),
+        ForkStep::Resolve { id, since } => resolve(head, id, since, context),
+        ForkStep::DropRef { id } => drop_ref(head, id, context),
+        ForkStep::ReadSource(source_range) => read_source(head, source_range, context),
     }
 }
 
-fn say(word: ForkReply) -> Decision {
-    Decision::Answer(Ok(word.into()))
+fn answer_with(reply: ForkReply) -> Decision {
+    Decision::Answer(Ok(reply.into()))
 }
 
 fn probe(head: &StreamHead, context: &Context) -> Decision {
     let LogicalTime { epoch, batch } = context.after;
     match (head.info(epoch), head.lineage()) {
         _ if head.is_soft_deleted() => refuse(Refusal::Gone),
-        (Some(info), Some(lineage)) => say(ForkReply::Taken(info, lineage.clone())),
+        (Some(info), Some(lineage)) => answer_with(ForkReply::Taken(info, lineage.clone())),
         (Some(_), None) => refuse(Refusal::Exists),
-        // Before the open batch, so that a deletion even in that one counts as later.
-        (None, _) => {
-            say(ForkReply::Vacant(LogicalTime { epoch, batch: BatchNo(batch - BatchNo(1)) }))
-        }
+        // The time is from before the open batch, so that even a deletion in that batch counts as
+        // later.
+        (None, _) => answer_with(ForkReply::Vacant(LogicalTime {
+            epoch,
+            batch: BatchNo(batch - BatchNo(1)),
+        })),
     }
 }
 
-fn fork_ref(
+fn add_ref(
     head: &StreamHead,
     id: StreamId,
     fork: StreamName,
@@ -54,12 +58,11 @@ fn fork_ref(
     point: Option<Seq>,
 ) -> Decision {
     let depth = head.lineage().map_or(0, |lineage| lineage.depth).saturating_add(1);
-    let anchored = |fork_ref| ForkReply::RefAdded { fork_ref, depth, at: head.touched };
+    let ref_added = |fork_ref| ForkReply::RefAdded { fork_ref, depth, at: head.touched };
     let point = point.unwrap_or(head.next);
-    if let Some(fork_ref) =
-        head.fork_links.as_ref().and_then(|fork_links| fork_links.fork_refs.get(&id))
-    {
-        say(anchored(fork_ref.clone()))
+    let fork_refs = head.fork_links.as_ref().map(|links| &links.fork_refs);
+    if let Some(fork_ref) = fork_refs.and_then(|refs| refs.get(&id)) {
+        answer_with(ref_added(fork_ref.clone()))
     } else if head.is_soft_deleted() {
         refuse(Refusal::Gone)
     } else if point < head.first {
@@ -68,20 +71,18 @@ fn fork_ref(
         refuse(Refusal::BeyondTail { next: head.next })
     } else if depth > Fork::MAX_DEPTH {
         refuse(Refusal::ForkTooDeep)
-    } else if head
-        .fork_links
-        .as_ref()
-        .is_some_and(|fork_links| fork_links.fork_refs.len() >= Fork::MAX_PER_SOURCE)
-    {
+    } else if fork_refs.is_some_and(|refs| refs.len() >= Fork::MAX_PER_SOURCE) {
         refuse(Refusal::TooManyForks)
     } else {
         let fork_ref = ForkRef { fork, records: head.first..point, since };
         let change = Change::AddRef { fork: id, fork_ref: Box::new(fork_ref.clone()) };
-        Decision::Log(head.id, change, anchored(fork_ref).into())
+        Decision::Log(head.id, change, ref_added(fork_ref).into())
     }
 }
 
-fn bear(
+/// Creates the fork, unless its name has been deleted since the probe: that may have been its
+/// abort.
+fn create_fork(
     head: &StreamHead,
     id: StreamId,
     lineage: Lineage,
@@ -95,7 +96,7 @@ fn bear(
     let info = Info { id, settings: settings.clone(), first, next, closed, epoch };
     if head.is(id) {
         Decision::Answer(Ok(Answer::Created(info)))
-    } else if may_have_ended_since(head, context) {
+    } else if may_have_been_deleted_since_sent(head, context) {
         refuse(Refusal::Unknown)
     } else if lineage.fork_ref.since < cleared(head, context) {
         refuse(Refusal::Unavailable)
@@ -111,24 +112,28 @@ fn bear(
     }
 }
 
-fn settle(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Context) -> Decision {
+/// Reports that the fork exists, or else aborts its creation by making sure that its name has a
+/// deletion later than `since`.
+fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Context) -> Decision {
     if head.is(id) {
-        say(ForkReply::Alive)
+        answer_with(ForkReply::Alive)
     } else if since >= context.after {
         // The probe was answered by a later owner than this one.
         refuse(Refusal::Unavailable)
     } else if since < cleared(head, context) || head.stored_settings().is_some() {
-        // Another stream makes way for the fork only by being deleted, which bars it.
-        say(ForkReply::Aborted)
+        // If another stream has the name, the fork could get it only after a deletion, which aborts
+        // it.
+        answer_with(ForkReply::Aborted)
     } else {
         let tombstone = Change::Delete { cleared: context.after, at: context.now };
         Decision::Log(id, tombstone, ForkReply::Aborted.into())
     }
 }
 
-fn unanchor(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
+/// Drops a fork's reference. Dropping the last one completes a soft deletion.
+fn drop_ref(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
     if !head.fork_links.as_ref().is_some_and(|fork_links| fork_links.fork_refs.contains_key(&id)) {
-        return say(ForkReply::RefDropped);
+        return answer_with(ForkReply::RefDropped);
     }
     let change = if head.is_soft_deleted() && head.fork_refs().nth(1).is_none() {
         Change::Delete { cleared: context.after, at: context.now }
@@ -138,7 +143,8 @@ fn unanchor(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
     Decision::Log(head.id, change, ForkReply::RefDropped.into())
 }
 
-fn lend(
+/// Allows a read on behalf of a fork, if the records are readable or a fork reference keeps them.
+fn read_source(
     head: &StreamHead,
     SourceRange { stream, records, since }: SourceRange,
     context: &Context,

@@ -1,0 +1,67 @@
+//! A client's request for a fork.
+
+use bytes::Bytes;
+
+use super::links::Lineage;
+use crate::stream::{ContentType, Expiry, Info, Retention};
+use crate::{Bodies, Seq, StreamName};
+
+/// A request to create a fork. Settings that it leaves out are inherited from the source.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fork {
+    pub source: StreamName,
+    /// The fork point: the first record that is not inherited whole. `None` means the source's
+    /// tail.
+    pub offset: Option<Seq>,
+    /// How much more to inherit past the offset: records of JSON, or bytes of any other record.
+    pub sub_offset: u64,
+    pub content_type: Option<ContentType>,
+    pub expiry: Option<Expiry>,
+    pub retention: Option<Retention>,
+    /// The fork's first records of its own.
+    pub bodies: Bodies,
+    pub closed: bool,
+}
+
+impl Fork {
+    /// The most ancestors that a fork may have. Reading its oldest records takes one call for each,
+    /// one after another.
+    pub const MAX_DEPTH: u8 = 64;
+    /// The most forks that a stream may have. Its head holds a reference for each, and anyone who
+    /// may read the stream may add one.
+    pub const MAX_PER_SOURCE: usize = 10_000;
+
+    /// A fork that inherits all of the source's records and settings, and adds nothing.
+    pub fn of(source: StreamName) -> Self {
+        Self {
+            source,
+            offset: None,
+            sub_offset: 0,
+            content_type: None,
+            expiry: None,
+            retention: None,
+            bodies: Bodies::default(),
+            closed: false,
+        }
+    }
+
+    /// Whether an existing fork matches this request, which makes the request a repeat. The source
+    /// may have grown or been deleted since.
+    pub fn describes(&self, info: &Info, lineage: &Lineage) -> bool {
+        self.source == lineage.source
+            && self.offset.is_none_or(|offset| offset == lineage.offset)
+            && self.sub_offset == lineage.sub_offset
+            && self.content_type.as_ref().is_none_or(|own| *own == info.settings.content_type)
+            && self.expiry.is_none_or(|own| own == info.settings.expiry)
+            && self.retention.is_none_or(|own| Some(own) == info.settings.retention)
+            && self.closed == info.closed
+    }
+
+    /// The records to store under the fork's name: `part`, the inherited beginning of a record, if
+    /// any, and then the fork's own.
+    pub fn bodies_after(&self, part: Option<&Bytes>) -> Bodies {
+        let Some(part) = part else { return self.bodies.clone() };
+        let bodies: Vec<_> = [&part[..]].into_iter().chain(self.bodies.iter()).collect();
+        Bodies::new(&bodies).expect("each was a record, or a part of one")
+    }
+}
