@@ -23,7 +23,7 @@ pub async fn adopt_copy(
         .run_unjoined(async {
             context.claim_bucket(Claimant::AdoptCopy).await;
             // The nodes in the copied map are the original's. Clients are sent to no sealed node.
-            for row in context.metadata.ledger(&Wanted::Epochs).await.epochs {
+            for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
                 context.seal(row.node).await;
             }
         })

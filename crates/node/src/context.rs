@@ -148,7 +148,7 @@ impl NodeContext {
         let this = self.clone();
         let _follower =
             self.host.spawn(ThreadPool::Requests, async move { this.map_watcher.run().await });
-        self.fatal.guard(work).await
+        self.fatal.run_until_stopped(work).await
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {

@@ -86,27 +86,27 @@ pub(crate) struct FatalSignal(watch::Sender<Option<Fatal>>);
 
 impl FatalSignal {
     /// Never returns: the caller is stopped with everything else.
-    pub async fn pull<T>(&self, fatal: impl Into<Fatal>) -> T {
+    pub async fn stop_node<T>(&self, fatal: impl Into<Fatal>) -> T {
         self.0.send_modify(|reason| *reason = reason.take().or(Some(fatal.into())));
         std::future::pending().await
     }
 
-    pub async fn unless<T>(&self, result: Result<T, impl Into<Fatal>>) -> T {
+    pub async fn unwrap_or_stop<T>(&self, result: Result<T, impl Into<Fatal>>) -> T {
         match result.map_err(Into::into) {
             Ok(value) => value,
-            Err(fatal) => self.pull(fatal).await,
+            Err(fatal) => self.stop_node(fatal).await,
         }
     }
 
-    pub async fn pulled(&self) -> Fatal {
+    pub async fn stopped(&self) -> Fatal {
         until(&self.0, Clone::clone).await
     }
 
     /// Runs `work`, unless the brake is pulled first.
-    pub async fn guard<T>(&self, work: impl Future<Output = T>) -> Result<T, Fatal> {
+    pub async fn run_until_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Fatal> {
         tokio::select! {
             biased;
-            fatal = self.pulled() => Err(fatal),
+            fatal = self.stopped() => Err(fatal),
             done = work => Ok(done),
         }
     }

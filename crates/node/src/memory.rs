@@ -113,13 +113,13 @@ impl NodeConfig {
     }
 
     /// The most log entries that go into one checkpoint, when a backlog is worked off in parts.
-    pub(crate) fn stretch_bytes(&self) -> usize {
+    pub(crate) fn batch_range_bytes(&self) -> usize {
         4 * self.tuning.checkpoint_bytes
     }
 
     /// The same for this node's own log. A checkpoint's tables are no larger than its entries.
     pub(crate) fn largest_checkpoint_bytes(&self) -> usize {
-        self.stretch_bytes().min(self.share(CHECKPOINT))
+        self.batch_range_bytes().min(self.share(CHECKPOINT))
     }
 
     pub(crate) fn cache_sizes(&self) -> CacheSizes {

@@ -68,7 +68,7 @@ impl Node {
         supervisor
             .context
             .fatal
-            .guard(until(&supervisor.state, |state| state.epoch.as_ref().map(drop)))
+            .run_until_stopped(until(&supervisor.state, |state| state.epoch.as_ref().map(drop)))
             .await?;
         Ok(Self { supervisor, _running: Arc::new(running) })
     }
@@ -216,8 +216,8 @@ impl Node {
                 | Command::Jobs(JobEvent::Retried, _)
         );
         assert!(allowed, "any other command needs a guard, or is the steward's");
-        let proposed = context.fatal.guard(context.metadata.propose(&command)).await;
-        context.map_watcher.hurry();
+        let proposed = context.fatal.run_until_stopped(context.metadata.propose(&command)).await;
+        context.map_watcher.refresh_soon();
         proposed.unwrap_or_else(|fatal| Err(Unavailable(fatal.to_string()))).map(drop)
     }
 
@@ -245,7 +245,7 @@ impl Node {
             context.map_watcher.reach(position).await;
             context.map_watcher.wait_for(is_empty).await;
         };
-        context.host.timeout(DRAIN_LIMIT, context.fatal.guard(drained)).await;
+        context.host.timeout(DRAIN_LIMIT, context.fatal.run_until_stopped(drained)).await;
     }
 
     /// Ends the node epoch, so that nobody has to find out that it is over, and stops the node.
@@ -256,6 +256,6 @@ impl Node {
 
     /// Resolves if the node has had to stop.
     pub async fn stopped(&self) -> Fatal {
-        self.supervisor.context.fatal.pulled().await
+        self.supervisor.context.fatal.stopped().await
     }
 }

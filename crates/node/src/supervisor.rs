@@ -90,7 +90,7 @@ impl Supervisor {
             let last = self.relay.peers.own_epoch();
             self.context.host.timeout(LEAVE_LIMIT, self.bury(last)).await;
         };
-        if let Err(fatal) = self.context.fatal.guard(supervisor).await {
+        if let Err(fatal) = self.context.fatal.run_until_stopped(supervisor).await {
             tracing::error!(%fatal, "stopping");
         }
     }
@@ -116,7 +116,7 @@ impl Supervisor {
 
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let (context, config) = (&self.context, &self.context.config);
-        futures::join!(context.check_bucket(), context.trusted_ledger(&Wanted::Epochs));
+        futures::join!(context.check_bucket(), context.trusted_snapshot(&Wanted::Epochs));
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
@@ -134,7 +134,7 @@ impl Supervisor {
         if map.members.get(&epoch).is_some_and(|own| own.peer_address != member.peer_address) {
             return context
                 .fatal
-                .pull(Fatal::behind("it has given this node's epoch to another"))
+                .stop_node(Fatal::behind("it has given this node's epoch to another"))
                 .await;
         }
 
@@ -143,12 +143,12 @@ impl Supervisor {
             .host
             .spawn(ThreadPool::Control, async move { listen_forever(&*network, &listener).await });
         let conditional = loop {
-            let (ledger, _) = context.trusted_ledger(&Wanted::Objects(epoch, Vec::new())).await;
+            let (ledger, _) = context.trusted_snapshot(&Wanted::Objects(epoch, Vec::new())).await;
             // Until its first mark, nothing keeps a cluster from being emptied and created anew.
             if context.metadata.identity().await != Some(context.identity.to_bytes()) {
                 return context
                     .fatal
-                    .pull(Fatal::behind("it has lost the cluster's identity"))
+                    .stop_node(Fatal::behind("it has lost the cluster's identity"))
                     .await;
             }
             let mark = owner.save_mark(&ledger).await;
@@ -161,8 +161,8 @@ impl Supervisor {
             }
         };
         // If this epoch has been finished meanwhile, the mark was not overwritten but swept away.
-        if !conditional && context.metadata.ledger(&Wanted::Epochs).await.epoch(epoch).is_some() {
-            return context.fatal.pull(Fatal::Unconditional).await;
+        if !conditional && context.metadata.snapshot(&Wanted::Epochs).await.epoch(epoch).is_some() {
+            return context.fatal.stop_node(Fatal::Unconditional).await;
         }
 
         let (relay, local) = (self.relay.clone(), owner.clone());

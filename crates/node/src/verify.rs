@@ -44,7 +44,7 @@ pub async fn verify(
 ) -> Result<Verification, Fatal> {
     let config = NodeConfig { bucket_name: bucket_name.to_owned(), ..NodeConfig::default() };
     let context = NodeContext::open(host, store, database, config, IfEmpty::Fail).await?;
-    context.check_pairing(&context.metadata.ledger(&Wanted::Epochs).await.pairing).await?;
+    context.check_pairing(&context.metadata.snapshot(&Wanted::Epochs).await.pairing).await?;
     context.run_unjoined(verify_all(&context, progress)).await
 }
 
@@ -97,7 +97,7 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
 /// The map and the ledger at one position.
 async fn snapshot(context: &NodeContext) -> (Arc<ClusterMap>, MetadataSnapshot) {
     loop {
-        let ledger = context.metadata.ledger(&Wanted::Everything).await;
+        let ledger = context.metadata.snapshot(&Wanted::Everything).await;
         let map = context.map_of(&ledger).await;
         if map.position == ledger.end {
             return (map, ledger);
@@ -113,7 +113,7 @@ async fn manifests(
 ) -> Vec<Manifest> {
     let shards = map.shards().iter().filter(|shard| within.contains(shard.id()));
     let manifests = shards.map(|shard| Manifest::from_rows(shard.range, &ledger.tables));
-    context.fatal.unless(manifests.collect::<Result<_, _>>()).await
+    context.fatal.unwrap_or_stop(manifests.collect::<Result<_, _>>()).await
 }
 
 /// Starts again whenever a merge takes an object away.

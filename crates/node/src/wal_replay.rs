@@ -83,7 +83,7 @@ async fn checkpoint_stretches(
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
     let mut recovery = WalRecovery::open(&context.bucket, &context.recovery_budget, sealed).await;
     let mut tables = Vec::new();
-    while let Some(stretch) = recovery.next_range(context.config.stretch_bytes()).await? {
+    while let Some(stretch) = recovery.next_range(context.config.batch_range_bytes()).await? {
         let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), stretch);
         // Meanwhile more of the log is read, or in an ordinary failover, the fences go in.
         let both = join(context.host.spawn(ThreadPool::Compute, write), recovery.advance());
@@ -114,7 +114,9 @@ async fn write_checkpoint(
     };
     let (seed, sizes) = (context.identity.seed, context.config.sizes());
     let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
-    let written =
-        context.fatal.unless(checkpoint.write(&context.bucket, &lease, &batches).await).await;
+    let written = context
+        .fatal
+        .unwrap_or_stop(checkpoint.write(&context.bucket, &lease, &batches).await)
+        .await;
     written.iter().map(|written| written.table.row(written.table.hashes.start)).collect()
 }

@@ -128,7 +128,7 @@ impl Controller {
             if map.position - saved >= every {
                 // Some commands are kept, so that a node that is a moment behind needs no snapshot.
                 let drop_through = LogPosition(map.position.0.saturating_sub(every / 2));
-                if context.metadata.save_snapshot(&map, drop_through).await.is_ok() {
+                if context.metadata.save_map_snapshot(&map, drop_through).await.is_ok() {
                     context.host.note(Event::SnapshotSaved);
                     saved = map.position;
                 }
@@ -191,7 +191,7 @@ impl Controller {
     async fn sweep(&self) {
         let context = &self.context;
         let inventory = context.in_own_bucket(Inventory::take(&context.bucket)).await;
-        let (ledger, map) = context.trusted_ledger(&Wanted::Everything).await;
+        let (ledger, map) = context.trusted_snapshot(&Wanted::Everything).await;
         context.check_marks(&inventory.markers, &ledger).await;
         let orphans = inventory.orphans(&ledger, &map);
         // A sealed node would count its own mark among the orphans, and that may be the last one.

@@ -52,14 +52,14 @@ impl Controller {
                 ready_for: self.owner.arrivals.ready(),
                 failing: context.bucket.failing_requests(),
             };
-            if context.metadata.beat(self.owner.epoch, &report).await.is_ok() {
+            if context.metadata.write_heartbeat(self.owner.epoch, &report).await.is_ok() {
                 let (now, mut contact) = (context.host.now(), self.contact.lock());
                 let unbroken = contact.filter(|&(_, until)| now - until <= longest_gap(&map));
                 *contact = Some((unbroken.map_or(now, |(since, _)| since), now));
             } else {
                 // Beats may be arriving though no answer does. A node that cannot hear the
                 // database adopts and releases nothing, so it must fall silent and be sealed.
-                while context.metadata.survey().await.is_err() {
+                while context.metadata.read_heartbeats().await.is_err() {
                     context.host.sleep(heartbeat_interval(&map)).await;
                 }
             }

@@ -141,7 +141,9 @@ impl Controller {
     /// Returns those that this node has sealed.
     async fn seal_suspects(&self) -> Vec<NodeEpoch> {
         let (context, mut sealed) = (&self.context, Vec::new());
-        let Ok(survey) = context.metadata.survey().await.map(Arc::new) else { return sealed };
+        let Ok(survey) = context.metadata.read_heartbeats().await.map(Arc::new) else {
+            return sealed;
+        };
         *self.survey.lock() = survey.clone();
         self.store_probe.note_survey(&survey, context.host.now());
         let map = context.map();
@@ -164,7 +166,7 @@ impl Controller {
                 Ok(false) => {}
                 Err(_) => break,
             }
-            context.map_watcher.hurry();
+            context.map_watcher.refresh_soon();
         }
         sealed
     }

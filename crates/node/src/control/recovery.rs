@@ -16,7 +16,7 @@ use freshet_storage::wal::SealedLog;
 use futures::future::join;
 
 use crate::context::NodeContext;
-use crate::metadata::insist;
+use crate::metadata::retry_until_answered;
 use crate::wal_replay::{Scope, WalReplay};
 
 /// Returns once the node is finished, by this node or by another.
@@ -30,7 +30,7 @@ pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
 
 async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
     // Both are final only once the seal is committed: the trim point, and the node's shards.
-    let (ledger, map) = context.trusted_ledger(&Wanted::Objects(node, Vec::new())).await;
+    let (ledger, map) = context.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
     let (Some(row), Some(member)) =
         (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
     else {
@@ -42,7 +42,8 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
         (Vec::new(), RecoveryOutcome::Unread)
     } else {
         // The last heartbeat is evidence of how far the log went, so it is waited for.
-        let survey = insist(&context.host, || context.metadata.survey()).await;
+        let survey =
+            retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
         let job = Job::Recovery(node);
         let beat = survey.get(&node);
         let reported = beat.map_or(row.trim, |beat| beat.report.durable);
@@ -73,7 +74,7 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
         }
     };
 
-    let survey = context.metadata.survey().await.unwrap_or_default();
+    let survey = context.metadata.read_heartbeats().await.unwrap_or_default();
     let heirs = context.heirs_of(node, &survey);
     let command = Command::Finish {
         node,
@@ -91,6 +92,6 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
             tracing::info!(%node, shards = shards.len(), "recovered a sealed node");
         }
     }
-    context.map_watcher.hurry();
+    context.map_watcher.refresh_soon();
     Ok(())
 }

@@ -23,7 +23,7 @@ impl NodeContext {
     /// Stops the node unless the store still leads to the cluster's bucket.
     pub async fn check_bucket(&self) {
         let claim = self.claims.pairing().claim;
-        self.fatal.unless(self.check_claim_is_in_bucket(claim).await).await;
+        self.fatal.unwrap_or_stop(self.check_claim_is_in_bucket(claim).await).await;
     }
 
     /// Runs requests whose outcome counts only if they reached the cluster's bucket, such as reads

@@ -72,9 +72,9 @@ pub(crate) enum Claimant {
 impl NodeContext {
     /// Reads the ledger from a database that holds the bucket, and returns it with a map that has
     /// come as far. Stops the node if the database has lost anything.
-    pub async fn trusted_ledger(&self, wanted: &Wanted) -> (MetadataSnapshot, Arc<ClusterMap>) {
+    pub async fn trusted_snapshot(&self, wanted: &Wanted) -> (MetadataSnapshot, Arc<ClusterMap>) {
         loop {
-            let ledger = self.metadata.ledger(wanted).await;
+            let ledger = self.metadata.snapshot(wanted).await;
             let map = self.map_of(&ledger).await;
             if ledger.has_claim() {
                 self.claims.learn(&ledger.pairing);
@@ -90,7 +90,7 @@ impl NodeContext {
     #[must_use]
     pub async fn confirm_claim(&self, decided_on: &MetadataSnapshot) -> bool {
         let (is_last, now) =
-            join(self.defend_claim(decided_on.generation()), self.metadata.ledger(NO_ROWS)).await;
+            join(self.defend_claim(decided_on.generation()), self.metadata.snapshot(NO_ROWS)).await;
         is_last && now.incarnation == decided_on.incarnation
     }
 
@@ -119,9 +119,9 @@ impl NodeContext {
             self.host.timeout(WATCH_EVERY, generations.changed()).await;
             let latest = *generations.borrow_and_update();
             if self.map_watcher.peek(is_watcher) {
-                self.defend_claim(self.trusted_ledger(NO_ROWS).await.0.generation()).await;
+                self.defend_claim(self.trusted_snapshot(NO_ROWS).await.0.generation()).await;
             } else if latest > self.claims.pairing().claim.generation {
-                self.trusted_ledger(NO_ROWS).await;
+                self.trusted_snapshot(NO_ROWS).await;
             }
         }
     }
@@ -131,13 +131,13 @@ impl NodeContext {
     pub async fn claim_bucket(&self, claimant: Claimant) {
         let _claiming = self.claims.claiming.lock().await;
         loop {
-            let ledger = self.metadata.ledger(NO_ROWS).await;
+            let ledger = self.metadata.snapshot(NO_ROWS).await;
             let (eligible, last) = join(
                 self.check_eligible(claimant, &ledger),
                 claim::last(&self.bucket, ledger.pairing.claim),
             )
             .await;
-            self.fatal.unless(eligible).await;
+            self.fatal.unwrap_or_stop(eligible).await;
             if ledger.has_claim() && last.generation == ledger.generation() {
                 return self.claims.learn(&ledger.pairing);
             }
@@ -200,7 +200,7 @@ impl NodeContext {
         }
         // Asking again, after reading the chain, keeps a slow node from outbidding a later
         // incarnation of its own database.
-        if self.metadata.ledger(NO_ROWS).await.incarnation != incarnation {
+        if self.metadata.snapshot(NO_ROWS).await.incarnation != incarnation {
             return None;
         }
         let bid =
@@ -214,9 +214,9 @@ impl NodeContext {
         tracing::info!("the database has restarted or is a copy; asking any running nodes first");
         self.host.sleep(TIME_TO_OBJECT).await;
         let winner = claim::last(&self.bucket, bid).await.claim.map(|claim| claim.incarnation);
-        let own = self.metadata.ledger(NO_ROWS).await.incarnation;
+        let own = self.metadata.snapshot(NO_ROWS).await.incarnation;
         if own == bid.incarnation && winner != Some(own) {
-            self.fatal.pull(Mismatch::BucketInUse).await
+            self.fatal.stop_node(Mismatch::BucketInUse).await
         }
     }
 
@@ -236,7 +236,7 @@ impl NodeContext {
             Pairing { claim, bucket_name: self.config.bucket_name.clone(), peer_secret }
         };
         self.metadata.pair(ledger.generation(), &pairing).await;
-        if self.metadata.ledger(NO_ROWS).await.pairing != pairing {
+        if self.metadata.snapshot(NO_ROWS).await.pairing != pairing {
             return None;
         }
         self.host.note(Event::BucketClaimed);

@@ -58,7 +58,7 @@ async fn attempt<T>(
 }
 
 /// Makes the call until it is answered.
-pub(crate) async fn insist<T, F: Future<Output = Answered<T>>>(
+pub(crate) async fn retry_until_answered<T, F: Future<Output = Answered<T>>>(
     host: &Host,
     mut call: impl FnMut() -> F,
 ) -> T {
@@ -101,27 +101,29 @@ impl MetadataClient {
             WriteOutcome::Done(position) => Some(position),
             WriteOutcome::Refused => None,
             WriteOutcome::Behind => {
-                self.fatal.pull(Fatal::behind("it has lost what this node saw")).await
+                self.fatal.stop_node(Fatal::behind("it has lost what this node saw")).await
             }
         }
     }
 
     pub async fn identity(&self) -> Option<Bytes> {
-        insist(&self.host, || self.database.identity()).await
+        retry_until_answered(&self.host, || self.database.identity()).await
     }
 
     pub async fn identify(&self, fresh: Bytes) -> Bytes {
-        insist(&self.host, || self.database.identify(fresh.clone())).await
+        retry_until_answered(&self.host, || self.database.identify(fresh.clone())).await
     }
 
     pub async fn pair(&self, after: Generation, pairing: &Pairing) {
-        insist(&self.host, || self.database.pair(after, pairing)).await;
+        retry_until_answered(&self.host, || self.database.pair(after, pairing)).await;
     }
 
     pub async fn join(&self, member: Member) -> NodeEpoch {
         let (nonce, command) = (self.host.random(), Command::Join(member).to_bytes());
-        let written =
-            insist(&self.host, || self.database.join(self.seen(), nonce, command.clone())).await;
+        let written = retry_until_answered(&self.host, || {
+            self.database.join(self.seen(), nonce, command.clone())
+        })
+        .await;
         NodeEpoch(self.settle(written).await.expect("a join is never refused").0)
     }
 
@@ -135,7 +137,7 @@ impl MetadataClient {
             self.committing_since.lock().get_or_insert(self.host.now());
             self.database.commit(self.seen(), commit)
         };
-        self.settle(insist(&self.host, send).await).await
+        self.settle(retry_until_answered(&self.host, send).await).await
     }
 
     pub async fn finish(
@@ -145,12 +147,13 @@ impl MetadataClient {
         command: &Command,
     ) -> Option<LogPosition> {
         let finish = || self.database.finish(self.seen(), epoch, tables, command.to_bytes());
-        self.settle(insist(&self.host, finish).await).await
+        self.settle(retry_until_answered(&self.host, finish).await).await
     }
 
-    pub async fn ledger(&self, wanted: &Wanted) -> MetadataSnapshot {
+    pub async fn snapshot(&self, wanted: &Wanted) -> MetadataSnapshot {
         let seen = self.seen();
-        let ledger = insist(&self.host, || self.database.metadata_snapshot(wanted)).await;
+        let ledger =
+            retry_until_answered(&self.host, || self.database.metadata_snapshot(wanted)).await;
         if ledger.end < seen {
             self.settle(WriteOutcome::Behind).await;
         }
@@ -171,13 +174,17 @@ impl MetadataClient {
         Ok(self.settle(written.await?).await.expect("a proposal is never refused"))
     }
 
-    pub async fn save_snapshot(&self, map: &ClusterMap, drop_through: LogPosition) -> Answered<()> {
+    pub async fn save_map_snapshot(
+        &self,
+        map: &ClusterMap,
+        drop_through: LogPosition,
+    ) -> Answered<()> {
         let (at, fingerprint) = (map.position, map.fingerprint());
         let snapshot = MapSnapshot { at, fingerprint, map: map.to_bytes(), drop_through };
         attempt(&self.host, 4, self.database.save_snapshot(snapshot)).await
     }
 
-    pub async fn beat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
+    pub async fn write_heartbeat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
         self.beating_since.lock().get_or_insert(self.host.now());
         attempt(&self.host, 0, self.database.write_heartbeat(node, report.to_bytes())).await?;
         *self.beating_since.lock() = None;
@@ -185,7 +192,7 @@ impl MetadataClient {
     }
 
     /// Surveys share the heartbeats' connection, so whoever asks, they run on the heartbeats' lane.
-    pub async fn survey(&self) -> Answered<Heartbeats> {
+    pub async fn read_heartbeats(&self) -> Answered<Heartbeats> {
         let (host, database) = (self.host.clone(), self.database.clone());
         let survey = async move { attempt(&host, 0, database.read_heartbeats()).await };
         let beats = self.host.spawn(ThreadPool::Control, survey).await?.into_iter();

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 
 use crate::context::until;
 use crate::fatal::{Fatal, FatalSignal};
-use crate::metadata::insist;
+use crate::metadata::retry_until_answered;
 
 /// Past this, the write-ahead log is the quicker way to confirm ownership.
 const SLOW: Duration = Duration::from_millis(100);
@@ -68,7 +68,7 @@ impl MapWatcher {
     }
 
     /// Asks for a query as soon as the pace allows.
-    pub fn hurry(&self) {
+    pub fn refresh_soon(&self) {
         self.wanted.notify_one();
     }
 
@@ -76,7 +76,7 @@ impl MapWatcher {
     pub async fn reach(&self, position: LogPosition) -> Arc<ClusterMap> {
         if self.peek(|map| map.position < position) {
             self.queries.send_modify(|queries| queries.heard_of = queries.heard_of.max(position));
-            self.hurry();
+            self.refresh_soon();
         }
         self.wait_for(|map| map.position >= position).await
     }
@@ -88,15 +88,15 @@ impl MapWatcher {
 
     /// The map as of a query that begins after this call, unless the database is slow.
     pub async fn current(&self) -> Option<Arc<ClusterMap>> {
-        let patience = (SLOW + self.pace()).checked_sub(self.silence())?;
+        let patience = (SLOW + self.query_interval()).checked_sub(self.silence())?;
         let next = self.queries.borrow().begun + 1;
-        self.hurry();
+        self.refresh_soon();
         let answered = until(&self.queries, |queries| (queries.answered >= next).then_some(()));
         self.host.timeout(patience, answered).await.map(|()| self.map())
     }
 
     /// Takes a map that has come some other way, if it is news and of the same log.
-    pub fn adopt(&self, map: ClusterMap) -> bool {
+    pub fn accept_if_newer(&self, map: ClusterMap) -> bool {
         self.map.send_if_modified(|own| {
             let newer = map.position > own.position
                 && !map.has_diverged_from(own.position, own.fingerprint());
@@ -108,17 +108,17 @@ impl MapWatcher {
     }
 
     /// The time between queries that holds the whole cluster to 10,000 a second.
-    pub fn pace(&self) -> Duration {
+    pub fn query_interval(&self) -> Duration {
         let nodes = self.peek(|map| map.members.len()) as u32;
         (Duration::from_micros(100) * nodes).max(Duration::from_millis(4))
     }
 
     pub async fn run(&self) {
         loop {
-            let paced = self.host.sleep(self.pace());
+            let paced = self.host.sleep(self.query_interval());
             self.catch_up().await;
             paced.await;
-            let unasked = (self.pace() * 10).max(Duration::from_millis(250));
+            let unasked = (self.query_interval() * 10).max(Duration::from_millis(250));
             self.host.timeout(unasked, self.wanted.notified()).await;
         }
     }
@@ -135,8 +135,8 @@ impl MapWatcher {
             let news = self.database.catch_up(map.position).await?;
             Ok((number, self.apply(&map, least, news)))
         };
-        let (number, applied) = insist(&self.host, ask).await;
-        self.fatal.unless(applied).await;
+        let (number, applied) = retry_until_answered(&self.host, ask).await;
+        self.fatal.unwrap_or_stop(applied).await;
         self.queries.send_modify(|q| (q.answered, q.waiting_since) = (number, None));
     }
 
@@ -163,7 +163,7 @@ impl MapWatcher {
         assert_eq!(map.position, end, "the command log has a gap");
         check_history(&map, end, fingerprint)?;
         check_history(&map, known.position, known.fingerprint())?;
-        self.adopt(map);
+        self.accept_if_newer(map);
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ impl NodeContext {
     /// The map, once it has come as far as the ledger. Stops the node if they are of different logs.
     pub async fn map_of(&self, ledger: &MetadataSnapshot) -> Arc<ClusterMap> {
         let map = self.map_watcher.reach(ledger.end).await;
-        self.fatal.unless(check_history(&map, ledger.end, ledger.fingerprint)).await;
+        self.fatal.unwrap_or_stop(check_history(&map, ledger.end, ledger.fingerprint)).await;
         map
     }
 
@@ -28,8 +28,10 @@ impl NodeContext {
     pub async fn check_marks(&self, marks: &[ProgressMarker], ledger: &MetadataSnapshot) {
         let map = self.map_of(ledger).await;
         match marks.iter().find(|mark| !mark.is_passed_by(ledger, &map)) {
-            Some(mark) if ledger.pairing.has_bucket() => self.fatal.pull(Fatal::behind(mark)).await,
-            Some(_) => self.fatal.pull(Mismatch::OtherCluster).await,
+            Some(mark) if ledger.pairing.has_bucket() => {
+                self.fatal.stop_node(Fatal::behind(mark)).await
+            }
+            Some(_) => self.fatal.stop_node(Mismatch::OtherCluster).await,
             None => {}
         }
     }
@@ -37,7 +39,7 @@ impl NodeContext {
     /// Lists the marks, and stops the node unless the database passes them.
     pub async fn check_all_marks(&self) {
         let marks = ProgressMarker::list(&self.bucket).await;
-        self.check_marks(&marks, &self.metadata.ledger(&Wanted::Epochs).await).await;
+        self.check_marks(&marks, &self.metadata.snapshot(&Wanted::Epochs).await).await;
     }
 
     /// Makes sure that the marks cover every commit in the ledger. To be done before deleting on

@@ -7,4 +7,4 @@ mod client;
 pub mod map_watcher;
 pub mod markers;
 
-pub(crate) use client::{MetadataClient, insist};
+pub(crate) use client::{MetadataClient, retry_until_answered};

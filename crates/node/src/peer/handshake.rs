@@ -126,7 +126,7 @@ fn compare_claims(context: &NodeContext, hello: Hello, welcome: Welcome) -> io::
     if hello.last_chunk::<2>() == welcome.last_chunk() {
         return Ok(());
     }
-    context.map_watcher.hurry();
+    context.map_watcher.refresh_soon();
     Err(io::Error::other("the peer has another claim on the bucket"))
 }
 

@@ -116,8 +116,8 @@ impl ListClient {
                 return Ok((page, expired));
             }
             unanswered.sort_by_key(|range| range.start);
-            map_watcher.hurry();
-            host.sleep(LIST_RETRY_PAUSE.max(map_watcher.pace() * 4)).await;
+            map_watcher.refresh_soon();
+            host.sleep(LIST_RETRY_PAUSE.max(map_watcher.query_interval() * 4)).await;
         }
     }
 

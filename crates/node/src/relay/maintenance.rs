@@ -72,7 +72,7 @@ impl Maintenance {
             }
             self.ask_peers_for_map_if_due();
 
-            let busy_interval = (context.map_watcher.pace() * 2)
+            let busy_interval = (context.map_watcher.query_interval() * 2)
                 .clamp(MAINTENANCE_BUSY_INTERVAL, MAINTENANCE_IDLE_INTERVAL);
             let interval = if is_holding { busy_interval } else { MAINTENANCE_IDLE_INTERVAL };
             host.sleep(MAINTENANCE_DEBOUNCE).await;
@@ -124,8 +124,8 @@ impl Maintenance {
     fn refresh_map(&mut self) {
         let NodeContext { host, map_watcher, .. } = &*self.context;
         if host.now() >= self.next_map_refresh {
-            self.next_map_refresh = host.now() + map_watcher.pace() * 4;
-            map_watcher.hurry();
+            self.next_map_refresh = host.now() + map_watcher.query_interval() * 4;
+            map_watcher.refresh_soon();
         }
     }
 
@@ -133,7 +133,7 @@ impl Maintenance {
     /// grows with the cluster, because the map does, and a slow database makes every node ask.
     fn ask_peers_for_map_if_due(&mut self) {
         let NodeContext { host, map_watcher, .. } = &*self.context;
-        let wait = ASK_PEERS_FOR_MAP_AFTER.max(map_watcher.pace() * 25);
+        let wait = ASK_PEERS_FOR_MAP_AFTER.max(map_watcher.query_interval() * 25);
         if map_watcher.silence() > wait && host.now() - self.last_asked_peers >= wait {
             self.last_asked_peers = host.now();
             let links = self.calls.pool.table.links();

@@ -38,7 +38,7 @@ impl Owner {
                 let filters = self.warm(&manifests);
                 // A survey reads every node's report, which idle shards are not worth.
                 if manifests.iter().any(|it| it.is_active(self.context.host.wall()))
-                    && let Ok(survey) = self.context.metadata.survey().await
+                    && let Ok(survey) = self.context.metadata.read_heartbeats().await
                 {
                     self.arrivals.note_loads(&news, &survey);
                 }
@@ -152,7 +152,7 @@ impl Owner {
         let manifest =
             |shard: &Shard| Manifest::from_rows(shard.range, &ledger.tables).map(Arc::new);
         let manifests = shards.iter().map(manifest).collect::<Result<_, _>>();
-        (self.context.fatal.unless(manifests).await, ledger)
+        (self.context.fatal.unwrap_or_stop(manifests).await, ledger)
     }
 
     /// The loads begin with this call, not with the first poll.

@@ -91,7 +91,7 @@ impl Owner {
         let shared_below = self.litter.shared_below.load(Relaxed);
         if objects.iter().any(|object| object.node != self.epoch || object.serial < shared_below) {
             let marks = ProgressMarker::list(&context.bucket).await;
-            let (epochs, _) = context.trusted_ledger(&Wanted::Epochs).await;
+            let (epochs, _) = context.trusted_snapshot(&Wanted::Epochs).await;
             context.check_marks(&marks, &epochs).await;
             context.vouch(&marks, &epochs).await;
         }

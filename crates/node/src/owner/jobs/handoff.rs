@@ -88,7 +88,7 @@ impl Owner {
             _ => None,
         }));
         if is_draining {
-            let Ok(survey) = self.context.metadata.survey().await else { return };
+            let Ok(survey) = self.context.metadata.read_heartbeats().await else { return };
             self.context.name_heirs(self.epoch, &survey).await;
             heirs = self.context.heirs_of(self.epoch, &survey);
             heirs.retain(|heir| held.iter().any(|shard| shard.id() == heir.shard));
@@ -126,7 +126,7 @@ impl Owner {
             Command::Release { node: self.epoch, shards: shards.clone(), new_owners: heirs };
         let position = self.checkpoint(stretch, Some(command)).await;
         self.litter.share_all(self.object_ids.ceiling());
-        self.context.map_watcher.hurry();
+        self.context.map_watcher.refresh_soon();
         self.turn_out_streams();
         self.context.map_watcher.reach(position).await;
 

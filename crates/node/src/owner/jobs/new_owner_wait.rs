@@ -31,7 +31,7 @@ impl NewOwnerWait {
         let since = *self.waiting_since.get_or_insert(context.host.now());
         let may_leave = busy.is_empty()
             || context.host.now() - since >= LONGEST_WAIT
-            || context.metadata.survey().await.is_ok_and(|survey| {
+            || context.metadata.read_heartbeats().await.is_ok_and(|survey| {
                 busy.iter().all(|heir| {
                     survey
                         .get(&heir.node)

@@ -76,7 +76,7 @@ impl Owner {
             Some(owned) if owned.epoch >= job.call.epoch => return job.turn_back(),
             _ if self.is_over(hash, job.call.epoch) => return job.turn_back(),
             _ => {
-                self.context.map_watcher.hurry();
+                self.context.map_watcher.refresh_soon();
                 let Some(job) = self.let_wait(job) else { return };
                 self.fetch_ahead(job.reply.class.tenant, holdings, &job.call.name, hash);
                 return parked.push(job);

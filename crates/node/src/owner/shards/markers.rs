@@ -52,10 +52,13 @@ impl Owner {
     /// A trusted ledger in which this epoch is live and has all its commits.
     pub async fn own_ledger(&self, wanted: Wanted) -> MetadataSnapshot {
         let commits = self.commits();
-        let ledger = self.context.trusted_ledger(&wanted).await.0;
+        let ledger = self.context.trusted_snapshot(&wanted).await.0;
         match ledger.epoch(self.epoch) {
             Some(row) if row.commits < commits => {
-                self.context.fatal.pull(Fatal::behind("it has lost commits of this node")).await
+                self.context
+                    .fatal
+                    .stop_node(Fatal::behind("it has lost commits of this node"))
+                    .await
             }
             Some(row) if !row.sealed => ledger,
             _ => self.end().await,

@@ -115,7 +115,7 @@ impl PeerConnection {
                         on_bytes();
                     }
                     PeerResponse::Map(map) => {
-                        if self.context.map_watcher.adopt(*map) {
+                        if self.context.map_watcher.accept_if_newer(*map) {
                             self.context.host.note(Event::MapFromPeer);
                         }
                     }
