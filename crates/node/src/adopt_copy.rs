@@ -6,8 +6,8 @@ use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::Store;
 
-use crate::context::{IfEmpty, NodeContext};
-use crate::metadata::claims::Claimant;
+use crate::context::NodeContext;
+use crate::metadata::{Claimant, IfEmpty};
 use crate::{Fatal, NodeConfig};
 
 /// Pairs the copied database with the bucket called `bucket_name`, under a new secret for peers.
@@ -21,10 +21,10 @@ pub async fn adopt_copy(
     let context = NodeContext::open(host, store, database, config, IfEmpty::Fail).await?;
     context
         .run_unjoined(async {
-            context.claim_bucket(Claimant::AdoptCopy).await;
+            context.claims.claim_bucket(Claimant::AdoptCopy).await;
             // The nodes in the copied map are the original's. Clients are sent to no sealed node.
             for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
-                context.seal(row.node).await;
+                context.metadata.seal_with_retries(row.node).await;
             }
         })
         .await

@@ -4,7 +4,7 @@ use freshet_core::codec::DecodeError;
 use freshet_host::watch;
 use freshet_storage::lsm::checkpoint::ForeignEntry;
 
-use crate::context::until;
+use crate::wait::until;
 
 /// Why a node must stop, since going on could destroy something.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

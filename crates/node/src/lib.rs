@@ -30,14 +30,14 @@ mod sweep_schedule;
 mod table_hash;
 mod timing;
 mod verify;
+mod wait;
 mod wal_replay;
 
 pub use admission::Requester;
 pub use adopt_copy::adopt_copy;
 pub use config::{NodeConfig, Tuning};
-pub use context::Environment;
 pub use fatal::{Fatal, Mismatch};
-pub use node::{Gauges, Node};
+pub use node::{Environment, Gauges, Node};
 pub use peer::wire;
 pub use relay::{OrderedCalls, Tail};
 pub use streams::Streams;

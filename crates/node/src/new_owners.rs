@@ -1,43 +1,42 @@
-//! Naming heirs ahead of a handoff, so that they can get ready while it is under way.
+//! Choosing the new owners of a node's shards, when it hands them off or has been sealed.
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{
-    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement,
+    ClusterMap, Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement,
 };
 
 use crate::context::NodeContext;
 
-impl NodeContext {
-    /// Who should get the shards of `node`. Heirs that have been named stay so while they are fit.
-    /// In a mass failure there are no others, since the steward names them all.
-    pub fn heirs_of(&self, node: NodeEpoch, survey: &Heartbeats) -> Vec<NewOwner> {
-        let map = self.map();
-        let mut fit = failure_detector::fit_nodes(&map, survey);
-        fit.remove(&node);
-        // The heirs of a deferred log must read it, which a node that hangs in its recovery cannot.
-        if map.jobs().must_defer(node) {
-            let hung = map.jobs().overdue().filter(|&(job, ..)| job == Job::Recovery(node));
-            let others = &fit - &hung.map(|(_, hung, _)| hung).collect();
-            if !others.is_empty() {
-                fit = others;
-            }
+/// Chooses a new owner for the shards of `node`. A new owner that has been announced is kept while
+/// it is fit. In a mass failure no others are chosen here, since the coordinator chooses them all.
+pub(crate) fn choose(map: &ClusterMap, node: NodeEpoch, heartbeats: &Heartbeats) -> Vec<NewOwner> {
+    let mut fit = failure_detector::fit_nodes(map, heartbeats);
+    fit.remove(&node);
+    // If the replay of the WAL is deferred, the new owners must read it. So avoid the nodes that
+    // have already hung while reading it.
+    if map.jobs().must_defer(node) {
+        let hung = map.jobs().overdue().filter(|&(job, ..)| job == Job::Recovery(node));
+        let others = &fit - &hung.map(|(_, hung, _)| hung).collect();
+        if !others.is_empty() {
+            fit = others;
         }
-        let may_choose = map.is_live(node) || !failover::is_mass_failure(&map);
-        let shards =
-            map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
-        placement::choose_owners(&map, survey, &fit, 1, shards)
     }
+    let may_choose = map.is_live(node) || !failover::is_mass_failure(map);
+    let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
+    placement::choose_owners(map, heartbeats, &fit, 1, shards)
+}
 
-    /// Puts that choice into the map, as planned moves.
-    pub async fn name_heirs(&self, node: NodeEpoch, survey: &Heartbeats) {
-        let map = self.map();
-        let order = |heir: NewOwner| {
-            let (shard, plan) = (map.shard_of(heir.shard), Some(Plan::Move(heir.node)));
-            (shard.owner() == Some(node) && shard.plan != plan).then(|| shard.plan_change(plan))
-        };
-        let orders: Vec<_> = self.heirs_of(node, survey).into_iter().filter_map(order).collect();
-        if !orders.is_empty() {
-            self.enact(&Command::ChangePlans(orders)).await;
-        }
+/// Records the [choice](choose) in the map as planned moves, so that the new owners can warm their
+/// caches while the handoff or the recovery is under way.
+pub(crate) async fn announce(context: &NodeContext, node: NodeEpoch, heartbeats: &Heartbeats) {
+    let map = context.map();
+    let change = |new_owner: NewOwner| {
+        let shard = map.shard_of(new_owner.shard);
+        let plan = Some(Plan::Move(new_owner.node));
+        (shard.owner() == Some(node) && shard.plan != plan).then(|| shard.plan_change(plan))
+    };
+    let changes: Vec<_> = choose(&map, node, heartbeats).into_iter().filter_map(change).collect();
+    if !changes.is_empty() {
+        context.metadata.propose_and_wait(&Command::ChangePlans(changes)).await;
     }
 }

@@ -9,17 +9,19 @@ use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
-use freshet_host::{Backoff, Host, Task, ThreadPool};
-use freshet_meta::Unavailable;
+use freshet_host::{Host, Network, Task, ThreadPool};
+use freshet_meta::{Database, Unavailable};
+use freshet_storage::Store;
 use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
 
-use crate::context::{Environment, IfEmpty, NodeContext, until};
+use crate::context::NodeContext;
 use crate::fatal::Fatal;
-use crate::metadata::claims::Claimant;
+use crate::metadata::{Claimant, IfEmpty};
 use crate::relay::{OrderedCalls, Tail};
 use crate::supervisor::Supervisor;
+use crate::wait::until;
 use crate::{NodeConfig, Requester, Streams};
 
 /// Shards that have not left by then are recovered, as if the node had died.
@@ -27,6 +29,15 @@ const DRAIN_LIMIT: Duration = Duration::from_secs(20);
 /// Nodes that are stopped together hand over in turn, so that few requests wait at any moment. All
 /// of a cluster's shards would take this long.
 const DRAIN_SPREAD: Duration = Duration::from_secs(16);
+
+/// Everything outside the node. The simulation replaces each of these.
+#[derive(Clone)]
+pub struct Environment {
+    pub host: Host,
+    pub network: Arc<dyn Network>,
+    pub store: Arc<dyn Store>,
+    pub database: Arc<dyn Database>,
+}
 
 /// Cheap to clone. The node stops, as if it had crashed, when the last clone is dropped.
 #[derive(Clone)]
@@ -62,7 +73,7 @@ impl Node {
         let Environment { host, network, store, database } = world;
         let context =
             NodeContext::open(host, store, database, config, IfEmpty::CreateCluster).await?;
-        context.run_unjoined(context.claim_bucket(Claimant::Starting)).await?;
+        context.run_unjoined(context.claims.claim_bucket(Claimant::Starting)).await?;
         let supervisor = Supervisor::new(context, network);
         let running = supervisor.context.host.spawn(ThreadPool::Requests, supervisor.clone().run());
         supervisor
@@ -227,13 +238,9 @@ impl Node {
         self.supervisor.state.send_modify(|state| state.draining = true);
         let Some(owner) = self.supervisor.owner() else { return };
         let drained = async {
-            let (node, mut backoff) = (owner.epoch, Backoff::new(&context.host, "draining"));
-            let position = loop {
-                match context.metadata.propose(&Command::SetWeight { node, weight: 0 }).await {
-                    Ok(position) => break position,
-                    Err(error) => backoff.wait(error).await,
-                }
-            };
+            let node = owner.epoch;
+            let no_weight = Command::SetWeight { node, weight: 0 };
+            let position = context.metadata.propose_with_retries(&no_weight).await;
             let is_empty = |map: &ClusterMap| map.shards_of(node).next().is_none();
             if owner.loads().iter().any(|load| load.ops_per_s > 0)
                 && let Some(map) = context.map_watcher.current().await

@@ -58,11 +58,7 @@ impl Supervisor {
             }
         }
         let _shut = Shut(self.clone());
-        let context = self.context.clone();
-        let _follower = self
-            .context
-            .host
-            .spawn(ThreadPool::Requests, async move { context.map_watcher.run().await });
+        let _map_watcher = self.context.spawn_map_watcher();
         let _relay = self.relay.start();
         let (vital, live) = (self.context.clone(), self.context.clone());
         let _pulse = [
@@ -77,9 +73,10 @@ impl Supervisor {
         let _jobs = self
             .context
             .host
-            .spawn(ThreadPool::Requests, async move { context.quarantine.run(&context).await });
+            .spawn(ThreadPool::Requests, async move { context.quarantine.run_forever().await });
         let relay = self.relay.clone();
-        let claims = async move { relay.context.watch_claims(|| relay.peers.own_epoch()).await };
+        let claims =
+            async move { relay.context.claims.watch_forever(|| relay.peers.own_epoch()).await };
         let _claims = self.context.host.spawn(ThreadPool::Requests, claims);
         let supervisor = async {
             tokio::select! {
@@ -102,7 +99,7 @@ impl Supervisor {
             let epoch = self.serve_epoch(probation).await;
             self.state.send_modify(|state| state.epoch = None);
             tracing::warn!(%epoch, "this node's epoch is over; joining again");
-            self.context.seal(epoch).await;
+            self.context.metadata.seal_with_retries(epoch).await;
             // Its peers have most likely seen to that. A cluster of one has none.
             _burial = host.spawn(ThreadPool::Compute, recover(self.context.clone(), epoch));
             host.note(Event::Rejoined);
@@ -116,7 +113,10 @@ impl Supervisor {
 
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let (context, config) = (&self.context, &self.context.config);
-        futures::join!(context.check_bucket(), context.trusted_snapshot(&Wanted::Epochs));
+        futures::join!(
+            context.bucket_check.check(),
+            context.claims.trusted_snapshot(&Wanted::Epochs)
+        );
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
@@ -143,7 +143,8 @@ impl Supervisor {
             .host
             .spawn(ThreadPool::Control, async move { listen_forever(&*network, &listener).await });
         let conditional = loop {
-            let (ledger, _) = context.trusted_snapshot(&Wanted::Objects(epoch, Vec::new())).await;
+            let (ledger, _) =
+                context.claims.trusted_snapshot(&Wanted::Objects(epoch, Vec::new())).await;
             // Until its first mark, nothing keeps a cluster from being emptied and created anew.
             if context.metadata.identity().await != Some(context.identity.to_bytes()) {
                 return context
@@ -154,7 +155,7 @@ impl Supervisor {
             let mark = owner.save_mark(&ledger).await;
             let (conditional, is_confirmed) = futures::join!(
                 mark.is_safe_from_overwriting(&context.bucket),
-                context.confirm_claim(&ledger)
+                context.claims.is_still_held(&ledger)
             );
             if is_confirmed {
                 break conditional;
@@ -181,7 +182,7 @@ impl Supervisor {
 
     async fn bury(&self, epoch: NodeEpoch) {
         self.state.send_modify(|state| state.epoch = None);
-        self.context.seal(epoch).await;
+        self.context.metadata.seal_with_retries(epoch).await;
         recover(self.context.clone(), epoch).await;
     }
 }

@@ -14,7 +14,8 @@ use freshet_storage::{ReadError, Store};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
-use crate::context::{IfEmpty, NodeContext};
+use crate::context::NodeContext;
+use crate::metadata::IfEmpty;
 use crate::{Fatal, NodeConfig};
 
 const PARALLEL_SHARDS: usize = 8;
@@ -44,7 +45,7 @@ pub async fn verify(
 ) -> Result<Verification, Fatal> {
     let config = NodeConfig { bucket_name: bucket_name.to_owned(), ..NodeConfig::default() };
     let context = NodeContext::open(host, store, database, config, IfEmpty::Fail).await?;
-    context.check_pairing(&context.metadata.snapshot(&Wanted::Epochs).await.pairing).await?;
+    context.claims.check_pairing(&context.metadata.snapshot(&Wanted::Epochs).await.pairing).await?;
     context.run_unjoined(verify_all(&context, progress)).await
 }
 
@@ -53,7 +54,7 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         (Inventory::take(&context.bucket), list_stream_objects(&context.bucket, HashRange::ALL));
     let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
     let (map, ledger) = snapshot(context).await;
-    context.check_marks(&inventory.markers, &ledger).await;
+    context.rollback_check.check(&inventory.markers, &ledger, &map).await;
 
     let mut findings = ShardVerification::default();
     let manifests = manifests(context, &map, &ledger, HashRange::ALL).await;
@@ -98,7 +99,7 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
 async fn snapshot(context: &NodeContext) -> (Arc<ClusterMap>, MetadataSnapshot) {
     loop {
         let ledger = context.metadata.snapshot(&Wanted::Everything).await;
-        let map = context.map_of(&ledger).await;
+        let map = context.map_watcher.reach_snapshot(&ledger).await;
         if map.position == ledger.end {
             return (map, ledger);
         }

@@ -55,13 +55,13 @@ impl WalReplay {
         scope: Scope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
         let stretches = checkpoint_stretches(context, self.sealed, self.lease.clone(), scope);
-        match context.in_own_bucket(stretches).await {
+        match context.bucket_check.check_during(stretches).await {
             Ok((tables, Ok(end))) => Ok((tables, end)),
             Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
                 Ok((tables, gap.from))
             }
             Ok((_, Err(gap))) => {
-                context.check_not_deposed().await;
+                context.claims.check_not_deposed().await;
                 Err(gap)
             }
             Err(error) => {
@@ -87,11 +87,11 @@ async fn checkpoint_stretches(
         let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), stretch);
         // Meanwhile more of the log is read, or in an ordinary failover, the fences go in.
         let both = join(context.host.spawn(ThreadPool::Compute, write), recovery.advance());
-        tables.extend(context.in_own_bucket(both).await.0);
+        tables.extend(context.bucket_check.check_during(both).await.0);
     }
     // A wrong bucket shows an empty log, so that answer needs a check that began after it was read.
     if tables.is_empty() {
-        context.check_bucket().await;
+        context.bucket_check.check().await;
     }
     Ok((tables, recovery.outcome()))
 }

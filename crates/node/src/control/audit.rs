@@ -27,7 +27,12 @@ impl Controller {
         loop {
             let map = context.map_watcher.wait_for(is_due).await;
             let audits = join_all(map.unaudited_logs().take(PARALLEL_AUDITS).map(audit_one));
-            context.enact(&Command::Audited(context.in_own_bucket(audits).await)).await;
+            context
+                .metadata
+                .propose_and_wait(&Command::Audited(
+                    context.bucket_check.check_during(audits).await,
+                ))
+                .await;
             context.host.sleep(failure_detector::heartbeat_interval(&map)).await;
         }
     }

@@ -136,12 +136,12 @@ impl Controller {
             let (survey, now) = (self.survey(), context.host.now());
             hold.observe(&map, now);
             if let Some(command) = rehome(&map, &survey, self.expected_nodes()) {
-                context.enact(&command).await;
+                context.metadata.propose_and_wait(&command).await;
             } else if let Some(mut orders) = rebalance(&map, &survey) {
                 hold.apply(&map, &survey, now, &mut orders);
                 pace(&map, &survey, &mut orders);
                 if !orders.is_empty() {
-                    context.enact(&Command::ChangePlans(orders)).await;
+                    context.metadata.propose_and_wait(&Command::ChangePlans(orders)).await;
                 }
             }
             context.host.sleep(failure_detector::heartbeat_interval(&map)).await;
@@ -160,7 +160,7 @@ impl Controller {
             context.host.sleep(STAND_IN_AFTER).await;
             let command = rehome(&context.map(), &self.survey(), self.expected_nodes());
             if let Some(assign @ Command::Assign(_)) = command {
-                context.enact(&assign).await;
+                context.metadata.propose_and_wait(&assign).await;
             }
         }
     }
@@ -190,17 +190,20 @@ impl Controller {
 
     async fn sweep(&self) {
         let context = &self.context;
-        let inventory = context.in_own_bucket(Inventory::take(&context.bucket)).await;
-        let (ledger, map) = context.trusted_snapshot(&Wanted::Everything).await;
-        context.check_marks(&inventory.markers, &ledger).await;
+        let inventory = context.bucket_check.check_during(Inventory::take(&context.bucket)).await;
+        let (ledger, map) = context.claims.trusted_snapshot(&Wanted::Everything).await;
+        context.rollback_check.check(&inventory.markers, &ledger, &map).await;
         let orphans = inventory.orphans(&ledger, &map);
         // A sealed node would count its own mark among the orphans, and that may be the last one.
         if orphans.count() == 0 || ledger.epoch(self.owner.epoch).is_none_or(|own| own.sealed) {
             return;
         }
-        futures::join!(context.vouch(&inventory.markers, &ledger), self.owner.save_mark(&ledger));
-        context.check_bucket().await;
-        if !context.confirm_claim(&ledger).await {
+        futures::join!(
+            context.rollback_check.cover_commits(&inventory.markers, &ledger),
+            self.owner.save_mark(&ledger)
+        );
+        context.bucket_check.check().await;
+        if !context.claims.is_still_held(&ledger).await {
             return;
         }
         orphans.clear(&context.bucket).await;

@@ -17,20 +17,21 @@ use futures::future::join;
 
 use crate::context::NodeContext;
 use crate::metadata::retry_until_answered;
+use crate::new_owners;
 use crate::wal_replay::{Scope, WalReplay};
 
 /// Returns once the node is finished, by this node or by another.
 pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
-    while let Some(attempt) = context.quarantine.declare_recovery(&context, node).await {
+    while let Some(attempt) = context.quarantine.declare_recovery(node).await {
         let Err(gap) = try_to_finish(&context, node).await else { return attempt.forget() };
         tracing::error!(%node, damage = gap.reason, "stopped a sealed node's shards");
-        attempt.stop(&context, Job::Recovery(node), gap).await;
+        context.quarantine.report_gap(attempt, Job::Recovery(node), gap).await;
     }
 }
 
 async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
     // Both are final only once the seal is committed: the trim point, and the node's shards.
-    let (ledger, map) = context.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
+    let (ledger, map) = context.claims.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
     let (Some(row), Some(member)) =
         (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
     else {
@@ -65,7 +66,7 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
         } else {
             let name_heirs = async {
                 if !replay.had_gap {
-                    context.name_heirs(node, &survey).await;
+                    new_owners::announce(context, node, &survey).await;
                 }
             };
             let checkpoint = replay.checkpoint(context, Scope::All(shards.clone()));
@@ -75,7 +76,7 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
     };
 
     let survey = context.metadata.read_heartbeats().await.unwrap_or_default();
-    let heirs = context.heirs_of(node, &survey);
+    let heirs = new_owners::choose(&context.map(), node, &survey);
     let command = Command::Finish {
         node,
         new_owners: heirs,

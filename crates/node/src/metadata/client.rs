@@ -1,4 +1,7 @@
-//! The database made dependable. Each call is sent again, unchanged, until its outcome is known.
+//! The node's client of the SQL database.
+//!
+//! Most calls are sent again, unchanged, until their outcome is known. Those that return
+//! [`Answered`] are tried once, because what they say would be stale by the end of an outage.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,97 +10,64 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command, Heartbeat, Heartbeats, Member, NodeReport};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
-use freshet_host::{Backoff, Event, Host, Instant, ThreadPool, watch};
+use freshet_host::{Event, Host, Instant, ThreadPool};
 use freshet_meta::{
-    Answered, Commit, Database, EpochRow, MapSnapshot, MetadataSnapshot, Pairing, TableRow,
-    Unavailable, Wanted, WriteOutcome,
+    Answered, Commit, Database, EpochRow, MapSnapshot, MetadataSnapshot, Pairing, TableRow, Wanted,
+    WriteOutcome,
 };
 use parking_lot::Mutex;
 
+use super::map_watcher::MapWatcher;
+use super::retry::{call_once, retry, retry_until_answered};
 use crate::fatal::{Fatal, FatalSignal};
+use crate::timing::control::{DATABASE_TIMEOUT, MAP_SNAPSHOT_TIMEOUT, PROPOSAL_TIMEOUT};
 
 pub(crate) struct MetadataClient {
     host: Host,
     database: Arc<dyn Database>,
-    maps: watch::Receiver<Arc<ClusterMap>>,
+    map_watcher: Arc<MapWatcher>,
     fatal: FatalSignal,
-    /// When the first heartbeat since the last one that landed was sent.
-    beating_since: Mutex<Option<Instant>>,
-    /// When a commit was first sent, if no durable write has been answered since.
-    committing_since: Mutex<Option<Instant>>,
-}
-
-/// Attempts at one call. Each that times out buys the next more time, so that a slow database is
-/// still served. One that fails at once buys none: the last call of an outage may well be lost.
-#[derive(Default)]
-struct Patience {
-    timeouts: u32,
-}
-
-impl Patience {
-    async fn attempt<T>(
-        &mut self,
-        host: &Host,
-        call: impl Future<Output = Answered<T>>,
-    ) -> Answered<T> {
-        let limit = Duration::from_secs(1 << (self.timeouts / 2).min(3));
-        host.timeout(limit, call).await.unwrap_or_else(|| {
-            self.timeouts += 1;
-            Err(Unavailable("timed out".to_owned()))
-        })
-    }
-}
-
-/// A single attempt, with the time that so many timeouts would have bought.
-async fn attempt<T>(
-    host: &Host,
-    timeouts: u32,
-    call: impl Future<Output = Answered<T>>,
-) -> Answered<T> {
-    Patience { timeouts }.attempt(host, call).await
-}
-
-/// Makes the call until it is answered.
-pub(crate) async fn retry_until_answered<T, F: Future<Output = Answered<T>>>(
-    host: &Host,
-    mut call: impl FnMut() -> F,
-) -> T {
-    let mut backoff = Backoff::new(host, "a call to the database");
-    let mut patience = Patience::default();
-    loop {
-        match patience.attempt(host, call()).await {
-            Ok(answer) => return answer,
-            Err(error) => backoff.wait(error).await,
-        }
-    }
+    /// When the oldest heartbeat was sent that no answered heartbeat has followed.
+    heartbeat_unanswered_since: Mutex<Option<Instant>>,
+    /// When the oldest commit was sent that no answered durable write has followed.
+    commit_unanswered_since: Mutex<Option<Instant>>,
 }
 
 impl MetadataClient {
     pub fn new(
         host: Host,
         database: Arc<dyn Database>,
-        maps: watch::Receiver<Arc<ClusterMap>>,
+        map_watcher: Arc<MapWatcher>,
         fatal: FatalSignal,
     ) -> Self {
-        let (beating_since, committing_since) = Default::default();
-        Self { host, database, maps, fatal, beating_since, committing_since }
+        Self {
+            host,
+            database,
+            map_watcher,
+            fatal,
+            heartbeat_unanswered_since: Mutex::default(),
+            commit_unanswered_since: Mutex::default(),
+        }
     }
 
     /// For how long this node's heartbeats or commits have gone unanswered. A database can answer
     /// reads while it takes neither, as when its synchronous standby is down.
     pub fn write_silence(&self) -> Duration {
-        let since = [*self.beating_since.lock(), *self.committing_since.lock()];
+        let since = [*self.heartbeat_unanswered_since.lock(), *self.commit_unanswered_since.lock()];
         since.into_iter().flatten().min().map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
+    /// How far this node has read the command log. Every write carries this position, so that a
+    /// database that has lost part of the log refuses the write.
     fn seen(&self) -> LogPosition {
-        self.maps.borrow().position
+        self.map_watcher.peek(|map| map.position)
     }
 
-    /// The position that a write has reached, or `None` if it was refused.
-    async fn settle(&self, written: WriteOutcome) -> Option<LogPosition> {
-        *self.committing_since.lock() = None;
-        match written {
+    /// Returns the position of the command log after a write, or `None` if the write was refused.
+    /// Stops the node if the database has lost commands that this node has read.
+    async fn check_outcome(&self, outcome: WriteOutcome) -> Option<LogPosition> {
+        *self.commit_unanswered_since.lock() = None;
+        match outcome {
             WriteOutcome::Done(position) => Some(position),
             WriteOutcome::Refused => None,
             WriteOutcome::Behind => {
@@ -106,40 +76,45 @@ impl MetadataClient {
         }
     }
 
+    /// The encoded identity of the cluster, or `None` if the database has never had a cluster.
     pub async fn identity(&self) -> Option<Bytes> {
         retry_until_answered(&self.host, || self.database.identity()).await
     }
 
+    /// Stores `fresh` as the cluster's identity unless there is one, and returns the stored one.
     pub async fn identify(&self, fresh: Bytes) -> Bytes {
         retry_until_answered(&self.host, || self.database.identify(fresh.clone())).await
     }
 
+    /// Records a new claim on the bucket, if the database's claim is still of generation `after`.
     pub async fn pair(&self, after: Generation, pairing: &Pairing) {
         retry_until_answered(&self.host, || self.database.pair(after, pairing)).await;
     }
 
+    /// Begins a node epoch. Its number is the position of its `Join` in the command log.
     pub async fn join(&self, member: Member) -> NodeEpoch {
-        let (nonce, command) = (self.host.random(), Command::Join(member).to_bytes());
-        let written = retry_until_answered(&self.host, || {
-            self.database.join(self.seen(), nonce, command.clone())
-        })
-        .await;
-        NodeEpoch(self.settle(written).await.expect("a join is never refused").0)
+        let nonce = self.host.random();
+        let command = Command::Join(member).to_bytes();
+        let join = || self.database.join(self.seen(), nonce, command.clone());
+        let outcome = retry_until_answered(&self.host, join).await;
+        NodeEpoch(self.check_outcome(outcome).await.expect("a join is never refused").0)
     }
 
-    /// `None` means that the epoch is sealed, and says nothing of whether the commit was made.
+    /// Commits an owner's change to its shards. `None` means that the owner's epoch is sealed; an
+    /// earlier attempt may or may not have made the commit.
     pub async fn commit(&self, commit: &Commit) -> Option<LogPosition> {
-        let mut again = false;
+        let mut is_retry = false;
         let send = || {
-            if std::mem::replace(&mut again, true) {
+            if std::mem::replace(&mut is_retry, true) {
                 self.host.note(Event::CommitSentAgain);
             }
-            self.committing_since.lock().get_or_insert(self.host.now());
+            self.commit_unanswered_since.lock().get_or_insert(self.host.now());
             self.database.commit(self.seen(), commit)
         };
-        self.settle(retry_until_answered(&self.host, send).await).await
+        self.check_outcome(retry_until_answered(&self.host, send).await).await
     }
 
+    /// Commits the recovery of a sealed epoch. `None` means that it had been committed already.
     pub async fn finish(
         &self,
         epoch: EpochRow,
@@ -147,81 +122,93 @@ impl MetadataClient {
         command: &Command,
     ) -> Option<LogPosition> {
         let finish = || self.database.finish(self.seen(), epoch, tables, command.to_bytes());
-        self.settle(retry_until_answered(&self.host, finish).await).await
+        self.check_outcome(retry_until_answered(&self.host, finish).await).await
     }
 
+    /// Reads the `wanted` rows at one instant. Before anything is deleted or served on the strength
+    /// of them, use [`BucketClaims::trusted_snapshot`](super::BucketClaims::trusted_snapshot) instead.
     pub async fn snapshot(&self, wanted: &Wanted) -> MetadataSnapshot {
         let seen = self.seen();
-        let ledger =
+        let snapshot =
             retry_until_answered(&self.host, || self.database.metadata_snapshot(wanted)).await;
-        if ledger.end < seen {
-            self.settle(WriteOutcome::Behind).await;
+        if snapshot.end < seen {
+            self.check_outcome(WriteOutcome::Behind).await;
         }
-        ledger
+        snapshot
     }
 
-    // The calls below are tried once, since what they say would be stale by the end of an outage.
-
-    /// Whether it was this call that sealed the epoch.
+    /// Seals an epoch. Returns `false` if it had been sealed already.
     pub async fn seal(&self, node: NodeEpoch) -> Answered<bool> {
         let seal = self.database.seal(self.seen(), node, Command::Seal(node).to_bytes());
-        Ok(self.settle(attempt(&self.host, 0, seal).await?).await.is_some())
+        let outcome = call_once(&self.host, DATABASE_TIMEOUT, seal).await?;
+        Ok(self.check_outcome(outcome).await.is_some())
     }
 
+    /// Returns once the epoch is sealed, by this node or by another.
+    pub async fn seal_with_retries(&self, node: NodeEpoch) {
+        retry(&self.host, || self.seal(node)).await;
+    }
+
+    /// Appends a command to the command log, and returns its position.
     pub async fn propose(&self, command: &Command) -> Answered<LogPosition> {
-        let written =
-            attempt(&self.host, 2, self.database.propose(self.seen(), command.to_bytes()));
-        Ok(self.settle(written.await?).await.expect("a proposal is never refused"))
+        let propose = self.database.propose(self.seen(), command.to_bytes());
+        let outcome = call_once(&self.host, PROPOSAL_TIMEOUT, propose).await?;
+        Ok(self.check_outcome(outcome).await.expect("a proposal is never refused"))
     }
 
+    /// Appends a command, however long that takes. The command may be appended more than once.
+    pub async fn propose_with_retries(&self, command: &Command) -> LogPosition {
+        retry(&self.host, || self.propose(command)).await
+    }
+
+    /// Proposes a command once, and waits until this node's map reflects it. A failure is ignored,
+    /// so this is for commands whose loss costs only time.
+    pub async fn propose_and_wait(&self, command: &Command) {
+        if let Ok(position) = self.propose(command).await {
+            self.map_watcher.reach(position).await;
+        }
+    }
+
+    /// Stores `map`, and truncates the command log up to and including `drop_through`.
     pub async fn save_map_snapshot(
         &self,
         map: &ClusterMap,
         drop_through: LogPosition,
     ) -> Answered<()> {
-        let (at, fingerprint) = (map.position, map.fingerprint());
-        let snapshot = MapSnapshot { at, fingerprint, map: map.to_bytes(), drop_through };
-        attempt(&self.host, 4, self.database.save_snapshot(snapshot)).await
+        let snapshot = MapSnapshot {
+            at: map.position,
+            fingerprint: map.fingerprint(),
+            map: map.to_bytes(),
+            drop_through,
+        };
+        call_once(&self.host, MAP_SNAPSHOT_TIMEOUT, self.database.save_snapshot(snapshot)).await
     }
 
     pub async fn write_heartbeat(&self, node: NodeEpoch, report: &NodeReport) -> Answered<()> {
-        self.beating_since.lock().get_or_insert(self.host.now());
-        attempt(&self.host, 0, self.database.write_heartbeat(node, report.to_bytes())).await?;
-        *self.beating_since.lock() = None;
+        self.heartbeat_unanswered_since.lock().get_or_insert(self.host.now());
+        call_once(
+            &self.host,
+            DATABASE_TIMEOUT,
+            self.database.write_heartbeat(node, report.to_bytes()),
+        )
+        .await?;
+        *self.heartbeat_unanswered_since.lock() = None;
         Ok(())
     }
 
-    /// Surveys share the heartbeats' connection, so whoever asks, they run on the heartbeats' lane.
+    /// Reads every node's latest heartbeat. The query shares a connection with this node's own
+    /// heartbeats, so it always runs on the control pool, where a busy caller cannot hold them up.
     pub async fn read_heartbeats(&self) -> Answered<Heartbeats> {
-        let (host, database) = (self.host.clone(), self.database.clone());
-        let survey = async move { attempt(&host, 0, database.read_heartbeats()).await };
-        let beats = self.host.spawn(ThreadPool::Control, survey).await?.into_iter();
-        // A node that has yet to beat has an empty report, and so counts as not settled.
-        let report = |bytes: &[u8]| NodeReport::from_bytes(bytes).unwrap_or_default();
-        Ok(beats.map(|b| (b.node, Heartbeat { age: b.age, report: report(&b.report) })).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use freshet_host::RealMachine;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn only_timeouts_buy_a_call_more_time() {
-        let (host, mut patience) =
-            (Host::new(RealMachine::on_current_runtime()), Patience::default());
-        for _ in 0..8 {
-            let refused = async { Err::<(), _>(Unavailable("refused".to_owned())) };
-            assert!(patience.attempt(&host, refused).await.is_err());
-        }
-        for is_answered in [false, false, true] {
-            let slow = async {
-                host.sleep(Duration::from_millis(1500)).await;
-                Ok(())
-            };
-            assert_eq!(patience.attempt(&host, slow).await.is_ok(), is_answered);
-        }
+        let host = self.host.clone();
+        let database = self.database.clone();
+        let query =
+            async move { call_once(&host, DATABASE_TIMEOUT, database.read_heartbeats()).await };
+        let rows = self.host.spawn(ThreadPool::Control, query).await?;
+        let heartbeats = rows.into_iter().map(|row| {
+            // A node that has sent no heartbeat yet has an empty report, which asks for no shards.
+            let report = NodeReport::from_bytes(&row.report).unwrap_or_default();
+            (row.node, Heartbeat { age: row.age, report })
+        });
+        Ok(heartbeats.collect())
     }
 }

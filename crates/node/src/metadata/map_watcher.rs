@@ -1,6 +1,6 @@
-//! Follows the command log, and keeps this node's copy of the cluster map.
+//! Follows the command log in the database, and keeps this node's copy of the cluster map.
 //!
-//! One query is in flight at a time, and serves everybody who asked before it began.
+//! One query is in flight at a time, and serves every caller that asked before it began.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,48 +9,54 @@ use freshet_core::cluster::{ClusterMap, Command, Fingerprint};
 use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition};
 use freshet_host::{Event, Host, Instant, watch};
-use freshet_meta::{CatchUp, Database};
+use freshet_meta::{CatchUp, Database, MetadataSnapshot};
 use tokio::sync::Notify;
 
-use crate::context::until;
+use super::retry::retry_until_answered;
 use crate::fatal::{Fatal, FatalSignal};
-use crate::metadata::retry_until_answered;
-
-/// Past this, the write-ahead log is the quicker way to confirm ownership.
-const SLOW: Duration = Duration::from_millis(100);
+use crate::timing::control::{SLOW_MAP_QUERY, idle_map_query_interval, map_query_interval};
+use crate::wait::until;
 
 pub(crate) struct MapWatcher {
     host: Host,
     database: Arc<dyn Database>,
     fatal: FatalSignal,
     map: watch::Sender<Arc<ClusterMap>>,
-    /// Of the database's claim on the bucket, as of the latest answer.
+    /// The generation of the database's claim on the bucket, as of the latest answer.
     generation: watch::Sender<Generation>,
-    queries: watch::Sender<Queries>,
-    wanted: Notify,
+    queries: watch::Sender<MapQueries>,
+    refresh_wanted: Notify,
 }
 
+/// The progress of the queries, which are numbered from 1.
 #[derive(Default)]
-struct Queries {
-    begun: u64,
-    answered: u64,
-    /// The log is known to have been this long, though this node may not have read that far.
-    heard_of: LogPosition,
+struct MapQueries {
+    last_begun: u64,
+    last_answered: u64,
+    /// A position that the command log is known to have reached, though the map may not have.
+    known_end: LogPosition,
     /// When the first query since the last answer was sent.
-    waiting_since: Option<Instant>,
+    unanswered_since: Option<Instant>,
 }
 
 impl MapWatcher {
     pub fn new(host: Host, database: Arc<dyn Database>, fatal: FatalSignal) -> Self {
-        let (map, generation, queries, wanted) = Default::default();
-        Self { host, database, fatal, map, generation, queries, wanted }
+        Self {
+            host,
+            database,
+            fatal,
+            map: watch::Sender::default(),
+            generation: watch::Sender::default(),
+            queries: watch::Sender::default(),
+            refresh_wanted: Notify::new(),
+        }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.map.borrow().clone()
     }
 
-    /// For a quick look, without holding on to the map.
+    /// Reads the map under its lock, which saves cloning the `Arc`. `look` must be quick.
     pub fn peek<T>(&self, look: impl FnOnce(&ClusterMap) -> T) -> T {
         look(&self.map.borrow())
     }
@@ -59,7 +65,7 @@ impl MapWatcher {
         self.map.subscribe()
     }
 
-    pub fn generations(&self) -> watch::Receiver<Generation> {
+    pub(super) fn generations(&self) -> watch::Receiver<Generation> {
         self.generation.subscribe()
     }
 
@@ -67,109 +73,133 @@ impl MapWatcher {
         until(&self.map, |map| test(map).then(|| map.clone())).await
     }
 
-    /// Asks for a query as soon as the pace allows.
+    /// Asks for a query as soon as the [interval](Self::query_interval) allows.
     pub fn refresh_soon(&self) {
-        self.wanted.notify_one();
+        self.refresh_wanted.notify_one();
     }
 
-    /// The log must have got that far. If a restore has undone that, the node is stopped.
+    /// Waits for the map to reach `position`, which the caller knows the command log to have
+    /// reached. If the log turns out shorter, the database has been rolled back and the node stops.
     pub async fn reach(&self, position: LogPosition) -> Arc<ClusterMap> {
         if self.peek(|map| map.position < position) {
-            self.queries.send_modify(|queries| queries.heard_of = queries.heard_of.max(position));
+            self.queries.send_modify(|queries| queries.known_end = queries.known_end.max(position));
             self.refresh_soon();
         }
         self.wait_for(|map| map.position >= position).await
     }
 
-    /// For how long the database has not answered.
+    /// Waits for a map that is at least as recent as `snapshot`. Stops the node if the two come
+    /// from different histories of the command log.
+    pub async fn reach_snapshot(&self, snapshot: &MetadataSnapshot) -> Arc<ClusterMap> {
+        let map = self.reach(snapshot.end).await;
+        self.fatal.unwrap_or_stop(check_history(&map, snapshot.end, snapshot.fingerprint)).await;
+        map
+    }
+
+    /// For how long the queries have gone unanswered.
     pub fn silence(&self) -> Duration {
-        self.queries.borrow().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)
+        let since = self.queries.borrow().unanswered_since;
+        since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
 
-    /// The map as of a query that begins after this call, unless the database is slow.
+    /// The map as of a query that begins after this call, which makes it a linearizable read.
+    /// `None` means that the database is slow.
     pub async fn current(&self) -> Option<Arc<ClusterMap>> {
-        let patience = (SLOW + self.query_interval()).checked_sub(self.silence())?;
-        let next = self.queries.borrow().begun + 1;
+        let timeout = (SLOW_MAP_QUERY + self.query_interval()).checked_sub(self.silence())?;
+        let next = self.queries.borrow().last_begun + 1;
         self.refresh_soon();
-        let answered = until(&self.queries, |queries| (queries.answered >= next).then_some(()));
-        self.host.timeout(patience, answered).await.map(|()| self.map())
+        let answered =
+            until(&self.queries, |queries| (queries.last_answered >= next).then_some(()));
+        self.host.timeout(timeout, answered).await.map(|()| self.map())
     }
 
-    /// Takes a map that has come some other way, if it is news and of the same log.
+    /// Replaces the map with one that may have come from a peer, provided that it is newer and
+    /// continues the same history. Returns whether it did.
     pub fn accept_if_newer(&self, map: ClusterMap) -> bool {
         self.map.send_if_modified(|own| {
-            let newer = map.position > own.position
+            let is_newer = map.position > own.position
                 && !map.has_diverged_from(own.position, own.fingerprint());
-            if newer {
+            if is_newer {
                 *own = Arc::new(map);
             }
-            newer
+            is_newer
         })
     }
 
-    /// The time between queries that holds the whole cluster to 10,000 a second.
+    /// The least time between two queries.
     pub fn query_interval(&self) -> Duration {
-        let nodes = self.peek(|map| map.members.len()) as u32;
-        (Duration::from_micros(100) * nodes).max(Duration::from_millis(4))
+        map_query_interval(self.peek(|map| map.members.len()))
     }
 
-    pub async fn run(&self) {
+    pub async fn run_forever(&self) -> ! {
         loop {
-            let paced = self.host.sleep(self.query_interval());
+            let interval = self.host.sleep(self.query_interval());
             self.catch_up().await;
-            paced.await;
-            let unasked = (self.query_interval() * 10).max(Duration::from_millis(250));
-            self.host.timeout(unasked, self.wanted.notified()).await;
+            interval.await;
+            let idle_interval = idle_map_query_interval(self.query_interval());
+            self.host.timeout(idle_interval, self.refresh_wanted.notified()).await;
         }
     }
 
     async fn catch_up(&self) {
-        let ask = async || {
-            let (map, mut number) = (self.map(), 0);
-            let least = map.position.max(self.queries.borrow().heard_of);
+        let query = async || {
+            let map = self.map();
+            let known_end = map.position.max(self.queries.borrow().known_end);
+            let mut number = 0;
             self.queries.send_modify(|queries| {
-                queries.begun += 1;
-                number = queries.begun;
-                queries.waiting_since.get_or_insert(self.host.now());
+                queries.last_begun += 1;
+                number = queries.last_begun;
+                queries.unanswered_since.get_or_insert(self.host.now());
             });
-            let news = self.database.catch_up(map.position).await?;
-            Ok((number, self.apply(&map, least, news)))
+            let answer = self.database.catch_up(map.position).await?;
+            Ok((number, self.apply(&map, known_end, answer)))
         };
-        let (number, applied) = retry_until_answered(&self.host, ask).await;
+        let (number, applied) = retry_until_answered(&self.host, query).await;
         self.fatal.unwrap_or_stop(applied).await;
-        self.queries.send_modify(|q| (q.answered, q.waiting_since) = (number, None));
+        self.queries.send_modify(|queries| {
+            queries.last_answered = number;
+            queries.unanswered_since = None;
+        });
     }
 
-    /// A database that was restored and then written to can be as long as ever. Its news, applied to
-    /// this map, would make one that matches the marks but not the manifests.
-    fn apply(&self, known: &ClusterMap, least: LogPosition, news: CatchUp) -> Result<(), Fatal> {
-        let CatchUp { end, fingerprint, generation, snapshot, commands } = news;
+    /// Applies the answer to a query for the commands after `base`.
+    ///
+    /// A database that was restored and then written to can have a log as long as before, so the
+    /// fingerprints are compared too. Its commands, applied to `base`, would otherwise give a map
+    /// that passes the progress markers but does not match the manifests.
+    fn apply(
+        &self,
+        base: &ClusterMap,
+        known_end: LogPosition,
+        answer: CatchUp,
+    ) -> Result<(), Fatal> {
+        let CatchUp { end, fingerprint, generation, snapshot, commands } = answer;
         self.generation.send_if_modified(|own| std::mem::replace(own, generation) != generation);
-        if end < least {
-            return Err(Fatal::behind(format!("its log ends at {end}, not {least}")));
-        } else if end == known.position {
-            return check_history(known, end, fingerprint);
+        if end < known_end {
+            return Err(Fatal::behind(format!("its log ends at {end}, not {known_end}")));
+        } else if end == base.position {
+            return check_history(base, end, fingerprint);
         }
         let mut map = match snapshot {
             Some(snapshot) => {
                 self.host.note(Event::SnapshotLoaded);
                 ClusterMap::from_bytes(&snapshot)?
             }
-            None => known.clone(),
+            None => base.clone(),
         };
         for command in &commands {
             map.apply(Command::from_bytes(command)?);
         }
         assert_eq!(map.position, end, "the command log has a gap");
         check_history(&map, end, fingerprint)?;
-        check_history(&map, known.position, known.fingerprint())?;
+        check_history(&map, base.position, base.fingerprint())?;
         self.accept_if_newer(map);
         Ok(())
     }
 }
 
-/// Fails if the map came through `position` by other commands than those of `fingerprint`.
-pub(crate) fn check_history(
+/// Fails if the commands that took `map` up to `position` do not have this `fingerprint`.
+fn check_history(
     map: &ClusterMap,
     position: LogPosition,
     fingerprint: Fingerprint,

@@ -1,10 +1,24 @@
-//! The node's access to the SQL database: the [`client`], the [`map_watcher`], and the guards against a
-//! copy of the database or of the bucket.
+//! The node's access to the SQL database, and its checks that the database and the bucket belong
+//! together.
+//!
+//! - [`MapWatcher`] follows the command log and keeps the node's copy of the cluster map.
+//! - [`MetadataClient`] makes every other call to the database.
+//! - [`RollbackCheck`] detects a database that was restored from an old backup.
+//! - [`BucketClaims`] detects a copy of the database or of the bucket.
+//! - [`BucketCheck`] detects a bucket that was emptied or swapped under a running node.
 
-pub mod bucket_check;
-pub mod claims;
+mod bucket_check;
+mod claims;
 mod client;
-pub mod map_watcher;
-pub mod markers;
+mod identity;
+mod map_watcher;
+mod retry;
+mod rollback_check;
 
-pub(crate) use client::{MetadataClient, retry_until_answered};
+pub(crate) use bucket_check::BucketCheck;
+pub(crate) use claims::{BucketClaims, Claimant};
+pub(crate) use client::MetadataClient;
+pub(crate) use identity::{ClusterIdentity, IfEmpty};
+pub(crate) use map_watcher::MapWatcher;
+pub(crate) use retry::retry_until_answered;
+pub(crate) use rollback_check::RollbackCheck;

@@ -29,7 +29,6 @@ use tokio::sync::Notify;
 use self::shards::owned::ShardSet;
 use crate::admission::TrafficClass;
 use crate::context::NodeContext;
-use crate::metadata::bucket_check::keep_checking_bucket;
 use crate::peer::Caller;
 use crate::peer::wire::{CallKey, PeerResponse};
 use crate::stripes::Stripes;
@@ -157,7 +156,10 @@ impl Owner {
             host.spawn(ThreadPool::Requests, self.clone().refuse_early_appends()),
             host.spawn(ThreadPool::Requests, self.clone().expect_shards()),
             host.spawn(ThreadPool::Requests, self.clone().adopt_shards()),
-            host.spawn(ThreadPool::Requests, keep_checking_bucket(self.clone())),
+            host.spawn(ThreadPool::Requests, {
+                let owner = self.clone();
+                async move { owner.context.bucket_check.check_forever(|| owner.durable()).await }
+            }),
             host.spawn(ThreadPool::Compute, self.clone().keep_checkpoints()),
             host.spawn(ThreadPool::Compute, self.clone().evict_streams()),
             host.spawn(ThreadPool::Compute, serve::presence::PresenceTimers::run(self.clone())),

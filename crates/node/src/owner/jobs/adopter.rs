@@ -82,7 +82,7 @@ impl Owner {
     async fn adopt(self: &Arc<Self>, shards: Vec<Shard>, given_by: Arc<ClusterMap>) -> Vec<Shard> {
         let inherited = shards.iter().filter(|shard| shard.inherited);
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
-        let declared = self.context.quarantine.declare(&self.context, jobs);
+        let declared = self.context.quarantine.declare(jobs);
         let (Some(attempt), (mut manifests, mut ledger)) =
             join(declared, self.manifests(&shards)).await
         else {
@@ -112,7 +112,7 @@ impl Owner {
         self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
         let mark = async {
             self.save_mark(&ledger).await;
-            self.context.confirm_claim(&ledger).await
+            self.context.claims.is_still_held(&ledger).await
         };
         let (is_confirmed, ()) = join(mark, filters).await;
 

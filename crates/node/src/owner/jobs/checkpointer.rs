@@ -71,7 +71,7 @@ impl Owner {
         let lease = self.object_ids.lease();
         let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
         let written = checkpoint.write(&context.bucket, &lease, &stretch.batches);
-        let written = context.in_own_bucket(written).await;
+        let written = context.bucket_check.check_during(written).await;
         let written = written.expect("a shard is released only with all of its entries");
 
         let mut turn = self.take_turn().await;

@@ -20,7 +20,7 @@ use crate::admission::BACKGROUND;
 use crate::owner::Owner;
 use crate::owner::shards::damage::CompactionStrategy;
 use crate::owner::shards::owned::OwnedShard;
-use crate::quarantine::Attempt;
+use crate::quarantine::JobAttempt;
 
 pub(crate) struct CompactionJob {
     pub owner: Arc<Owner>,
@@ -61,7 +61,11 @@ impl CompactionJob {
             Ok(damage) => (damage, None),
             // The shard takes no changes until its salvage ends, so one that fails is given up.
             Err(error) if self.strategy == CompactionStrategy::Salvage && self.is_held() => {
-                self.owner.context.enact(&Command::Salvaged(self.owned.id())).await;
+                self.owner
+                    .context
+                    .metadata
+                    .propose_and_wait(&Command::Salvaged(self.owned.id()))
+                    .await;
                 (Some(error), Some(self.inputs()[self.runs.len() - 1].rank()))
             }
             Err(error) if !self.is_damage(&error) => return CompactionResult::Done,
@@ -88,7 +92,11 @@ impl CompactionJob {
             CompactionStrategy::Salvage => format!("its salvage has failed: {error}"),
             _ => error.to_string(),
         });
-        self.owner.context.enact(&Command::ReportDamage { node, shard, damage }).await;
+        self.owner
+            .context
+            .metadata
+            .propose_and_wait(&Command::ReportDamage { node, shard, damage })
+            .await;
         outcome
     }
 
@@ -107,13 +115,13 @@ impl CompactionJob {
 
     /// Declaring every compaction would flood the command log. One that has crashed a node is due
     /// again at the shard's next owner, so it is enough to declare those of inherited runs.
-    async fn declare(&self) -> Option<Attempt> {
+    async fn declare(&self) -> Option<JobAttempt> {
         let (context, from) = (&self.owner.context, self.inputs()[0].rank());
         let (map, shard) = (context.map(), self.owned.id());
         let job = Job::Compaction { shard, from };
         let is_inherited = map.shard_of(shard).inherited && from.epoch < self.owned.epoch;
         let is_risky = is_inherited || map.jobs().crashes(job) > 0;
-        context.quarantine.declare(context, Vec::from_iter(is_risky.then_some(job))).await
+        context.quarantine.declare(Vec::from_iter(is_risky.then_some(job))).await
     }
 
     /// Merges each stretch of sound inputs by itself. Returns the rank of the newest damaged one.
@@ -161,7 +169,7 @@ impl CompactionJob {
         let command = matches!(mode, CompactionMode::Salvage).then_some(Command::Salvaged(shard));
         if command.is_some() {
             // In a wrong bucket, everything would seem lost.
-            context.check_bucket().await;
+            context.bucket_check.check().await;
         }
         let merged = context.host.spawn(ThreadPool::Background, async move {
             match mode {
@@ -179,7 +187,7 @@ impl CompactionJob {
             let manifest = held.manifest.with(&inputs, output.clone());
             held.recent_reads.warm(&context.run_reader, &manifest).await;
         }
-        context.check_bucket().await;
+        context.bucket_check.check().await;
         if !self.commit(&inputs, output, command).await {
             context.host.note(Event::CompactionAbandoned);
             owner.litter.add_keys(created);

@@ -157,9 +157,9 @@ impl Owner {
         for shard in holdings.iter().filter(is_futile).map(OwnedShard::id) {
             if map.shard_of(shard).loss_accepted_in().is_some() {
                 let context = self.context.clone();
-                self.context
-                    .host
-                    .detach(async move { context.enact(&Command::Salvaged(shard)).await });
+                self.context.host.detach(async move {
+                    context.metadata.propose_and_wait(&Command::Salvaged(shard)).await
+                });
             }
         }
     }

@@ -68,7 +68,7 @@ impl Owner {
         }
         let unreferenced = loop {
             let (unreferenced, ledger) = self.mark_unreferenced(objects.clone()).await;
-            if context.confirm_claim(&ledger).await {
+            if context.claims.is_still_held(&ledger).await {
                 break unreferenced;
             }
         };
@@ -91,11 +91,11 @@ impl Owner {
         let shared_below = self.litter.shared_below.load(Relaxed);
         if objects.iter().any(|object| object.node != self.epoch || object.serial < shared_below) {
             let marks = ProgressMarker::list(&context.bucket).await;
-            let (epochs, _) = context.trusted_snapshot(&Wanted::Epochs).await;
-            context.check_marks(&marks, &epochs).await;
-            context.vouch(&marks, &epochs).await;
+            let (epochs, map) = context.claims.trusted_snapshot(&Wanted::Epochs).await;
+            context.rollback_check.check(&marks, &epochs, &map).await;
+            context.rollback_check.cover_commits(&marks, &epochs).await;
         }
-        context.in_own_bucket(self.save_mark(&ledger)).await;
+        context.bucket_check.check_during(self.save_mark(&ledger)).await;
         (objects, ledger)
     }
 

@@ -10,6 +10,7 @@ use freshet_host::Event;
 use freshet_meta::Commit;
 use freshet_storage::lsm::Manifest;
 
+use crate::new_owners;
 use crate::owner::Owner;
 use crate::owner::jobs::new_owner_wait::NewOwnerWait;
 use crate::owner::serve::append::PendingCall;
@@ -89,8 +90,8 @@ impl Owner {
         }));
         if is_draining {
             let Ok(survey) = self.context.metadata.read_heartbeats().await else { return };
-            self.context.name_heirs(self.epoch, &survey).await;
-            heirs = self.context.heirs_of(self.epoch, &survey);
+            new_owners::announce(&self.context, self.epoch, &survey).await;
+            heirs = new_owners::choose(&self.context.map(), self.epoch, &survey);
             heirs.retain(|heir| held.iter().any(|shard| shard.id() == heir.shard));
         }
         if !departures.may_leave(&self.context, &heirs, &self.loads()).await {

@@ -116,7 +116,7 @@ impl Owner {
         if matches!(error, ReadError::Gone(_)) && is_current() {
             // A sweeper may have acted on a commit of which this owner has yet to hear.
             drop(self.take_turn().await);
-            self.context.check_not_deposed().await;
+            self.context.claims.check_not_deposed().await;
         }
         match error {
             ReadError::Unavailable(_) => Some(Refusal::Unavailable),

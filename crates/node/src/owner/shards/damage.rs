@@ -121,7 +121,7 @@ impl Owner {
         tracing::error!(%error, %shard, "a read has met damage; see `freshet cluster status`");
         let (context, damage) = (self.context.clone(), Some(error.to_string()));
         self.context.host.detach(async move {
-            context.enact(&Command::ReportDamage { node, shard, damage }).await;
+            context.metadata.propose_and_wait(&Command::ReportDamage { node, shard, damage }).await;
         });
     }
 }

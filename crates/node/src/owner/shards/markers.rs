@@ -52,7 +52,7 @@ impl Owner {
     /// A trusted ledger in which this epoch is live and has all its commits.
     pub async fn own_ledger(&self, wanted: Wanted) -> MetadataSnapshot {
         let commits = self.commits();
-        let ledger = self.context.trusted_snapshot(&wanted).await.0;
+        let ledger = self.context.claims.trusted_snapshot(&wanted).await.0;
         match ledger.epoch(self.epoch) {
             Some(row) if row.commits < commits => {
                 self.context

@@ -11,9 +11,9 @@ use freshet_host::{Instant, watch};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use crate::context::until;
 use crate::owner::Responder;
 use crate::table_hash::StreamKey;
+use crate::wait::until;
 
 /// The open batch grows only while the window is full, and this is where that ends.
 const LARGEST_BATCH_BYTES: usize = 32 << 20;
