@@ -1,11 +1,11 @@
 //! The part of a node that looks after the cluster. Every node beats, surveys the others' beats,
 //! seals those that have failed and recovers their shards. One, the steward, also does the chores.
 
-mod audit;
+mod auditor;
 mod coordinator;
-mod headcount;
-mod heartbeat;
-mod recoveries;
+mod expected_nodes;
+mod failover;
+mod heartbeater;
 mod recovery;
 mod store_probe;
 
@@ -21,8 +21,8 @@ use freshet_host::{Event, Instant, ThreadPool};
 use futures::future::join;
 use parking_lot::Mutex;
 
-use self::headcount::Headcount;
-use self::recoveries::Recoveries;
+use self::expected_nodes::Headcount;
+use self::failover::Recoveries;
 pub(crate) use self::recovery::recover;
 use self::store_probe::StoreProbe;
 use crate::context::NodeContext;
@@ -176,7 +176,7 @@ impl Controller {
         let mut contact = self.contact.lock();
         // A database that answers surveys can still be stuck on writes. And at the end of an outage,
         // a beat that was stuck on the way can land before this node has noticed the break.
-        let gap = heartbeat::longest_gap(map);
+        let gap = heartbeater::longest_gap(map);
         let has_lapsed = contact.is_some_and(|(_, until)| now - until > gap);
         if has_lapsed || survey.get(&node).is_none_or(|own| own.age > gap) {
             *contact = None;
