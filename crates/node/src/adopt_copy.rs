@@ -1,4 +1,4 @@
-//! Making a cluster of its own out of a copy of a database and a copy of its bucket.
+//! `freshet adopt-copy`: makes an independent cluster out of copies of a database and its bucket.
 
 use std::sync::Arc;
 
@@ -6,9 +6,10 @@ use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::Store;
 
+use crate::config::NodeConfig;
 use crate::context::NodeContext;
+use crate::fatal::Fatal;
 use crate::metadata::{Claimant, IfEmpty};
-use crate::{Fatal, NodeConfig};
 
 /// Pairs the copied database with the bucket called `bucket_name`, under a new secret for peers.
 pub async fn adopt_copy(
@@ -22,7 +23,7 @@ pub async fn adopt_copy(
     context
         .run_unjoined(async {
             context.claims.claim_bucket(Claimant::AdoptCopy).await;
-            // The nodes in the copied map are the original's. Clients are sent to no sealed node.
+            // The nodes in the copied map are the original's. Sealing them keeps clients away from them.
             for row in context.metadata.snapshot(&Wanted::Epochs).await.epochs {
                 context.metadata.seal_with_retries(row.node).await;
             }

@@ -1,43 +1,59 @@
-//! What an operator sets.
+//! A node's settings, and the limits that follow from them.
 
 use std::time::Duration;
 
+use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
-use freshet_storage::lsm::TableSizes;
 use freshet_storage::lsm::compaction::Tiers;
+use freshet_storage::lsm::{CacheSizes, TableSizes};
 
+use crate::memory;
+use crate::timing::control::{
+    DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_IDLE_AFTER, DEFAULT_RECLAIM_WITHIN, DEFAULT_SWEEP_INTERVAL,
+};
+
+/// The settings that an operator can change, each with a flag of `freshet serve`.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
-    /// Where clients reach this node.
+    /// The URL at which clients reach this node.
     pub url: String,
-    /// Where its peers do.
+    /// The address at which other nodes reach this node.
     pub peer_address: String,
-    /// What the database knows the bucket by. It is the same on all nodes, and differs for a copy.
+    /// The name by which the database knows the bucket. All nodes share it; a copy has another.
     pub bucket_name: String,
+    /// This node's share of the cluster's load, relative to other nodes'. With 0 it owns no shards.
     pub weight: u16,
     /// The number of threads that serve requests.
     pub threads: usize,
-    /// What the shares in [`crate::memory`] divide: `--memory`, less what the process needs anyway.
+    /// The memory that the node's pools and caches share: `--memory`, less the process's fixed needs.
     pub memory_bytes: usize,
     /// The largest record that this node accepts from its clients.
     pub max_record_bytes: usize,
+    /// The most PUTs a second to this node's WAL.
     pub log_puts_per_s: u32,
-    /// Shared evenly among the nodes that have weight.
+    /// The most PUTs a second to all nodes' WALs, shared evenly among the nodes that have weight.
     pub cluster_log_puts_per_s: Option<u32>,
+    /// The interval between checkpoints.
     pub checkpoint_every: Duration,
+    /// The size at which a compaction moves a stream's records into an object of their own.
     pub stream_object_bytes: usize,
+    /// The time within which deleted, trimmed or expired records leave the bucket.
     pub reclaim_within: Duration,
+    /// The interval between sweeps of the bucket for orphaned objects.
     pub sweep_every: Duration,
+    /// The time after which an unused stream is evicted from memory.
     pub idle_after: Duration,
     pub tuning: Tuning,
 }
 
-/// What only a test has reason to change.
+/// The settings that only a test has reason to change.
 #[derive(Clone, Debug)]
 pub struct Tuning {
+    /// The number of WAL slots that may be in flight beyond the durable prefix.
     pub window: u16,
+    /// The most bytes of earlier batches, not yet durable, that a WAL object carries along.
     pub carry_bytes: usize,
-    /// With the interval, this bounds the work of a failover.
+    /// The growth of the WAL that triggers a checkpoint early. It bounds the work of a failover.
     pub checkpoint_bytes: usize,
     /// About the most that one read returns.
     pub chunk_bytes: usize,
@@ -46,15 +62,16 @@ pub struct Tuning {
     /// The most of those rows that a stream keeps in memory once a checkpoint holds them.
     pub cached_producers: usize,
     pub sizes: TableSizes,
+    /// How many runs of one size tier a compaction combines.
     pub merge_fan_in: usize,
+    /// The size up to which all runs count as being of the lowest tier.
     pub lowest_tier_bytes: u64,
-    /// In commands.
+    /// The number of commands between snapshots of the cluster map.
     pub snapshot_every: u64,
 }
 
 impl Default for NodeConfig {
     fn default() -> Self {
-        const HOUR: Duration = Duration::from_secs(3600);
         Self {
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
@@ -65,11 +82,11 @@ impl Default for NodeConfig {
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,
             cluster_log_puts_per_s: None,
-            checkpoint_every: Duration::from_secs(5),
+            checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,
-            reclaim_within: 24 * HOUR,
-            sweep_every: 24 * HOUR,
-            idle_after: HOUR,
+            reclaim_within: DEFAULT_RECLAIM_WITHIN,
+            sweep_every: DEFAULT_SWEEP_INTERVAL,
+            idle_after: DEFAULT_IDLE_AFTER,
             tuning: Tuning::default(),
         }
     }
@@ -99,5 +116,85 @@ impl NodeConfig {
             lowest_bytes: self.tuning.lowest_tier_bytes,
             reclaim_within: self.reclaim_within,
         }
+    }
+
+    /// Sets [`Self::memory_bytes`] so that the whole process stays within `process_bytes`.
+    pub fn set_process_memory(&mut self, process_bytes: usize) {
+        self.memory_bytes = process_bytes - memory::FIXED_BYTES.min(process_bytes / 2);
+    }
+
+    fn share(&self, percent: usize) -> usize {
+        self.memory_bytes / 100 * percent
+    }
+
+    pub(crate) fn client_memory(&self) -> ClientMemory {
+        let pool = |percent| self.share(percent) + memory::CLIENT_FLOOR_BYTES;
+        ClientMemory {
+            connections: pool(memory::CONNECTIONS),
+            uploads: pool(memory::UPLOADS),
+            requests: pool(memory::REQUESTS),
+            responses: pool(memory::RESPONSES),
+        }
+    }
+
+    pub fn token_cache_bytes(&self) -> usize {
+        self.share(memory::TOKEN_CACHE) + memory::CLIENT_FLOOR_BYTES
+    }
+
+    pub(crate) fn head_bytes(&self) -> usize {
+        self.share(memory::HEADS)
+    }
+
+    pub(crate) fn log_bytes(&self) -> usize {
+        self.share(memory::WAL).min(1 << 30)
+    }
+
+    pub(crate) fn waiting_bytes(&self) -> usize {
+        self.share(memory::WAITING_CALLS)
+    }
+
+    pub(crate) fn inbox_bytes(&self) -> usize {
+        self.share(memory::INBOXES)
+    }
+
+    pub(crate) fn outbox_bytes(&self) -> usize {
+        self.share(memory::OUTBOXES)
+    }
+
+    /// The memory for reading other nodes' WALs. Its floor keeps a failover quick on a tiny node.
+    pub(crate) fn recovery_bytes(&self) -> usize {
+        self.share(memory::RECOVERY).clamp(1 << 20, 1 << 30)
+    }
+
+    /// The most bytes of a sealed node's WAL that a recovery puts into one checkpoint.
+    pub(crate) fn batch_range_bytes(&self) -> usize {
+        4 * self.tuning.checkpoint_bytes
+    }
+
+    /// The most bytes of this node's own WAL that go into one checkpoint. That also bounds the
+    /// checkpoint's memory, since its tables are no larger than its entries.
+    pub(crate) fn largest_checkpoint_bytes(&self) -> usize {
+        self.batch_range_bytes().min(self.share(memory::CHECKPOINT))
+    }
+
+    pub(crate) fn cache_sizes(&self) -> CacheSizes {
+        CacheSizes {
+            index_bytes: self.share(memory::INDEX_CACHE),
+            block_bytes: self.share(memory::BLOCK_CACHE).min(4 << 30),
+            fresh_bytes: self.share(memory::FRESH_CACHE).min(1 << 30),
+            reading_bytes: self.share(memory::READS).min(1 << 30),
+            window_bytes: (self.sizes().object_bytes / 8).clamp(512, 1 << 20),
+        }
+    }
+
+    /// About the most that one read returns. It is a small part of the memory, since a chunk is
+    /// copied several times between the store and its reader.
+    pub(crate) fn chunk_bytes(&self) -> usize {
+        self.tuning.chunk_bytes.min(self.memory_bytes / 256)
+    }
+
+    pub(crate) fn sizes(&self) -> TableSizes {
+        let most = self.share(memory::COMPACTION) / memory::TABLES_IN_COMPACTION;
+        TableSizes { object_bytes: self.tuning.sizes.object_bytes.min(most), ..self.tuning.sizes }
     }
 }

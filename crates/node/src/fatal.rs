@@ -1,4 +1,4 @@
-//! Stopping a node that has found that it must not go on.
+//! Errors after which a node must not go on, and the signal that stops it.
 
 use freshet_core::codec::DecodeError;
 use freshet_host::watch;
@@ -69,6 +69,7 @@ pub enum Mismatch {
 }
 
 impl Fatal {
+    /// The error for a database that has lost writes, of which `evidence` is the sign.
     pub(crate) fn behind(evidence: impl ToString) -> Self {
         Mismatch::Behind(evidence.to_string()).into()
     }
@@ -80,17 +81,18 @@ impl From<ForeignEntry> for Fatal {
     }
 }
 
-/// Stops the whole node, from wherever the reason comes to light.
+/// Lets any task stop the whole node. It holds the first fatal error that was raised.
 #[derive(Clone, Default)]
 pub(crate) struct FatalSignal(watch::Sender<Option<Fatal>>);
 
 impl FatalSignal {
-    /// Never returns: the caller is stopped with everything else.
-    pub async fn stop_node<T>(&self, fatal: impl Into<Fatal>) -> T {
+    /// Never returns: the calling task is cancelled with all the others.
+    pub async fn stop_node(&self, fatal: impl Into<Fatal>) -> ! {
         self.0.send_modify(|reason| *reason = reason.take().or(Some(fatal.into())));
         std::future::pending().await
     }
 
+    /// Returns the value of an `Ok`, and stops the node on an `Err`.
     pub async fn unwrap_or_stop<T>(&self, result: Result<T, impl Into<Fatal>>) -> T {
         match result.map_err(Into::into) {
             Ok(value) => value,
@@ -98,11 +100,12 @@ impl FatalSignal {
         }
     }
 
+    /// Waits for a fatal error, and returns it.
     pub async fn stopped(&self) -> Fatal {
         until(&self.0, Clone::clone).await
     }
 
-    /// Runs `work`, unless the brake is pulled first.
+    /// Runs `work`, and cancels it if the node is stopped first.
     pub async fn run_until_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Fatal> {
         tokio::select! {
             biased;

@@ -1,10 +1,12 @@
-//! A Freshet node. It plays three parts:
+//! A Freshet node. It has three main parts:
 //!
-//! - the [`relay`] takes any request, and sees it through to the stream's owner, wherever that is;
-//! - the [`owner`] serves the shards of one node epoch, and is replaced when that epoch is sealed;
-//! - the [`control`] looks after the cluster: it beats, seals, recovers, balances and sweeps.
+//! - the `relay` takes any request, and forwards it to the stream's owner, on whichever node that is;
+//! - the `owner` serves the shards of one node epoch, and is replaced when that epoch is sealed;
+//! - the controller, in `control`, looks after the cluster: heartbeats, failure detection, failover,
+//!   balancing and garbage collection.
 //!
-//! Relays reach owners over [`peer`] links.
+//! Relays reach owners over the links in `peer`. The `supervisor` starts all three parts, and gives
+//! them the shared services in `context`. Users of the crate start at [`Node`].
 
 mod admission;
 mod adopt_copy;

@@ -1,4 +1,4 @@
-//! A node as its users see it.
+//! [`Node`], the handle through which the HTTP server, the tests and the simulation use a node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,19 +16,16 @@ use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
 
+use crate::admission::Requester;
+use crate::config::NodeConfig;
 use crate::context::NodeContext;
 use crate::fatal::Fatal;
 use crate::metadata::{Claimant, IfEmpty};
 use crate::relay::{OrderedCalls, Tail};
+use crate::streams::Streams;
 use crate::supervisor::Supervisor;
+use crate::timing::control::{DRAIN_SPREAD, DRAIN_TIMEOUT};
 use crate::wait::until;
-use crate::{NodeConfig, Requester, Streams};
-
-/// Shards that have not left by then are recovered, as if the node had died.
-const DRAIN_LIMIT: Duration = Duration::from_secs(20);
-/// Nodes that are stopped together hand over in turn, so that few requests wait at any moment. All
-/// of a cluster's shards would take this long.
-const DRAIN_SPREAD: Duration = Duration::from_secs(16);
 
 /// Everything outside the node. The simulation replaces each of these.
 #[derive(Clone)]
@@ -39,28 +36,34 @@ pub struct Environment {
     pub database: Arc<dyn Database>,
 }
 
-/// Cheap to clone. The node stops, as if it had crashed, when the last clone is dropped.
+/// A running node. Cheap to clone. The node stops, as if it had crashed, when the last clone is dropped.
 #[derive(Clone)]
 pub struct Node {
     supervisor: Arc<Supervisor>,
     _running: Arc<Task<()>>,
 }
 
+/// The node's state at one instant, for metrics and the admin API.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Gauges {
     pub shards: usize,
+    /// The sorted runs of all the shards.
     pub runs: usize,
+    /// The compactions that are running or waiting to run.
     pub merges_due: usize,
+    /// The streams whose heads are in memory.
     pub warm_streams: usize,
     pub head_bytes: usize,
-    /// Of log entries that no checkpoint holds yet.
+    /// The size of the WAL entries that no checkpoint holds yet.
     pub unchecked_bytes: usize,
     pub unchecked_limit_bytes: usize,
     pub cached_bytes: u64,
-    /// Of requests that wait for their answers.
+    /// The memory of the requests that wait for their answers.
     pub waiting_bytes: usize,
     pub waiting_limit_bytes: usize,
+    /// The clients that are tailing a stream through this node.
     pub readers: usize,
+    /// For how long the oldest batch has been waiting to become durable, in seconds.
     pub log_lag_s: f64,
     pub checkpoint_lag_s: f64,
     pub store_silence_s: f64,
@@ -69,18 +72,15 @@ pub struct Gauges {
 
 impl Node {
     /// Waits for the database and the store, and returns once the node has joined.
-    pub async fn start(world: Environment, config: NodeConfig) -> Result<Self, Fatal> {
-        let Environment { host, network, store, database } = world;
+    pub async fn start(environment: Environment, config: NodeConfig) -> Result<Self, Fatal> {
+        let Environment { host, network, store, database } = environment;
         let context =
             NodeContext::open(host, store, database, config, IfEmpty::CreateCluster).await?;
         context.run_unjoined(context.claims.claim_bucket(Claimant::Starting)).await?;
         let supervisor = Supervisor::new(context, network);
         let running = supervisor.context.host.spawn(ThreadPool::Requests, supervisor.clone().run());
-        supervisor
-            .context
-            .fatal
-            .run_until_stopped(until(&supervisor.state, |state| state.epoch.as_ref().map(drop)))
-            .await?;
+        let joined = until(&supervisor.status, |status| status.epoch.as_ref().map(drop));
+        supervisor.context.fatal.run_until_stopped(joined).await?;
         Ok(Self { supervisor, _running: Arc::new(running) })
     }
 
@@ -88,12 +88,12 @@ impl Node {
         Streams { relay: &self.supervisor.relay, requester: requester.into() }
     }
 
-    /// What a request must wait for before it makes any call.
+    /// The queues and memory limits that a request passes before it makes any call.
     pub fn admission(&self) -> &Arc<Admission> {
         &self.supervisor.context.admission
     }
 
-    /// [`Streams::call`] for the default tenant, as the next four are its other methods.
+    /// [`Streams::call`] for the default tenant. The next four methods are such shortcuts too.
     pub fn call(
         &self,
         name: StreamName,
@@ -134,13 +134,7 @@ impl Node {
 
     /// Every node's heartbeat, as this node last read them.
     pub fn survey(&self) -> Arc<Heartbeats> {
-        self.supervisor
-            .state
-            .borrow()
-            .epoch
-            .as_ref()
-            .map(|(_, watch)| watch.survey())
-            .unwrap_or_default()
+        self.supervisor.controller().map(|controller| controller.heartbeats()).unwrap_or_default()
     }
 
     pub fn config(&self) -> &NodeConfig {
@@ -170,10 +164,9 @@ impl Node {
 
     /// Whether a load balancer should send requests here.
     pub fn is_ready(&self) -> bool {
-        let state = self.supervisor.state.borrow();
-        state.epoch.as_ref().is_some_and(|(_, watch)| !watch.is_early())
-            && !state.draining
-            && self.supervisor.context.pause_detector.is_steady()
+        self.supervisor.controller().is_some_and(|it| !it.has_started_before_cluster())
+            && !self.supervisor.status.borrow().is_draining
+            && !self.supervisor.context.pause_detector.was_just_paused()
             && !self.supervisor.relay.isolation.is_isolated()
     }
 
@@ -184,10 +177,9 @@ impl Node {
         context.map_watcher.silence().max(context.metadata.write_silence())
     }
 
-    /// Whether every node is well and no shard is waiting to be placed, moved or split.
+    /// Whether every node is fit, and no shard is waiting to be placed, moved or split.
     pub fn is_balanced(&self) -> bool {
-        let epoch = self.supervisor.state.borrow().epoch.clone();
-        epoch.is_some_and(|(_, watch)| watch.is_balanced())
+        self.supervisor.controller().is_some_and(|controller| controller.is_balanced())
     }
 
     pub fn gauges(&self) -> Gauges {
@@ -213,8 +205,11 @@ impl Node {
         gauges
     }
 
-    /// Appends an operator's command to the log: an order, a pin, a weight, a resumption, a retry or
-    /// the acceptance of a loss.
+    /// Appends an operator's command to the command log.
+    ///
+    /// # Panics
+    ///
+    /// If the command is not one of those that an operator may give.
     pub async fn propose(&self, command: Command) -> Result<(), Unavailable> {
         let context = &self.supervisor.context;
         let allowed = matches!(
@@ -226,22 +221,23 @@ impl Node {
                 | Command::AcceptLoss(_)
                 | Command::Jobs(JobEvent::Retried, _)
         );
-        assert!(allowed, "any other command needs a guard, or is the steward's");
+        assert!(allowed, "any other command needs a guard, or is the coordinator's");
         let proposed = context.fatal.run_until_stopped(context.metadata.propose(&command)).await;
         context.map_watcher.refresh_soon();
         proposed.unwrap_or_else(|fatal| Err(Unavailable(fatal.to_string()))).map(drop)
     }
 
-    /// Hands over every shard. The node goes on relaying.
+    /// Hands off every shard, within a time limit. The node goes on relaying requests.
     pub async fn drain(&self) {
         let context = &self.supervisor.context;
-        self.supervisor.state.send_modify(|state| state.draining = true);
+        self.supervisor.status.send_modify(|status| status.is_draining = true);
         let Some(owner) = self.supervisor.owner() else { return };
         let drained = async {
             let node = owner.epoch;
             let no_weight = Command::SetWeight { node, weight: 0 };
             let position = context.metadata.propose_with_retries(&no_weight).await;
             let is_empty = |map: &ClusterMap| map.shards_of(node).next().is_none();
+            // A node with traffic waits its turn behind the other nodes that are draining.
             if owner.loads().iter().any(|load| load.ops_per_s > 0)
                 && let Some(map) = context.map_watcher.current().await
             {
@@ -252,16 +248,16 @@ impl Node {
             context.map_watcher.reach(position).await;
             context.map_watcher.wait_for(is_empty).await;
         };
-        context.host.timeout(DRAIN_LIMIT, context.fatal.run_until_stopped(drained)).await;
+        context.host.timeout(DRAIN_TIMEOUT, context.fatal.run_until_stopped(drained)).await;
     }
 
-    /// Ends the node epoch, so that nobody has to find out that it is over, and stops the node.
+    /// Seals and recovers the node's own epoch, which spares its peers a failover, and stops the node.
     pub async fn leave(&self) {
         self.supervisor.leave.notify_one();
-        until(&self.supervisor.state, |state| state.over.then_some(())).await;
+        until(&self.supervisor.status, |status| status.has_stopped.then_some(())).await;
     }
 
-    /// Resolves if the node has had to stop.
+    /// Waits until a fatal error has stopped the node, and returns the error.
     pub async fn stopped(&self) -> Fatal {
         self.supervisor.context.fatal.stopped().await
     }

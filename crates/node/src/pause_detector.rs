@@ -1,66 +1,80 @@
-//! A node's watch on its own threads: whether the process has been paused, and whether the threads
-//! that serve requests are busy or have hung. A timer on each lane measures how late that lane runs.
+//! Detects that the process has been paused, and that its request threads are busy or have hung.
+//!
+//! A timer on a thread pool measures how late that pool runs its tasks, as jHiccup and Hadoop's
+//! `JvmPauseMonitor` do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Host, Instant};
+use freshet_host::{Host, Instant, Task, ThreadPool};
 use parking_lot::Mutex;
 
-const TICK: Duration = Duration::from_millis(500);
-/// A gap between the vital lane's ticks that shows that the whole process was paused.
-const PAUSE: Duration = Duration::from_millis(1500);
-/// A delay of the live lane's tick that shows that the node is busy.
-const BUSY: Duration = Duration::from_millis(200);
-/// One that shows that it has hung. However busy a node is, its tasks take turns far more often.
-const HUNG: Duration = Duration::from_secs(4);
+use crate::timing::control::{
+    BUSY_TICK_DELAY, HUNG_TICK_DELAY, PAUSE_DETECTOR_TICK, PAUSED_TICK_GAP,
+};
 
 pub(crate) struct PauseDetector {
     host: Host,
-    pub vital: Ticker,
-    pub live: Ticker,
+    /// Clients' load cannot delay the control pool, so only a pause of the process delays this.
+    control: Arc<Ticker>,
+    requests: Arc<Ticker>,
 }
 
-/// A timer on one lane.
-pub(crate) struct Ticker {
+/// A periodic timer on one thread pool.
+struct Ticker {
     host: Host,
-    /// The last tick, and the time between that and the one before.
+    /// The time of the last tick, and the gap between that tick and the one before.
     last: Mutex<(Instant, Duration)>,
 }
 
 impl PauseDetector {
     pub fn new(host: Host) -> Self {
-        let ticker = || Ticker { host: host.clone(), last: Mutex::new((host.now(), TICK)) };
-        Self { vital: ticker(), live: ticker(), host }
+        Self { control: Ticker::new(&host), requests: Ticker::new(&host), host }
     }
 
-    /// False from the first instant after a pause, and for a tick from then. The node then has a pile
-    /// of old requests, and has most likely been sealed, so it is not ready however well it feels.
-    pub fn is_steady(&self) -> bool {
-        self.vital.gap() < PAUSE
+    /// Runs the timers until the tasks are dropped.
+    pub fn start(&self) -> [Task<()>; 2] {
+        [(ThreadPool::Control, &self.control), (ThreadPool::Requests, &self.requests)].map(
+            |(pool, ticker)| {
+                let ticker = ticker.clone();
+                self.host.spawn(pool, async move { ticker.run_forever().await })
+            },
+        )
+    }
+
+    /// True from the first instant after a pause of the process, and for one tick from then. The
+    /// node then has a backlog of old requests and has most likely been sealed, so it is not ready.
+    pub fn was_just_paused(&self) -> bool {
+        self.control.gap() >= PAUSED_TICK_GAP
     }
 
     pub fn is_busy(&self) -> bool {
-        self.live.gap() >= TICK + BUSY
+        self.requests.gap() >= PAUSE_DETECTOR_TICK + BUSY_TICK_DELAY
     }
 
     pub fn is_hung(&self) -> bool {
-        self.host.now() - self.live.last.lock().0 >= TICK + HUNG
+        self.host.now() - self.requests.last.lock().0 >= PAUSE_DETECTOR_TICK + HUNG_TICK_DELAY
     }
 }
 
 impl Ticker {
+    fn new(host: &Host) -> Arc<Self> {
+        Arc::new(Self { host: host.clone(), last: Mutex::new((host.now(), PAUSE_DETECTOR_TICK)) })
+    }
+
     /// The time between the last two ticks, or since the last one if that is longer.
     fn gap(&self) -> Duration {
         let (tick, gap) = *self.last.lock();
         gap.max(self.host.now() - tick)
     }
 
-    pub async fn run(&self) {
-        // The time that the node took to start is no delay of a tick.
+    async fn run_forever(&self) -> ! {
+        // The time that the node took to start must not count as a delay of the first tick.
         self.last.lock().0 = self.host.now();
         loop {
-            self.host.sleep(TICK).await;
-            let (now, mut last) = (self.host.now(), self.last.lock());
+            self.host.sleep(PAUSE_DETECTOR_TICK).await;
+            let now = self.host.now();
+            let mut last = self.last.lock();
             *last = (now, now - last.0);
         }
     }
@@ -77,8 +91,8 @@ mod tests {
     async fn a_node_that_was_slow_to_start_is_not_busy() {
         let host = Host::new(RealMachine::on_current_runtime());
         let pause_detector = PauseDetector::new(host.clone());
-        host.sleep(BUSY * 2).await;
-        host.timeout(TICK * 3 / 2, pause_detector.live.run()).await;
+        host.sleep(BUSY_TICK_DELAY * 2).await;
+        host.timeout(PAUSE_DETECTOR_TICK * 3 / 2, pause_detector.requests.run_forever()).await;
         assert!(!pause_detector.is_busy());
     }
 
@@ -86,14 +100,14 @@ mod tests {
     async fn a_pause_shows_before_anything_has_run_and_passes_by_itself() {
         let host = Host::new(RealMachine::on_current_runtime());
         let pause_detector = PauseDetector::new(host.clone());
-        let mut running = pause_detector.vital.run().boxed();
-        host.timeout(PAUSE * 2, &mut running).await;
-        assert!(pause_detector.is_steady());
-        host.sleep(PAUSE).await;
-        assert!(!pause_detector.is_steady());
-        host.timeout(TICK / 2, &mut running).await;
-        assert!(!pause_detector.is_steady());
-        host.timeout(TICK, &mut running).await;
-        assert!(pause_detector.is_steady());
+        let mut running = pause_detector.control.run_forever().boxed();
+        host.timeout(PAUSED_TICK_GAP * 2, &mut running).await;
+        assert!(!pause_detector.was_just_paused());
+        host.sleep(PAUSED_TICK_GAP).await;
+        assert!(pause_detector.was_just_paused());
+        host.timeout(PAUSE_DETECTOR_TICK / 2, &mut running).await;
+        assert!(pause_detector.was_just_paused());
+        host.timeout(PAUSE_DETECTOR_TICK, &mut running).await;
+        assert!(!pause_detector.was_just_paused());
     }
 }

@@ -1,4 +1,5 @@
-//! A node's life: join, serve until sealed, and join again.
+//! The supervisor starts a node's tasks, and takes the node through its epochs: join the cluster,
+//! serve until sealed, and join again as a new epoch.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +7,7 @@ use std::time::Duration;
 use freshet_core::cluster::Member;
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
-use freshet_host::{Event, Network, ThreadPool, watch};
+use freshet_host::{Event, Network, Task, ThreadPool, watch};
 use freshet_meta::Wanted;
 use tokio::sync::Notify;
 
@@ -16,103 +17,159 @@ use crate::fatal::Fatal;
 use crate::listener::listen_forever;
 use crate::owner::Owner;
 use crate::relay::Relay;
-
-/// A node that has been sealed takes no shards for this long, in case the cause is still there.
-const PROBATION: Duration = Duration::from_secs(3);
-/// Past this the node just goes, and is recovered like any that has died.
-const LEAVE_LIMIT: Duration = Duration::from_secs(3);
+use crate::timing::control::{LEAVE_TIMEOUT, PROBATION};
 
 pub(crate) struct Supervisor {
     pub context: Arc<NodeContext>,
     pub relay: Arc<Relay>,
     network: Arc<dyn Network>,
-    pub state: watch::Sender<State>,
+    pub status: watch::Sender<NodeStatus>,
+    /// Notified to make the node end its epoch and stop.
     pub leave: Notify,
 }
 
 #[derive(Default)]
-pub(crate) struct State {
+pub(crate) struct NodeStatus {
     /// `None` between epochs.
-    pub epoch: Option<(Arc<Owner>, Arc<Controller>)>,
-    pub draining: bool,
-    pub over: bool,
+    pub epoch: Option<ServingEpoch>,
+    pub is_draining: bool,
+    pub has_stopped: bool,
+}
+
+/// The parts of a node that last for one epoch.
+pub(crate) struct ServingEpoch {
+    owner: Arc<Owner>,
+    controller: Arc<Controller>,
+}
+
+/// Closes the relay and publishes that the node has stopped, even if the supervisor is cancelled.
+struct StopOnDrop(Arc<Supervisor>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.relay.shut_down();
+        self.0.status.send_modify(|status| {
+            status.epoch = None;
+            status.has_stopped = true;
+        });
+    }
 }
 
 impl Supervisor {
     pub fn new(context: Arc<NodeContext>, network: Arc<dyn Network>) -> Arc<Self> {
         let relay = Relay::new(context.clone(), network.clone());
-        let (state, leave) = Default::default();
-        Arc::new(Self { context, relay, network, state, leave })
+        let status = watch::Sender::default();
+        Arc::new(Self { context, relay, network, status, leave: Notify::new() })
     }
 
+    /// The current epoch's owner, or `None` between epochs.
     pub fn owner(&self) -> Option<Arc<Owner>> {
-        self.state.borrow().epoch.as_ref().map(|(owner, _)| owner.clone())
+        self.status.borrow().epoch.as_ref().map(|epoch| epoch.owner.clone())
     }
 
+    /// The current epoch's controller, or `None` between epochs.
+    pub fn controller(&self) -> Option<Arc<Controller>> {
+        self.status.borrow().epoch.as_ref().map(|epoch| epoch.controller.clone())
+    }
+
+    /// Runs the node until it is told to leave, or meets a [`Fatal`] error.
     pub async fn run(self: Arc<Self>) {
-        struct Shut(Arc<Supervisor>);
-        impl Drop for Shut {
-            fn drop(&mut self) {
-                self.0.relay.shut_down();
-                self.0.state.send_modify(|state| (state.epoch, state.over) = (None, true));
-            }
-        }
-        let _shut = Shut(self.clone());
-        let _map_watcher = self.context.spawn_map_watcher();
+        let context = &self.context;
+        let host = &context.host;
+        let _stop = StopOnDrop(self.clone());
+
+        // These tasks last as long as the process. Dropping a task's handle cancels it.
+        let _map_watcher = context.spawn_map_watcher();
         let _relay = self.relay.start();
-        let (vital, live) = (self.context.clone(), self.context.clone());
-        let _pulse = [
-            self.context
-                .host
-                .spawn(ThreadPool::Control, async move { vital.pause_detector.vital.run().await }),
-            self.context
-                .host
-                .spawn(ThreadPool::Requests, async move { live.pause_detector.live.run().await }),
-        ];
-        let context = self.context.clone();
-        let _jobs = self
-            .context
-            .host
-            .spawn(ThreadPool::Requests, async move { context.quarantine.run_forever().await });
-        let relay = self.relay.clone();
-        let claims =
-            async move { relay.context.claims.watch_forever(|| relay.peers.own_epoch()).await };
-        let _claims = self.context.host.spawn(ThreadPool::Requests, claims);
-        let supervisor = async {
+        let _pause_detector = context.pause_detector.start();
+        let _quarantine = self.spawn_quarantine();
+        let _claims = self.spawn_claim_watcher();
+
+        let serve_and_leave = async {
             tokio::select! {
                 biased;
                 () = self.leave.notified() => {}
-                () = self.live() => {}
+                never = self.serve_epochs_forever() => never,
             }
-            let last = self.relay.peers.own_epoch();
-            self.context.host.timeout(LEAVE_LIMIT, self.bury(last)).await;
+            host.timeout(LEAVE_TIMEOUT, self.end_epoch(self.relay.peers.own_epoch())).await;
         };
-        if let Err(fatal) = self.context.fatal.run_until_stopped(supervisor).await {
+        if let Err(fatal) = context.fatal.run_until_stopped(serve_and_leave).await {
             tracing::error!(%fatal, "stopping");
         }
     }
 
-    async fn live(&self) {
-        let (host, mut probation) = (&self.context.host, Duration::ZERO);
-        let mut _burial;
+    fn spawn_quarantine(&self) -> Task<()> {
+        let context = self.context.clone();
+        let run = async move { context.quarantine.run_forever().await };
+        self.context.host.spawn(ThreadPool::Requests, run)
+    }
+
+    fn spawn_claim_watcher(&self) -> Task<()> {
+        let claims = self.context.claims.clone();
+        let relay = self.relay.clone();
+        let run = async move { claims.watch_forever(|| relay.peers.own_epoch()).await };
+        self.context.host.spawn(ThreadPool::Requests, run)
+    }
+
+    async fn serve_epochs_forever(&self) -> ! {
+        let context = &self.context;
+        let mut probation = Duration::ZERO;
+        let mut _recovery;
         loop {
             let epoch = self.serve_epoch(probation).await;
-            self.state.send_modify(|state| state.epoch = None);
+            self.status.send_modify(|status| status.epoch = None);
             tracing::warn!(%epoch, "this node's epoch is over; joining again");
-            self.context.metadata.seal_with_retries(epoch).await;
-            // Its peers have most likely seen to that. A cluster of one has none.
-            _burial = host.spawn(ThreadPool::Compute, recover(self.context.clone(), epoch));
-            host.note(Event::Rejoined);
-            probation = if self.context.map().live().any(|(node, _)| node != epoch) {
-                PROBATION
-            } else {
-                Duration::ZERO
-            };
+            context.metadata.seal_with_retries(epoch).await;
+            // The node's peers have most likely recovered the epoch, but it may have no peers.
+            _recovery = context.host.spawn(ThreadPool::Compute, recover(context.clone(), epoch));
+            context.host.note(Event::Rejoined);
+            let has_peers = context.map().live().any(|(node, _)| node != epoch);
+            probation = if has_peers { PROBATION } else { Duration::ZERO };
         }
     }
 
+    /// Joins the cluster as a new epoch, and serves until that epoch is over. Returns the epoch.
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
-        let (context, config) = (&self.context, &self.context.config);
+        let context = &self.context;
+        let host = &context.host;
+        let epoch = self.join().await;
+        let owner = Owner::new(context.clone(), epoch);
+        let controller = Controller::new(context.clone(), self.relay.clone(), owner.clone());
+        let heartbeats = controller.heartbeater.clone().run_forever(probation);
+        let _heartbeats = host.spawn(ThreadPool::Control, heartbeats);
+
+        let map = context.map_watcher.reach(LogPosition(epoch.0)).await;
+        if map.members.get(&epoch).is_some_and(|it| it.peer_address != context.config.peer_address)
+        {
+            let fatal = Fatal::behind("it has given this node's epoch to another");
+            context.fatal.stop_node(fatal).await;
+        }
+        let _listener = host.spawn(ThreadPool::Control, {
+            let network = self.network.clone();
+            let owner = owner.clone();
+            async move { listen_forever(&*network, &owner).await }
+        });
+        self.save_first_marker(&owner).await;
+        let _local_link = host.spawn(ThreadPool::Requests, {
+            let relay = self.relay.clone();
+            let owner = owner.clone();
+            async move { relay.pool.run_local_link(owner).await }
+        });
+
+        let serving = ServingEpoch { owner: owner.clone(), controller: controller.clone() };
+        self.status.send_modify(|status| status.epoch = Some(serving));
+        tracing::info!(%epoch, "joined the cluster");
+        tokio::select! {
+            biased;
+            () = owner.run() => epoch,
+            never = controller.run_forever() => never,
+        }
+    }
+
+    /// Checks the bucket and the database, and begins a new epoch.
+    async fn join(&self) -> NodeEpoch {
+        let context = &self.context;
+        let config = &context.config;
         futures::join!(
             context.bucket_check.check(),
             context.claims.trusted_snapshot(&Wanted::Epochs)
@@ -120,68 +177,48 @@ impl Supervisor {
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
-            weight: if self.state.borrow().draining { 0 } else { config.weight },
+            weight: if self.status.borrow().is_draining { 0 } else { config.weight },
             window: config.tuning.window,
             sealed: false,
         };
-        let epoch = context.metadata.join(member.clone()).await;
+        let epoch = context.metadata.join(member).await;
         self.relay.peers.set_own_epoch(epoch);
         context.quarantine.set_epoch(epoch);
-        let owner = Owner::new(context.clone(), epoch);
-        let watch = Controller::new(self.relay.clone(), owner.clone());
-        let _beats = context.host.spawn(ThreadPool::Control, watch.clone().keep_beating(probation));
-        let map = context.map_watcher.reach(LogPosition(epoch.0)).await;
-        if map.members.get(&epoch).is_some_and(|own| own.peer_address != member.peer_address) {
-            return context
-                .fatal
-                .stop_node(Fatal::behind("it has given this node's epoch to another"))
-                .await;
-        }
-
-        let (network, listener) = (self.network.clone(), owner.clone());
-        let _peers = context
-            .host
-            .spawn(ThreadPool::Control, async move { listen_forever(&*network, &listener).await });
-        let conditional = loop {
-            let (ledger, _) =
-                context.claims.trusted_snapshot(&Wanted::Objects(epoch, Vec::new())).await;
-            // Until its first mark, nothing keeps a cluster from being emptied and created anew.
-            if context.metadata.identity().await != Some(context.identity.to_bytes()) {
-                return context
-                    .fatal
-                    .stop_node(Fatal::behind("it has lost the cluster's identity"))
-                    .await;
-            }
-            let mark = owner.save_mark(&ledger).await;
-            let (conditional, is_confirmed) = futures::join!(
-                mark.is_safe_from_overwriting(&context.bucket),
-                context.claims.is_still_held(&ledger)
-            );
-            if is_confirmed {
-                break conditional;
-            }
-        };
-        // If this epoch has been finished meanwhile, the mark was not overwritten but swept away.
-        if !conditional && context.metadata.snapshot(&Wanted::Epochs).await.epoch(epoch).is_some() {
-            return context.fatal.stop_node(Fatal::Unconditional).await;
-        }
-
-        let (relay, local) = (self.relay.clone(), owner.clone());
-        let _local = context
-            .host
-            .spawn(ThreadPool::Requests, async move { relay.pool.run_local_link(local).await });
-        self.state.send_modify(|state| state.epoch = Some((owner.clone(), watch.clone())));
-        tracing::info!(%epoch, "joined the cluster");
-        tokio::select! {
-            biased;
-            () = owner.run() => {}
-            () = watch.run() => {}
-        }
         epoch
     }
 
-    async fn bury(&self, epoch: NodeEpoch) {
-        self.state.send_modify(|state| state.epoch = None);
+    /// Saves the epoch's first progress marker, so that a database that forgets the epoch is refused.
+    /// Also uses the marker to test that the store honours conditional writes, which fencing needs.
+    async fn save_first_marker(&self, owner: &Owner) {
+        let context = &self.context;
+        let own_rows = Wanted::Objects(owner.epoch, Vec::new());
+        let is_conditional = loop {
+            let (snapshot, _) = context.claims.trusted_snapshot(&own_rows).await;
+            // Until it has a marker, nothing keeps a cluster from being emptied and created anew.
+            if context.metadata.identity().await != Some(context.identity.to_bytes()) {
+                let fatal = Fatal::behind("it has lost the cluster's identity");
+                context.fatal.stop_node(fatal).await;
+            }
+            let marker = owner.save_mark(&snapshot).await;
+            let (is_conditional, is_claim_held) = futures::join!(
+                marker.is_safe_from_overwriting(&context.bucket),
+                context.claims.is_still_held(&snapshot)
+            );
+            if is_claim_held {
+                break is_conditional;
+            }
+        };
+        // If the epoch has been recovered meanwhile, its marker was swept away and not overwritten.
+        if !is_conditional
+            && context.metadata.snapshot(&Wanted::Epochs).await.epoch(owner.epoch).is_some()
+        {
+            context.fatal.stop_node(Fatal::Unconditional).await
+        }
+    }
+
+    /// Seals and recovers the node's own epoch, so that no peer has to detect that the node has gone.
+    async fn end_epoch(&self, epoch: NodeEpoch) {
+        self.status.send_modify(|status| status.epoch = None);
         self.context.metadata.seal_with_retries(epoch).await;
         recover(self.context.clone(), epoch).await;
     }

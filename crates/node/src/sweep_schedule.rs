@@ -1,5 +1,7 @@
-//! When to sweep. Each part of the hashes has its hour by the wall clock, so sweeps are spread out,
-//! and no restart or handoff puts one off.
+//! The schedule of sweeps for orphaned objects.
+//!
+//! The range of name hashes is mapped onto the sweep period by the wall clock, so each hash has its
+//! own time in every period. That spreads the sweeps out, and no restart or handoff postpones one.
 
 use std::time::Duration;
 
@@ -7,15 +9,17 @@ use freshet_core::NameHash;
 use freshet_host::Host;
 
 use crate::context::NodeContext;
+use crate::timing::control::LONGEST_SWEEP_TICK;
 
 pub(crate) struct SweepSchedule {
     host: Host,
     period: Duration,
+    /// The phase at the last tick.
     last: u64,
 }
 
-/// The part of the period that has just gone by, where 2^64 is all of it.
-pub(crate) struct Passed {
+/// The range of hashes whose time has come since the last tick. It may wrap around.
+pub(crate) struct DueHashes {
     from: u64,
     length: u64,
 }
@@ -28,19 +32,20 @@ impl SweepSchedule {
         schedule
     }
 
+    /// How far the wall clock is into the current period, where 2^64 is the whole period.
     fn phase(&self) -> u64 {
         ((u128::from(self.host.wall().0) << 64) / self.period.as_millis().max(1)) as u64
     }
 
-    pub async fn tick(&mut self) -> Passed {
-        self.host.sleep((self.period / 8).min(Duration::from_secs(60))).await;
+    pub async fn tick(&mut self) -> DueHashes {
+        self.host.sleep((self.period / 8).min(LONGEST_SWEEP_TICK)).await;
         let now = self.phase();
         let from = std::mem::replace(&mut self.last, now);
-        Passed { from, length: now.wrapping_sub(from) }
+        DueHashes { from, length: now.wrapping_sub(from) }
     }
 }
 
-impl Passed {
+impl DueHashes {
     pub fn includes(&self, hash: NameHash) -> bool {
         hash.0.wrapping_sub(self.from) < self.length
     }

@@ -1,4 +1,6 @@
-//! Checking a whole bucket against its database. It changes nothing, and may run beside a cluster.
+//! `freshet verify`: checks a whole bucket against its database.
+//!
+//! It changes nothing, and may run beside a cluster.
 
 use std::sync::Arc;
 
@@ -14,28 +16,32 @@ use freshet_storage::{ReadError, Store};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
+use crate::config::NodeConfig;
 use crate::context::NodeContext;
+use crate::fatal::Fatal;
 use crate::metadata::IfEmpty;
-use crate::{Fatal, NodeConfig};
 
 const PARALLEL_SHARDS: usize = 8;
 
-/// What the runs hold. Records that no checkpoint has reached yet are not counted.
+/// The result of [`verify`]. The counts are of the runs, so records that no checkpoint has
+/// reached yet are left out.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verification {
-    /// There are no problems.
+    /// Whether `problems` is empty.
     pub clean: bool,
     pub streams: u64,
     pub records: u64,
-    /// Of records' bodies, before compression.
+    /// The size of the records' bodies, before compression.
     pub live_bytes: u64,
     pub stored_bytes: u64,
     pub problems: Vec<String>,
-    /// Awaiting collection, or on a running cluster perhaps a commit.
+    /// The keys of objects that nothing refers to. They await garbage collection, or on a running
+    /// cluster perhaps a commit.
     pub unreferenced: Vec<String>,
 }
 
-/// `progress` is told the part of the work that has just been done, out of 1.
+/// Reads and checks every run. After each shard, calls `progress` with the fraction of the whole work
+/// that the shard was.
 pub async fn verify(
     host: Host,
     store: Arc<dyn Store>,
@@ -50,14 +56,15 @@ pub async fn verify(
 }
 
 async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verification {
-    let listings =
-        (Inventory::take(&context.bucket), list_stream_objects(&context.bucket, HashRange::ALL));
-    let (inventory, stream_objects) = futures::join!(listings.0, listings.1);
-    let (map, ledger) = snapshot(context).await;
-    context.rollback_check.check(&inventory.markers, &ledger, &map).await;
+    let (inventory, stream_objects) = futures::join!(
+        Inventory::take(&context.bucket),
+        list_stream_objects(&context.bucket, HashRange::ALL)
+    );
+    let (map, snapshot) = consistent_snapshot(context).await;
+    context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
 
     let mut findings = ShardVerification::default();
-    let manifests = manifests(context, &map, &ledger, HashRange::ALL).await;
+    let manifests = manifests(context, &map, &snapshot, HashRange::ALL).await;
     let checks = stream::iter(manifests).map(|manifest| {
         let share = manifest.range.share();
         let check =
@@ -80,7 +87,7 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
 
     let stored_bytes =
         inventory.bytes() + stream_objects.iter().map(|object| object.bytes).sum::<u64>();
-    let mut unreferenced = inventory.orphans(&ledger, &map).delete;
+    let mut unreferenced = inventory.orphans(&snapshot, &map).delete;
     let stream_objects = stream_objects.into_iter().map(|object| object.key);
     unreferenced.extend(stream_objects.filter(|key| !findings.stream_objects.contains(key)));
     let ShardVerification { streams, records, live_bytes, problems, .. } = findings;
@@ -95,13 +102,13 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
     }
 }
 
-/// The map and the ledger at one position.
-async fn snapshot(context: &NodeContext) -> (Arc<ClusterMap>, MetadataSnapshot) {
+/// Reads the map and a snapshot of all rows, both as of one position of the command log.
+async fn consistent_snapshot(context: &NodeContext) -> (Arc<ClusterMap>, MetadataSnapshot) {
     loop {
-        let ledger = context.metadata.snapshot(&Wanted::Everything).await;
-        let map = context.map_watcher.reach_snapshot(&ledger).await;
-        if map.position == ledger.end {
-            return (map, ledger);
+        let snapshot = context.metadata.snapshot(&Wanted::Everything).await;
+        let map = context.map_watcher.reach_snapshot(&snapshot).await;
+        if map.position == snapshot.end {
+            return (map, snapshot);
         }
     }
 }
@@ -109,17 +116,18 @@ async fn snapshot(context: &NodeContext) -> (Arc<ClusterMap>, MetadataSnapshot) 
 async fn manifests(
     context: &NodeContext,
     map: &ClusterMap,
-    ledger: &MetadataSnapshot,
+    snapshot: &MetadataSnapshot,
     within: HashRange,
 ) -> Vec<Manifest> {
     let shards = map.shards().iter().filter(|shard| within.contains(shard.id()));
-    let manifests = shards.map(|shard| Manifest::from_rows(shard.range, &ledger.tables));
+    let manifests = shards.map(|shard| Manifest::from_rows(shard.range, &snapshot.tables));
     context.fatal.unwrap_or_stop(manifests.collect::<Result<_, _>>()).await
 }
 
-/// Starts again whenever a merge takes an object away.
+/// Checks one shard. Starts again from its new manifest if a compaction deletes an object meanwhile.
 async fn verify_shard(context: Arc<NodeContext>, manifest: Manifest) -> ShardVerification {
-    let (mut findings, mut unchecked) = (ShardVerification::default(), vec![manifest]);
+    let mut findings = ShardVerification::default();
+    let mut unchecked = vec![manifest];
     while let Some(manifest) = unchecked.pop() {
         let error = match verify::shard(&context.run_reader, context.identity.seed, &manifest).await
         {
@@ -129,11 +137,11 @@ async fn verify_shard(context: Arc<NodeContext>, manifest: Manifest) -> ShardVer
             }
             Err(error) => error,
         };
-        let (map, ledger) = snapshot(&context).await;
-        let current = manifests(&context, &map, &ledger, manifest.range).await;
-        let merged = !current.iter().all(|now| now.runs.starts_with(&manifest.runs));
+        let (map, snapshot) = consistent_snapshot(&context).await;
+        let current = manifests(&context, &map, &snapshot, manifest.range).await;
+        let was_compacted = !current.iter().all(|now| now.runs.starts_with(&manifest.runs));
         match error {
-            ReadError::Gone(_) if merged => unchecked.extend(current),
+            ReadError::Gone(_) if was_compacted => unchecked.extend(current),
             error => findings.problems.push(format!("shard {}: {error}", manifest.range.start)),
         }
     }

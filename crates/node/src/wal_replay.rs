@@ -14,35 +14,38 @@ use futures::future::join;
 
 use crate::context::NodeContext;
 
-/// Which of a log's entries go into checkpoints.
+/// Which of a WAL's entries go into checkpoints.
 #[derive(Clone)]
 pub(crate) enum Scope {
-    /// All of them, for these shards, which are all that the node had.
+    /// Every entry. These must be all the shards that the sealed node had.
     All(Arc<[Shard]>),
+    /// The entries of one shard, for a new owner that replays a deferred WAL.
     Only(Shard),
+    /// No entry. The WAL is only fenced, and searched for its end and for gaps.
     Nothing,
 }
 
-/// One attempt to turn a sealed log into checkpoints.
+/// One attempt to turn a sealed node's WAL into checkpoints.
 pub(crate) struct WalReplay {
     pub sealed: SealedLog,
     pub lease: Arc<ObjectIdLease>,
-    /// A gap from this batch on counts as the end of the log. It must be known before the log is read,
-    /// or objects that were restored just before an operator gave them up would be missed.
+    /// The batch from which an operator has accepted the loss of the WAL. A gap from there on counts
+    /// as the WAL's end. This must be read from the map before the WAL is read, or the replay could
+    /// miss objects that were restored just before the operator gave them up.
     pub may_end_at: Option<BatchNo>,
-    /// Whether an earlier attempt was stopped, so that this one probably will be.
+    /// Whether an earlier attempt found a gap, so that this one probably will too.
     pub had_gap: bool,
 }
 
 impl WalReplay {
-    /// Fences the log. Returns the tables that hold its entries, and its end. Never returns if this
-    /// release cannot read it.
+    /// Fences and replays the WAL. Returns the tables that hold its entries, and its end. Never
+    /// returns if this release cannot decode the WAL, which leaves it to a node that can.
     pub async fn checkpoint(
         &self,
         context: &Arc<NodeContext>,
         scope: Scope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
-        // Otherwise each retry would leave checkpoints in the bucket that nothing will commit.
+        // Look for the gap first, or each retry would upload checkpoints that nothing will commit.
         if self.had_gap && !matches!(scope, Scope::Nothing) {
             self.read_through(context, Scope::Nothing).await?;
         }
@@ -54,8 +57,8 @@ impl WalReplay {
         context: &Arc<NodeContext>,
         scope: Scope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
-        let stretches = checkpoint_stretches(context, self.sealed, self.lease.clone(), scope);
-        match context.bucket_check.check_during(stretches).await {
+        let replay = checkpoint_in_ranges(context, self.sealed, self.lease.clone(), scope);
+        match context.bucket_check.check_during(replay).await {
             Ok((tables, Ok(end))) => Ok((tables, end)),
             Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
                 Ok((tables, gap.from))
@@ -73,9 +76,9 @@ impl WalReplay {
     }
 }
 
-/// Writes one checkpoint for each stretch of the log, so that memory does not grow with its length.
-/// Each is ranked by where its stretch ends, and they are all committed together.
-async fn checkpoint_stretches(
+/// Writes one checkpoint for each range of batches, so that memory does not grow with the WAL's
+/// length. The checkpoints are ordered by where their ranges end, and are all committed together.
+async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
     sealed: SealedLog,
     lease: Arc<ObjectIdLease>,
@@ -83,13 +86,13 @@ async fn checkpoint_stretches(
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
     let mut recovery = WalRecovery::open(&context.bucket, &context.recovery_budget, sealed).await;
     let mut tables = Vec::new();
-    while let Some(stretch) = recovery.next_range(context.config.batch_range_bytes()).await? {
-        let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), stretch);
-        // Meanwhile more of the log is read, or in an ordinary failover, the fences go in.
+    while let Some(range) = recovery.next_range(context.config.batch_range_bytes()).await? {
+        let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), range);
+        // While the checkpoint is written, read on. A short WAL has only its fences left to write.
         let both = join(context.host.spawn(ThreadPool::Compute, write), recovery.advance());
         tables.extend(context.bucket_check.check_during(both).await.0);
     }
-    // A wrong bucket shows an empty log, so that answer needs a check that began after it was read.
+    // The wrong bucket would show an empty WAL too, so check the bucket again after reading one.
     if tables.is_empty() {
         context.bucket_check.check().await;
     }

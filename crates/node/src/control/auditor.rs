@@ -1,39 +1,44 @@
-//! The steward's [audit](freshet_storage::wal::audit) of each recovered log. It follows the failover,
-//! so nobody waits for its listing, and it comes before the sweep, so no evidence is collected unseen.
+//! The coordinator's [audit](freshet_storage::wal::audit) of each recovered WAL.
+//!
+//! An audit lists the WAL, to find objects beyond the end that the recovery found. It runs after the
+//! failover, so no client waits for the listing, and before the sweep, which would delete them.
 
 use std::sync::Arc;
 
-use freshet_core::cluster::{ClusterMap, Command, FinishedLog, failure_detector};
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::failure_detector::heartbeat_interval;
+use freshet_core::cluster::{ClusterMap, Command, FinishedLog};
 use freshet_storage::wal::audit;
 use futures::future::join_all;
 
-use super::Controller;
+use crate::context::NodeContext;
 
 const PARALLEL_AUDITS: usize = 64;
 
-impl Controller {
-    pub(super) async fn keep_auditing(self: Arc<Self>) {
+pub(super) struct WalAuditor {
+    pub context: Arc<NodeContext>,
+    pub own: NodeEpoch,
+}
+
+impl WalAuditor {
+    pub async fn run_forever(self) -> ! {
         let context = &self.context;
         let is_due = |map: &ClusterMap| {
-            map.coordinator() == Some(self.owner.epoch) && map.unaudited_logs().next().is_some()
+            map.coordinator() == Some(self.own) && map.unaudited_logs().next().is_some()
         };
-        let audit_one = |log: FinishedLog| async move {
-            let damage = audit(&context.bucket, log).await;
+        let audit_one = |wal: FinishedLog| async move {
+            let damage = audit(&context.bucket, wal).await;
             if let Some(damage) = &damage {
-                tracing::error!(node = %log.node, damage, "stopped a sealed node's shards");
+                tracing::error!(node = %wal.node, damage, "stopped a sealed node's shards");
             }
-            (log.node, damage)
+            (wal.node, damage)
         };
         loop {
             let map = context.map_watcher.wait_for(is_due).await;
             let audits = join_all(map.unaudited_logs().take(PARALLEL_AUDITS).map(audit_one));
-            context
-                .metadata
-                .propose_and_wait(&Command::Audited(
-                    context.bucket_check.check_during(audits).await,
-                ))
-                .await;
-            context.host.sleep(failure_detector::heartbeat_interval(&map)).await;
+            let results = context.bucket_check.check_during(audits).await;
+            context.metadata.propose_and_wait(&Command::Audited(results)).await;
+            context.host.sleep(heartbeat_interval(&map)).await;
         }
     }
 }

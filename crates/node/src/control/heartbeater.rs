@@ -1,74 +1,133 @@
-//! Telling the database that this node is alive, and how it is doing.
+//! Writes this node's heartbeat to the database: that it is alive, and a report of how it is doing.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::{ClusterMap, NodeReport};
-use freshet_host::ThreadPool;
+use freshet_core::cluster::{ClusterMap, Heartbeats, NodeReport, ShardLoad};
+use freshet_host::{Instant, ThreadPool};
+use parking_lot::Mutex;
 
-use super::Controller;
+use crate::context::NodeContext;
+use crate::owner::Owner;
+use crate::relay::Relay;
+use crate::timing::control::{
+    FREE_SHARD_ENDS_PROBATION_AFTER, REPORT_BEHIND_FOR, longest_heartbeat_gap,
+};
 
-/// A shard that has been free for this long has found no node that is fit.
-const UNCLAIMED: Duration = Duration::from_millis(400);
-
-/// A node is reported as behind for this long after it last was, since a backlog comes in waves.
-const BEHIND_FOR: Duration = Duration::from_secs(2);
-
-/// Beats further apart than this are a break in this node's contact with the database.
-pub(super) fn longest_gap(map: &ClusterMap) -> Duration {
-    heartbeat_interval(map) * 4
+pub(crate) struct Heartbeater {
+    context: Arc<NodeContext>,
+    relay: Arc<Relay>,
+    owner: Arc<Owner>,
+    contact: Mutex<Option<DatabaseContact>>,
+    /// The latest measurement of the shards' loads.
+    loads: Mutex<Vec<ShardLoad>>,
+    /// When the owner was last seen to be working off a backlog.
+    last_behind: Mutex<Option<Instant>>,
 }
 
-impl Controller {
-    /// The node asks for no shards during its `probation`, unless nobody else will have them.
-    pub async fn keep_beating(self: Arc<Self>, probation: Duration) {
-        let (context, links) = (&self.context, &self.relay.peers);
-        let (begun, mut settled, mut free_since) = (context.host.now(), false, None);
-        let _loads = context.host.spawn(ThreadPool::Requests, self.clone().measure_loads());
-        loop {
-            let map = context.map();
-            let paced = context.host.sleep(heartbeat_interval(&map));
-            if context.pause_detector.is_hung() {
-                paced.await;
-                continue;
-            }
-            let now = context.host.now();
-            let has_free = !settled && map.free_shards().next().is_some();
-            free_since = has_free.then(|| free_since.unwrap_or(now));
-            let is_needed = free_since.is_some_and(|since| now - since >= UNCLAIMED);
-            settled |= (is_needed || now - begun >= probation)
-                && links.link(self.owner.epoch).is_some()
-                && links.has_tried_neighbours(&map);
-            let report = NodeReport {
-                settled,
-                unreachable: links.unreachable(&map),
-                doubted: links.suspected(),
-                stalled: context.bucket.stalled(),
-                log_lag: self.owner.stalled(),
-                behind: self.last_behind.lock().is_some_and(|at| now - at < BEHIND_FOR),
-                durable: self.owner.durable(),
-                loads: self.loads.lock().clone(),
-                ready_for: self.owner.arrivals.ready(),
-                failing: context.bucket.failing_requests(),
-            };
-            if context.metadata.write_heartbeat(self.owner.epoch, &report).await.is_ok() {
-                let (now, mut contact) = (context.host.now(), self.contact.lock());
-                let unbroken = contact.filter(|&(_, until)| now - until <= longest_gap(&map));
-                *contact = Some((unbroken.map_or(now, |(since, _)| since), now));
-            } else {
-                // Beats may be arriving though no answer does. A node that cannot hear the
-                // database adopts and releases nothing, so it must fall silent and be sealed.
-                while context.metadata.read_heartbeats().await.is_err() {
-                    context.host.sleep(heartbeat_interval(&map)).await;
-                }
-            }
-            paced.await;
+/// A period in which this node's heartbeats have reached the database without a break.
+#[derive(Clone, Copy)]
+struct DatabaseContact {
+    first: Instant,
+    last: Instant,
+}
+
+impl Heartbeater {
+    pub(super) fn new(context: Arc<NodeContext>, relay: Arc<Relay>, owner: Arc<Owner>) -> Self {
+        Self {
+            context,
+            relay,
+            owner,
+            contact: Mutex::default(),
+            loads: Mutex::default(),
+            last_behind: Mutex::default(),
         }
     }
 
-    /// Measures the shards' loads for the heartbeat, which must not wait for the locks that this takes.
-    async fn measure_loads(self: Arc<Self>) {
+    /// Sends heartbeats. During `probation` they ask for no shards, unless no other node takes them.
+    pub async fn run_forever(self: Arc<Self>, probation: Duration) -> ! {
+        let context = &self.context;
+        let peers = &self.relay.peers;
+        let begun = context.host.now();
+        // Whether the node is ready to be given shards. Once true, it stays so.
+        let mut is_settled = false;
+        let mut shard_free_since = None;
+        let _loads = context.host.spawn(ThreadPool::Requests, self.clone().measure_loads_forever());
+        loop {
+            let map = context.map();
+            let interval = context.host.sleep(heartbeat_interval(&map));
+            // A node whose request threads have hung sends no heartbeat, so that it is sealed.
+            if !context.pause_detector.is_hung() {
+                let now = context.host.now();
+                let is_shard_free = !is_settled && map.free_shards().next().is_some();
+                shard_free_since = is_shard_free.then(|| shard_free_since.unwrap_or(now));
+                let is_needed = shard_free_since
+                    .is_some_and(|since| now - since >= FREE_SHARD_ENDS_PROBATION_AFTER);
+                is_settled |= (is_needed || now - begun >= probation)
+                    && peers.link(self.owner.epoch).is_some()
+                    && peers.has_tried_neighbours(&map);
+                self.send(&map, &self.report(&map, is_settled, now)).await;
+            }
+            interval.await;
+        }
+    }
+
+    fn report(&self, map: &ClusterMap, settled: bool, now: Instant) -> NodeReport {
+        NodeReport {
+            settled,
+            unreachable: self.relay.peers.unreachable(map),
+            doubted: self.relay.peers.suspected(),
+            stalled: self.context.bucket.stalled(),
+            log_lag: self.owner.stalled(),
+            behind: self.last_behind.lock().is_some_and(|at| now - at < REPORT_BEHIND_FOR),
+            durable: self.owner.durable(),
+            loads: self.loads.lock().clone(),
+            ready_for: self.owner.arrivals.ready(),
+            failing: self.context.bucket.failing_requests(),
+        }
+    }
+
+    /// Sends one heartbeat. If that fails, returns only once the database answers again.
+    async fn send(&self, map: &ClusterMap, report: &NodeReport) {
+        let context = &self.context;
+        let interval = heartbeat_interval(map);
+        if context.metadata.write_heartbeat(self.owner.epoch, report).await.is_ok() {
+            let now = context.host.now();
+            let mut contact = self.contact.lock();
+            let unbroken = contact.filter(|it| now - it.last <= longest_heartbeat_gap(interval));
+            let first = unbroken.map_or(now, |it| it.first);
+            *contact = Some(DatabaseContact { first, last: now });
+        } else {
+            // The heartbeats may be arriving, and only the answers lost. A node that cannot hear the
+            // database adopts and releases no shards, so it must fall silent and be sealed.
+            while context.metadata.read_heartbeats().await.is_err() {
+                context.host.sleep(interval).await;
+            }
+        }
+    }
+
+    /// For how long this node's heartbeats have reached the database without a break. Another
+    /// node's silence counts against it only for that long.
+    ///
+    /// A break shows in two ways, and both are needed. No heartbeat has been answered lately: a
+    /// heartbeat that was stuck during an outage can still land at its end and look fresh. Or the
+    /// node's own entry in `heartbeats` is old: a database that answers reads can be stuck on writes.
+    pub(super) fn time_in_contact(&self, map: &ClusterMap, heartbeats: &Heartbeats) -> Duration {
+        let now = self.context.host.now();
+        let longest_gap = longest_heartbeat_gap(heartbeat_interval(map));
+        let mut contact = self.contact.lock();
+        if contact.is_some_and(|it| now - it.last > longest_gap)
+            || heartbeats.get(&self.owner.epoch).is_none_or(|own| own.age > longest_gap)
+        {
+            *contact = None;
+        }
+        contact.map_or(Duration::ZERO, |it| it.last - it.first)
+    }
+
+    /// Measures the loads in a task of its own, because that takes locks which busy request threads
+    /// hold, and a heartbeat must never wait for those.
+    async fn measure_loads_forever(self: Arc<Self>) -> ! {
         loop {
             let loads = self.owner.loads();
             *self.loads.lock() = loads;

@@ -1,15 +1,16 @@
-//! Finishing a sealed node: fence its log, write its last checkpoints, and give its shards away.
+//! The recovery of a sealed node: fence its WAL, write its last checkpoints, and give its shards to
+//! new owners. This is BookKeeper's ledger recovery, with a checkpoint at the end.
 //!
-//! Any number of nodes may do this at once. They all find the same end of the log, and only the
-//! first commit counts. One that finds a gap commits nothing, so the node stays sealed, its log is
-//! kept, and the recovery is tried again.
+//! Any number of nodes may recover one node at once. They all find the same end of the WAL, and only
+//! the first commit counts. A recovery that finds a gap in the WAL commits nothing, so the node stays
+//! sealed, its WAL is kept, and the recovery is tried again.
 
 use std::sync::Arc;
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::{Command, Job, RecoveryOutcome, Shard, WalGap};
+use freshet_core::cluster::{ClusterMap, Command, Job, RecoveryOutcome, Shard, WalGap};
 use freshet_host::Event;
-use freshet_meta::Wanted;
+use freshet_meta::{EpochRow, TableRow, Wanted};
 use freshet_storage::ObjectIdAllocator;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::SealedLog;
@@ -20,70 +21,37 @@ use crate::metadata::retry_until_answered;
 use crate::new_owners;
 use crate::wal_replay::{Scope, WalReplay};
 
-/// Returns once the node is finished, by this node or by another.
+/// Returns once the recovery of `node` has been committed, by this node or by another.
 pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
     while let Some(attempt) = context.quarantine.declare_recovery(node).await {
-        let Err(gap) = try_to_finish(&context, node).await else { return attempt.forget() };
+        let Err(gap) = try_to_recover(&context, node).await else { return attempt.forget() };
         tracing::error!(%node, damage = gap.reason, "stopped a sealed node's shards");
         context.quarantine.report_gap(attempt, Job::Recovery(node), gap).await;
     }
 }
 
-async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
-    // Both are final only once the seal is committed: the trim point, and the node's shards.
-    let (ledger, map) = context.claims.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
-    let (Some(row), Some(member)) =
-        (ledger.epoch(node).filter(|row| row.sealed), map.members.get(&node))
-    else {
-        return Ok(());
-    };
+async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
+    // The WAL's trim point and the node's set of shards are final only once the seal is committed.
+    let (snapshot, map) = context.claims.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
+    let Some(row) = snapshot.epoch(node).filter(|row| row.sealed) else { return Ok(()) };
+    let Some(member) = map.members.get(&node) else { return Ok(()) };
     let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
-    // A node without shards has no entries to lose, and needs no fences.
-    let (tables, verdict) = if shards.is_empty() {
+    // A node without shards has no entries to lose, so its WAL is neither fenced nor read.
+    let (tables, outcome) = if shards.is_empty() {
         (Vec::new(), RecoveryOutcome::Unread)
     } else {
-        // The last heartbeat is evidence of how far the log went, so it is waited for.
-        let survey =
-            retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
-        let job = Job::Recovery(node);
-        let beat = survey.get(&node);
-        let reported = beat.map_or(row.trim, |beat| beat.report.durable);
-        let sealed = SealedLog {
-            log: WalKeys { node, window: member.window },
-            trim: row.trim,
-            reported: map.jobs().gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
-            report_age: beat.map(|beat| beat.age).unwrap_or_default(),
-        };
-        let replay = WalReplay {
-            sealed,
-            lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
-            may_end_at: map.jobs().accepted_end(job),
-            had_gap: map.jobs().unaccepted_gap(job).is_some(),
-        };
-        if map.jobs().must_defer(node) {
-            let (_, end) = replay.checkpoint(context, Scope::Nothing).await?;
-            (Vec::new(), RecoveryOutcome::Deferred { trim: row.trim, end })
-        } else {
-            let name_heirs = async {
-                if !replay.had_gap {
-                    new_owners::announce(context, node, &survey).await;
-                }
-            };
-            let checkpoint = replay.checkpoint(context, Scope::All(shards.clone()));
-            let (tables, end) = join(checkpoint, name_heirs).await.0?;
-            (tables, RecoveryOutcome::Ends(end))
-        }
+        let wal = WalKeys { node, window: member.window };
+        replay_wal(context, &map, row, wal, shards.clone()).await?
     };
 
-    let survey = context.metadata.read_heartbeats().await.unwrap_or_default();
-    let heirs = new_owners::choose(&context.map(), node, &survey);
+    let heartbeats = context.metadata.read_heartbeats().await.unwrap_or_default();
     let command = Command::Finish {
         node,
-        new_owners: heirs,
-        outcome: verdict.clone(),
+        new_owners: new_owners::choose(&context.map(), node, &heartbeats),
+        outcome: outcome.clone(),
         nonce: context.host.random(),
     };
-    match (context.metadata.finish(*row, &tables, &command).await, verdict) {
+    match (context.metadata.finish(*row, &tables, &command).await, outcome) {
         (None, _) => context.host.note(Event::RecoveryOvertaken),
         (Some(_), RecoveryOutcome::Deferred { .. }) => {
             tracing::warn!(%node, "nodes died recovering this one; going on shard by shard");
@@ -95,4 +63,45 @@ async fn try_to_finish(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<()
     }
     context.map_watcher.refresh_soon();
     Ok(())
+}
+
+/// Fences and reads the WAL. Returns the tables to commit, and where the WAL ends.
+async fn replay_wal(
+    context: &Arc<NodeContext>,
+    map: &ClusterMap,
+    row: &EpochRow,
+    wal: WalKeys,
+    shards: Arc<[Shard]>,
+) -> Result<(Vec<TableRow>, RecoveryOutcome), WalGap> {
+    let node = wal.node;
+    let job = Job::Recovery(node);
+    // The node's last heartbeat shows how long its WAL must at least be, so it is worth waiting for.
+    let heartbeats =
+        retry_until_answered(&context.host, || context.metadata.read_heartbeats()).await;
+    let last_heartbeat = heartbeats.get(&node);
+    let reported = last_heartbeat.map_or(row.trim, |heartbeat| heartbeat.report.durable);
+    let replay = WalReplay {
+        sealed: SealedLog {
+            log: wal,
+            trim: row.trim,
+            reported: map.jobs().gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
+            report_age: last_heartbeat.map(|heartbeat| heartbeat.age).unwrap_or_default(),
+        },
+        lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
+        may_end_at: map.jobs().accepted_end(job),
+        had_gap: map.jobs().unaccepted_gap(job).is_some(),
+    };
+    // Earlier attempts have crashed or hung, so each new owner will replay its own shard instead.
+    if map.jobs().must_defer(node) {
+        let (_, end) = replay.checkpoint(context, Scope::Nothing).await?;
+        return Ok((Vec::new(), RecoveryOutcome::Deferred { trim: row.trim, end }));
+    }
+    let announce_new_owners = async {
+        if !replay.had_gap {
+            new_owners::announce(context, node, &heartbeats).await;
+        }
+    };
+    let checkpoint = replay.checkpoint(context, Scope::All(shards));
+    let (tables, end) = join(checkpoint, announce_new_owners).await.0?;
+    Ok((tables, RecoveryOutcome::Ends(end)))
 }

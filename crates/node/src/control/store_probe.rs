@@ -1,53 +1,62 @@
-//! Probing the store, to tell a node that is cut off from it from a store that is slow for all.
+//! Probes the store, to tell a node that is cut off from it from a store that is slow for all.
 //!
-//! A probe is an empty PUT from the vital lane, so it gets through when the node is short of CPU or
-//! the store of bandwidth. It serves both sides. A node whose requests go unanswered probes, and is
-//! only reported as cut off if that fails too. An observer probes before it seals such a node.
+//! A probe is an empty PUT from the control pool, so it gets through when the node is short of CPU or
+//! the store of bandwidth. A node probes in two cases. If its own requests go unanswered, it reports
+//! itself as stalled only once the probes fail too. If another node reports a stall, this node seals
+//! it only once its own probes have shown that the store works.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
-use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
+use crate::context::NodeContext;
 use crate::owner::Owner;
+use crate::timing::control::{
+    PROBE_STORE_AFTER_OWN_SILENCE, PROBE_STORE_AFTER_PEER_STALL_FOR, STORE_PROBE_INTERVAL,
+    STORE_PROBE_TIMEOUT,
+};
 
-/// A stall that a survey has shown is a reason to probe for this long.
-const DOUBT_LASTS: Duration = Duration::from_secs(3);
-
-#[derive(Default)]
 pub(super) struct StoreProbe {
-    /// Since when every probe has succeeded.
-    well_since: Mutex<Option<Instant>>,
-    /// When the latest survey was taken, if it shows a stalled node.
-    stall_seen: Mutex<Option<Instant>>,
+    context: Arc<NodeContext>,
+    owner: Arc<Owner>,
+    /// Since when every probe has succeeded. `None` while the node has no reason to probe.
+    healthy_since: Mutex<Option<Instant>>,
+    /// When the heartbeats were last read, if they showed a node that may be stalled.
+    stall_seen_at: Mutex<Option<Instant>>,
 }
 
 impl StoreProbe {
-    pub fn note_survey(&self, survey: &Heartbeats, now: Instant) {
-        let has_stall = survey.values().any(|heartbeat| heartbeat.report.may_be_stalled());
-        *self.stall_seen.lock() = has_stall.then_some(now);
+    pub fn new(context: Arc<NodeContext>, owner: Arc<Owner>) -> Self {
+        Self { context, owner, healthy_since: Mutex::default(), stall_seen_at: Mutex::default() }
     }
 
-    /// For how long the store has answered every probe, and taken this node's own log.
-    pub fn well_for(&self, now: Instant) -> Duration {
-        self.well_since.lock().map_or(Duration::ZERO, |since| now - since)
+    pub fn note_heartbeats(&self, heartbeats: &Heartbeats) {
+        let has_stall = heartbeats.values().any(|heartbeat| heartbeat.report.may_be_stalled());
+        *self.stall_seen_at.lock() = has_stall.then_some(self.context.host.now());
     }
 
-    pub async fn run(&self, owner: &Owner) {
-        let (host, bucket) = (&owner.context.host, &owner.context.bucket);
+    /// For how long the store has answered every probe, and kept up with this node's own WAL.
+    pub fn healthy_for(&self, now: Instant) -> Duration {
+        self.healthy_since.lock().map_or(Duration::ZERO, |since| now - since)
+    }
+
+    pub async fn run_forever(self: Arc<Self>) -> ! {
+        let NodeContext { host, bucket, .. } = &*self.context;
         loop {
-            let seen = self.stall_seen.lock().filter(|&at| host.now() - at < DOUBT_LASTS);
-            let is_in_doubt = seen.is_some() || bucket.stalled() > STORE_STALL_TIMEOUT / 4;
-            let is_well = is_in_doubt
-                && host.timeout(STORE_STALL_TIMEOUT / 2, bucket.probe()).await == Some(true)
-                && owner.stalled() < STORE_STALL_TIMEOUT / 2;
+            let is_recent = |at| host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;
+            let must_probe = self.stall_seen_at.lock().is_some_and(is_recent)
+                || bucket.stalled() > PROBE_STORE_AFTER_OWN_SILENCE;
+            let is_healthy = must_probe
+                && host.timeout(STORE_PROBE_TIMEOUT, bucket.probe()).await == Some(true)
+                && self.owner.stalled() < STORE_PROBE_TIMEOUT;
             {
-                let mut since = self.well_since.lock();
-                *since = is_well.then(|| since.unwrap_or(host.now()));
+                let mut since = self.healthy_since.lock();
+                *since = is_healthy.then(|| since.unwrap_or(host.now()));
             }
-            host.sleep(STORE_STALL_TIMEOUT / 8).await;
+            host.sleep(STORE_PROBE_INTERVAL).await;
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::cluster::RETRIES_BEFORE_QUARANTINE;
+use freshet_core::timing::{STORE_STALL_TIMEOUT, heartbeat_interval, late_after};
 
 // Calls to the database.
 
@@ -82,3 +83,120 @@ pub const STOPPED_JOB_RETRY_WAIT: DoublingWait =
 pub const JOB_OVERDUE_AFTER: Duration = Duration::from_secs(15);
 /// How often a job that waits for permission to run, or for its retry, looks at the map again.
 pub const JOB_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+// Heartbeats.
+
+/// The longest time between two answered heartbeats that still counts as unbroken contact with the
+/// database. It is shorter than the silence at which a node is late, so an outage of the database
+/// that makes other nodes look late always breaks the observer's own contact too.
+pub const fn longest_heartbeat_gap(heartbeat_interval: Duration) -> Duration {
+    heartbeat_interval.saturating_mul(4)
+}
+const _: () =
+    assert!(longest_heartbeat_gap(heartbeat_interval(1)).as_millis() < late_after(1).as_millis());
+
+/// For how long a node that has been sealed asks for no shards, in case the cause is still there.
+pub const PROBATION: Duration = Duration::from_secs(3);
+/// A node on probation asks for shards after all once one has been free for this long. The
+/// coordinator would have assigned it within a few heartbeats if any other node were fit.
+pub const FREE_SHARD_ENDS_PROBATION_AFTER: Duration = Duration::from_millis(400);
+/// For how long a node reports itself as behind after it last was, since a backlog comes in waves.
+pub const REPORT_BEHIND_FOR: Duration = Duration::from_secs(2);
+
+// The failure detector and failover.
+
+/// Each node's contribution to the interval at which a node reads all heartbeats. It holds the
+/// cluster to about 50 reads a second, besides those of the coordinator and its backups.
+pub const HEARTBEAT_READ_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
+
+/// The least that the failure detector sleeps between rounds, so that it never spins.
+pub const fn shortest_detector_sleep(heartbeat_interval: Duration) -> Duration {
+    divided(heartbeat_interval, 10)
+}
+
+/// The most that the failure detector sleeps between rounds. It bounds how late a refused
+/// connection, or another node's seal, is acted on.
+pub const fn longest_detector_sleep(heartbeat_interval: Duration) -> Duration {
+    divided(heartbeat_interval, 3)
+}
+
+/// For how long a running recovery counts against the node's share of recoveries. One that takes
+/// longer may be stuck for good, as on a WAL that this release cannot read.
+pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
+
+// The store probe.
+
+/// How long the store must have answered none of a node's requests before the node probes it.
+pub const PROBE_STORE_AFTER_OWN_SILENCE: Duration = divided(STORE_STALL_TIMEOUT, 4);
+/// For how long a node probes the store after the heartbeats have shown a stalled node. The limit
+/// matters only if the heartbeats can then no longer be read.
+pub const PROBE_STORE_AFTER_PEER_STALL_FOR: Duration = Duration::from_secs(3);
+/// The pause between probes, and between looks at whether there is a reason to probe.
+pub const STORE_PROBE_INTERVAL: Duration = divided(STORE_STALL_TIMEOUT, 8);
+/// How long a probe, or a write to the node's own WAL, may take for the store to count as healthy.
+pub const STORE_PROBE_TIMEOUT: Duration = divided(STORE_STALL_TIMEOUT, 2);
+// A node's first probe has its answer before the node would report itself as stalled.
+const _: () = assert!(
+    PROBE_STORE_AFTER_OWN_SILENCE.as_millis()
+        + STORE_PROBE_INTERVAL.as_millis()
+        + STORE_PROBE_TIMEOUT.as_millis()
+        < STORE_STALL_TIMEOUT.as_millis()
+);
+
+// The coordinator.
+
+/// How long the coordinator's backups leave it to assign free shards, which is several of its rounds.
+pub const BACKUP_COORDINATOR_DELAY: Duration = Duration::from_millis(500);
+/// How long moves for balance wait after a failover, so that the new owners can report their loads.
+pub const BALANCE_PAUSE_AFTER_FAILOVER: Duration = Duration::from_secs(1);
+/// The longest that moves for balance wait. A node that stays behind may need to give up shards.
+pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
+/// The wait before each sweep of the bucket, so that its listing does not compete with the failover
+/// that called for it, and so that one sweep serves a series of failures.
+pub const SWEEP_DELAY: Duration = Duration::from_secs(10);
+/// The longest time between looks at the sweep schedule, and so the most that a sweep is late.
+pub const LONGEST_SWEEP_TICK: Duration = Duration::from_secs(60);
+
+// The pause detector.
+
+/// The period of the timer on each watched thread pool. It is long, so that an idle node stays idle.
+pub const PAUSE_DETECTOR_TICK: Duration = Duration::from_millis(500);
+/// A gap between ticks on the control pool that shows that the whole process was paused. By then the
+/// node has probably been sealed.
+pub const PAUSED_TICK_GAP: Duration = Duration::from_millis(1500);
+/// A delay of a tick on the request pool that shows that the node is busy.
+pub const BUSY_TICK_DELAY: Duration = Duration::from_millis(200);
+/// A delay of a tick on the request pool that shows that the pool has hung. However busy a node is,
+/// its tasks take turns far more often than this.
+pub const HUNG_TICK_DELAY: Duration = Duration::from_secs(4);
+const _: () = assert!(PAUSED_TICK_GAP.as_millis() > PAUSE_DETECTOR_TICK.as_millis());
+const _: () = assert!(HUNG_TICK_DELAY.as_millis() > BUSY_TICK_DELAY.as_millis());
+
+// Shutdown.
+
+/// The time over which the drains of a whole cluster are spread. Nodes that are stopped together
+/// hand off in turn, so that few requests wait at any moment.
+pub const DRAIN_SPREAD: Duration = Duration::from_secs(16);
+/// The longest that a drain takes. Shards that have not left by then are recovered, as if the node
+/// had died.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// The longest that a leaving node spends on sealing and recovering its own epoch. After that it
+/// exits, and its peers recover it like any node that has died.
+pub const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
+// The last node in turn still has time to hand off.
+const _: () = assert!(DRAIN_SPREAD.as_millis() < DRAIN_TIMEOUT.as_millis());
+
+// Defaults of `NodeConfig`.
+
+/// The default interval between checkpoints. It bounds the WAL that a failover has to replay.
+pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+/// The default time within which the space of deleted records is reclaimed. A day spares compactions.
+pub const DEFAULT_RECLAIM_WITHIN: Duration = Duration::from_secs(24 * 3600);
+/// The default interval between sweeps. Orphans are rare, and a sweep lists the whole bucket.
+pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(24 * 3600);
+/// The default time after which an unused stream is evicted from memory.
+pub const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(3600);
+
+const fn divided(duration: Duration, by: u32) -> Duration {
+    duration.checked_div(by).expect("the divisor is not zero")
+}

@@ -1,0 +1,73 @@
+//! The coordinator's sweep of the bucket: a mark-and-sweep garbage collection of orphans.
+//!
+//! Owners delete their own garbage as they go. An orphan is an object that nothing refers to and
+//! that no live owner knows of, such as a table whose writer crashed before committing it.
+
+use std::sync::Arc;
+
+use freshet_core::NameHash;
+use freshet_core::cluster::ClusterMap;
+use freshet_host::Event;
+use freshet_meta::Wanted;
+use freshet_storage::gc::Inventory;
+
+use crate::context::NodeContext;
+use crate::owner::Owner;
+use crate::sweep_schedule::SweepSchedule;
+use crate::timing::control::SWEEP_DELAY;
+
+pub(super) struct BucketSweeper {
+    pub context: Arc<NodeContext>,
+    pub owner: Arc<Owner>,
+}
+
+impl BucketSweeper {
+    /// While this node is the coordinator, sweeps once a period. Crashes are what leaves orphans, so
+    /// it also sweeps whenever a node has gone, or a recovered WAL no longer has to be kept.
+    pub async fn run_forever(self) -> ! {
+        let context = &self.context;
+        let mut schedule = SweepSchedule::new(context);
+        let is_coordinator = |map: &ClusterMap| map.coordinator() == Some(self.owner.epoch);
+        loop {
+            let before = context.map_watcher.wait_for(is_coordinator).await;
+            context.host.sleep(context.config.sweep_every.min(SWEEP_DELAY)).await;
+            let kept_wals = context.map().kept_logs();
+            self.sweep().await;
+            let may_have_new_orphans = |now: &ClusterMap| {
+                before.members.keys().any(|node| !now.members.contains_key(node))
+                    || !kept_wals.is_empty() && !kept_wals.is_subset(&now.kept_logs())
+                    || now.to_recover().next().is_some()
+            };
+            let next_period = async { while !schedule.tick().await.includes(NameHash(0)) {} };
+            tokio::select! {
+                biased;
+                _ = context.map_watcher.wait_for(may_have_new_orphans) => {}
+                () = next_period => {}
+            }
+        }
+    }
+
+    async fn sweep(&self) {
+        let context = &self.context;
+        let inventory = context.bucket_check.check_during(Inventory::take(&context.bucket)).await;
+        let (snapshot, map) = context.claims.trusted_snapshot(&Wanted::Everything).await;
+        context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
+        let orphans = inventory.orphans(&snapshot, &map);
+        // A sealed node would count its own progress marker as an orphan, and that may be the last.
+        if orphans.count() == 0 || snapshot.epoch(self.owner.epoch).is_none_or(|own| own.sealed) {
+            return;
+        }
+        // The markers go first, so that no database that still needs the orphans can use the bucket.
+        futures::join!(
+            context.rollback_check.cover_commits(&inventory.markers, &snapshot),
+            self.owner.save_mark(&snapshot)
+        );
+        context.bucket_check.check().await;
+        if !context.claims.is_still_held(&snapshot).await {
+            return;
+        }
+        orphans.clear(&context.bucket).await;
+        (0..orphans.count()).for_each(|_| context.host.note(Event::OrphanCollected));
+        tracing::info!(objects = orphans.count(), "swept the bucket");
+    }
+}
