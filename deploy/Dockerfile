@@ -4,11 +4,11 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked && strip --strip-debug target/release/freshet
+RUN cargo build --profile dist --locked && strip --strip-debug target/dist/freshet
 
 FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
-COPY --from=build /src/target/release/freshet /usr/local/bin/
+COPY --from=build /src/target/dist/freshet /usr/local/bin/
 # Only a node with no --sql and no --store writes here.
 RUN install -d -o 10001 -g 10001 /var/lib/freshet
 WORKDIR /var/lib/freshet

@@ -141,8 +141,7 @@ checkpoint looks up each stream once and not for each entry. The gain is within 
 
 LTO also took a plain append from 33.5 to 30.8 and from 40.0 to 36.6. A release now builds in four
 minutes on eight cores, and in over two after a change, in place of 20 s. Tests and the simulation have
-profiles of their own. For quick turns, set `CARGO_PROFILE_RELEASE_LTO=false` and
-`CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`.
+profiles of their own. These settings have since become the `dist` profile, and `--release` has no fat LTO.
 
 Not tried: letting a batch's items bypass the relay when this node owns them. That could save at most
 the relay's 14%, and the relay is what keeps them in order, and sends them again, through a handoff.
