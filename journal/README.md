@@ -1,0 +1,89 @@
+# The journal
+
+Each entry records a problem, the options with their numbers, and what failed. Its line here states what was
+decided. Entries keep the names and paths of the day on which they were written. Their figures name the build
+where it matters: "with LTO" is today's `dist` profile, and "without LTO" is today's `release`.
+
+## The write-ahead log and failover
+
+- [Carry](carry.md): each WAL object repeats the batches that are not yet durable, so one slow PUT delays no append.
+- [A model of sealing](sealing-model.md): garbage collection keeps at least as many slots as any sealer may fence.
+- [Holes in the starting design](holes-in-the-design.md): each upload attempt has its own key, each commit states a floor for garbage collection, and other safeguards that the design lacked.
+- [Failover time](failover-time.md): a failover overlaps its round trips to the store, and sends each fence twice.
+- [No LIST in a failover](marks-off-the-failover.md): progress markers are listed only when the database may have been restored.
+- [Recovering a long log](recovery-memory.md): recoveries share one memory budget, and replay a range of batches at a time.
+- [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
+- [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. On busy machines this still misses.
+- [Sending a change again](sending-again.md): a relay may repeat a change unless the stream's name has been deleted since.
+- [Placement](placement.md): shards move and split by a pure function of the cluster map and the heartbeats.
+
+## Streams and their storage
+
+- [A stream's state is a sum](heads-are-sums.md): a run holds only what its part of the log added, so recovery loads no stream.
+- [Producers are rows](producers-are-rows.md): a stream's producers lie in rows of bounded size, which are read on demand.
+- [Stream objects](stream-objects.md): a stream gets an object of its own once one compaction holds 256 KiB of it.
+- [Forks](forks.md): a source keeps a named reference for each fork, and drops it only on the word of the fork's owner.
+- [Listing and retention](listing.md): a listing reads the runs and the durable log, and there is no index of names.
+- [TTLs and tails](ttl-and-tails.md): the owner logs that readers have come and gone, so a tailed stream does not expire.
+- [Large bodies](large-bodies.md): a record may be as large as a body, 8 MiB.
+
+## The database
+
+- [SQL statements](sql-statements.md): each write is one message, so a paused node holds no lock.
+- [PostgreSQL's failover](database-failover.md): a node probes for the primary in the background, and acts on no commit that the standby lacks.
+- [Restored command logs](restored-logs.md): the database keeps a running hash of the commands, which tells a restored log from the real one.
+- [Copies](copies.md): a chain of claims ties a bucket to its database, so a copy of either cannot harm the original.
+
+## Damage
+
+- [Damaged logs](damaged-logs.md): a recovery that finds a gap commits nothing, and the log is kept for another attempt.
+- [Damaged runs](damaged-runs.md): compaction works around a damaged run until it is restored or its loss is accepted.
+- [Quarantine](quarantine.md): a node declares a job before it starts, and a job that keeps crashing nodes is suspended.
+- [Panics](panics.md): a filter's seeds depend on a hash of all its names, so chosen names cannot crash a node.
+- [Credentials and full disks](credentials-and-full-disks.md): credentials are refreshed in the background, and a full disk refuses appends but still allows deletions.
+
+## Overload
+
+- [Admission](admission.md): an overloaded node makes clients wait, and refuses only those that would give up.
+- [Store congestion](store-congestion.md): one congestion controller, with a window for each priority, paces all requests to the store.
+- [Noisy neighbours](noisy-neighbours.md): cold loads, reads and listings queue for the store round robin by tenant.
+- [Refusals feed themselves](refusals-feed-themselves.md): a refusal costs 0.4 of an append, so retries can sustain an overload. This led to admission by waiting.
+- [Refusing early](refusing-early.md): memory pools and a fair queue bound each tenant. Waiting has replaced its refusals.
+- [A node short of CPU](overload.md): the log and the peer links must not queue behind clients' requests. Its mechanisms have been replaced.
+
+## HTTP, clients and security
+
+- [What a client can make a node hold](http-door.md): unsent frames are counted, and a connection that leaves one unread is closed.
+- [Tokens](tokens.md): tokens are signed with public-key cryptography, verified once, and cached.
+- [Browsers](browsers.md): stored pages are sandboxed, caches vary by token, and a node without tokens admits only loopback origins.
+- [Offsets](offsets.md): a record's number is the first half of an offset, since a client does arithmetic on the second.
+- [Event IDs](event-ids.md): each SSE data event has an ID, so that an `EventSource` resumes by itself.
+- [Stock producers](stock-producers.md): the protocol's own producers get a small `fetch` wrapper that retries.
+- [The Rust client's producer](client-producer.md): each outbox of unacknowledged records takes a new producer epoch.
+- [First use](first-use.md): what got in the way of a newcomer was mostly words, and those were changed.
+
+## CPU, memory and scale
+
+- [Threads](threads.md): streams lie under 128 locks on a shared runtime, and no shard has a task of its own.
+- [The cost of an append](cost-per-append.md): fat LTO is kept, and a record in a batch misses its target of an eighth of an append.
+- [Fan-out](fan-out.md): SSE reaches 10,000 readers within 50 ms; long-polls missed that on a busy machine.
+- [Metrics](metrics.md): each thread counts its own requests, and a scrape adds them up.
+- [Idle memory](idle-memory.md): jemalloc replaces mimalloc, which brings an idle stream to 8 bytes.
+- [Memory under load](memory-under-load.md): caches drop a table's blocks with the table, and nodes use no huge pages.
+- [The baseline](baseline.md): versions are measured against `4cf0f4d`, the first that worked end to end.
+- [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.
+- [A thousand nodes](a-thousand-nodes.md): one PostgreSQL behind PgBouncer serves 1,000 nodes with about one core.
+
+## Testing
+
+- [The simulation](simulation.md): the real node runs on a deterministic executor of our own, not on a paused tokio.
+- [A seed must replay](simulation-replay.md): every run has a digest, and `--repeat` demands that three runs agree.
+- [The simulation at peak](simulation-at-peak.md): simulated work costs CPU time and bandwidth, so overload can be simulated.
+- [Rules and their tests](rules-and-tests.md): each rule of the design has a test that fails when the rule is taken out.
+- [Fuzzing](fuzzing.md): an input says what lies behind the checksums, and the target uses it as a node would.
+- [Real faults](real-faults.md): safety is judged through every node, and time only through those that were not hurt.
+- [Failing at peak](failing-at-peak.md): fault tests use aged clusters, pinned cores, heavy load and clients that time out.
+- [Kinds of client](kinds-of-client.md): the scenarios at peak mix impatient, stock and batching clients.
+- [The promise check](promise-check.md): a suite written from the documents alone holds real clusters to them.
+- [The load generator](load-generator.md): a record's bytes are a function of its stream and number, so all are checked without a history.
+- [The lab's processes](lab-processes.md): the kernel ends the lab's children with it, and ports are claimed by name.
