@@ -5,8 +5,14 @@
 **Method.** Each rule of the design was split into its clauses, and each clause was taken out of the
 code by a small mutation. All were run, and in each the test named below failed. It passes
 without the mutation, and runs in `scripts/test`. To need only one build, nearly all were compiled
-in together, each behind a test of an environment variable. None is in the repository: to repeat one,
-make the change by hand and run `cargo test --workspace` with the test's name.
+in together, each behind a test of an environment variable.
+
+**What is scripted.** `scripts/mutate` repeats the 33 mutations in [`testing/mutations.toml`](../testing/mutations.toml),
+which are those that bear most directly on P1 to P5. They come from the tables on ownership, the write-ahead log, sealing,
+reads, storage and sending again, with the one on heartbeats and two new ones on producers' counters and epochs.
+**Every other row is not scripted:** that includes all on clocks, PostgreSQL, marks and restored databases, quarantine
+and damaged runs. Those were run by hand, and their files, functions and tests have the names that they had at `3968155`
+or before. To repeat one, add it to that file.
 
 **Why not just the simulation?** It notices many of these (see `simulation.md`), but some in only 5
 seeds of 1,000, and any change to the node sends a seed another way. So tests were written for the purpose,

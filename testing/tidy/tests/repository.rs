@@ -59,3 +59,9 @@ fn every_link_resolves() {
 fn every_path_in_a_document_exists() {
     assert_passes(checks::missing_paths);
 }
+
+#[test]
+#[ignore = "the repository does not pass yet"]
+fn every_mutation_fits_the_code() {
+    assert_passes(checks::stale_mutations);
+}

@@ -3,12 +3,14 @@
 mod documents;
 mod durations;
 mod import_cycles;
+mod mutations;
 mod retired_words;
 mod types;
 
 pub use documents::{broken_links, missing_paths, unindexed_journal_entries};
 pub use durations::stray_durations;
 pub use import_cycles::import_cycles;
+pub use mutations::stale_mutations;
 pub use retired_words::retired_words;
 pub use types::{duplicate_type_names, stray_methods};
 
@@ -27,4 +29,5 @@ pub const ALL: &[Check] = &[
     unindexed_journal_entries,
     broken_links,
     missing_paths,
+    stale_mutations,
 ];
