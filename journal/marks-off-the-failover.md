@@ -27,7 +27,7 @@ database itself has restarted or failed over.
 One listing is enough only if no mark that somebody acts on can land after it. So whoever saves a mark now looks for the next claim, and
 asks the database again, before it serves or deletes. If neither has changed, the mark landed before any restore. If not, the node
 decides anew. The old order, which checked beside the PUT, had that race too
-(`nothing_is_deleted_on_a_mark_that_lands_after_a_restore`).
+(`nothing_is_deleted_on_a_marker_that_lands_after_a_restore`).
 
 ## A wrong step
 

@@ -111,7 +111,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Each creation has a new ID | `node/owner/accept.rs` | `call` is the default | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
 | It is in objects' keys | `storage/keys.rs` | `stream_object` writes the default ID | `each_creation_of_a_name_has_an_id_of_its_own_in_the_keys_of_its_objects` | new |
 | And in ETags | `http/streams/read.rs` | `entity_tag` writes the default ID | `a_stream_that_is_created_again_shares_no_entity_tag_with_the_last` | new |
-| Only a merge from the oldest run drops a tombstone | `storage/merge/output.rs` | `add` ignores `from_oldest` | `a_tombstone_outlives_a_merge_that_leaves_out_an_older_run` | new |
+| Only a merge from the oldest run drops a tombstone | `storage/merge/output.rs` | `add` ignores `from_oldest` | `a_tombstone_outlives_a_compaction_that_leaves_out_an_older_run` | new |
 | What is referred to stays | `storage/collect.rs` | `orphans` ignores `referred` | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
 | Also if only another node's shard refers to it | `node/owner/litter.rs` | `tidy` ignores the ledger's tables | `a_checkpoint_stays_while_a_shard_of_another_node_refers_to_it` | new |
 | What a future commit may refer to stays | `storage/collect.rs` | `orphans` ignores the floor | `a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it` | new |
@@ -122,8 +122,8 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | A reader that meets a 404 reloads | `node/owner/load.rs` | `diagnose` without the arm for `!is_current()` | `a_reader_whose_object_is_deleted_under_it_reads_again` | new |
 | A new epoch has a mark | `node/life.rs` | Delete the mark after the store's probe | `a_database_that_has_forgotten_a_join_is_refused` | new |
 | An owner marks before it deletes | `node/owner/litter.rs` | `tidy` without `save_mark` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
-| So does a sweep | `node/watch/steward.rs` | `sweep` without `save_mark` | `a_database_that_has_forgotten_a_node_whose_mark_was_swept_is_refused` | new |
-| A mark has the manifests | `node/owner/marks.rs` | `Manifests` is empty | `a_mark_holds_the_manifests_that_a_lost_database_had` | new |
+| So does a sweep | `node/watch/steward.rs` | `sweep` without `save_mark` | `a_database_that_has_forgotten_a_node_whose_marker_was_swept_is_refused` | new |
+| A mark has the manifests | `node/owner/marks.rs` | `Manifests` is empty | `a_marker_holds_the_manifests_that_a_lost_database_had` | new |
 | A start checks the marks | `node/life.rs` | Without either `check_marks` | `a_database_from_an_old_backup_is_refused_and_nothing_is_deleted` | old |
 | So does a seal | `node/watch/recovery.rs` | Without `check_marks` | `no_seal_is_finished_on_a_database_that_is_behind` | new |
 | So does a sweep | `node/watch/steward.rs` | `checked_ledger` is given no marks | `no_sweep_is_made_on_a_database_that_is_behind` | new |
@@ -151,11 +151,11 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Peers probe for a stalled node | `node/watch/mod.rs` | `well` is false | `an_owner_that_cannot_reach_the_store_loses_its_shards_to_an_idle_peer` | new |
 | Of a broken pair, the younger goes | `core/cluster/suspicion.rs` | `>=` in `blame` | `of_one_broken_pair_the_younger_goes_and_cannot_come_back_for_the_other` | old |
 | Doubts count in the blame | `core/cluster/suspicion.rs` | `doubted` is empty | `a_node_that_is_cut_from_its_peers_takes_none_of_them_with_it` (34 of 200 seeds) | new |
-| An heir checks that its handoff is still in the log | `node/marks.rs` | `map_of` without `check_history` | `an_heir_that_hears_no_more_of_the_log_learns_from_the_ledger_that_its_handoff_is_lost` | new |
+| An heir checks that its handoff is still in the log | `node/marks.rs` | `map_of` without `check_history` | `a_new_owner_that_hears_no_more_of_the_log_learns_from_a_snapshot_that_its_handoff_is_lost` | new |
 | A log with no news is still compared | `node/follower.rs` | `apply` gives `Ok` if `end == known.position` | `a_log_that_brings_no_news_is_refused_if_it_is_another` | new |
 | News is compared before it is believed | `node/follower.rs` | `apply` without `check_history` at `end` | `the_news_of_another_log_never_reaches_the_map` | new |
 | A snapshot must continue the node's map | `node/follower.rs` | `apply` without `check_history` at `known.position` | `a_running_node_refuses_the_snapshot_of_another_log` | new |
-| A peer's map must continue the node's own | `node/follower.rs` | `adopt` compares only positions | `an_heir_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer` | new |
+| A peer's map must continue the node's own | `node/follower.rs` | `adopt` compares only positions | `a_new_owner_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer` | new |
 | An adoption ends on the log on which it began | `node/owner/adoption.rs` | Always `is_sound` | `an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_reach` | new |
 | A recovery commits only to the row that it read | `meta/database.rs` | `EpochRow::preempted` never gives `Behind` | `a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkpoint` | new |
 | Rival recoveries leave different logs | `node/watch/recovery.rs` | `nonce` is 0 | `a_recovery_that_lands_late_in_a_restored_log_does_not_pass_for_the_one_that_won` | new |
@@ -171,7 +171,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Rule | File | Mutation | Test that fails | |
 |---|---|---|---|---|
 | No change is repeated across a deletion | `core/stream/rules.rs` | `decide` ignores `first_sent` | `a_change_sent_again_never_reaches_a_later_stream_even_if_the_tombstone_is_gone` | old |
-| Even once the tombstone is gone | `storage/merge/output.rs` | `forgotten` is not raised | `an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone` | new |
+| Even once the tombstone is gone | `storage/merge/output.rs` | `forgotten` is not raised | `an_append_sent_again_misses_a_later_stream_after_a_compaction_has_dropped_the_tombstone` | new |
 | A create knows its own work | `core/stream/rules.rs` | Without the arm for `context.call` | `a_create_that_is_sent_again_knows_its_own_stream` | new |
 | A plain append is never stored twice | `node/relay/held.rs` | `take_back` takes every call for repeatable | `appends_in_flight_at_a_crash_succeed_once_and_in_order` | new |
 | Not if its owner's log is collected | `node/relay/fates.rs` | Absent, however little was read | `a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_it` | new |
@@ -179,7 +179,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | Nor is it sent again out of order | `node/relay/fates.rs` | `overtaken` is false | `an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_change` | new |
 | Nor behind a deletion | `node/relay/fates.rs` | `overtaken` ignores `was_removed` | `an_append_that_was_refused_unheard_does_not_undo_a_deletion_that_went_unheard_too` | new |
 | Nor by a relay that has joined again | `node/relay/fates.rs` | `last_call` ignores `own` | `a_relay_that_has_joined_again_still_knows_its_later_changes` | new |
-| A change is not sent again behind its series | `node/relay/series.rs` | `follow` marks nothing | `a_change_that_found_no_stream_spares_the_one_that_its_series_went_on_to_create` | new |
+| A change is not sent again behind its series | `node/relay/series.rs` | `follow` marks nothing | `a_change_that_found_no_stream_spares_the_one_that_a_later_ordered_call_created` | new |
 | An early call is parked | `node/owner/accept.rs` | `turn_back` in place of parking | `no_check_from_before_a_request_counts_however_recent` | new |
 | Changes queue by name | `node/relay/calls.rs` | `submit`, and `attend_to` in `held.rs`, send past earlier changes | `changes_keep_their_order_while_shards_move` | old |
 | A new link ends the old | `node/peer/listen.rs` | Without `earlier.outbox.close()` | `a_first_sending_cannot_arrive_after_the_second` | new |
@@ -225,7 +225,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | A salvage has a new epoch | `node/owner/handoff.rs` | No handoff, and `strategy` salvages at once | `no_head_in_memory_outlives_a_salvage_that_changes_it` | new |
 | Which is read-only | `node/owner/holdings.rs` | No `read_only` | `damage_that_arrives_during_a_salvage_costs_no_new_append` | new |
 | A fork's readers get past a loss | `node/relay/inherited.rs` | `explain` gives `Damaged` | `readers_of_forks_get_past_a_source_that_was_lost_whole` | new |
-| And lose no more than is gone | `core/stream/fork/rules.rs` | `lend` never gives `Trimmed` | `a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed` | new |
+| And lose no more than is gone | `core/stream/fork/rules.rs` | `lend` never gives `Trimmed` | `a_fork_whose_fork_ref_is_lost_loses_only_what_its_source_has_trimmed` | new |
 
 ## Long logs, database hosts and floods
 

@@ -30,7 +30,7 @@ impl Page {
         let count = |name, help, count: usize| self.gauge(name, help, count as f64);
         count("shards", "Shards that this node owns.", now.shards);
         count("runs", "Runs in those shards.", now.runs);
-        count("merges_due", "Merges that are running or waiting for a turn.", now.merges_due);
+        count("merges_due", "Merges that are running or waiting for a turn.", now.compactions_due);
         count("warm_streams", "Streams whose heads are in memory.", now.warm_streams);
         count("readers", "Live reads that this node serves.", now.readers);
         let help = "The age of the oldest batch that is not durable.";
@@ -47,12 +47,13 @@ impl Page {
     fn memory(&self, now: &Gauges) {
         let used = [
             ("heads", now.head_bytes),
-            ("log", now.unchecked_bytes),
+            ("log", now.uncheckpointed_bytes),
             ("cache", now.cached_bytes as usize),
             ("waiting", now.waiting_bytes),
         ];
         self.gauges("memory_bytes", "Memory that the node accounts for.", "pool", &used);
-        let limits = [("log", now.unchecked_limit_bytes), ("waiting", now.waiting_limit_bytes)];
+        let limits =
+            [("log", now.uncheckpointed_limit_bytes), ("waiting", now.waiting_limit_bytes)];
         self.gauges("memory_limit_bytes", "Where a pool begins to refuse.", "pool", &limits);
     }
 

@@ -63,7 +63,7 @@ pub struct Tuning {
     pub cached_producers: usize,
     pub sizes: TableSizes,
     /// How many runs of one size tier a compaction combines.
-    pub merge_fan_in: usize,
+    pub compaction_fan_in: usize,
     /// The size up to which all runs count as being of the lowest tier.
     pub lowest_tier_bytes: u64,
     /// The number of commands between snapshots of the cluster map.
@@ -102,7 +102,7 @@ impl Default for Tuning {
             inline_producers: 8,
             cached_producers: 256,
             sizes: TableSizes::default(),
-            merge_fan_in: 6,
+            compaction_fan_in: 6,
             lowest_tier_bytes: 256 << 10,
             snapshot_every: 500,
         }
@@ -112,7 +112,7 @@ impl Default for Tuning {
 impl NodeConfig {
     pub(crate) fn tiers(&self) -> Tiers {
         Tiers {
-            fan_in: self.tuning.merge_fan_in,
+            fan_in: self.tuning.compaction_fan_in,
             lowest_bytes: self.tuning.lowest_tier_bytes,
             reclaim_within: self.reclaim_within,
         }

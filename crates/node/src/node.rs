@@ -50,13 +50,16 @@ pub struct Gauges {
     /// The sorted runs of all the shards.
     pub runs: usize,
     /// The compactions that are running or waiting to run.
-    pub merges_due: usize,
+    #[serde(rename = "merges_due")]
+    pub compactions_due: usize,
     /// The streams whose heads are in memory.
     pub warm_streams: usize,
     pub head_bytes: usize,
     /// The size of the WAL entries that no checkpoint holds yet.
-    pub unchecked_bytes: usize,
-    pub unchecked_limit_bytes: usize,
+    #[serde(rename = "unchecked_bytes")]
+    pub uncheckpointed_bytes: usize,
+    #[serde(rename = "unchecked_limit_bytes")]
+    pub uncheckpointed_limit_bytes: usize,
     pub cached_bytes: u64,
     /// The memory of the requests that wait for their answers.
     pub waiting_bytes: usize,
@@ -102,8 +105,8 @@ impl Node {
         self.streams(Tenant::DEFAULT).call(name, op)
     }
 
-    pub fn series(&self) -> OrderedCalls {
-        self.streams(Tenant::DEFAULT).series()
+    pub fn ordered_calls(&self) -> OrderedCalls {
+        self.streams(Tenant::DEFAULT).ordered_calls()
     }
 
     pub async fn fork(&self, name: StreamName, fork: Fork) -> Outcome {
@@ -133,7 +136,7 @@ impl Node {
     }
 
     /// Every node's heartbeat, as this node last read them.
-    pub fn survey(&self) -> Arc<Heartbeats> {
+    pub fn heartbeats(&self) -> Arc<Heartbeats> {
         self.supervisor.controller().map(|controller| controller.heartbeats()).unwrap_or_default()
     }
 
@@ -188,7 +191,7 @@ impl Node {
             cached_bytes: context.run_reader.cached_bytes(),
             waiting_bytes: context.admission.requests.memory().used(),
             readers: relay.subscriptions.count_readers(),
-            unchecked_limit_bytes: context.config.log_bytes(),
+            uncheckpointed_limit_bytes: context.config.log_bytes(),
             waiting_limit_bytes: context.admission.requests.memory().limit(),
             store_silence_s: context.bucket.stalled().as_secs_f64(),
             database_silence_s: self.database_silence().as_secs_f64(),
@@ -197,7 +200,7 @@ impl Node {
         if let Some(owner) = self.supervisor.owner() {
             (gauges.shards, gauges.runs) = owner.count_holdings();
             (gauges.warm_streams, gauges.head_bytes) = owner.count_streams();
-            (gauges.merges_due, gauges.unchecked_bytes) =
+            (gauges.compactions_due, gauges.uncheckpointed_bytes) =
                 (owner.merges_due(), owner.unchecked_bytes());
             gauges.log_lag_s = owner.stalled().as_secs_f64();
             gauges.checkpoint_lag_s = owner.checkpoint_lag().as_secs_f64();

@@ -30,7 +30,7 @@ impl Streams<'_> {
     }
 
     /// A handle for calls that must keep their order, without each waiting for the one before.
-    pub fn series(self) -> OrderedCalls {
+    pub fn ordered_calls(self) -> OrderedCalls {
         OrderedCalls::new(self.relay.calls.clone(), self.requester)
     }
 

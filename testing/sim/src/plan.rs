@@ -260,7 +260,7 @@ fn config() -> NodeConfig {
                 stream_block_bytes: bytes(16 << 10),
                 object_bytes: dice::pick(&[256, 4096, 16 << 20]),
             },
-            merge_fan_in: 2 + dice::below(4),
+            compaction_fan_in: 2 + dice::below(4),
             lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),
             snapshot_every: dice::scale(2..100),
         },

@@ -58,7 +58,7 @@ fn runs_that_are_swept_before_their_owner_hears_of_its_compaction_are_no_damage(
         (plan.dabblers, plan.rest_ms, plan.record_words) = (4, 100, 256);
         let (config, often) = (&mut plan.config, Duration::from_millis(100));
         (config.checkpoint_every, config.sweep_every) = (often, often);
-        (config.memory_bytes, config.tuning.merge_fan_in) = (256 << 10, 2);
+        (config.memory_bytes, config.tuning.compaction_fan_in) = (256 << 10, 2);
     });
 }
 

@@ -55,7 +55,7 @@ pub async fn cluster(State(admin): State<AdminState>) -> Result<Json<Value>, Api
     let map = node.map();
     let mut shares = BTreeMap::<_, usize>::new();
     map.shards().iter().for_each(|shard| *shares.entry(shard.owner()).or_default() += 1);
-    let heartbeats = node.survey();
+    let heartbeats = node.heartbeats();
     let nodes = map.members.iter().map(|(&epoch, member)| {
         let failing = heartbeats.get(&epoch).into_iter().flat_map(|beat| &beat.report.failing);
         let failing = failing

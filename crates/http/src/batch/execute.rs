@@ -32,7 +32,7 @@ pub async fn submit(
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
     let mut work = context.begin_long_work(cost_of(&items))?;
-    let series = node.streams(context.requester()).series();
+    let series = node.streams(context.requester()).ordered_calls();
     let mut calls = Vec::with_capacity(items.len());
     let mut items = items.into_iter();
     while items.len() > 0 {

@@ -63,9 +63,9 @@ async fn an_owner_that_has_been_replaced_unawares_answers_nothing() {
         let (old, faults) = rig.start_faulty().await;
         create(&old, &name(0)).await;
         let _cut = faults.hold("sql");
-        let heir = &rig.start(1).await[0];
-        append(heir, &name(0), 0, "fresh").await;
-        create(heir, &name(1)).await;
+        let new_owner = &rig.start(1).await[0];
+        append(new_owner, &name(0), 0, "fresh").await;
+        create(new_owner, &name(1)).await;
 
         let slots = faults.calls("put log/").len();
         let outcome = old.call(name(stream), op.clone()).await;
@@ -124,8 +124,8 @@ async fn a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard
     let deletion = old.call(name(0), Op::Delete);
     landing.caught(1).await;
 
-    let heir = &rig.start(1).await[0];
-    create(heir, &name(0)).await;
+    let new_owner = &rig.start(1).await[0];
+    create(new_owner, &name(0)).await;
 
     let inspection = old.call(name(0), Op::Inspect);
     drop(landing);

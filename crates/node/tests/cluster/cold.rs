@@ -57,11 +57,12 @@ async fn records_that_keep_being_read_stay_in_memory_through_a_compaction() {
             // Only a compaction from the oldest run can drop what this trims.
             node.call(still.clone(), Op::Trim { before: Seq(counter) }).await.unwrap();
             rig.until_trimmed().await;
-            let merges = rig.host.count(Event::Compacted);
+            let compactions = rig.host.count(Event::Compacted);
             for _ in 0..2 {
                 assert_eq!(read_all(&node, &still).await.unwrap(), ["kept"]);
             }
-            rig.until("a compaction", async || rig.host.count(Event::Compacted) > merges).await;
+            rig.until("a compaction", async || rig.host.count(Event::Compacted) > compactions)
+                .await;
 
             let _store_down = faults.hold("get ");
             assert_eq!(read_all(&node, &still).await.unwrap(), ["kept"]);

@@ -231,7 +231,7 @@ async fn an_idle_relay_has_the_new_claim_before_it_needs_it_for_a_handshake() {
     rig.restart_database();
     rig.host.sleep(Duration::from_secs(2)).await;
 
-    let _outage = faults.hold("sql ledger");
+    let _outage = faults.hold("sql snapshot");
     rig.config.weight = 1;
     let newcomer = rig.start(1).await.remove(0);
     let answer = relay.call(name_at(&newcomer), Op::Inspect).await;
@@ -294,9 +294,9 @@ async fn a_slow_node_does_not_outbid_a_later_incarnation_of_its_own_database() {
     assert_eq!((slow.err(), quick.err()), (None, None));
 }
 
-/// The owner does not watch for claims, so only its look after the mark can stop it.
+/// The owner does not watch for claims, so only its look after the marker can stop it.
 #[tokio::test(start_paused = true)]
-async fn nothing_is_deleted_on_a_mark_that_lands_after_a_copy_has_claimed_the_bucket() {
+async fn nothing_is_deleted_on_a_marker_that_lands_after_a_copy_has_claimed_the_bucket() {
     let (mut rig, mut watchers) = (Rig::new(), Vec::new());
     rig.config.weight = 0;
     for _ in 0..3 {
@@ -307,15 +307,15 @@ async fn nothing_is_deleted_on_a_mark_that_lands_after_a_copy_has_claimed_the_bu
     let (owner, faults) = rig.start_faulty().await;
     rig.host.sleep(Duration::from_secs(30)).await;
     let _blind = Vec::from_iter(watchers.iter().map(|(_, faults)| faults.hold("get claims/")));
-    let (copy, mark) = (rig.copy().await, faults.hold("put marks/"));
+    let (copy, marker) = (rig.copy().await, faults.hold("put marks/"));
     create(&owner, &name(0)).await;
     append(&owner, &name(0), 0, "precious").await;
-    mark.caught(1).await;
+    marker.caught(1).await;
 
     let rival = Faults::new(rig.store.clone(), copy.database.clone());
     let recovery = rival.hold("get log/");
     let successor = rig.try_start_with(rival.clone(), rival).await.unwrap();
-    drop(mark);
+    drop(marker);
     assert!(is_behind(soon(owner.stopped()).await));
     drop(recovery);
     assert_eq!(read_all(&successor, &name(0)).await.unwrap(), ["precious"]);

@@ -105,8 +105,8 @@ impl Scene {
     }
 
     async fn manifest(&self) -> Manifest {
-        let ledger = self.rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap();
-        Manifest::from_rows(self.shard().range, &ledger.tables).unwrap()
+        let snapshot = self.rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap();
+        Manifest::from_rows(self.shard().range, &snapshot.tables).unwrap()
     }
 
     async fn flip_bit(&self, key: &str, at: u64) {
@@ -297,12 +297,12 @@ async fn damage_that_arrives_during_a_salvage_costs_no_new_append() {
         let (node, faults) = scene.rig.start_faulty().await;
         let scene = Scene { node, ..scene };
         let before = scene.shard().epoch;
-        let mark = faults.hold("put marks/");
+        let marker = faults.hold("put marks/");
         scene.node.propose(Command::AcceptLoss(scene.shard().id())).await.unwrap();
         scene.rig.until("a new epoch", async || scene.shard().epoch > before).await;
         scene.rig.host.sleep(Duration::from_secs(1)).await;
         scene.flip_bit(&last.object_key(), last.offset + u64::from(last.directory)).await;
-        drop(mark);
+        drop(marker);
         if !appends_meanwhile {
             scene.node.call(scene.names[1].clone(), Op::Inspect).await.unwrap();
             scene.until_sound().await;
@@ -404,9 +404,9 @@ async fn readers_of_forks_get_past_a_source_that_was_lost_whole() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed() {
+async fn a_fork_whose_fork_ref_is_lost_loses_only_what_its_source_has_trimmed() {
     // Seven runs would be due for a compaction, which might replace the one that is to be damaged.
-    let scene = Scene::new(|config| config.tuning.merge_fan_in = 12).await;
+    let scene = Scene::new(|config| config.tuning.compaction_fan_in = 12).await;
     scene.add_three_runs().await;
     scene.delete(1).await;
     scene.newest_table().await;
@@ -421,7 +421,7 @@ async fn a_fork_whose_anchor_is_lost_loses_only_what_its_source_has_trimmed() {
 
 #[tokio::test(start_paused = true)]
 async fn a_fork_is_told_of_the_lost_last_records_of_a_source_that_has_been_deleted() {
-    let scene = Scene::new(|config| config.tuning.merge_fan_in = 12).await;
+    let scene = Scene::new(|config| config.tuning.compaction_fan_in = 12).await;
     create(&scene.node, &scene.names[0]).await;
     scene.add_run(&[0], "old").await;
     let last = scene.add_run(&[0], "last").await;

@@ -17,13 +17,13 @@ async fn neither_the_database_nor_a_start_grows_with_the_streams() {
         let names: Vec<StreamName> = (0..streams).map(name).collect();
         join_all(names.iter().map(|name| create(owner, name))).await;
         rig.until_trimmed().await;
-        let ledger = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap();
+        let snapshot = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap();
 
         rig.config.weight = 0;
         let (_relay, faults) = rig.start_faulty().await;
         assert_eq!(faults.calls("get"), faults.calls("get claims/"));
         assert_eq!(faults.calls("get").len(), 4);
-        (ledger.end.0, ledger.tables.iter().map(|row| row.table.len()).sum::<usize>())
+        (snapshot.end.0, snapshot.tables.iter().map(|row| row.table.len()).sum::<usize>())
     };
     let (few, many) = (footprint(500).await, footprint(10_000).await);
     assert!(many.0 < 2 * few.0 && many.1 < 2 * few.1, "{few:?} became {many:?}");
@@ -58,27 +58,27 @@ async fn without_the_database_an_owner_serves_until_its_memory_is_spent() {
 #[tokio::test(start_paused = true)]
 async fn a_commit_in_doubt_is_sent_again_and_no_other_is_sent_meanwhile() {
     let mut rig = Rig::new();
-    rig.config.tuning.merge_fan_in = 2;
+    rig.config.tuning.compaction_fan_in = 2;
     let (node, faults) = rig.start_faulty().await;
-    let merge = faults.hold("sql commit merge");
+    let compaction = faults.hold("sql commit compaction");
     create(&node, &name(0)).await;
     rig.until_trimmed().await;
     append(&node, &name(0), 0, "a").await;
-    merge.caught(1).await;
+    compaction.caught(1).await;
 
     let checkpoints = faults.calls("sql commit checkpoint");
     append(&node, &name(0), 1, "b").await;
-    merge.caught(3).await;
+    compaction.caught(3).await;
     assert_eq!(faults.calls("sql commit checkpoint"), checkpoints);
 
-    drop(merge);
+    drop(compaction);
     rig.until_trimmed().await;
     drop(node);
     assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), ["a", "b"]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_beat_that_lands_after_a_hang_does_not_make_the_hang_count_against_others() {
+async fn a_heartbeat_that_lands_after_a_hang_does_not_make_the_hang_count_against_others() {
     let rig = Rig::new();
     let (first, first_faults) = rig.start_faulty().await;
     let (second, second_faults) = rig.start_faulty().await;
@@ -87,7 +87,7 @@ async fn a_beat_that_lands_after_a_hang_does_not_make_the_hang_count_against_oth
     rig.host.sleep(Duration::from_secs(5)).await;
 
     rig.database.write_heartbeat(first.epoch().unwrap(), Default::default()).await.unwrap();
-    let _unheard = first_faults.hold_answers("sql beat");
+    let _unheard = first_faults.hold_answers("sql heartbeat");
     drop(first_hang);
     rig.host.sleep(Duration::from_secs(1)).await;
     assert!(first.map().is_live(second.epoch().unwrap()));
@@ -95,7 +95,7 @@ async fn a_beat_that_lands_after_a_hang_does_not_make_the_hang_count_against_oth
 
 #[tokio::test(start_paused = true)]
 async fn a_node_stays_ready_but_says_so_when_any_kind_of_call_to_the_database_goes_unanswered() {
-    for calls in ["sql beat", "sql commit", "sql catch up"] {
+    for calls in ["sql heartbeat", "sql commit", "sql catch up"] {
         let rig = Rig::new();
         let (node, faults) = rig.start_faulty().await;
         let outage = faults.hold(calls);

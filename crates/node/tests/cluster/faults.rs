@@ -1,6 +1,6 @@
 //! One node's way to the store and the database, on which a test can see calls and hold them up.
 //!
-//! A call is known by a line of text, such as `put log/1-32/000000000007` or `sql commit merge`.
+//! A call is known by a line of text, such as `put log/1-32/000000000007` or `sql commit compaction`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -194,7 +194,7 @@ impl Database for Faults {
         let call = match commit {
             Commit { command: Some(_), .. } => "sql commit command",
             Commit { remove, .. } if remove.is_empty() => "sql commit checkpoint",
-            _ => "sql commit merge",
+            _ => "sql commit compaction",
         };
         self.pass(call, self.database.commit(seen, commit)).await
     }
@@ -220,14 +220,14 @@ impl Database for Faults {
     }
 
     async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
-        self.pass("sql ledger", self.database.metadata_snapshot(wanted)).await
+        self.pass("sql snapshot", self.database.metadata_snapshot(wanted)).await
     }
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
-        self.pass("sql beat", self.database.write_heartbeat(node, report)).await
+        self.pass("sql heartbeat", self.database.write_heartbeat(node, report)).await
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
-        self.pass("sql survey", self.database.read_heartbeats()).await
+        self.pass("sql read heartbeats", self.database.read_heartbeats()).await
     }
 }

@@ -12,7 +12,7 @@ use freshet_meta::{Database, MapSnapshot, Wanted};
 use freshet_node::Node;
 
 use crate::faults::Hold;
-use crate::rig::{Rig, append, create, is_behind, name_at, order, owns, read_all, soon};
+use crate::rig::{Rig, append, create, is_behind, name_at, owns, plan_shard, read_all, soon};
 
 async fn stops(node: &Node) -> bool {
     is_behind(soon(node.stopped()).await)
@@ -37,7 +37,7 @@ async fn rewrite(rig: &Rig, node: &Node, count: usize) -> ClusterMap {
 async fn a_log_that_brings_no_news_is_refused_if_it_is_another() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
-    let _ledgers = faults.hold("sql ledger");
+    let _snapshots = faults.hold("sql snapshot");
     rewrite(&rig, &node, 1).await;
     assert!(stops(&node).await);
 }
@@ -46,7 +46,7 @@ async fn a_log_that_brings_no_news_is_refused_if_it_is_another() {
 async fn the_news_of_another_log_never_reaches_the_map() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
-    let _ledgers = faults.hold("sql ledger");
+    let _snapshots = faults.hold("sql snapshot");
     let other = rewrite(&rig, &node, 2).await;
     assert!(stops(&node).await);
     assert!(node.map().position < other.position);
@@ -56,7 +56,7 @@ async fn the_news_of_another_log_never_reaches_the_map() {
 async fn a_running_node_refuses_the_snapshot_of_another_log() {
     let rig = Rig::new();
     let (node, faults) = rig.start_faulty().await;
-    let _ledgers = faults.hold("sql ledger");
+    let _snapshots = faults.hold("sql snapshot");
     let other = rewrite(&rig, &node, 2).await;
     let (at, fingerprint) = (other.position, other.fingerprint());
     let snapshot = MapSnapshot { at, fingerprint, map: other.to_bytes(), drop_through: at };
@@ -65,15 +65,15 @@ async fn a_running_node_refuses_the_snapshot_of_another_log() {
     assert!(stops(&node).await);
 }
 
-/// A handoff that a restore has undone, of which only the heir has heard.
+/// A handoff that a restore has undone, of which only the new owner has heard.
 struct LostHandoff {
     rig: Rig,
     owner: Node,
-    heir: Node,
+    new_owner: Node,
     peer: Node,
     /// A stream of the shard, with one record that is in none of the restored manifests.
     name: StreamName,
-    /// The heir's reading of the manifests, and of the log.
+    /// The new owner's reading of the manifests, and of the log.
     manifests: Hold,
     news: Hold,
     /// Keeps the owner from noticing, and everybody from recovering anybody.
@@ -86,22 +86,22 @@ impl LostHandoff {
         let mut rig = Rig::new();
         rig.config.checkpoint_every = Duration::from_secs(3600);
         let (owner, owner_faults) = rig.start_faulty().await;
-        let (heir, faults) = rig.start_faulty().await;
+        let (new_owner, faults) = rig.start_faulty().await;
         let (peer, peer_faults) = rig.start_faulty().await;
         rig.host.sleep(Duration::from_secs(20)).await;
         let name = name_at(&owner);
         create(&owner, &name).await;
         append(&owner, &name, 0, "acknowledged").await;
 
-        let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql ledger"));
-        order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
+        let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql snapshot"));
+        plan_shard(&owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
         release.caught(1).await;
         let backup = rig.database.backup();
         let mut stillness =
             vec![owner_faults.hold("sql catch up"), owner_faults.hold("sql propose")];
         let _deaf_peer = peer_faults.hold("sql catch up");
         drop(release);
-        rig.until("the handoff", async || owns(&heir, &name)).await;
+        rig.until("the handoff", async || owns(&new_owner, &name)).await;
 
         let news = faults.hold("sql catch up");
         rig.database.restore(backup);
@@ -110,34 +110,35 @@ impl LostHandoff {
             rig.database.propose(LogPosition(0), command).await.unwrap();
         }
         stillness.extend([faults, peer_faults, owner_faults].map(|it| it.hold("sql finish")));
-        Self { rig, owner, heir, peer, name, manifests, news, stillness }
+        Self { rig, owner, new_owner, peer, name, manifests, news, stillness }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_that_hears_no_more_of_the_log_learns_from_the_ledger_that_its_handoff_is_lost() {
+async fn a_new_owner_that_hears_no_more_of_the_log_learns_from_a_snapshot_that_its_handoff_is_lost()
+{
     let lost = LostHandoff::new(1).await;
     drop(lost.manifests);
-    assert_eq!(lost.heir.call(lost.name, Op::Inspect).await, Err(Refusal::Unavailable));
-    assert!(stops(&lost.heir).await);
+    assert_eq!(lost.new_owner.call(lost.name, Op::Inspect).await, Err(Refusal::Unavailable));
+    assert!(stops(&lost.new_owner).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer() {
+async fn a_new_owner_whose_handoff_is_lost_is_not_put_at_ease_by_the_map_of_a_peer() {
     let lost = LostHandoff::new(2).await;
-    let position = lost.heir.map().position;
+    let position = lost.new_owner.map().position;
     lost.rig.host.sleep(Duration::from_secs(3)).await;
     assert!(lost.peer.map().position > position);
-    assert_eq!(lost.heir.map().position, position);
+    assert_eq!(lost.new_owner.map().position, position);
     drop((lost.manifests, lost.news));
-    assert!(stops(&lost.heir).await);
+    assert!(stops(&lost.new_owner).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_reach() {
-    let LostHandoff { rig, owner, heir, peer, name, manifests, news, stillness } =
+    let LostHandoff { rig, owner, new_owner, peer, name, manifests, news, stillness } =
         LostHandoff::new(1100).await;
-    rig.until("the peer's map", async || !owns(&heir, &name)).await;
+    rig.until("the peer's map", async || !owns(&new_owner, &name)).await;
     // The query that was begun with the lost map has to time out.
     rig.host.sleep(Duration::from_millis(1100)).await;
     drop((manifests, news));
@@ -146,16 +147,16 @@ async fn an_adoption_is_given_up_if_the_map_leaps_further_than_its_fingerprints_
     let dead = owner.epoch().unwrap_or_default();
     drop((owner, stillness));
     rig.until("the recovery", async || !peer.map().members.contains_key(&dead)).await;
-    order(&peer, &name, Plan::Move(heir.epoch().unwrap())).await;
-    rig.until("the move", async || owns(&heir, &name)).await;
-    assert_eq!(read_all(&heir, &name).await, Ok(vec!["acknowledged".to_owned()]));
+    plan_shard(&peer, &name, Plan::Move(new_owner.epoch().unwrap())).await;
+    rig.until("the move", async || owns(&new_owner, &name)).await;
+    assert_eq!(read_all(&new_owner, &name).await, Ok(vec!["acknowledged".to_owned()]));
 }
 
 /// A checkpoint is no command, so a log that is sealed again has the very same fingerprint.
 #[tokio::test(start_paused = true)]
 async fn a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkpoint() {
     let rig = Rig::new();
-    let (heir, faults) = rig.start_faulty().await;
+    let (new_owner, faults) = rig.start_faulty().await;
     let (owner, owner_faults) = rig.start_faulty().await;
     rig.host.sleep(Duration::from_secs(20)).await;
     let (name, dead) = (name_at(&owner), owner.epoch().unwrap());
@@ -163,11 +164,11 @@ async fn a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkp
     append(&owner, &name, 0, "first").await;
     rig.until_trimmed().await;
 
-    // The owner dies between a checkpoint and the mark that would have covered it.
-    let mark = owner_faults.hold("put marks/");
+    // The owner dies between a checkpoint and the marker that would have covered it.
+    let marker = owner_faults.hold("put marks/");
     let backup = rig.database.backup();
     append(&owner, &name, 1, "second").await;
-    mark.caught(1).await;
+    marker.caught(1).await;
     let (plans, finish) = (faults.hold("sql propose"), faults.hold("sql finish"));
     drop(owner);
     rig.seal(dead).await;
@@ -176,7 +177,7 @@ async fn a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkp
     rig.database.restore(backup);
     rig.seal(dead).await;
     drop((finish, plans));
-    assert!(stops(&heir).await);
+    assert!(stops(&new_owner).await);
     assert!(rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().epoch(dead).is_some());
 }
 
@@ -184,32 +185,32 @@ async fn a_recovery_is_not_committed_to_a_database_that_has_lost_the_last_checkp
 async fn an_adoption_that_a_healthy_log_outruns_is_begun_again() {
     let rig = Rig::new();
     let (owner, _) = rig.start_faulty().await;
-    let (heir, faults) = rig.start_faulty().await;
+    let (new_owner, faults) = rig.start_faulty().await;
     rig.host.sleep(Duration::from_secs(20)).await;
     let name = name_at(&owner);
     create(&owner, &name).await;
     append(&owner, &name, 0, "acknowledged").await;
     let saved = faults.calls("put marks/").iter().collect::<BTreeSet<_>>().len();
-    let marks = faults.hold("put marks/");
-    order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
-    marks.caught(1).await;
-    let position = heir.map().position;
+    let markers = faults.hold("put marks/");
+    plan_shard(&owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
+    markers.caught(1).await;
+    let position = new_owner.map().position;
     let outrun = async {
         for _ in 0..1100 {
             let command = Command::ChangePlans(Vec::new()).to_bytes();
             rig.database.propose(LogPosition(0), command).await.unwrap();
         }
-        rig.until("the leap", async || heir.map().position - position >= 1100).await;
-        drop(marks);
+        rig.until("the leap", async || new_owner.map().position - position >= 1100).await;
+        drop(markers);
     };
-    let (parked, ()) = tokio::join!(read_all(&heir, &name), outrun);
+    let (parked, ()) = tokio::join!(read_all(&new_owner, &name), outrun);
     assert_eq!(parked, Ok(vec!["acknowledged".to_owned()]));
     assert!(faults.calls("put marks/").iter().collect::<BTreeSet<_>>().len() >= saved + 2);
-    soon(heir.drain()).await;
+    soon(new_owner.drain()).await;
     assert_eq!(read_all(&owner, &name).await, Ok(vec!["acknowledged".to_owned()]));
 }
 
-/// Two recoveries of one epoch have the same row and the same heirs, but their own checkpoints.
+/// Two recoveries of one epoch have the same row and the same new owners, but their own checkpoints.
 #[tokio::test(start_paused = true)]
 async fn a_recovery_that_lands_late_in_a_restored_log_does_not_pass_for_the_one_that_won() {
     let mut rig = Rig::new();

@@ -12,7 +12,7 @@ use futures::FutureExt;
 
 use crate::rig::{Rig, append, create, name, name_at, read_all};
 
-/// Merges as soon as there is anything to reclaim.
+/// Compacts as soon as there is anything to reclaim.
 fn thrifty() -> Rig {
     let mut rig = Rig::new();
     rig.config.reclaim_within = Duration::from_secs(1);
@@ -60,8 +60,9 @@ async fn a_source_keeps_exactly_the_records_that_its_forks_need() {
 
         node.call(name(0), Op::Delete).await.unwrap();
         until_stored(&rig, 3).await;
-        let merged = rig.host.count(Event::Compacted);
-        rig.until("another merge", async || rig.host.count(Event::Compacted) > merged + 1).await;
+        let compacted = rig.host.count(Event::Compacted);
+        rig.until("another compaction", async || rig.host.count(Event::Compacted) > compacted + 1)
+            .await;
         assert_eq!(read_all(node, &name(1)).await.unwrap(), ["0", "1"]);
         assert_eq!(read_all(node, &name(2)).await.unwrap(), ["5"]);
 
@@ -86,8 +87,8 @@ async fn a_fork_ages_by_its_own_retention_or_else_by_its_sources() {
     for aging in [name(0), name(1)] {
         rig.until("a trim", async || read_all(node, &aging).await.unwrap().is_empty()).await;
     }
-    let merged = rig.host.count(Event::Compacted);
-    rig.until("more merges", async || rig.host.count(Event::Compacted) > merged + 4).await;
+    let compacted = rig.host.count(Event::Compacted);
+    rig.until("more compactions", async || rig.host.count(Event::Compacted) > compacted + 4).await;
     assert_eq!(read_all(node, &name(2)).await.unwrap(), ["old"]);
 }
 
@@ -118,7 +119,7 @@ async fn a_chain_that_nobody_touches_again_goes_when_its_last_fork_expires() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_merge_finds_the_anchor_whose_release_died_with_a_node() {
+async fn a_compaction_finds_the_fork_ref_whose_release_died_with_a_node() {
     let rig = thrifty();
     let node = rig.start(1).await.remove(0);
     fill(&node, &name(0), 3).await;
@@ -129,7 +130,7 @@ async fn a_merge_finds_the_anchor_whose_release_died_with_a_node() {
     drop(node);
     assert_eq!(rig.host.count(Event::ForkRefDropped), 0);
 
-    let _heir = rig.start(1).await;
+    let _new_owner = rig.start(1).await;
     until_stored(&rig, 0).await;
 }
 
@@ -178,9 +179,9 @@ async fn a_read_goes_all_the_way_up_a_chain_on_a_full_node() {
 
     let _stuck = faults.hold("put log/");
     let create = |number| node.call(name(number), Op::Create(Create::default()));
-    let crowd = Vec::from_iter((100..20_000).map(create));
+    let calls = Vec::from_iter((100..20_000).map(create));
     let gauges = node.gauges();
     assert!(gauges.waiting_bytes > gauges.waiting_limit_bytes);
     assert_eq!(read_all(&node, &name(DEPTH)).await.unwrap(), ["0"]);
-    assert!(crowd.into_iter().all(|call| call.now_or_never().is_none()), "the read outwaited them");
+    assert!(calls.into_iter().all(|call| call.now_or_never().is_none()), "the read outwaited them");
 }

@@ -11,7 +11,7 @@ use freshet_node::Node;
 use futures::FutureExt;
 use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name, order, soon, stamped};
+use crate::rig::{Rig, append, create, name, plan_shard, soon, stamped};
 
 /// The names, and the number of pages that they took.
 async fn list(node: &Node, prefix: &str, limit: usize) -> (Vec<StreamName>, usize) {
@@ -29,7 +29,7 @@ async fn list(node: &Node, prefix: &str, limit: usize) -> (Vec<StreamName>, usiz
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_listing_is_exact_through_merges_splits_moves_and_a_crash() {
+async fn a_listing_is_exact_through_compactions_splits_moves_and_a_crash() {
     let mut rig = Rig::new();
     let sizes = &mut rig.config.tuning.sizes;
     (sizes.directory_block_bytes, sizes.object_bytes) = (256, 2048);
@@ -47,8 +47,8 @@ async fn a_listing_is_exact_through_merges_splits_moves_and_a_crash() {
 
         match round % 3 {
             _ if round == 13 => drop(nodes.remove(0)),
-            0 => order(node, &name(round), Plan::Split).await,
-            _ => order(node, &name(round), Plan::Move(node.epoch().unwrap())).await,
+            0 => plan_shard(node, &name(round), Plan::Split).await,
+            _ => plan_shard(node, &name(round), Plan::Move(node.epoch().unwrap())).await,
         }
         for (node, (prefix, limit)) in nodes.iter().zip([("", 97), ("streams/1", 40), ("s", 1000)])
         {

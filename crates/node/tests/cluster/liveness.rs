@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, name, name_at, read_all, stamped};
 
-/// A machine on which only the vital lane runs while `is_starved` is set.
+/// A machine on which only the control pool runs while `is_starved` is set.
 struct Starvable {
     machine: RealMachine,
     is_starved: watch::Sender<bool>,

@@ -7,16 +7,14 @@ mod congestion;
 mod copies;
 mod damage;
 mod database;
-mod fates;
 mod faults;
 mod fingerprints;
 mod forks;
 mod handoffs;
+mod in_doubt_writes;
 mod listing;
 mod liveness;
-mod log_damage;
 mod many_nodes;
-mod marks;
 mod objects;
 mod pairing;
 mod producers;
@@ -25,11 +23,13 @@ mod recovery;
 mod repeats;
 mod retention;
 mod rig;
+mod rollbacks;
 mod rows;
 mod short_store;
 mod stress;
 mod tenants;
 mod ttl;
+mod wal_damage;
 mod wiretap;
 
 use std::time::Duration;
@@ -115,7 +115,7 @@ async fn an_append_waits_for_the_one_that_it_has_overtaken() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn histories_outlive_merges_eviction_and_every_node() {
+async fn histories_outlive_compactions_eviction_and_every_node() {
     let mut rig = Rig::new();
     (rig.config.stream_object_bytes, rig.config.idle_after) = (2000, Duration::from_millis(100));
     let nodes = rig.start(2).await;
@@ -190,26 +190,26 @@ async fn a_bucket_of_another_cluster_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn marks_do_not_pile_up_between_sweeps_however_many_shards_move() {
+async fn markers_do_not_pile_up_between_sweeps_however_many_shards_move() {
     let mut rig = Rig::new();
-    rig.config.tuning.merge_fan_in = 2;
+    rig.config.tuning.compaction_fan_in = 2;
     let nodes = rig.start(3).await;
     let names: Vec<_> = (0..40).map(name).collect();
     join_all(names.iter().map(|name| create(&nodes[0], name))).await;
-    // The sweep that a new steward makes is over by then.
+    // The sweep that a new coordinator makes is over by then.
     rig.host.sleep(Duration::from_secs(15)).await;
     for round in 0..100 {
-        let (map, heir) = (nodes[0].map(), nodes[round % 3].epoch().unwrap());
+        let (map, new_owner) = (nodes[0].map(), nodes[round % 3].epoch().unwrap());
         let shard = map.shard_of(nodes[0].seed().hash(&names[round % 40]));
         nodes[0]
-            .propose(Command::ChangePlans(vec![shard.plan_change(Some(Plan::Move(heir)))]))
+            .propose(Command::ChangePlans(vec![shard.plan_change(Some(Plan::Move(new_owner)))]))
             .await
             .unwrap();
         join_all(names.iter().map(|name| append(&nodes[0], name, round as u64, "x"))).await;
         rig.host.sleep(Duration::from_millis(130)).await;
     }
-    let marks = rig.keys("marks/").await;
-    assert!(marks.len() <= 3 * nodes.len(), "{} marks", marks.len());
+    let markers = rig.keys("marks/").await;
+    assert!(markers.len() <= 3 * nodes.len(), "{} markers", markers.len());
 }
 
 #[tokio::test(start_paused = true)]

@@ -42,29 +42,30 @@ async fn the_recoveries_and_the_shards_of_a_lost_zone_are_spread_over_the_surviv
     let rig = Rig::new();
     let zone = rig.start(10).await;
     let survivors = join_all((0..20).map(|_| start_faulty(&rig))).await;
-    let (steward, _) = &survivors[0];
+    let (coordinator, _) = &survivors[0];
     rig.until("balance", async || survivors.iter().all(|(node, _)| node.is_balanced())).await;
-    // That gives the steward a link to every node, so that it notices all the deaths at once.
-    join_all((0..500).map(async |stream| create(steward, &name(stream)).await)).await;
+    // That gives the coordinator a link to every node, so that it notices all the deaths at once.
+    join_all((0..500).map(async |stream| create(coordinator, &name(stream)).await)).await;
 
     let fences = Vec::from_iter(survivors.iter().map(|(_, faults)| faults.hold("put log/")));
     let lost = Vec::from_iter(zone.iter().map(|node| node.epoch().unwrap()));
-    // One node makes all the seals, as an elder does when a zone falls silent.
+    // One node makes all the seals, as a coordinator does when a zone falls silent.
     let seals = Vec::from_iter(survivors[1..].iter().map(|(_, it)| it.hold("sql seal")));
     drop(zone);
-    rig.until("the seals", async || lost.iter().all(|&node| !steward.map().is_live(node))).await;
+    rig.until("the seals", async || lost.iter().all(|&node| !coordinator.map().is_live(node)))
+        .await;
     drop(seals);
     let sealed = rig.host.now();
-    let is_claimed = |&node| steward.map().jobs().live_attempts(Job::Recovery(node)) > 0;
+    let is_claimed = |&node| coordinator.map().jobs().live_attempts(Job::Recovery(node)) > 0;
     rig.until("the claims", async || lost.iter().all(is_claimed)).await;
     assert!(rig.host.now() - sealed < Duration::from_millis(1200));
-    let most = survivors.iter().map(|(node, _)| recoveries_of(node, &steward.map())).max();
+    let most = survivors.iter().map(|(node, _)| recoveries_of(node, &coordinator.map())).max();
     assert!(most <= Some(2), "one node has {most:?} recoveries");
 
     let before = rig.host.count(Event::ShardReleased);
     drop(fences);
     rig.until("balance", async || survivors.iter().all(|(node, _)| node.is_balanced())).await;
-    assert_eq!(rig.host.count(Event::ShardReleased), before, "the heirs were badly chosen");
+    assert_eq!(rig.host.count(Event::ShardReleased), before, "the new owners were badly chosen");
 }
 
 #[tokio::test(start_paused = true)]
@@ -174,7 +175,7 @@ async fn the_compactions_that_an_outage_of_the_database_put_off_come_back_one_by
         }
     };
     // The checkpoint that the outage holds up, and that of its backlog, then make every shard due.
-    while rig.host.count(Event::Checkpointed) + 2 < rig.config.tuning.merge_fan_in as u64 {
+    while rig.host.count(Event::Checkpointed) + 2 < rig.config.tuning.compaction_fan_in as u64 {
         write_for(1).await;
     }
     let outage = faults.hold("sql commit");
@@ -182,27 +183,30 @@ async fn the_compactions_that_an_outage_of_the_database_put_off_come_back_one_by
     assert_eq!(rig.host.count(Event::Compacted), 0);
 
     drop(outage);
-    rig.until("the backlog's checkpoint", async || node.gauges().unchecked_bytes == 0).await;
+    rig.until("the backlog's checkpoint", async || node.gauges().uncheckpointed_bytes == 0).await;
     let mut seconds = BTreeSet::new();
     for second in 0..60 {
         let before = rig.host.count(Event::Compacted);
         rig.host.sleep(Duration::from_secs(1)).await;
         seconds.extend((rig.host.count(Event::Compacted) > before).then_some(second));
     }
-    assert_eq!(node.gauges().merges_due, 0);
+    assert_eq!(node.gauges().compactions_due, 0);
     assert!(seconds.len() > 6 && seconds.last() > Some(&15), "they ended in seconds {seconds:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_becomes_the_steward_of_a_large_cluster_sees_newcomers_at_once() {
+async fn a_node_that_becomes_the_coordinator_of_a_large_cluster_sees_newcomers_at_once() {
     let rig = Rig::new();
     drop(rig.start(60).await);
     let first = rig.try_start().await.unwrap();
-    // These calls link it to every former owner, so that it seals them all after one survey.
+    // These calls link it to every former owner, so that it seals them all after one read of the heartbeats.
     let _calls = Vec::from_iter((0..1000).map(|stream| first.call(name(stream), Op::Inspect)));
     rig.until("the seals", async || first.map().coordinator() == first.epoch()).await;
 
     let (newcomer, joined) = (rig.try_start().await.unwrap(), rig.host.now());
-    rig.until("a survey", async || first.survey().contains_key(&newcomer.epoch().unwrap())).await;
+    rig.until("a read of the heartbeats", async || {
+        first.heartbeats().contains_key(&newcomer.epoch().unwrap())
+    })
+    .await;
     assert!(rig.host.now() - joined < Duration::from_millis(300));
 }

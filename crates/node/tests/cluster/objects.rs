@@ -10,7 +10,7 @@ use freshet_host::Event;
 use freshet_node::Node;
 use futures::future::join_all;
 
-use crate::rig::{Rig, append, create, name, name_at, order, owns, read_all, soon};
+use crate::rig::{Rig, append, create, name, name_at, owns, plan_shard, read_all, soon};
 
 /// Names that are spread over the shard of the first.
 fn neighbours(node: &Node) -> Vec<StreamName> {
@@ -27,11 +27,11 @@ async fn a_stream_object_stays_until_its_removal_is_committed() {
     append(&node, &name(0), 0, "doomed").await;
     rig.until("a stream object", async || rig.keys("streams/").await.len() == 1).await;
 
-    let merge = faults.hold("sql commit merge");
+    let compaction = faults.hold("sql commit compaction");
     node.call(name(0), Op::Trim { before: Seq(1) }).await.unwrap();
-    merge.caught(3).await;
+    compaction.caught(3).await;
     assert_eq!(rig.keys("streams/").await.len(), 1);
-    drop(merge);
+    drop(compaction);
     rig.until("no stream object", async || rig.keys("streams/").await.is_empty()).await;
 }
 
@@ -54,40 +54,40 @@ async fn both_halves_of_a_split_shard_keep_its_runs() {
         create(&node, name).await;
     }
     rig.until_trimmed().await;
-    order(&node, &names[0], Plan::Split).await;
+    plan_shard(&node, &names[0], Plan::Split).await;
     rig.until("the split", async || rig.host.count(Event::ShardSplit) > 0).await;
     drop(node);
 
-    let heir = &rig.start(1).await[0];
+    let new_owner = &rig.start(1).await[0];
     for name in &names {
-        assert_eq!(read_all(heir, name).await, Ok(Vec::new()));
+        assert_eq!(read_all(new_owner, name).await, Ok(Vec::new()));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_checkpoint_stays_while_a_shard_of_another_node_refers_to_it() {
     let mut rig = Rig::new();
-    rig.config.tuning.merge_fan_in = 2;
+    rig.config.tuning.compaction_fan_in = 2;
     let first = &rig.start(1).await[0];
     let names: Vec<_> = (0..200).map(name).collect();
     join_all(names.iter().map(|name| create(first, name))).await;
     rig.until_trimmed().await;
     let second = &rig.start(1).await[0];
 
-    // Every shard of the first node merges the checkpoint away.
+    // Every shard of the first node compacts the checkpoint away.
     let stays = |name: &&_| owns(first, name);
     join_all(names.iter().filter(stays).map(|name| append(first, name, 0, "a"))).await;
-    let settled = || rig.host.count(Event::Compacted) > 0 && first.gauges().merges_due == 0;
-    rig.until("the merges", async || settled()).await;
-    rig.until("no litter", async || rig.verify().await.unreferenced.is_empty()).await;
+    let settled = || rig.host.count(Event::Compacted) > 0 && first.gauges().compactions_due == 0;
+    rig.until("the compactions", async || settled()).await;
+    rig.until("no garbage", async || rig.verify().await.unreferenced.is_empty()).await;
     assert!(second.gauges().runs > 0);
     assert_eq!(rig.verify().await.problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tombstone_outlives_a_merge_that_leaves_out_an_older_run() {
+async fn a_tombstone_outlives_a_compaction_that_leaves_out_an_older_run() {
     let mut rig = Rig::new();
-    (rig.config.tuning.merge_fan_in, rig.config.tuning.lowest_tier_bytes) = (2, 1000);
+    (rig.config.tuning.compaction_fan_in, rig.config.tuning.lowest_tier_bytes) = (2, 1000);
     let node = rig.start(1).await.remove(0);
     let names = neighbours(&node);
     // Bytes that do not compress put the first run in a tier of its own.
@@ -97,7 +97,7 @@ async fn a_tombstone_outlives_a_merge_that_leaves_out_an_older_run() {
     node.call(names[0].clone(), Op::Delete).await.unwrap();
     rig.until_trimmed().await;
     create(&node, &names[1]).await;
-    rig.until("a merge", async || rig.host.count(Event::Compacted) > 0).await;
+    rig.until("a compaction", async || rig.host.count(Event::Compacted) > 0).await;
     assert_eq!(node.gauges().runs, 2);
     drop(node);
     assert_eq!(read_all(&rig.start(1).await[0], &names[0]).await, Err(Refusal::NotFound));

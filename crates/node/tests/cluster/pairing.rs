@@ -120,7 +120,7 @@ async fn of_two_new_databases_only_one_gets_the_bucket() {
 async fn a_first_node_does_not_join_a_cluster_that_was_created_anew_while_it_started() {
     let rig = Rig::new();
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
-    let overtaken = faults.hold("sql ledger");
+    let overtaken = faults.hold("sql snapshot");
     let (first, second) = tokio::join!(rig.try_start_with(faults.clone(), faults.clone()), async {
         overtaken.caught(1).await;
         rig.database.restore(Backup::default());
@@ -217,14 +217,14 @@ async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
 async fn no_sweep_deletes_from_the_bucket_of_another_cluster() {
     let (mut rig, other) = (Rig::new(), Rig::new());
     write_a_record(&other.start(2).await[1]).await;
-    // Without its marks, only its claim shows whose it is.
+    // Without its markers, only its claim shows whose it is.
     other.store.delete(&other.keys("marks/").await).await.unwrap();
     let before = all_keys(&*other.store).await;
 
     rig.config.sweep_every = Duration::from_secs(1);
-    let (steward, faults) = rig.start_faulty().await;
+    let (coordinator, faults) = rig.start_faulty().await;
     faults.swap_store(other.store.clone());
-    assert!(is_wrong_bucket(soon(steward.stopped()).await));
+    assert!(is_wrong_bucket(soon(coordinator.stopped()).await));
     assert_eq!(all_keys(&*other.store).await, before);
 }
 
@@ -234,7 +234,7 @@ async fn a_log_that_ends_before_its_last_heartbeat_is_not_taken_for_whole() {
     let ((sealer, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
     let old_copy = rig.copy().await.store;
     let (name, epoch) = (write_a_record(&owner).await, owner.epoch().unwrap());
-    rig.until("a heartbeat", async || sealer.survey()[&epoch].report.durable.0 >= 2).await;
+    rig.until("a heartbeat", async || sealer.heartbeats()[&epoch].report.durable.0 >= 2).await;
 
     faults.swap_store(old_copy);
     drop(owner);

@@ -10,7 +10,7 @@ use freshet_core::{Bodies, Seq, StreamName};
 use freshet_node::Node;
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, name, order, read_all, soon};
+use crate::rig::{Rig, create, name, plan_shard, read_all, soon};
 
 /// An append whose producer has an ID of 64 bytes that do not compress much.
 fn by(producer: u64, counter: u64) -> Op {
@@ -32,14 +32,14 @@ pub async fn send(node: &Node, name: &StreamName, producers: Range<u64>, counter
 }
 
 /// Creates the stream, and has so many producers append once each, over ten checkpoints.
-pub async fn crowd(rig: &Rig, node: &Node, name: &StreamName, producers: u64) {
+pub async fn create_with_producers(rig: &Rig, node: &Node, name: &StreamName, producers: u64) {
     create(node, name).await;
     for tenth in 0..10 {
         let some = tenth * producers / 10..(tenth + 1) * producers / 10;
         assert!(send(node, name, some, 0).await.iter().all(|ack| !ack.duplicate));
-        rig.until("a checkpoint", async || node.gauges().unchecked_bytes == 0).await;
+        rig.until("a checkpoint", async || node.gauges().uncheckpointed_bytes == 0).await;
     }
-    rig.until("compaction", async || node.gauges().merges_due == 0).await;
+    rig.until("compaction", async || node.gauges().compactions_due == 0).await;
 }
 
 async fn run_bytes(rig: &Rig) -> u64 {
@@ -54,7 +54,7 @@ async fn every_producer_is_remembered_through_compaction_a_split_a_move_and_a_cr
     rig.config.tuning.sizes.object_bytes = 16 << 10;
     let mut nodes = rig.start(3).await;
     let stream = name(0);
-    crowd(&rig, &nodes[0], &stream, PRODUCERS).await;
+    create_with_producers(&rig, &nodes[0], &stream, PRODUCERS).await;
     for counter in 1..4 {
         let shard = |node: &Node| node.map().shard_of(node.seed().hash(&stream)).clone();
         let stored = send(&nodes[0], &stream, 0..PRODUCERS, counter).await;
@@ -63,8 +63,8 @@ async fn every_producer_is_remembered_through_compaction_a_split_a_move_and_a_cr
         let other =
             nodes.iter().find_map(|node| node.epoch().filter(|&it| Some(it) != before.owner()));
         match counter {
-            1 => order(&nodes[0], &stream, Plan::Split).await,
-            2 => order(&nodes[0], &stream, Plan::Move(other.unwrap())).await,
+            1 => plan_shard(&nodes[0], &stream, Plan::Split).await,
+            2 => plan_shard(&nodes[0], &stream, Plan::Move(other.unwrap())).await,
             _ => nodes.retain(|node| node.epoch() != before.owner()),
         }
         let has_changed = |now: Shard| (now.range, now.epoch) != (before.range, before.epoch);
@@ -86,7 +86,7 @@ async fn every_producer_is_remembered_through_compaction_a_split_a_move_and_a_cr
 async fn a_streams_memory_does_not_grow_with_its_producers_and_new_ones_wait_for_no_lookup() {
     let rig = Rig::new();
     let node = rig.start(1).await.remove(0);
-    crowd(&rig, &node, &name(0), 10_000).await;
+    create_with_producers(&rig, &node, &name(0), 10_000).await;
     assert!(node.gauges().head_bytes < 128 << 10, "{}", node.gauges().head_bytes);
 
     node.leave().await;
@@ -102,7 +102,7 @@ async fn a_streams_memory_does_not_grow_with_its_producers_and_new_ones_wait_for
 async fn calls_keep_their_order_while_a_producer_is_fetched_and_other_streams_do_not_wait() {
     let rig = Rig::new();
     let first = rig.start(1).await.remove(0);
-    crowd(&rig, &first, &name(0), 5000).await;
+    create_with_producers(&rig, &first, &name(0), 5000).await;
     first.leave().await;
     let (node, faults) = rig.start_faulty().await;
     create(&node, &name(1)).await;
@@ -127,7 +127,7 @@ async fn a_stream_that_is_created_again_knows_none_of_the_old_ones_producers() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     for _ in 0..2 {
-        crowd(&rig, node, &name(0), 1000).await;
+        create_with_producers(&rig, node, &name(0), 1000).await;
         node.call(name(0), Op::Delete).await.unwrap();
     }
 }
@@ -138,7 +138,7 @@ async fn a_deleted_streams_producers_leave_the_bucket_even_if_a_fork_keeps_its_r
         let mut rig = Rig::new();
         rig.config.reclaim_within = Duration::from_secs(30);
         let node = &rig.start(1).await[0];
-        crowd(&rig, node, &name(0), 5000).await;
+        create_with_producers(&rig, node, &name(0), 5000).await;
         assert!(run_bytes(&rig).await > 100_000);
         if forked {
             node.fork(name(1), Fork { offset: Some(Seq(9)), ..Fork::of(name(0)) }).await.unwrap();
@@ -154,7 +154,7 @@ async fn a_deleted_streams_producers_leave_the_bucket_even_if_a_fork_keeps_its_r
 async fn an_append_whose_producer_cannot_be_read_is_refused_and_holds_up_no_other() {
     let rig = Rig::new();
     let first = rig.start(1).await.remove(0);
-    crowd(&rig, &first, &name(0), 5000).await;
+    create_with_producers(&rig, &first, &name(0), 5000).await;
     first.leave().await;
     let node = &rig.start(1).await[0];
     node.call(name(0), Op::Inspect).await.unwrap();

@@ -135,8 +135,8 @@ impl Supervisor {
 
     async fn split_every_shard(&self) {
         let (node, map) = (self.node(), self.node().map());
-        let orders = map.shards().iter().map(|shard| shard.plan_change(Some(Plan::Split)));
-        node.propose(Command::ChangePlans(orders.collect())).await.unwrap();
+        let changes = map.shards().iter().map(|shard| shard.plan_change(Some(Plan::Split)));
+        node.propose(Command::ChangePlans(changes.collect())).await.unwrap();
         self.rig.until("the splits", async || node.gauges().shards == 2 * map.shards().len()).await;
     }
 
@@ -382,7 +382,7 @@ async fn a_shard_that_crashes_its_adopters_is_quarantined_without_those_adopted_
 #[tokio::test(start_paused = true)]
 async fn a_compaction_that_crashes_nodes_is_quarantined_while_its_shard_serves_and_compacts() {
     let mut rig = Rig::new();
-    rig.config.tuning.merge_fan_in = 3;
+    rig.config.tuning.compaction_fan_in = 3;
     let mut cluster = Supervisor::start(rig, 1).await;
     append(&cluster.node(), &name(0), 0, POISON).await;
     cluster.rig.until_trimmed().await;

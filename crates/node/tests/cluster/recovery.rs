@@ -114,16 +114,16 @@ async fn shards_do_not_wait_for_the_end_of_everybodys_probation() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn free_shards_get_an_owner_although_the_steward_is_stuck() {
+async fn free_shards_get_an_owner_although_the_coordinator_is_stuck() {
     let rig = Rig::new();
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     let assigning = faults.hold("sql propose");
-    let steward = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    let coordinator = rig.try_start_with(faults.clone(), faults).await.unwrap();
     assigning.caught(1).await;
 
     let elder = rig.try_start().await.unwrap();
     create(&elder, &name(0)).await;
-    assert_eq!(elder.map().coordinator(), steward.epoch());
+    assert_eq!(elder.map().coordinator(), coordinator.epoch());
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,9 +132,9 @@ async fn a_recovery_does_not_wait_for_a_listing_of_the_log() {
     let dead = leave_a_log(&mut rig).await;
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     let _listings = faults.hold("list log/");
-    let heir = rig.try_start_with(faults.clone(), faults).await.unwrap();
-    rig.until("the recovery", async || !heir.map().members.contains_key(&dead)).await;
-    assert_eq!(read_all(&heir, &name(0)).await.unwrap(), ["a", "b"]);
+    let new_owner = rig.try_start_with(faults.clone(), faults).await.unwrap();
+    rig.until("the recovery", async || !new_owner.map().members.contains_key(&dead)).await;
+    assert_eq!(read_all(&new_owner, &name(0)).await.unwrap(), ["a", "b"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,10 +149,10 @@ async fn a_log_that_is_larger_than_the_budget_is_recovered_as_several_checkpoint
     }
     drop(first);
 
-    (rig.config.memory_bytes, rig.config.tuning.merge_fan_in) = (8 << 20, 1000);
-    let heir = &rig.start(1).await[0];
-    assert_eq!(read_all(heir, &name(0)).await.unwrap(), expected);
-    assert!(heir.gauges().runs >= 10, "{} runs", heir.gauges().runs);
+    (rig.config.memory_bytes, rig.config.tuning.compaction_fan_in) = (8 << 20, 1000);
+    let new_owner = &rig.start(1).await[0];
+    assert_eq!(read_all(new_owner, &name(0)).await.unwrap(), expected);
+    assert!(new_owner.gauges().runs >= 10, "{} runs", new_owner.gauges().runs);
     assert_eq!(rig.verify().await.problems, Vec::<String>::new());
 }
 

@@ -25,7 +25,7 @@ async fn a_create_that_is_sent_again_knows_its_own_stream() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_the_tombstone() {
+async fn an_append_sent_again_misses_a_later_stream_after_a_compaction_has_dropped_the_tombstone() {
     let mut rig = Rig::new();
     let brief = Duration::from_millis(100);
     (rig.config.reclaim_within, rig.config.idle_after) = (3 * brief, brief);
@@ -41,21 +41,21 @@ async fn an_append_sent_again_misses_a_later_stream_after_a_merge_has_dropped_th
     drop(owner);
     rig.seal(dead).await;
     rig.config.weight = 1;
-    let heir = rig.try_start().await.unwrap();
-    assert_eq!(heir.call(name(0), Op::Delete).await, Ok(Answer::Deleted));
-    rig.until("eviction", async || heir.gauges().warm_streams == 0).await;
+    let new_owner = rig.try_start().await.unwrap();
+    assert_eq!(new_owner.call(name(0), Op::Delete).await, Ok(Answer::Deleted));
+    rig.until("eviction", async || new_owner.gauges().warm_streams == 0).await;
     let has_dropped_it = async || {
         let rows = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap().tables;
         rows.iter()
             .any(|row| Table::from_bytes(&row.table).unwrap().forgotten > LogicalTime::default())
     };
-    rig.until("a merge", has_dropped_it).await;
-    create(&heir, &name(0)).await;
+    rig.until("a compaction", has_dropped_it).await;
+    create(&new_owner, &name(0)).await;
 
     assert_eq!((&mut call).now_or_never(), None);
     drop(map);
     assert_eq!(call.await, Err(Refusal::Unknown));
-    assert_eq!(read_all(&heir, &name(0)).await, Ok(Vec::new()));
+    assert_eq!(read_all(&new_owner, &name(0)).await, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -73,7 +73,7 @@ async fn a_first_sending_cannot_arrive_after_the_second() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_early_append_is_not_told_of_a_gap_while_its_first_sending_still_waits() {
+async fn an_out_of_order_append_is_not_told_of_a_gap_while_its_first_sending_still_waits() {
     let mut rig = Rig::new();
     // The owner has room for one such append to wait.
     rig.config.memory_bytes = 256 << 10;

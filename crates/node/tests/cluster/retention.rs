@@ -34,7 +34,7 @@ async fn old_records_leave_the_bucket_untouched_each_time_and_under_any_owner() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn neither_a_listing_nor_a_read_shows_old_records_that_no_merge_has_found() {
+async fn neither_a_listing_nor_a_read_shows_old_records_that_no_compaction_has_found() {
     let mut rig = Rig::new();
     rig.config.idle_after = Duration::from_secs(1);
     let node = &rig.start(1).await[0];

@@ -189,9 +189,9 @@ pub fn name(number: usize) -> StreamName {
     StreamName::new(&format!("streams/{number}")).unwrap()
 }
 
-pub async fn order(node: &Node, shard_of: &StreamName, plan: Plan) {
-    let order = node.map().shard_of(node.seed().hash(shard_of)).plan_change(Some(plan));
-    node.propose(Command::ChangePlans(vec![order])).await.unwrap();
+pub async fn plan_shard(node: &Node, shard_of: &StreamName, plan: Plan) {
+    let change = node.map().shard_of(node.seed().hash(shard_of)).plan_change(Some(plan));
+    node.propose(Command::ChangePlans(vec![change])).await.unwrap();
 }
 
 pub async fn create(node: &Node, name: &StreamName) {

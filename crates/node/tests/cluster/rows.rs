@@ -6,14 +6,14 @@ use freshet_core::{Seq, StreamName};
 use freshet_node::Node;
 use futures::future::join_all;
 
-use crate::producers::crowd;
+use crate::producers::create_with_producers;
 use crate::rig::{Rig, append, create, name, read_all, stamped};
 
 /// Its directory blocks are of 1 KiB, and each record has an extent of its own. Any two runs are
 /// compacted, so a shard comes to rest with one, which a new owner does not read ahead.
 fn with_small_blocks() -> Rig {
     let mut rig = Rig::new();
-    (rig.config.tuning.merge_fan_in, rig.config.tuning.lowest_tier_bytes) = (2, u64::MAX);
+    (rig.config.tuning.compaction_fan_in, rig.config.tuning.lowest_tier_bytes) = (2, u64::MAX);
     let sizes = &mut rig.config.tuning.sizes;
     (sizes.directory_block_bytes, sizes.record_block_bytes, sizes.stream_block_bytes) =
         (1024, 1, 1);
@@ -36,8 +36,8 @@ async fn create_neighbours(node: &Node) -> [StreamName; 2] {
 
 /// Waits for compaction, and starts a node with nothing but indexes cached in the place of `node`.
 async fn replace(rig: &Rig, node: Node) -> Node {
-    rig.until("a checkpoint", async || node.gauges().unchecked_bytes == 0).await;
-    rig.until("compaction", async || node.gauges().merges_due == 0).await;
+    rig.until("a checkpoint", async || node.gauges().uncheckpointed_bytes == 0).await;
+    rig.until("compaction", async || node.gauges().compactions_due == 0).await;
     node.leave().await;
     rig.start(1).await.remove(0)
 }
@@ -65,13 +65,13 @@ async fn many_producers_cost_neither_the_neighbours_nor_a_listing() {
     rig.config.tuning.sizes.object_bytes = 32 << 10;
     let node = rig.start(1).await.remove(0);
     let neighbours = create_neighbours(&node).await;
-    crowd(&rig, &node, &name(0), 3000).await;
+    create_with_producers(&rig, &node, &name(0), 3000).await;
     let node = replace(&rig, node).await;
     assert_neighbours_are_cheap(&node, &neighbours).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn many_forks_cost_neither_the_neighbours_nor_a_listing_and_each_keeps_its_anchor() {
+async fn many_forks_cost_neither_the_neighbours_nor_a_listing_and_each_keeps_its_fork_ref() {
     let rig = with_small_blocks();
     let node = rig.start(1).await.remove(0);
     let neighbours = create_neighbours(&node).await;
@@ -92,7 +92,7 @@ async fn many_forks_cost_neither_the_neighbours_nor_a_listing_and_each_keeps_its
     assert_eq!(read_all(&node, &forks[0]).await.unwrap(), ["inherited"]);
     node.call(forks[0].clone(), Op::Delete).await.unwrap();
     let is_free = async || node.call(name(0), Op::Inspect).await == Err(Refusal::NotFound);
-    rig.until("the last anchor to go", is_free).await;
+    rig.until("the last fork reference to go", is_free).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -159,7 +159,7 @@ async fn churn(nodes: &[Node], name: &StreamName, done: &AtomicBool) {
 async fn shuffle_shards(node: &Node) {
     let (host, map) = (node.host(), node.map());
     let live: Vec<_> = map.live().map(|(node, _)| node).collect();
-    let orders = (0..3).filter_map(|_| {
+    let changes = (0..3).filter_map(|_| {
         let shard = &map.shards()[host.random() as usize % map.shards().len()];
         let plan = match host.random() % 4 {
             0 if map.shards().len() < MOST_SHARDS => Plan::Split,
@@ -167,7 +167,7 @@ async fn shuffle_shards(node: &Node) {
         };
         Some(shard.plan_change(Some(plan)))
     });
-    node.propose(Command::ChangePlans(orders.collect())).await.unwrap();
+    node.propose(Command::ChangePlans(changes.collect())).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 6)]
@@ -178,7 +178,7 @@ async fn every_record_is_seen_once_and_in_order_while_all_else_happens_on_many_t
     (config.log_puts_per_s, config.checkpoint_every) = (500, Duration::from_millis(10));
     (config.idle_after, config.sweep_every) = (Duration::ZERO, Duration::from_millis(400));
     (config.stream_object_bytes, config.reclaim_within) = (1000, Duration::from_secs(3));
-    (config.tuning.merge_fan_in, config.tuning.chunk_bytes) = (2, 2000);
+    (config.tuning.compaction_fan_in, config.tuning.chunk_bytes) = (2, 2000);
     (config.tuning.lowest_tier_bytes, config.tuning.snapshot_every) = (4000, 20);
     let mut nodes = rig.start(4).await;
     let mut doomed = nodes.pop();

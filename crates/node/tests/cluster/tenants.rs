@@ -263,7 +263,7 @@ async fn a_tenant_leaves_room_for_carry_only_while_another_writes_too() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deferred_series_keeps_its_order_around_another_tenants_append() {
+async fn deferred_ordered_calls_keep_their_order_around_another_tenants_append() {
     let mut rig = Rig::new();
     rig.config.memory_bytes = 16 << 20;
     let (node, faults) = rig.start_faulty().await;
@@ -274,10 +274,10 @@ async fn a_deferred_series_keeps_its_order_around_another_tenants_append() {
     while filler.call(name(1), append_of(50_000)).await.is_ok() {}
     let refused = noisy(&node).call(name(0), append_of(3));
     rig.host.sleep(Duration::from_millis(5)).await;
-    let (writes, series) = (faults.hold("put log/"), noisy(&node).series());
-    let first = series.call(name(0), append_of(1));
+    let (writes, ordered_calls) = (faults.hold("put log/"), noisy(&node).ordered_calls());
+    let first = ordered_calls.call(name(0), append_of(1));
     let other = quiet(&node).call(name(0), append_of(9));
-    let second = series.call(name(0), append_of(2));
+    let second = ordered_calls.call(name(0), append_of(2));
     drop(outage);
     rig.host.sleep(Duration::from_millis(1000)).await;
     drop(writes);

@@ -8,7 +8,7 @@ use freshet_core::stream::{Answer, Create, Expiry, Op, Refusal, Settings, Start}
 use freshet_host::Event;
 use freshet_node::{Node, Tail};
 
-use crate::rig::{Rig, append, name, name_at, order, owns, soon};
+use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon};
 use crate::wiretap::Wiretap;
 
 const TTL: Duration = Duration::from_secs(4);
@@ -72,7 +72,7 @@ async fn a_reader_whose_response_was_ended_can_come_back_even_to_a_new_owner() {
     let rig = Rig::new();
     let (_owner, other, name, first) = long_tailed(&rig).await;
     drop(first);
-    order(&other, &name, Plan::Move(other.epoch().unwrap())).await;
+    plan_shard(&other, &name, Plan::Move(other.epoch().unwrap())).await;
     rig.until("the move", async || owns(&other, &name)).await;
     assert_delivers(&mut tail(&other, &name).await, &other, &name).await;
 }
@@ -91,16 +91,16 @@ async fn a_handoff_does_not_expire_a_stream_under_a_reader_that_has_stalled() {
 #[tokio::test(start_paused = true)]
 async fn a_failover_that_takes_longer_than_the_ttl_does_not_expire_a_tailed_stream() {
     let rig = Rig::new();
-    let (owner, (heir, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (owner, (new_owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     let name = name_at(&owner);
-    let mut tail = create_and_tail(&heir, &name).await;
+    let mut tail = create_and_tail(&new_owner, &name).await;
     let fences = faults.hold("put log/");
     drop(owner);
     rig.host.sleep(LONG).await;
     drop(fences);
-    rig.until("the failover", async || owns(&heir, &name)).await;
-    assert_eq!(heir.list("", None, 10).await.unwrap().streams.len(), 1);
-    assert_delivers(&mut tail, &heir, &name).await;
+    rig.until("the failover", async || owns(&new_owner, &name)).await;
+    assert_eq!(new_owner.list("", None, 10).await.unwrap().streams.len(), 1);
+    assert_delivers(&mut tail, &new_owner, &name).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,7 +132,7 @@ async fn a_stream_expires_if_its_readers_die_with_their_relay_or_with_the_owner(
 }
 
 async fn move_to(rig: &Rig, node: &Node, name: &StreamName) {
-    order(node, name, Plan::Move(node.epoch().unwrap())).await;
+    plan_shard(node, name, Plan::Move(node.epoch().unwrap())).await;
     rig.until("the move", async || owns(node, name)).await;
 }
 
@@ -198,8 +198,8 @@ async fn a_compaction_keeps_the_grace_as_it_is() {
     drop(tail);
     rig.until("the failover", async || owns(&other, &name)).await;
     let nearly_expired = rig.host.sleep(GRACE + TTL - TTL / 8);
-    let merges = rig.host.count(Event::Compacted);
-    rig.until("a compaction", async || rig.host.count(Event::Compacted) > merges).await;
+    let compactions = rig.host.count(Event::Compacted);
+    rig.until("a compaction", async || rig.host.count(Event::Compacted) > compactions).await;
     let third = rig.start(1).await.remove(0);
     move_to(&rig, &third, &name).await;
     nearly_expired.await;

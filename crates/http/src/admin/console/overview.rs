@@ -14,7 +14,7 @@ use crate::timing::WAL_STALLED_AFTER;
 pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, ApiError> {
     let node = admin.node()?;
     let map = node.map();
-    let heartbeats = node.survey();
+    let heartbeats = node.heartbeats();
     let nodes = map.members.iter().map(|(epoch, member)| {
         let report = heartbeats.get(epoch).map(|heartbeat| &heartbeat.report);
         json!({

@@ -23,7 +23,7 @@ impl Scene {
     async fn with_old_and_new_stream() -> (Self, String) {
         let this = Self::new(|config| {
             config.reclaim_within = Duration::from_secs(86_400);
-            config.tuning.merge_fan_in = 100;
+            config.tuning.compaction_fan_in = 100;
             config.tuning.inline_producers = 1;
         })
         .await;
@@ -60,8 +60,8 @@ impl Scene {
 
     /// Whether some node's heartbeat tells that it keeps trying the object in vain.
     fn is_failing(&self, key: &str, error: &str) -> bool {
-        let survey = self.node.survey();
-        let mut failing = survey.values().flat_map(|beat| &beat.report.failing);
+        let heartbeats = self.node.heartbeats();
+        let mut failing = heartbeats.values().flat_map(|heartbeat| &heartbeat.report.failing);
         failing.any(|it| it.key == key && it.error.contains(error))
     }
 }
@@ -122,13 +122,13 @@ async fn refused_credentials_are_no_damage_and_cost_a_salvage_nothing() {
     assert_eq!(scene.shard().damage, None);
     faults.mend_reads();
 
-    let (before, mark) = (scene.shard(), faults.hold("get runs/"));
+    let (before, marker) = (scene.shard(), faults.hold("get runs/"));
     scene.node.propose(Command::AcceptLoss(before.id())).await.unwrap();
     scene.rig.until("a new epoch", async || scene.shard().epoch > before.epoch).await;
-    mark.caught(1).await;
+    marker.caught(1).await;
     faults.fail_reads("", StoreError::Denied("403 ExpiredToken".to_owned()));
     scene.rig.host.sleep(Duration::from_secs(30)).await;
-    drop(mark);
+    drop(marker);
     faults.mend_reads();
     scene.until_sound().await;
     assert_eq!(scene.history(0).await, ["old"]);

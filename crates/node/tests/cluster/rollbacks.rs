@@ -11,7 +11,7 @@ use freshet_node::{Fatal, Node};
 use freshet_storage::markers::MarkerBody;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, is_behind, name, name_at, order, owns, soon};
+use crate::rig::{Rig, append, create, is_behind, name, name_at, owns, plan_shard, soon};
 
 async fn is_refused(rig: &Rig, backup: Backup) -> bool {
     rig.database.restore(backup);
@@ -62,7 +62,7 @@ async fn a_database_that_has_forgotten_a_handoff_is_refused() {
     let nodes = rig.start(2).await;
     let (backup, name, shards) =
         (rig.database.backup(), name_at(&nodes[0]), nodes[1].gauges().shards);
-    order(&nodes[0], &name, Plan::Move(nodes[1].epoch().unwrap())).await;
+    plan_shard(&nodes[0], &name, Plan::Move(nodes[1].epoch().unwrap())).await;
     rig.until("the move", async || nodes[1].gauges().shards > shards).await;
     create(&nodes[1], &name).await;
     drop(nodes);
@@ -73,24 +73,24 @@ async fn a_database_that_has_forgotten_a_handoff_is_refused() {
 async fn a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused() {
     let mut rig = Rig::new();
     rig.config.sweep_every = Duration::from_secs(1);
-    let (steward, (owner, faults)) = (rig.start(1).await, rig.start_faulty().await);
-    let (backup, _tidying) = (rig.database.backup(), faults.hold("sql ledger"));
+    let (coordinator, (owner, faults)) = (rig.start(1).await, rig.start_faulty().await);
+    let (backup, _collection) = (rig.database.backup(), faults.hold("sql snapshot"));
     create(&owner, &name_at(&owner)).await;
     rig.until_trimmed().await;
-    drop((steward, owner));
+    drop((coordinator, owner));
     assert!(is_refused(&rig, backup).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_database_that_has_forgotten_a_node_whose_mark_was_swept_is_refused() {
+async fn a_database_that_has_forgotten_a_node_whose_marker_was_swept_is_refused() {
     let mut rig = Rig::new();
-    let steward = rig.start(1).await;
+    let coordinator = rig.start(1).await;
     let backup = rig.database.backup();
     rig.config.weight = 0;
     drop(rig.try_start().await.unwrap());
     assert_eq!(rig.keys("marks/").await.len(), 2);
     rig.until("a sweep", async || rig.keys("marks/").await.len() == 1).await;
-    drop(steward);
+    drop(coordinator);
     assert!(is_refused(&rig, backup).await);
 }
 
@@ -116,24 +116,24 @@ async fn no_sweep_is_made_on_a_database_that_is_behind() {
 #[tokio::test(start_paused = true)]
 async fn no_shard_is_adopted_from_a_database_that_is_behind() {
     let rig = Rig::new();
-    let ((steward, faults), nodes) = (rig.start_faulty().await, rig.start(2).await);
+    let ((coordinator, faults), nodes) = (rig.start_faulty().await, rig.start(2).await);
     let _sweeps = faults.hold("list runs/");
     lose_a_commit(&rig, &nodes[0]).await;
-    order(&steward, &name_at(&steward), Plan::Move(nodes[1].epoch().unwrap())).await;
+    plan_shard(&coordinator, &name_at(&coordinator), Plan::Move(nodes[1].epoch().unwrap())).await;
     assert!(is_behind(soon(nodes[1].stopped()).await));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mark_holds_the_manifests_that_a_lost_database_had() {
+async fn a_marker_holds_the_manifests_that_a_lost_database_had() {
     let rig = Rig::new();
     let node = &rig.start(1).await[0];
     create(node, &name(0)).await;
     rig.until_trimmed().await;
 
-    let mark = rig.store.get(&rig.keys("marks/").await.pop().unwrap(), None).await.unwrap();
+    let marker = rig.store.get(&rig.keys("marks/").await.pop().unwrap(), None).await.unwrap();
     let rows = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap().tables;
     assert_eq!(
-        MarkerBody::from_bytes(&mark).unwrap().0,
+        MarkerBody::from_bytes(&marker).unwrap().0,
         [(rows[0].key.shard, rows[0].table.clone())]
     );
 }
@@ -147,21 +147,21 @@ async fn a_store_that_ignores_conditions_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as_long() {
+async fn a_new_owner_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as_long() {
     let mut rig = Rig::new();
     rig.config.checkpoint_every = Duration::from_secs(3600);
     let (owner, owner_faults) = rig.start_faulty().await;
-    let (heir, faults) = rig.start_faulty().await;
+    let (new_owner, faults) = rig.start_faulty().await;
     let name = name_at(&owner);
     create(&owner, &name).await;
 
-    let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql ledger"));
-    order(&owner, &name, Plan::Move(heir.epoch().unwrap())).await;
+    let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql snapshot"));
+    plan_shard(&owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
     release.caught(1).await;
     let backup = rig.database.backup();
     let _unheard = (owner_faults.hold("sql catch up"), owner_faults.hold("sql propose"));
     drop(release);
-    rig.until("the handoff", async || owns(&heir, &name)).await;
+    rig.until("the handoff", async || owns(&new_owner, &name)).await;
 
     rig.database.restore(backup);
     rig.database
@@ -169,34 +169,34 @@ async fn an_heir_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as
         .await
         .unwrap();
     drop(manifests);
-    assert_eq!(heir.call(name, Op::Inspect).await, Err(Refusal::Unavailable));
-    assert!(is_behind(soon(heir.stopped()).await));
+    assert_eq!(new_owner.call(name, Op::Inspect).await, Err(Refusal::Unavailable));
+    assert!(is_behind(soon(new_owner.stopped()).await));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_failover_waits_for_no_listing() {
     let rig = Rig::new();
-    let ((heir, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
+    let ((new_owner, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));
     let name = name_at(&owner);
     create(&owner, &name).await;
     append(&owner, &name, 0, "before").await;
     let _listings = faults.hold("list");
     drop(owner);
-    append(&heir, &name, 1, "after").await;
+    append(&new_owner, &name, 1, "after").await;
 }
 
-/// Another node may have listed the marks of the restored database before this one landed.
+/// Another node may have listed the markers of the restored database before this one landed.
 #[tokio::test(start_paused = true)]
-async fn nothing_is_deleted_on_a_mark_that_lands_after_a_restore() {
+async fn nothing_is_deleted_on_a_marker_that_lands_after_a_restore() {
     let rig = Rig::new();
     let (owner, faults) = rig.start_faulty().await;
     rig.host.sleep(Duration::from_secs(20)).await;
-    let (backup, mark) = (rig.database.backup(), faults.hold("put marks/"));
+    let (backup, marker) = (rig.database.backup(), faults.hold("put marks/"));
     create(&owner, &name(0)).await;
-    mark.caught(1).await;
+    marker.caught(1).await;
     let slots = rig.keys("log/").await;
     rig.database.restore(backup);
-    drop(mark);
+    drop(marker);
     assert!(is_behind(soon(owner.stopped()).await));
     assert_eq!(rig.keys("log/").await, slots);
 }

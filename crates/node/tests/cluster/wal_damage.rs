@@ -35,13 +35,13 @@ impl DeadLog {
         // So that the node is done before it would be missed.
         rig.config.log_puts_per_s = 1000;
         let (node, faults) = rig.start_faulty().await;
-        let _silence = (!heartbeats).then(|| faults.hold("sql beat"));
+        let _silence = (!heartbeats).then(|| faults.hold("sql heartbeat"));
         create(&node, &name(0)).await;
         for (counter, record) in (0..).zip(bodies(records)) {
             append(&node, &name(0), counter, &record).await;
         }
         if heartbeats {
-            let reported = || node.survey()[&node.epoch().unwrap()].report.durable.0 as usize;
+            let reported = || node.heartbeats()[&node.epoch().unwrap()].report.durable.0 as usize;
             rig.until("a heartbeat", async || reported() > records).await;
         }
         let epoch = node.epoch().unwrap();
@@ -80,16 +80,16 @@ impl DeadLog {
     }
 
     async fn start_until_stopped(&self, faults: Arc<Faults>) -> Node {
-        let heir = self.rig.try_start_with(faults.clone(), faults).await.unwrap();
-        self.rig.until("the stop", async || heir.map().has_stopped(self.node)).await;
-        heir
+        let new_owner = self.rig.try_start_with(faults.clone(), faults).await.unwrap();
+        self.rig.until("the stop", async || new_owner.map().has_stopped(self.node)).await;
+        new_owner
     }
 
     /// Reads, appends and `verify` all fail, and name this slot.
-    async fn assert_reported(&self, heir: &Node, slot: usize) {
+    async fn assert_reported(&self, new_owner: &Node, slot: usize) {
         let key = &self.objects[slot].0;
-        let append = heir.call(name(0), stamped(0, "other")).await.map(drop);
-        for refused in [read_all(heir, &name(0)).await.map(drop), append] {
+        let append = new_owner.call(name(0), stamped(0, "other")).await.map(drop);
+        for refused in [read_all(new_owner, &name(0)).await.map(drop), append] {
             assert!(
                 matches!(&refused, Err(Refusal::Damaged(why)) if why.contains(key)),
                 "{refused:?}"
@@ -99,9 +99,11 @@ impl DeadLog {
         assert!(problems.iter().any(|problem| problem.contains(key)), "{problems:?}");
     }
 
-    async fn read_once_served(&self, heir: &Node) -> Vec<String> {
-        self.rig.until("the end of the stop", async || !heir.map().has_stopped(self.node)).await;
-        read_all(heir, &name(0)).await.unwrap()
+    async fn read_once_served(&self, new_owner: &Node) -> Vec<String> {
+        self.rig
+            .until("the end of the stop", async || !new_owner.map().has_stopped(self.node))
+            .await;
+        read_all(new_owner, &name(0)).await.unwrap()
     }
 
     async fn until_collected(&self) {
@@ -119,11 +121,11 @@ fn bodies(records: usize) -> Vec<String> {
 async fn a_log_that_is_restored_is_replayed_without_an_operator() {
     let log = DeadLog::of(3, true).await;
     log.lose(0..4).await;
-    let heir = log.start_until_stopped(log.faults()).await;
-    log.assert_reported(&heir, 0).await;
+    let new_owner = log.start_until_stopped(log.faults()).await;
+    log.assert_reported(&new_owner, 0).await;
 
     log.restore(0..4).await;
-    assert_eq!(log.read_once_served(&heir).await, bodies(3));
+    assert_eq!(log.read_once_served(&new_owner).await, bodies(3));
     log.until_collected().await;
 }
 
@@ -132,19 +134,19 @@ async fn a_log_that_is_restored_much_later_is_replayed_at_once_by_a_retry_or_a_r
     for is_resume in [false, true] {
         let log = DeadLog::of(3, true).await;
         log.lose(2..3).await;
-        let heir = log.start_until_stopped(log.faults()).await;
+        let new_owner = log.start_until_stopped(log.faults()).await;
         let runs = log.rig.keys("runs/").await;
         log.rig.host.sleep(A_LONG_TIME).await;
         assert_eq!(log.rig.keys("runs/").await, runs, "retries leave nothing behind");
 
         log.restore(2..3).await;
-        let (since, retry) = (log.rig.host.now(), heir.map().jobs().failed().collect());
-        let order = match is_resume {
+        let (since, retry) = (log.rig.host.now(), new_owner.map().jobs().failed().collect());
+        let command = match is_resume {
             true => Command::Resume(log.node),
             false => Command::Jobs(JobEvent::Retried, retry),
         };
-        heir.propose(order).await.unwrap();
-        assert_eq!(log.read_once_served(&heir).await, bodies(3));
+        new_owner.propose(command).await.unwrap();
+        assert_eq!(log.read_once_served(&new_owner).await, bodies(3));
         assert!(log.rig.host.now() - since < Duration::from_secs(2));
     }
 }
@@ -153,13 +155,13 @@ async fn a_log_that_is_restored_much_later_is_replayed_at_once_by_a_retry_or_a_r
 async fn a_resume_keeps_what_has_been_restored_and_only_then_lets_the_rest_be_collected() {
     let log = DeadLog::of(6, true).await;
     log.lose(2..5).await;
-    let heir = log.start_until_stopped(log.faults()).await;
+    let new_owner = log.start_until_stopped(log.faults()).await;
     log.rig.host.sleep(A_LONG_TIME).await;
     assert_eq!(log.intact(0..7).await, 4);
 
     log.restore(2..3).await;
-    heir.propose(Command::Resume(log.node)).await.unwrap();
-    assert_eq!(log.read_once_served(&heir).await, bodies(2));
+    new_owner.propose(Command::Resume(log.node)).await.unwrap();
+    assert_eq!(log.read_once_served(&new_owner).await, bodies(2));
     log.until_collected().await;
 }
 
@@ -167,10 +169,10 @@ async fn a_resume_keeps_what_has_been_restored_and_only_then_lets_the_rest_be_co
 async fn a_retry_does_not_take_a_log_for_whole_because_the_proof_of_its_gap_is_lost_too() {
     let log = DeadLog::of(6, false).await;
     log.lose(2..3).await;
-    let heir = log.start_until_stopped(log.faults()).await;
+    let new_owner = log.start_until_stopped(log.faults()).await;
     log.lose(3..7).await;
     log.rig.host.sleep(Duration::from_secs(10)).await;
-    log.assert_reported(&heir, 2).await;
+    log.assert_reported(&new_owner, 2).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -185,13 +187,13 @@ async fn a_long_gap_that_is_found_after_the_failover_stops_the_shards_and_is_nev
     assert!(!log.rig.verify().await.clean, "verify does not wait for the cluster's audit");
     drop(hasty);
 
-    let heir = log.start_until_stopped(log.faults()).await;
+    let new_owner = log.start_until_stopped(log.faults()).await;
     log.rig.host.sleep(A_LONG_TIME).await;
-    log.assert_reported(&heir, 6).await;
+    log.assert_reported(&new_owner, 6).await;
     assert_eq!(log.intact(46..101).await, 55);
 
-    heir.propose(Command::Resume(log.node)).await.unwrap();
-    assert_eq!(log.read_once_served(&heir).await, bodies(5));
+    new_owner.propose(Command::Resume(log.node)).await.unwrap();
+    assert_eq!(log.read_once_served(&new_owner).await, bodies(5));
     log.until_collected().await;
 }
 
@@ -201,14 +203,14 @@ async fn a_sweep_waits_for_an_audit_that_is_slow() {
     log.lose(6..46).await;
     let faults = log.faults();
     let listings = faults.hold("list log/1-");
-    let heir = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    let new_owner = log.rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
     let sweeps = || faults.calls("list runs/").len();
     log.rig.until("two sweeps", async || sweeps() >= 2).await;
     assert_eq!(log.intact(46..101).await, 55);
 
     drop(listings);
-    log.rig.until("the stop", async || heir.map().has_stopped(log.node)).await;
-    log.assert_reported(&heir, 6).await;
+    log.rig.until("the stop", async || new_owner.map().has_stopped(log.node)).await;
+    log.assert_reported(&new_owner, 6).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -216,16 +218,16 @@ async fn a_log_that_the_store_refuses_to_give_is_named_with_the_error_and_replay
     let log = DeadLog::of(3, false).await;
     let faults = log.faults();
     faults.fail_reads("log/", StoreError::Denied("403".to_owned()));
-    let heir = log.start_until_stopped(faults.clone()).await;
+    let new_owner = log.start_until_stopped(faults.clone()).await;
     let slots = log.rig.keys("log/").await;
     log.rig.host.sleep(Duration::from_secs(10)).await;
-    let read = read_all(&heir, &name(0)).await;
+    let read = read_all(&new_owner, &name(0)).await;
     let says_why = |why: &String| why.contains(&log.objects[0].0) && why.contains("403");
     assert!(matches!(&read, Err(Refusal::Damaged(why)) if says_why(why)), "{read:?}");
     assert_eq!(log.rig.keys("log/").await, slots, "retries fence no further");
 
     faults.mend_reads();
-    assert_eq!(log.read_once_served(&heir).await, bodies(3));
+    assert_eq!(log.read_once_served(&new_owner).await, bodies(3));
 }
 
 #[tokio::test(start_paused = true)]
@@ -233,9 +235,9 @@ async fn the_loss_of_an_object_that_the_store_refuses_to_give_can_be_accepted() 
     let log = DeadLog::of(3, false).await;
     let faults = log.faults();
     faults.fail_reads(&log.objects[3].0, StoreError::Denied("403".to_owned()));
-    let heir = log.start_until_stopped(faults).await;
-    heir.propose(Command::Resume(log.node)).await.unwrap();
-    assert_eq!(log.read_once_served(&heir).await, bodies(2));
+    let new_owner = log.start_until_stopped(faults).await;
+    new_owner.propose(Command::Resume(log.node)).await.unwrap();
+    assert_eq!(log.read_once_served(&new_owner).await, bodies(2));
 }
 
 #[tokio::test(start_paused = true)]

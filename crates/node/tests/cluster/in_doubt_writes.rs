@@ -1,4 +1,4 @@
-//! Changes whose answer a relay never got. None is ever stored twice, or out of its series' order.
+//! Changes whose answer a relay never got. None is ever stored twice, or out of order.
 
 use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal};
 use freshet_core::{Bodies, Seq};
@@ -27,14 +27,14 @@ async fn appends_in_flight_at_a_crash_succeed_once_and_in_order() {
     create(&relay, &name).await;
 
     let unheard = faults.hold_answers("put log/");
-    let series = relay.series();
-    let stored = series.call(name.clone(), plain("stored"));
+    let ordered_calls = relay.ordered_calls();
+    let stored = ordered_calls.call(name.clone(), plain("stored"));
     unheard.caught(1).await;
     let unsent = faults.hold("put log/");
-    let lost = series.call(name.clone(), plain("lost"));
+    let lost = ordered_calls.call(name.clone(), plain("lost"));
     unsent.caught(1).await;
     drop(owner);
-    let late = series.call(name.clone(), plain("late"));
+    let late = ordered_calls.call(name.clone(), plain("late"));
 
     assert_eq!([stored.await, lost.await, late.await].map(number), [0, 1, 2].map(Seq));
     assert_eq!(read_all(&relay, &name).await.unwrap(), ["stored", "lost", "late"]);
@@ -47,9 +47,9 @@ async fn an_append_that_was_refused_unheard_does_not_come_in_behind_a_later_chan
     let name = name_at(&owner);
 
     let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
-    let series = relay.series();
-    let too_soon = series.call(name.clone(), plain("too soon"));
-    let created = series.call(name.clone(), Op::Create(Create::default()));
+    let ordered_calls = relay.ordered_calls();
+    let too_soon = ordered_calls.call(name.clone(), plain("too soon"));
+    let created = ordered_calls.call(name.clone(), Op::Create(Create::default()));
     stored.caught(1).await;
     drop(owner);
 
@@ -69,9 +69,9 @@ async fn an_append_that_was_refused_unheard_does_not_undo_a_later_deletion() {
     let _unconfirmed = faults.hold("sql catch up");
     let Op::Append(append) = plain("too late") else { unreachable!() };
     let creating = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
-    let series = relay.series();
-    let too_late = series.call(name.clone(), creating);
-    assert_eq!(series.call(name.clone(), Op::Delete).await, Ok(Answer::Deleted));
+    let ordered_calls = relay.ordered_calls();
+    let too_late = ordered_calls.call(name.clone(), creating);
+    assert_eq!(ordered_calls.call(name.clone(), Op::Delete).await, Ok(Answer::Deleted));
     drop(owner);
 
     assert_eq!(too_late.await, Err(Refusal::Unavailable));
@@ -89,8 +89,8 @@ async fn an_append_that_was_refused_unheard_does_not_undo_a_deletion_that_went_u
     let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
     let Op::Append(append) = plain("too late") else { unreachable!() };
     let creating = Op::Append(Append { or_create: Some(Expiry::Never), ..append });
-    let series = relay.series();
-    let calls = [creating, Op::Delete].map(|op| series.call(name.clone(), op));
+    let ordered_calls = relay.ordered_calls();
+    let calls = [creating, Op::Delete].map(|op| ordered_calls.call(name.clone(), op));
     stored.caught(1).await;
     drop(owner);
 
@@ -101,31 +101,31 @@ async fn an_append_that_was_refused_unheard_does_not_undo_a_deletion_that_went_u
 #[tokio::test(start_paused = true)]
 async fn a_relay_that_has_joined_again_still_knows_its_later_changes() {
     let mut rig = Rig::new();
-    let (heir, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (new_owner, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     rig.config.weight = 0;
     let relay = rig.try_start().await.unwrap();
     let (name, first_epoch) = (name_at(&owner), relay.epoch());
     assert_eq!(read_all(&relay, &name).await, Err(Refusal::NotFound));
 
     let (_unconfirmed, _unheard) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
-    let series = relay.series();
-    let too_soon = series.call(name.clone(), plain("too soon"));
+    let ordered_calls = relay.ordered_calls();
+    let too_soon = ordered_calls.call(name.clone(), plain("too soon"));
     rig.seal(first_epoch.unwrap()).await;
     rig.until("a new epoch", async || relay.epoch() > first_epoch).await;
     let stored = faults.hold_answers("put log/");
-    let created = series.call(name.clone(), Op::Create(Create::default()));
+    let created = ordered_calls.call(name.clone(), Op::Create(Create::default()));
     stored.caught(2).await;
     drop(owner);
 
     assert_eq!(too_soon.await, Err(Refusal::Unavailable));
     assert!(matches!(created.await, Ok(Answer::Created(_))));
-    assert_eq!(read_all(&heir, &name).await, Ok(Vec::new()));
+    assert_eq!(read_all(&new_owner, &name).await, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_it() {
     let mut rig = Rig::new();
-    let (heir, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (new_owner, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     rig.config.weight = 0;
     let (relay, relay_faults) = rig.start_faulty().await;
     let (name, dead) = (name_at(&owner), owner.epoch().unwrap());
@@ -140,7 +140,7 @@ async fn a_log_that_has_been_collected_does_not_show_that_an_append_was_not_in_i
     drop(reads);
 
     assert_eq!(call.await, Err(Refusal::Unknown));
-    assert_eq!(read_all(&heir, &name).await.unwrap(), ["once"]);
+    assert_eq!(read_all(&new_owner, &name).await.unwrap(), ["once"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,13 +158,13 @@ async fn an_append_is_not_sent_again_to_an_owner_that_lives_on() {
     .await;
 }
 
-/// The outcomes of a series on a new name, whose owner stores what it takes and dies unheard.
+/// The outcomes of ordered calls on a new name, whose owner stores what it takes and dies unheard.
 async fn through_a_crash<const N: usize>(ops: [Op; N]) -> (Vec<Outcome>, Vec<String>) {
     let rig = Rig::new();
     let (relay, (owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
-    let (name, series) = (name_at(&owner), relay.series());
+    let (name, ordered_calls) = (name_at(&owner), relay.ordered_calls());
     let (_unconfirmed, stored) = (faults.hold("sql catch up"), faults.hold_answers("put log/"));
-    let calls = ops.map(|op| series.call(name.clone(), op));
+    let calls = ops.map(|op| ordered_calls.call(name.clone(), op));
     stored.caught(1).await;
     drop(owner);
     (join_all(calls).await, read_all(&relay, &name).await.unwrap())
@@ -175,7 +175,7 @@ fn create_with(body: &str) -> Op {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_change_that_found_no_stream_spares_the_one_that_its_series_went_on_to_create() {
+async fn a_change_that_found_no_stream_spares_the_one_that_a_later_ordered_call_created() {
     for first in [Op::Delete, Op::Trim { before: Seq(1) }, stamped(0, "too soon")] {
         let (outcomes, records) = through_a_crash([first, create_with("kept")]).await;
         assert!(matches!(outcomes[..], [Err(Refusal::Unavailable), Ok(Answer::Created(_))]));
@@ -184,7 +184,7 @@ async fn a_change_that_found_no_stream_spares_the_one_that_its_series_went_on_to
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_series_that_was_stored_whole_is_answered_whole() {
+async fn ordered_calls_that_were_all_stored_are_all_answered() {
     let ops = [create_with("a"), stamped(0, "b"), stamped(1, "c"), plain("d"), stamped(2, "e")];
     let (outcomes, records) = through_a_crash(ops).await;
     assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
@@ -192,7 +192,7 @@ async fn a_series_that_was_stored_whole_is_answered_whole() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_trim_that_may_be_in_the_log_is_neither_refused_nor_done_behind_its_series() {
+async fn a_trim_that_may_be_in_the_log_is_neither_refused_nor_done_behind_later_ordered_calls() {
     let ops = [create_with("a"), Op::Trim { before: Seq(1) }, plain("b")];
     let (outcomes, records) = through_a_crash(ops).await;
     assert!(matches!(outcomes[..], [Ok(_), Err(Refusal::Unknown), Ok(_)]), "{outcomes:?}");
