@@ -110,8 +110,8 @@ async fn serve_requests(
         }
         for request in requests {
             match request {
-                PeerRequest::Call(call) => owner.submit(call, &caller),
-                PeerRequest::List(request) => owner.list(request, &caller),
+                PeerRequest::Call(call) => owner.server.submit(call, &caller),
+                PeerRequest::List(request) => owner.lister.submit(request, &caller),
                 PeerRequest::Ping => caller.send(PeerResponse::Pong),
                 PeerRequest::Map(after) => owner.context.map_watcher.peek(|map| {
                     if map.position > after {
@@ -122,7 +122,7 @@ async fn serve_requests(
         }
     };
     let trailer =
-        |packet: &mut Vec<u8>| codec::encode(&PeerResponse::Durable(owner.durable()), packet);
+        |packet: &mut Vec<u8>| codec::encode(&PeerResponse::Durable(owner.wal.durable()), packet);
     let heard = AtomicBool::new(true);
     let idle_timeout = async {
         while heard.swap(false, Relaxed) {

@@ -198,12 +198,12 @@ impl Node {
             ..Gauges::default()
         };
         if let Some(owner) = self.supervisor.owner() {
-            (gauges.shards, gauges.runs) = owner.count_holdings();
-            (gauges.warm_streams, gauges.head_bytes) = owner.count_streams();
+            (gauges.shards, gauges.runs) = owner.shards.count_shards_and_runs();
+            (gauges.warm_streams, gauges.head_bytes) = owner.server.streams.count_and_bytes();
             (gauges.compactions_due, gauges.uncheckpointed_bytes) =
-                (owner.merges_due(), owner.unchecked_bytes());
-            gauges.log_lag_s = owner.stalled().as_secs_f64();
-            gauges.checkpoint_lag_s = owner.checkpoint_lag().as_secs_f64();
+                (owner.compactor.compactions_due(), owner.wal.uncheckpointed_bytes());
+            gauges.log_lag_s = owner.wal.lag().as_secs_f64();
+            gauges.checkpoint_lag_s = owner.wal.checkpoint_lag().as_secs_f64();
         }
         gauges
     }
@@ -241,13 +241,13 @@ impl Node {
             let position = context.metadata.propose_with_retries(&no_weight).await;
             let is_empty = |map: &ClusterMap| map.shards_of(node).next().is_none();
             // A node with traffic waits its turn behind the other nodes that are draining.
-            if owner.loads().iter().any(|load| load.ops_per_s > 0)
+            if owner.shards.loads().iter().any(|load| load.ops_per_s > 0)
                 && let Some(map) = context.map_watcher.current().await
             {
                 let queue = DRAIN_SPREAD.mul_f64(placement::draining_ahead_of(&map, node));
                 context.host.timeout(queue, context.map_watcher.wait_for(is_empty)).await;
             }
-            owner.drain();
+            owner.handoff.drain();
             context.map_watcher.reach(position).await;
             context.map_watcher.wait_for(is_empty).await;
         };

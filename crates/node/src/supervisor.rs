@@ -199,7 +199,7 @@ impl Supervisor {
                 let fatal = Fatal::behind("it has lost the cluster's identity");
                 context.fatal.stop_node(fatal).await;
             }
-            let marker = owner.save_mark(&snapshot).await;
+            let marker = owner.markers.save(&snapshot).await;
             let (is_conditional, is_claim_held) = futures::join!(
                 marker.is_safe_from_overwriting(&context.bucket),
                 context.claims.is_still_held(&snapshot)

@@ -79,11 +79,11 @@ impl Heartbeater {
             unreachable: self.relay.peers.unreachable(map),
             doubted: self.relay.peers.suspected(),
             stalled: self.context.bucket.stalled(),
-            log_lag: self.owner.stalled(),
+            log_lag: self.owner.wal.lag(),
             behind: self.last_behind.lock().is_some_and(|at| now - at < REPORT_BEHIND_FOR),
-            durable: self.owner.durable(),
+            durable: self.owner.wal.durable(),
             loads: self.loads.lock().clone(),
-            ready_for: self.owner.arrivals.ready(),
+            ready_for: self.owner.adopter.ready_for(),
             failing: self.context.bucket.failing_requests(),
         }
     }
@@ -129,7 +129,7 @@ impl Heartbeater {
     /// hold, and a heartbeat must never wait for those.
     async fn measure_loads_forever(self: Arc<Self>) -> ! {
         loop {
-            let loads = self.owner.loads();
+            let loads = self.owner.shards.loads();
             *self.loads.lock() = loads;
             if self.owner.is_behind() {
                 *self.last_behind.lock() = Some(self.context.host.now());

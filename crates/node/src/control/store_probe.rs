@@ -51,7 +51,7 @@ impl StoreProbe {
                 || bucket.stalled() > PROBE_STORE_AFTER_OWN_SILENCE;
             let is_healthy = must_probe
                 && host.timeout(STORE_PROBE_TIMEOUT, bucket.probe()).await == Some(true)
-                && self.owner.stalled() < STORE_PROBE_TIMEOUT;
+                && self.owner.wal.lag() < STORE_PROBE_TIMEOUT;
             {
                 let mut since = self.healthy_since.lock();
                 *since = is_healthy.then(|| since.unwrap_or(host.now()));

@@ -60,7 +60,7 @@ impl BucketSweeper {
         // The markers go first, so that no database that still needs the orphans can use the bucket.
         futures::join!(
             context.rollback_check.cover_commits(&inventory.markers, &snapshot),
-            self.owner.save_mark(&snapshot)
+            self.owner.markers.save(&snapshot)
         );
         context.bucket_check.check().await;
         if !context.claims.is_still_held(&snapshot).await {

@@ -1,1 +1,107 @@
-//! The timers of the owner.
+//! The owner's timers.
+
+use std::time::Duration;
+
+// The WAL writer.
+
+/// How long a batch may be in flight on a quiet node before the writer hedges it, by cutting an
+/// empty batch to carry it. On a busy node the next batch carries it anyway. This is beyond the
+/// latency of a healthy store's PUTs, so that few batches are hedged.
+pub const WAL_HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// The shortest interval between batches when the store has no room for carry. An append then waits
+/// for the slowest of the PUTs ahead of it, so more PUTs would make it no quicker.
+pub const WAL_INTERVAL_WITHOUT_CARRY: Duration = Duration::from_millis(35);
+/// The longest interval between batches that the cluster's cap on PUTs may impose. Tailing readers
+/// are promised their records within 2 s, which matters more than the store's bill.
+pub const WAL_MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// The period to which the configured rates of WAL PUTs refer.
+pub const WAL_PUT_RATE_PERIOD: Duration = Duration::from_secs(1);
+/// How long a written WAL object adds its size to the carry budget. It is short, so that the budget
+/// follows the store's present bandwidth.
+pub const CARRY_CREDIT_LIFETIME: Duration = Duration::from_secs(1);
+
+// Backpressure from the WAL.
+
+/// How long an accepted append should wait to become durable while the store is the bottleneck. A
+/// burst that can be written in this time is queued, and what exceeds it is refused.
+pub const WAL_TARGET_LAG: Duration = Duration::from_millis(750);
+/// How long a batch must have waited for the store before backpressure begins.
+pub const BACKPRESSURE_AFTER_LAG: Duration = Duration::from_millis(500);
+/// How long backpressure lasts after the last such lag or refusal. If it ended while it was still
+/// refusing appends, the clients' whole backlog would enter the WAL before the lag could show.
+pub const BACKPRESSURE_HOLD: Duration = Duration::from_secs(2);
+/// The longest time between updates of the backpressure limit while a batch is in flight.
+pub const BACKPRESSURE_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// The WAL lag, or the time for which requests have queued without a break, above which a node
+/// reports that it is behind.
+pub const BEHIND_AFTER_LAG: Duration = Duration::from_millis(500);
+
+// Backpressure must begin before the lag has passed its target, and be updated on the way there.
+const _: () = assert!(BACKPRESSURE_AFTER_LAG.as_millis() <= WAL_TARGET_LAG.as_millis());
+const _: () =
+    assert!(BACKPRESSURE_UPDATE_INTERVAL.as_millis() < BACKPRESSURE_AFTER_LAG.as_millis());
+// A batch that is merely slow is hedged before any append is refused on its account.
+const _: () = assert!(WAL_HEDGE_AFTER.as_millis() < BACKPRESSURE_AFTER_LAG.as_millis());
+
+// Serving calls.
+
+/// How long an out-of-order append waits for its predecessor. It is meant to outlast the retry of a
+/// predecessor that was refused and told to come back in a second.
+pub const REORDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an owner works on one list request. No relay waits longer for the answer.
+pub const LIST_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often resident streams are checked against their memory limit, which they can overshoot in
+/// between.
+pub const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a stream must be unused to drop out of its tenant's fair share of memory, so that one
+/// tenant's idle streams are evicted before another's active ones.
+pub const STREAM_STALE_AFTER: Duration = Duration::from_secs(300);
+
+// Tailing readers of streams with a TTL.
+
+/// How long readers still count as present after a handoff or a broken link has cut them off from
+/// the owner. It is the longest that a handoff is promised to take.
+pub const READER_RECONNECT_GRACE: Duration = Duration::from_secs(10);
+/// How long a new owner serves a shard before it commits the end of that grace. Relays have
+/// subscribed again by then, so their readers lose nothing if the next failover outlasts the grace.
+pub const COMMIT_GRACE_AFTER: Duration = Duration::from_secs(2);
+/// How often the presence timers are polled, and so how late one can fire.
+pub const PRESENCE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+const _: () = assert!(COMMIT_GRACE_AFTER.as_millis() < READER_RECONNECT_GRACE.as_millis());
+
+// Shards and handoffs.
+
+/// The shortest sample from which a shard's request rate is computed. A shorter one would be noise.
+pub const SHARD_LOAD_MIN_SAMPLE: Duration = Duration::from_millis(500);
+/// The time constant of the moving average of a shard's request rate. It is long enough that a
+/// brief burst moves no shard.
+pub const SHARD_LOAD_AVERAGE_WINDOW: Duration = Duration::from_secs(15);
+/// How long a planned move waits for the new owner to fill its caches. After that the shard is
+/// released anyway, so that a slow node cannot hold up a drain.
+pub const NEW_OWNER_READY_TIMEOUT: Duration = Duration::from_secs(2);
+
+// An average that is inherited from the last owner is reported at once.
+const _: () = assert!(SHARD_LOAD_MIN_SAMPLE.as_millis() <= SHARD_LOAD_AVERAGE_WINDOW.as_millis());
+
+// Background jobs.
+
+/// How often the checkpoint loop looks for due work while the cluster map does not change.
+pub const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest that the compactor sleeps. Compactions also fall due by age, which nothing signals.
+pub const COMPACTOR_MAX_SLEEP: Duration = Duration::from_secs(10);
+/// The longest random delay of a due compaction. A shard gains runs while it waits, so even the
+/// work that a long outage left is spread over no more than this.
+pub const COMPACTION_MAX_STAGGER: Duration = Duration::from_secs(60);
+/// How soon compaction drops deleted records while the store is too full to take appends.
+pub const RECLAIM_WITHIN_WHEN_FULL: Duration = Duration::from_secs(3);
+/// How often a finished compaction looks for room to queue its expiries and fork reference checks.
+pub const COMPACTION_FOLLOW_UP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The pause after each group of expiries that a compaction queues, which lets clients' calls in.
+pub const EXPIRY_GROUP_PAUSE: Duration = Duration::from_millis(2);
+/// How long after damage is found the whole shard is first compacted again, to see whether the
+/// damage is still there. It is long because a retry rewrites the shard.
+pub const DAMAGE_FIRST_RETRY_AFTER: Duration = Duration::from_secs(60);
+/// How long records count as hot after they were read again from the runs. A compaction fetches hot
+/// records into the cache before its output takes over.
+pub const HOT_READ_LIFETIME: Duration = Duration::from_secs(30);

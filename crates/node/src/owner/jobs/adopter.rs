@@ -1,66 +1,125 @@
-//! Shards arriving. All that can be read early is, so that one round trip to the store lies between
-//! a shard's arrival and its first decision. Reading early only fills caches, and needs no right.
+//! Adopts the shards that the cluster map assigns to this node.
+//!
+//! Whatever can be read before a shard arrives is, so that one round trip to the store lies between
+//! its arrival and its first decision. Such reads only fill caches, and so need no ownership.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
-use freshet_core::cluster::{ClusterMap, Job, Plan, Shard};
-use freshet_core::{NameHash, StreamName};
+use freshet_core::NameHash;
+use freshet_core::cluster::{ClusterMap, Heartbeats, Job, Plan, Shard};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::lsm::Manifest;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 
-use crate::owner::Owner;
-use crate::owner::serve::presence::RECONNECT_GRACE;
-use crate::owner::shards::owned::{OwnedShard, ShardSet};
+use super::deferred_replay::replay_deferred;
+use crate::context::NodeContext;
+use crate::owner::serve::StreamServer;
+use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards, ShardSet};
+use crate::timing::owner::READER_RECONNECT_GRACE;
 
-impl Owner {
-    /// Fills the caches for the shards that are planned to come here, and then says so.
-    pub(crate) async fn expect_shards(self: Arc<Self>) {
-        let (mut maps, mut expected) = (self.context.map_watcher.maps(), Vec::new());
+pub(crate) struct Adopter {
+    context: Arc<NodeContext>,
+    committer: Arc<Committer>,
+    shards: Arc<OwnedShards>,
+    server: Arc<StreamServer>,
+    markers: Arc<Markers>,
+    ready_for: Mutex<Vec<NameHash>>,
+    /// Each expected shard's requests a second at its previous owner. Measured afresh, the requests
+    /// that piled up during the handoff would make it look hot, and get shards moved in the middle
+    /// of a failover.
+    previous_loads: Mutex<BTreeMap<NameHash, u32>>,
+}
+
+impl Adopter {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        committer: &Arc<Committer>,
+        shards: &Arc<OwnedShards>,
+        server: &Arc<StreamServer>,
+        markers: &Arc<Markers>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            committer: committer.clone(),
+            shards: shards.clone(),
+            server: server.clone(),
+            markers: markers.clone(),
+            ready_for: Mutex::default(),
+            previous_loads: Mutex::default(),
+        })
+    }
+
+    /// The shards that are planned to move here, and for which the caches have been filled. The
+    /// heartbeat reports them, so that their owners know when to release them.
+    pub fn ready_for(&self) -> Vec<NameHash> {
+        self.ready_for.lock().clone()
+    }
+
+    /// Fills the caches for the shards that are planned to move here.
+    pub async fn run_prefetching(self: Arc<Self>) {
+        let mut maps = self.context.map_watcher.maps();
+        let mut expected = Vec::new();
         loop {
             let map = maps.borrow_and_update().clone();
-            let planned = map.shards().iter().filter(|s| s.plan == Some(Plan::Move(self.epoch)));
-            // This loading is not declared, so it is left out where nodes have died already.
-            let planned = planned.filter(|shard| {
-                let jobs = shard.owner().map(Job::Recovery).into_iter();
-                jobs.chain([Job::Adoption(shard.id())]).all(|job| map.jobs().crashes(job) == 0)
+            let move_here = Some(Plan::Move(self.committer.epoch));
+            // A prefetch is not declared as a job, so a crash in it could not be blamed on the shard.
+            // Shards that may have crashed nodes already are therefore left out.
+            let planned = map.shards().iter().filter(|it| it.plan == move_here).filter(|shard| {
+                let recovery = shard.owner().map(Job::Recovery).into_iter();
+                recovery.chain([Job::Adoption(shard.id())]).all(|job| map.jobs().crashes(job) == 0)
             });
             let known = std::mem::replace(&mut expected, planned.cloned().collect());
-            let news: Vec<_> = expected.iter().filter(|s| !known.contains(s)).cloned().collect();
-            if !news.is_empty() {
-                let (run_reader, (manifests, _)) =
-                    (&self.context.run_reader, self.manifests(&news).await);
-                let filters = self.warm(&manifests);
-                // A survey reads every node's report, which idle shards are not worth.
-                if manifests.iter().any(|it| it.is_active(self.context.host.wall()))
-                    && let Ok(survey) = self.context.metadata.read_heartbeats().await
-                {
-                    self.arrivals.note_loads(&news, &survey);
-                }
-                filters.await;
-                join_all(manifests.iter().map(|it| run_reader.prefetch_directories(it))).await;
+            let added: Vec<_> = expected.iter().filter(|it| !known.contains(it)).cloned().collect();
+            if !added.is_empty() {
+                self.prefetch(&added).await;
             }
-            self.arrivals.set_ready(&expected);
+            *self.ready_for.lock() = expected.iter().map(Shard::id).collect();
             maps.changed().await;
         }
     }
 
-    pub(crate) async fn adopt_shards(self: Arc<Self>) {
-        let (mut maps, mut changes) = (self.context.map_watcher.maps(), self.holdings.subscribe());
-        let (mut adoptions, mut begun) = (FuturesUnordered::new(), BTreeSet::new());
+    async fn prefetch(&self, shards: &[Shard]) {
+        let NodeContext { host, metadata, run_reader, .. } = &*self.context;
+        let (manifests, _) = self.read_manifests(shards).await;
+        let filters = self.start_loading_filters(&manifests);
+        // Reading every node's heartbeat is not worth it for idle shards.
+        if manifests.iter().any(|manifest| manifest.is_active(host.wall()))
+            && let Ok(heartbeats) = metadata.read_heartbeats().await
+        {
+            self.note_previous_loads(shards, &heartbeats);
+        }
+        filters.await;
+        join_all(manifests.iter().map(|manifest| run_reader.prefetch_directories(manifest))).await;
+    }
+
+    fn note_previous_loads(&self, shards: &[Shard], heartbeats: &Heartbeats) {
+        let load_of = |shard: &Shard| {
+            let loads = &heartbeats.get(&shard.owner()?)?.report.loads;
+            loads.iter().find(|it| it.shard == shard.id()).map(|it| (it.shard, it.ops_per_s))
+        };
+        self.previous_loads.lock().extend(shards.iter().filter_map(load_of));
+    }
+
+    /// Adopts each shard that the map assigns to this epoch.
+    pub async fn run(self: Arc<Self>) {
+        let mut maps = self.context.map_watcher.maps();
+        let mut sets = self.shards.subscribe();
+        let mut adoptions = FuturesUnordered::new();
+        let mut in_progress = BTreeSet::new();
         loop {
-            // In this order: a released shard leaves the holdings only after the map shows it gone.
-            let holdings = changes.borrow_and_update().clone();
+            // The set is read before the map, because a released shard leaves the set only after the
+            // map shows it gone. In the other order, it could be adopted again.
+            let set = sets.borrow_and_update().clone();
             let map = maps.borrow_and_update().clone();
-            let is_new =
-                |shard: &&Shard| holdings.find(shard.id()).is_none() && begun.insert(shard.id());
-            let arrived: Vec<_> = map.shards_of(self.epoch).filter(is_new).cloned().collect();
-            let (suspects, others): (Vec<_>, Vec<_>) = arrived.into_iter().partition(|shard| {
+            let is_new = |it: &&Shard| set.find(it.id()).is_none() && in_progress.insert(it.id());
+            let arrived = map.shards_of(self.committer.epoch).filter(is_new).cloned();
+            // A shard that may crash the node is adopted alone, so that only it gets the blame.
+            let (suspects, others): (Vec<_>, Vec<_>) = arrived.partition(|shard| {
                 shard.deferred.is_some() || map.jobs().is_suspect(Job::Adoption(shard.id()))
             });
             let groups = suspects.into_iter().map(|shard| vec![shard]).chain([others]);
@@ -69,111 +128,105 @@ impl Owner {
             }
             tokio::select! {
                 biased;
-                Some(adopted) = adoptions.next() => adopted.iter().for_each(|shard| {
-                    begun.remove(&shard.id());
-                }),
+                Some(shards) = adoptions.next() => for shard in shards {
+                    in_progress.remove(&shard.id());
+                },
                 _ = maps.changed() => {}
-                _ = changes.changed() => {}
+                _ = sets.changed() => {}
             }
         }
     }
 
-    /// Returns the shards, each of which is now held or else may be tried again.
-    async fn adopt(self: &Arc<Self>, shards: Vec<Shard>, given_by: Arc<ClusterMap>) -> Vec<Shard> {
+    /// Adopts shards that the map `assigned_by` gives to this epoch. Returns them, whether they are
+    /// now owned or must be tried again.
+    async fn adopt(&self, shards: Vec<Shard>, assigned_by: Arc<ClusterMap>) -> Vec<Shard> {
+        let Self { context, committer, server, .. } = self;
         let inherited = shards.iter().filter(|shard| shard.inherited);
         let jobs = inherited.map(|shard| Job::Adoption(shard.id())).collect();
-        let declared = self.context.quarantine.declare(jobs);
-        let (Some(attempt), (mut manifests, mut ledger)) =
-            join(declared, self.manifests(&shards)).await
+        let declared = context.quarantine.declare(jobs);
+        let (Some(attempt), (mut manifests, mut snapshot)) =
+            join(declared, self.read_manifests(&shards)).await
         else {
-            // This epoch is sealed, or must be for the shard to be suspended.
-            return self.end().await;
+            // Either this epoch is sealed, or it must be so that the shard can be suspended.
+            committer.end_epoch_and_hang().await
         };
         if let [shard] = &shards[..]
-            && let Some(log) = &shard.deferred
+            && let Some(wal) = &shard.deferred
         {
-            if !self.replay_deferred(shard, log).await {
+            if !replay_deferred(context, committer, shard, wal).await {
                 attempt.forget();
-                // This turns back the calls that are parked for the shard, which has stopped.
-                self.change_holdings(|_| {});
+                // The shard has stopped. An empty change dispatches its waiting calls, to be refused.
+                server.change_shards(|_| {});
                 return shards;
             }
-            (manifests, ledger) = self.manifests(&shards).await;
+            (manifests, snapshot) = self.read_manifests(&shards).await;
         }
-        // Readers are not to be shown a head, from a cached row, that the salvage is bound to lose.
+        // Readers must not be shown a head, from a cached row, that a salvage is bound to lose.
         for (shard, manifest) in shards.iter().zip(&manifests) {
             if shard.loss_accepted_in().is_some() {
-                self.context.run_reader.forget(manifest.tables(), |_| false);
+                context.run_reader.forget(manifest.tables(), |_| false);
             }
         }
-        // If the database forgot this handoff, the last owner's heirs would never see what is
-        // written here. So the mark comes first, in the time that filters and heads take anyway.
-        let filters = self.warm(&manifests);
-        self.change_holdings(|holdings| holdings.arriving.extend(manifests.iter().cloned()));
-        let mark = async {
-            self.save_mark(&ledger).await;
-            self.context.claims.is_still_held(&ledger).await
-        };
-        let (is_confirmed, ()) = join(mark, filters).await;
 
-        // That vouches for the map as it is now, which may have leapt so far ahead that nothing
-        // shows whether it is of the same log.
-        let then = self.context.map().fingerprint_at(given_by.position);
-        let is_sound = is_confirmed && then == Some(given_by.fingerprint());
-        self.change_holdings(|holdings| {
-            holdings.arriving.retain(|arriving| shards.iter().all(|s| s.range != arriving.range));
-            if is_sound {
-                for (shard, manifest) in shards.iter().zip(manifests) {
-                    self.context.host.note(Event::ShardAdopted);
-                    let (host, mut manifest) = (&self.context.host, Arc::unwrap_or_clone(manifest));
-                    let had_readers = manifest.await_readers(host.wall() + RECONNECT_GRACE);
-                    let mut owned = OwnedShard::new(manifest, shard.epoch, host);
-                    owned.uncommitted_grace = had_readers.then(|| host.now());
-                    owned.read_only = shard.loss_accepted_in().is_some();
-                    if let Some(ops_per_s) = self.arrivals.take_load(shard.id()) {
-                        owned.meter.start_from(ops_per_s);
-                    }
-                    holdings.shards.push(owned);
-                }
-                holdings.shards.sort_by_key(OwnedShard::id);
+        // If the database lost this handoff, the shards' next owners would never see what is written
+        // here. So a progress marker records it first, while filters and heads are loading anyway.
+        let filters = self.start_loading_filters(&manifests);
+        server.change_shards(|set| set.arriving.extend(manifests.iter().cloned()));
+        let marker = async {
+            self.markers.save(&snapshot).await;
+            context.claims.is_still_held(&snapshot).await
+        };
+        let (is_claim_current, ()) = join(marker, filters).await;
+        // The marker covers the current map, which must descend from the one that assigned the
+        // shards. If the map has jumped too far ahead to tell, the adoption is tried again.
+        let fingerprint = context.map().fingerprint_at(assigned_by.position);
+        let is_covered = is_claim_current && fingerprint == Some(assigned_by.fingerprint());
+        server.change_shards(|set| {
+            set.arriving.retain(|manifest| shards.iter().all(|it| it.range != manifest.range));
+            if is_covered {
+                self.open_shards(set, &shards, manifests);
             }
         });
         attempt.complete();
-        if is_sound {
-            tracing::info!(shards = shards.len(), "adopted shards");
-        }
         shards
     }
 
-    /// The manifests of these shards, and the ledger that they were read from.
-    async fn manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, MetadataSnapshot) {
-        let ids = shards.iter().map(Shard::id).collect();
-        let ledger = self.own_ledger(Wanted::Shards(self.epoch, ids)).await;
-        let manifest =
-            |shard: &Shard| Manifest::from_rows(shard.range, &ledger.tables).map(Arc::new);
-        let manifests = shards.iter().map(manifest).collect::<Result<_, _>>();
-        (self.context.fatal.unwrap_or_stop(manifests).await, ledger)
-    }
-
-    /// The loads begin with this call, not with the first poll.
-    fn warm(&self, manifests: &[Arc<Manifest>]) -> impl Future<Output = ()> + use<> {
-        join_all(manifests.iter().map(|manifest| self.context.run_reader.warm(manifest))).map(drop)
-    }
-
-    /// Fetches the head that a parked call will need, if its shard is being adopted.
-    pub(crate) fn fetch_ahead(
-        &self,
-        tenant: Tenant,
-        holdings: &ShardSet,
-        name: &StreamName,
-        hash: NameHash,
-    ) {
-        if let Some(manifest) = holdings.arriving.iter().find(|m| m.range.contains(hash)) {
-            let (run_reader, manifest, name) =
-                (self.context.run_reader.clone(), manifest.clone(), name.clone());
-            self.context.host.detach(async move {
-                run_reader.prefetch_head(tenant, &manifest, &name, hash).await
-            });
+    /// Adds the shards to the set, so that they accept calls.
+    fn open_shards(&self, set: &mut ShardSet, shards: &[Shard], manifests: Vec<Arc<Manifest>>) {
+        let host = &self.context.host;
+        for (shard, manifest) in shards.iter().zip(manifests) {
+            host.note(Event::ShardAdopted);
+            let mut manifest = Arc::unwrap_or_clone(manifest);
+            let had_readers = manifest.await_readers(host.wall() + READER_RECONNECT_GRACE);
+            let owned = OwnedShard {
+                uncommitted_grace: had_readers.then(|| host.now()),
+                is_read_only: shard.loss_accepted_in().is_some(),
+                ..OwnedShard::new(manifest, shard.epoch, host)
+            };
+            if let Some(ops_per_s) = self.previous_loads.lock().remove(&shard.id()) {
+                owned.meter.start_from(ops_per_s);
+            }
+            set.shards.push(owned);
         }
+        set.shards.sort_by_key(OwnedShard::id);
+        tracing::info!(shards = shards.len(), "adopted shards");
+    }
+
+    /// The manifests of these shards, and the snapshot that they were read from.
+    async fn read_manifests(&self, shards: &[Shard]) -> (Vec<Arc<Manifest>>, MetadataSnapshot) {
+        let wanted = Wanted::Shards(self.committer.epoch, shards.iter().map(Shard::id).collect());
+        let snapshot = self.committer.checked_snapshot(wanted).await;
+        let manifest =
+            |shard: &Shard| Manifest::from_rows(shard.range, &snapshot.tables).map(Arc::new);
+        let manifests = shards.iter().map(manifest).collect::<Result<_, _>>();
+        (self.context.fatal.unwrap_or_stop(manifests).await, snapshot)
+    }
+
+    /// Loads the runs' filters. The loads begin with this call, not with the first poll.
+    fn start_loading_filters(
+        &self,
+        manifests: &[Arc<Manifest>],
+    ) -> impl Future<Output = ()> + use<> {
+        join_all(manifests.iter().map(|manifest| self.context.run_reader.warm(manifest))).map(drop)
     }
 }

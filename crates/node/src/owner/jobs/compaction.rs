@@ -1,9 +1,8 @@
-//! Carrying out one compaction and committing it, or as much of it as damage allows.
+//! Carries out one compaction and commits it, or as much of it as damage allows.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::cluster::{Command, Job};
@@ -16,29 +15,40 @@ use freshet_storage::ReadError;
 use freshet_storage::lsm::compaction::{Compaction, CompactionOutput};
 use freshet_storage::lsm::{Run, Table};
 
+use super::gc::GarbageCollector;
 use crate::admission::BACKGROUND;
-use crate::owner::Owner;
-use crate::owner::shards::damage::CompactionStrategy;
-use crate::owner::shards::owned::OwnedShard;
+use crate::context::NodeContext;
+use crate::owner::serve::StreamServer;
+use crate::owner::shards::{Committer, CompactionStrategy, OwnedShard, OwnedShards};
 use crate::quarantine::JobAttempt;
+use crate::timing::owner::{COMPACTION_FOLLOW_UP_POLL_INTERVAL, EXPIRY_GROUP_PAUSE};
 
-pub(crate) struct CompactionJob {
-    pub owner: Arc<Owner>,
-    pub owned: OwnedShard,
+/// The number of expiry checks that are queued at a time.
+const EXPIRY_GROUP_SIZE: usize = 256;
+
+pub(super) struct CompactionJob<'a> {
+    pub context: &'a Arc<NodeContext>,
+    pub committer: &'a Committer,
+    pub shards: &'a OwnedShards,
+    pub server: &'a Arc<StreamServer>,
+    pub gc: &'a GarbageCollector,
+    /// The shard as it was when the compaction was planned.
+    pub shard: OwnedShard,
+    /// The inputs, as indexes into that shard's runs.
     pub runs: Range<usize>,
     pub strategy: CompactionStrategy,
 }
 
-pub(crate) enum CompactionResult {
-    /// It met no damage, and says nothing of the rest of the shard.
+pub(super) enum CompactionResult {
+    /// The compaction met no damage, and says nothing of the rest of the shard.
     Done,
-    /// It has shown that no damage is in the way of the shard's compaction any more.
+    /// The compaction has shown that no damage is in the way any more.
     Sound,
-    /// With the rank of the newest run that it could not read, if any.
+    /// The compaction met damage. `through` is the rank of the newest run that it could not read.
     Damaged { through: Option<LogicalTime> },
 }
 
-/// How the inputs of one merge are read.
+/// How the inputs of one compaction are read.
 enum CompactionMode {
     Plain,
     /// With the sound runs that are newer than the damage.
@@ -46,209 +56,210 @@ enum CompactionMode {
     Salvage,
 }
 
-impl CompactionJob {
+impl CompactionJob<'_> {
     pub async fn run(self) -> CompactionResult {
         let Some(attempt) = self.declare().await else {
             // The map shows why, so the next round of planning will not come here again.
             return CompactionResult::Done;
         };
-        let mode = if self.strategy == CompactionStrategy::Salvage {
-            CompactionMode::Salvage
-        } else {
-            CompactionMode::Plain
-        };
-        let (damage, through) = match self.merge(self.runs.clone(), mode).await {
+        let shard = self.shard.id();
+        let is_salvage = self.strategy == CompactionStrategy::Salvage;
+        let mode = if is_salvage { CompactionMode::Salvage } else { CompactionMode::Plain };
+        let newest_input = Some(self.inputs()[self.runs.len() - 1].rank());
+        let (damage, through) = match self.compact(self.runs.clone(), mode).await {
             Ok(damage) => (damage, None),
             // The shard takes no changes until its salvage ends, so one that fails is given up.
-            Err(error) if self.strategy == CompactionStrategy::Salvage && self.is_held() => {
-                self.owner
-                    .context
-                    .metadata
-                    .propose_and_wait(&Command::Salvaged(self.owned.id()))
-                    .await;
-                (Some(error), Some(self.inputs()[self.runs.len() - 1].rank()))
+            Err(error) if is_salvage && self.is_still_owned() => {
+                self.context.metadata.propose_and_wait(&Command::Salvaged(shard)).await;
+                (Some(error), newest_input)
             }
             Err(error) if !self.is_damage(&error) => return CompactionResult::Done,
-            Err(error) => match self.work_around().await {
+            Err(error) => match self.compact_around_damage().await {
                 Ok(through) => (Some(error), through),
                 Err(further) if !self.is_damage(&further) => return CompactionResult::Done,
-                // Damage that cannot be pinned on one run holds up all of these.
-                Err(_) => (Some(error), Some(self.inputs()[self.runs.len() - 1].rank())),
+                // Damage that cannot be pinned on one run holds up all the inputs.
+                Err(_) => (Some(error), newest_input),
             },
         };
         attempt.complete();
-        let outcome = match (&damage, self.strategy) {
-            (Some(_), _) => CompactionResult::Damaged { through },
-            (None, CompactionStrategy::Tiered { .. }) => return CompactionResult::Done,
-            (None, CompactionStrategy::Retry | CompactionStrategy::Salvage) => {
-                CompactionResult::Sound
+        let result = match (&damage, self.strategy) {
+            (Some(error), _) => {
+                tracing::error!(%error, %shard, "compacting around damage; see `freshet cluster status`");
+                CompactionResult::Damaged { through }
             }
+            (None, CompactionStrategy::Tiered { .. }) => return CompactionResult::Done,
+            (None, _) => CompactionResult::Sound,
         };
-        let (node, shard) = (self.owner.epoch, self.owned.id());
-        if let Some(error) = &damage {
-            tracing::error!(%error, %shard, "compacting around damage; see `freshet cluster status`");
-        }
         let damage = damage.map(|error| match self.strategy {
             CompactionStrategy::Salvage => format!("its salvage has failed: {error}"),
             _ => error.to_string(),
         });
-        self.owner
-            .context
+        let node = self.committer.epoch;
+        self.context
             .metadata
             .propose_and_wait(&Command::ReportDamage { node, shard, damage })
             .await;
-        outcome
+        result
     }
 
     fn inputs(&self) -> &[Run] {
-        &self.owned.manifest.runs[self.runs.clone()]
+        &self.shard.manifest.runs[self.runs.clone()]
     }
 
-    /// Objects also go missing because the shard has split or moved.
+    /// Whether the error means damage. Objects also go missing because the shard has split or moved.
     fn is_damage(&self, error: &ReadError) -> bool {
-        error.is_damage() && self.is_held()
+        error.is_damage() && self.is_still_owned()
     }
 
-    fn is_held(&self) -> bool {
-        self.owner.holdings().still(&self.owned).is_some()
+    fn is_still_owned(&self) -> bool {
+        self.shards.current().find_same(&self.shard).is_some()
     }
 
+    /// Declares the compaction as a job, if a crash in it should be counted towards quarantine.
+    ///
     /// Declaring every compaction would flood the command log. One that has crashed a node is due
     /// again at the shard's next owner, so it is enough to declare those of inherited runs.
     async fn declare(&self) -> Option<JobAttempt> {
-        let (context, from) = (&self.owner.context, self.inputs()[0].rank());
-        let (map, shard) = (context.map(), self.owned.id());
+        let context = self.context;
+        let map = context.map();
+        let shard = self.shard.id();
+        let from = self.inputs()[0].rank();
         let job = Job::Compaction { shard, from };
-        let is_inherited = map.shard_of(shard).inherited && from.epoch < self.owned.epoch;
+        let is_inherited = map.shard_of(shard).inherited && from.epoch < self.shard.epoch;
         let is_risky = is_inherited || map.jobs().crashes(job) > 0;
         context.quarantine.declare(Vec::from_iter(is_risky.then_some(job))).await
     }
 
-    /// Merges each stretch of sound inputs by itself. Returns the rank of the newest damaged one.
-    async fn work_around(&self) -> Result<Option<LogicalTime>, ReadError> {
-        let (host, merge) = (&self.owner.context.host, self.plan(self.runs.clone()));
-        let damaged = host
-            .spawn(ThreadPool::Background, async move { merge.find_damaged_inputs().await })
-            .await?;
-        let runs = &self.owned.manifest.runs;
+    /// Compacts each group of adjacent sound inputs by itself. Returns the rank of the newest damaged
+    /// input.
+    async fn compact_around_damage(&self) -> Result<Option<LogicalTime>, ReadError> {
+        let compaction = self.plan(self.runs.clone());
+        let search = async move { compaction.find_damaged_inputs().await };
+        let damaged = self.context.host.spawn(ThreadPool::Background, search).await?;
+        let runs = &self.shard.manifest.runs;
         let sound = self.runs.clone().filter(|&at| !damaged.contains(&runs[at].rank()));
         let sound = Vec::from_iter(sound);
         // Oldest first, so that the newer runs are still there to be consulted.
-        for stretch in sound.chunk_by(|older, newer| older + 1 == *newer) {
-            let stretch = stretch[0]..stretch[stretch.len() - 1] + 1;
-            let newer = sound.iter().filter(|&&at| at >= stretch.end).map(|&at| runs[at].clone());
+        for group in sound.chunk_by(|older, newer| older + 1 == *newer) {
+            let group = group[0]..group[group.len() - 1] + 1;
+            let newer = sound.iter().filter(|&&at| at >= group.end).map(|&at| runs[at].clone());
             let mode = CompactionMode::BesideDamage(newer.collect());
-            self.merge(stretch, mode).await?;
+            self.compact(group, mode).await?;
         }
         Ok(damaged.last().copied())
     }
 
     fn plan(&self, runs: Range<usize>) -> Compaction {
-        let context = &self.owner.context;
+        let context = self.context;
         Compaction {
             run_reader: context.run_reader.clone(),
-            lease: self.owner.object_ids.lease(),
+            lease: self.committer.object_ids.lease(),
             seed: context.identity.seed,
             sizes: context.config.sizes(),
             stream_object_bytes: context.config.stream_object_bytes,
-            range: self.owned.range(),
+            range: self.shard.range(),
             from_oldest: runs.start == 0,
-            inputs: self.owned.manifest.runs[runs].to_vec(),
+            inputs: self.shard.manifest.runs[runs].to_vec(),
         }
     }
 
-    /// Returns the damage of a stream object that the merge has left as it is, if any.
-    async fn merge(
+    /// Compacts these runs and commits the output. Returns the damage of a stream object that was
+    /// left as it is, if any.
+    async fn compact(
         &self,
         runs: Range<usize>,
         mode: CompactionMode,
     ) -> Result<Option<ReadError>, ReadError> {
-        let (owner, context, shard) = (&self.owner, &self.owner.context, self.owned.id());
-        let merge = self.plan(runs);
-        let (lease, inputs) = (merge.lease.clone(), merge.inputs.clone());
+        let context = self.context;
+        let shard = self.shard.id();
+        let compaction = self.plan(runs);
+        let lease = compaction.lease.clone();
+        let inputs = compaction.inputs.clone();
         let command = matches!(mode, CompactionMode::Salvage).then_some(Command::Salvaged(shard));
         if command.is_some() {
             // In a wrong bucket, everything would seem lost.
             context.bucket_check.check().await;
         }
-        let merged = context.host.spawn(ThreadPool::Background, async move {
+        let task = context.host.spawn(ThreadPool::Background, async move {
             match mode {
-                CompactionMode::Plain => merge.run().await,
-                CompactionMode::BesideDamage(newer) => merge.run_beside_damage(&newer).await,
+                CompactionMode::Plain => compaction.run().await,
+                CompactionMode::BesideDamage(newer) => compaction.run_beside_damage(&newer).await,
                 CompactionMode::Salvage => {
-                    merge.salvage(|loss| tracing::warn!(%shard, "salvage: {loss}")).await
+                    compaction.salvage(|loss| tracing::warn!(%shard, "salvage: {loss}")).await
                 }
             }
         });
         let CompactionOutput { tables, created, retired, expired, ref_checks, damage } =
-            merged.await?;
+            task.await?;
         let output = Run::new(tables);
-        if let Some(held) = owner.holdings().still(&self.owned) {
-            let manifest = held.manifest.with(&inputs, output.clone());
-            held.recent_reads.warm(&context.run_reader, &manifest).await;
+        if let Some(current) = self.shards.current().find_same(&self.shard) {
+            let manifest = current.manifest.with(&inputs, output.clone());
+            current.recent_reads.warm(&context.run_reader, &manifest).await;
         }
         context.bucket_check.check().await;
         if !self.commit(&inputs, output, command).await {
             context.host.note(Event::CompactionAbandoned);
-            owner.litter.add_keys(created);
+            self.gc.add_keys(created);
             return Err(ReadError::Unavailable("the shard has split or moved".to_owned()));
         }
         context.host.note(Event::Compacted);
-        owner.litter.add_keys(retired);
+        self.gc.add_keys(retired);
         drop(lease);
-        self.expire_all(expired).await;
-        self.review_all(ref_checks).await;
+        self.queue_expiry_checks(expired).await;
+        self.queue_fork_ref_checks(ref_checks).await;
         Ok(damage)
     }
 
+    /// Replaces `inputs` with `output` in the manifest. Returns false if the shard has split or moved.
     async fn commit(&self, inputs: &[Run], output: Run, command: Option<Command>) -> bool {
-        let Self { owner, owned, .. } = self;
-        let mut turn = owner.take_turn().await;
-        if owner.holdings().still(owned).is_none() {
-            owner.context.run_reader.forget(output.tables(), |_| false);
+        let run_reader = &self.context.run_reader;
+        let mut guard = self.committer.lock().await;
+        if !self.is_still_owned() {
+            run_reader.forget(output.tables(), |_| false);
             return false;
         }
-        let (shard, old) = (owned.id(), inputs.iter().flat_map(Run::tables));
+        let shard = self.shard.id();
+        let old = inputs.iter().flat_map(Run::tables);
         let remove = old.clone().map(|table| table.key(shard)).collect();
         let add = output.tables().iter().map(|table| table.row(shard)).collect();
         let command = command.as_ref().map(Command::to_bytes);
-        turn.commit(Commit { remove, add, command, ..Commit::default() }).await;
-        owner.change_holdings(|holdings| {
-            let manifest = &mut holdings.get_mut(shard).manifest;
+        guard.commit(Commit { remove, add, command, ..Commit::default() }).await;
+        self.server.change_shards(|set| {
+            let manifest = &mut set.get_mut(shard).manifest;
             *manifest = Arc::new(manifest.with(inputs, output));
         });
 
-        let holdings = owner.holdings();
-        let open = holdings.shards.iter().filter(|owned| owned.open);
-        let in_use: BTreeSet<_> =
-            open.flat_map(|h| h.manifest.tables()).map(|table| table.object).collect();
+        let set = self.shards.current();
+        let tables = set.open_shards().flat_map(|shard| shard.manifest.tables());
+        let in_use: BTreeSet<_> = tables.map(|table| table.object).collect();
         let is_in_use = |object| in_use.contains(&object);
         // The other half of a split shard may still need a table.
-        let is_dead = |table: &&Table| table.hashes == owned.range() || !is_in_use(table.object);
-        owner.context.run_reader.forget(old.clone().filter(is_dead), is_in_use);
-        owner.litter.add_run_objects(old.map(|table| table.object).filter(|&it| !is_in_use(it)));
+        let is_dead = |it: &&Table| it.hashes == self.shard.range() || !is_in_use(it.object);
+        run_reader.forget(old.clone().filter(is_dead), is_in_use);
+        self.gc.add_run_objects(old.map(|table| table.object).filter(|&it| !is_in_use(it)));
         true
     }
 
-    async fn review_all(&self, ref_checks: Vec<ForkRefCheck>) {
-        let context = &self.owner.context;
-        for ref_check in ref_checks {
-            while !context.ref_checks.is_mostly_free() {
-                context.host.sleep(Duration::from_millis(20)).await;
+    async fn queue_fork_ref_checks(&self, checks: Vec<ForkRefCheck>) {
+        let NodeContext { host, ref_checks, .. } = &**self.context;
+        for check in checks {
+            while !ref_checks.is_mostly_free() {
+                host.sleep(COMPACTION_FOLLOW_UP_POLL_INTERVAL).await;
             }
-            context.ref_checks.ask(ref_check);
+            ref_checks.ask(check);
         }
     }
 
-    /// Each name is loaded to be judged, so this leaves most of the room for that to clients.
-    async fn expire_all(&self, names: Vec<StreamName>) {
-        let (owner, host) = (&self.owner, &self.owner.context.host);
-        for names in names.chunks(256) {
-            while !owner.waiting.admits(Tenant::DEFAULT, BACKGROUND) {
-                host.sleep(Duration::from_millis(20)).await;
+    /// Has the server check the streams that seem to have expired. Each check loads a stream, so this
+    /// leaves most of the memory for loads to clients.
+    async fn queue_expiry_checks(&self, names: Vec<StreamName>) {
+        let host = &self.context.host;
+        for names in names.chunks(EXPIRY_GROUP_SIZE) {
+            while !self.server.waiting_memory.admits(Tenant::DEFAULT, BACKGROUND) {
+                host.sleep(COMPACTION_FOLLOW_UP_POLL_INTERVAL).await;
             }
-            names.iter().for_each(|name| owner.expire(name.clone(), self.owned.epoch));
-            host.sleep(Duration::from_millis(2)).await;
+            names.iter().for_each(|name| self.server.check_expiry(name.clone(), self.shard.epoch));
+            host.sleep(EXPIRY_GROUP_PAUSE).await;
         }
     }
 }

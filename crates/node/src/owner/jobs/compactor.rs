@@ -1,9 +1,8 @@
-//! Keeping each shard's runs few, and its dead data gone, beside the live traffic.
+//! Schedules compactions, which keep each shard's runs few and drop its dead data.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshet_core::cluster::{Command, Job};
 use freshet_core::{BatchNo, HashRange, LogicalTime};
@@ -12,95 +11,139 @@ use freshet_storage::lsm::{Run, Table};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::owner::Owner;
-use crate::owner::jobs::compaction::{CompactionJob, CompactionResult};
-use crate::owner::jobs::stagger::Stagger;
-use crate::owner::shards::damage::CompactionStrategy;
-use crate::owner::shards::owned::OwnedShard;
+use super::compaction::{CompactionJob, CompactionResult};
+use super::gc::GarbageCollector;
+use super::stagger::Stagger;
+use crate::context::NodeContext;
+use crate::owner::serve::StreamServer;
+use crate::owner::shards::{Committer, CompactionStrategy, OwnedShard, OwnedShards};
+use crate::timing::owner::{COMPACTOR_MAX_SLEEP, RECLAIM_WITHIN_WHEN_FULL};
 
-/// How soon deleted records are dropped while the store is too full to take appends.
-const RECLAIM_WHEN_FULL: Duration = Duration::from_secs(3);
-const PARALLEL_MERGES: usize = 6;
-/// Those whose size follows the shard's, and not the load. Each holds up to a table in memory.
-const PARALLEL_LARGE_MERGES: usize = 2;
+const PARALLEL_COMPACTIONS: usize = 6;
+/// The limit for compactions whose size follows the shard's, and not the load. Each holds up to a
+/// table in memory.
+const PARALLEL_LARGE_COMPACTIONS: usize = 2;
 
-/// A shard's runs up to a rank, which no other merge may touch.
+pub(crate) struct Compactor {
+    context: Arc<NodeContext>,
+    committer: Arc<Committer>,
+    shards: Arc<OwnedShards>,
+    server: Arc<StreamServer>,
+    gc: Arc<GarbageCollector>,
+    compactions_due: AtomicUsize,
+}
+
+/// A running compaction's hold on a shard's runs up to a rank, which no other compaction may touch.
 #[derive(Clone, Copy, PartialEq)]
 struct RunReservation {
     range: HashRange,
     through: LogicalTime,
-    large: bool,
+    is_large: bool,
 }
 
 impl RunReservation {
-    /// Shards that were last rewritten together fall due together. While there is time they go one
-    /// by one, which keeps the node's memory level.
+    /// Whether there is room for this compaction. Shards that were last rewritten together fall due
+    /// together. While there is time they go one by one, which keeps the node's memory level.
     fn fits_beside(&self, running: &[Self], can_wait: bool) -> bool {
-        let large = running.iter().filter(|other| other.large).count();
-        let most_large = if can_wait { 1 } else { PARALLEL_LARGE_MERGES };
-        running.len() < PARALLEL_MERGES && (!self.large || large < most_large)
+        let large = running.iter().filter(|other| other.is_large).count();
+        let max_large = if can_wait { 1 } else { PARALLEL_LARGE_COMPACTIONS };
+        running.len() < PARALLEL_COMPACTIONS && (!self.is_large || large < max_large)
     }
 }
 
-impl Owner {
-    pub(crate) async fn keep_merging(self: Arc<Self>) {
-        let host = &self.context.host;
-        let mut changes = self.holdings.subscribe();
+impl Compactor {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        committer: &Arc<Committer>,
+        shards: &Arc<OwnedShards>,
+        server: &Arc<StreamServer>,
+        gc: &Arc<GarbageCollector>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            committer: committer.clone(),
+            shards: shards.clone(),
+            server: server.clone(),
+            gc: gc.clone(),
+            compactions_due: AtomicUsize::new(0),
+        })
+    }
+
+    /// The number of compactions that are running or waiting to start.
+    pub fn compactions_due(&self) -> usize {
+        self.compactions_due.load(Relaxed)
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let Self { context, committer, shards, server, gc, .. } = &*self;
+        let host = &context.host;
+        let mut sets = shards.subscribe();
         let mut running = FuturesUnordered::new();
-        let mut claims = Vec::<RunReservation>::new();
+        let mut reserved = Vec::<RunReservation>::new();
         let mut stagger = Stagger::default();
         loop {
-            let holdings = changes.borrow_and_update().clone();
-            self.barriers
+            let set = sets.borrow_and_update().clone();
+            shards
+                .damage
                 .lock()
-                .retain(|shard, epoch| holdings.find(shard).is_some_and(|it| it.epoch == epoch));
-            self.end_futile_salvages(&holdings.shards);
-            let open = holdings.shards.iter().filter(|owned| owned.open);
-            let mut due: Vec<_> = open.map(|owned| (owned, self.choices(owned, &claims))).collect();
-            due.retain(|(_, choices)| !choices.is_empty());
-            self.merges_due.store(due.len() + claims.len(), Relaxed);
+                .retain(|id, epoch| set.find(id).is_some_and(|it| it.epoch == epoch));
+            self.end_futile_salvages(&set.shards);
+            let mut due: Vec<_> =
+                set.open_shards().map(|shard| (shard, self.candidates(shard, &reserved))).collect();
+            due.retain(|(_, candidates)| !candidates.is_empty());
+            self.compactions_due.store(due.len() + reserved.len(), Relaxed);
 
-            stagger.retain(|shard| holdings.find(shard).is_some());
-            let spread = holdings.checkpoint_lag.max(self.context.config.checkpoint_every);
-            let mut pause = (self.tiers().reclaim_within / 24).min(Duration::from_secs(10));
-            due.retain(|(owned, _)| {
-                let wait = stagger.start_of(owned.id(), spread, host) - host.now();
+            stagger.retain(|id| set.find(id).is_some());
+            let spread = set.checkpoint_lag.max(context.config.checkpoint_every);
+            let mut sleep = (self.tiers().reclaim_within / 24).min(COMPACTOR_MAX_SLEEP);
+            due.retain(|(shard, _)| {
+                let wait = stagger.start_of(shard.id(), spread, host) - host.now();
                 if !wait.is_zero() {
-                    pause = pause.min(wait);
+                    sleep = sleep.min(wait);
                 }
                 wait.is_zero()
             });
 
             // Salvages come first, since their shards take no changes until they end.
-            due.sort_by_key(|(it, _)| std::cmp::Reverse((it.read_only, it.manifest.runs.len())));
-            for (owned, choices) in due {
-                let chosen =
-                    choices.into_iter().find_map(|(DueCompaction { runs, can_wait }, strategy)| {
-                        let claim = self.claim(owned, runs.clone());
-                        claim.fits_beside(&claims, can_wait).then_some((claim, runs, strategy))
-                    });
-                if let Some((claim, runs, strategy)) = chosen {
-                    claims.push(claim);
-                    let (owner, tenure) = (self.clone(), (owned.id(), owned.epoch));
-                    let compaction = CompactionJob { owner, owned: owned.clone(), runs, strategy };
-                    running.push(async move { (claim, tenure, compaction.run().await) });
+            due.sort_by_key(|(it, _)| std::cmp::Reverse((it.is_read_only, it.manifest.runs.len())));
+            for (shard, candidates) in due {
+                for (DueCompaction { runs, can_wait }, strategy) in candidates {
+                    let reservation = self.reservation(shard, runs.clone());
+                    if reservation.fits_beside(&reserved, can_wait) {
+                        reserved.push(reservation);
+                        let shard = shard.clone();
+                        let epoch = shard.epoch;
+                        let job = CompactionJob {
+                            context,
+                            committer,
+                            shards,
+                            server,
+                            gc,
+                            shard,
+                            runs,
+                            strategy,
+                        };
+                        running.push(async move { (reservation, epoch, job.run().await) });
+                        break;
+                    }
                 }
             }
             tokio::select! {
                 biased;
-                Some((claim, tenure, outcome)) = running.next() => {
-                    claims.retain(|other| *other != claim);
-                    stagger.note_compacted(tenure.0, host.now());
-                    match outcome {
+                Some((reservation, epoch, result)) = running.next() => {
+                    let shard = reservation.range.start;
+                    reserved.retain(|other| *other != reservation);
+                    stagger.note_compacted(shard, host.now());
+                    match result {
                         CompactionResult::Done => {}
-                        CompactionResult::Sound => self.barriers.lock().retain(|shard, _| shard != tenure.0),
+                        CompactionResult::Sound => shards.damage.lock().retain(|id, _| id != shard),
                         CompactionResult::Damaged { through } => {
-                            self.barriers.lock().raise(tenure, through, host.now());
+                            shards.damage.lock().record(shard, epoch, through, host.now());
                         }
                     }
                 }
-                _ = changes.changed() => {}
-                () = host.sleep(pause) => {}
+                _ = sets.changed() => {}
+                () = host.sleep(sleep) => {}
             }
         }
     }
@@ -108,32 +151,32 @@ impl Owner {
     fn tiers(&self) -> Tiers {
         let mut tiers = self.context.config.tiers();
         if self.context.bucket.space().is_low {
-            tiers.reclaim_within = tiers.reclaim_within.min(RECLAIM_WHEN_FULL);
+            tiers.reclaim_within = tiers.reclaim_within.min(RECLAIM_WITHIN_WHEN_FULL);
         }
         tiers
     }
 
-    /// The compactions that are due in a shard, of which the first that there is room for should start.
-    fn choices(
+    /// The compactions that are due in a shard, in order of preference. At most one is started.
+    fn candidates(
         &self,
         owned: &OwnedShard,
-        claims: &[RunReservation],
+        reserved: &[RunReservation],
     ) -> Vec<(DueCompaction, CompactionStrategy)> {
-        let (context, manifest, map) = (&self.context, &owned.manifest, self.context.map());
-        // Whatever has crashed nodes was written before this owner's time.
-        let tenure = LogicalTime { epoch: owned.epoch, batch: BatchNo(0) };
-        let suspended = map.jobs().has_suspended_compaction(owned.id()).then_some(tenure);
-        let claimed = claims.iter().filter(|claim| claim.range == owned.range());
-        let busy = claimed.map(|claim| claim.through).chain(suspended).max();
+        let context = &self.context;
+        let manifest = &owned.manifest;
+        let map = context.map();
+        // Whatever has crashed nodes was written before this owner's stream epoch.
+        let epoch_start = LogicalTime { epoch: owned.epoch, batch: BatchNo(0) };
+        let suspended = map.jobs().has_suspended_compaction(owned.id()).then_some(epoch_start);
+        let reserved = reserved.iter().filter(|it| it.range == owned.range());
+        let busy = reserved.map(|it| it.through).chain(suspended).max();
         let shard = map.shard_of(owned.id());
-        let strategy = self.barriers.lock().strategy(shard, owned.epoch, context.host.now());
+        let strategy = self.shards.damage.lock().strategy(shard, owned.epoch, context.host.now());
         let after = match strategy {
             CompactionStrategy::Tiered { after } => after.max(busy),
             whole if busy.is_none() && !manifest.runs.is_empty() => {
-                return vec![(
-                    DueCompaction { runs: 0..manifest.runs.len(), can_wait: false },
-                    whole,
-                )];
+                let all_runs = DueCompaction { runs: 0..manifest.runs.len(), can_wait: false };
+                return vec![(all_runs, whole)];
             }
             // A compaction of all runs is running, or starts once no other is.
             _ => busy,
@@ -146,7 +189,7 @@ impl Owner {
 
     /// Ends the salvages that no compaction will carry out, so that their shards take changes again.
     /// Such a shard has no runs, or its compaction is quarantined.
-    fn end_futile_salvages(&self, holdings: &[OwnedShard]) {
+    fn end_futile_salvages(&self, shards: &[OwnedShard]) {
         let map = self.context.map();
         let is_quarantined = |id| {
             map.jobs()
@@ -154,21 +197,22 @@ impl Owner {
                 .any(|job| matches!(job, Job::Compaction { shard, .. } if shard == id))
         };
         let is_futile = |it: &&OwnedShard| it.manifest.runs.is_empty() || is_quarantined(it.id());
-        for shard in holdings.iter().filter(is_futile).map(OwnedShard::id) {
+        for shard in shards.iter().filter(is_futile).map(OwnedShard::id) {
             if map.shard_of(shard).loss_accepted_in().is_some() {
                 let context = self.context.clone();
-                self.context.host.detach(async move {
+                let end = async move {
                     context.metadata.propose_and_wait(&Command::Salvaged(shard)).await
-                });
+                };
+                self.context.host.detach(end);
             }
         }
     }
 
-    fn claim(&self, owned: &OwnedShard, runs: Range<usize>) -> RunReservation {
-        let inputs = &owned.manifest.runs[runs];
-        let merged = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
-        let bytes: u64 = merged.map(Table::bytes).sum();
-        let large = bytes > self.context.config.sizes().object_bytes as u64 / 8;
-        RunReservation { range: owned.range(), through: inputs[inputs.len() - 1].rank(), large }
+    fn reservation(&self, shard: &OwnedShard, runs: Range<usize>) -> RunReservation {
+        let inputs = &shard.manifest.runs[runs];
+        let compacted = inputs.iter().flat_map(Run::tables).filter(|table| !table.in_checkpoint);
+        let bytes: u64 = compacted.map(Table::bytes).sum();
+        let is_large = bytes > self.context.config.sizes().object_bytes as u64 / 8;
+        RunReservation { range: shard.range(), through: inputs[inputs.len() - 1].rank(), is_large }
     }
 }

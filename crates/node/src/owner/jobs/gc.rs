@@ -1,4 +1,5 @@
-//! Deleting what this owner's commits have let go of, and sweeping its shards' stream objects.
+//! Garbage collection: deletes the objects that this owner's commits have made obsolete, and sweeps
+//! its shards for stream objects that nothing refers to.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,125 +14,147 @@ use freshet_storage::markers::ProgressMarker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::owner::Owner;
-use crate::owner::shards::owned::OwnedShard;
+use crate::context::NodeContext;
+use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards};
 use crate::sweep_schedule::SweepSchedule;
 
-#[derive(Default)]
 pub(crate) struct GarbageCollector {
-    pile: Mutex<Garbage>,
+    context: Arc<NodeContext>,
+    committer: Arc<Committer>,
+    shards: Arc<OwnedShards>,
+    markers: Arc<Markers>,
+    garbage: Mutex<Garbage>,
     added: Notify,
-    /// This owner's objects with lower serials may have gone to other nodes, in released shards.
+    /// This epoch's objects with lower serials may have gone to other nodes, in released shards.
     shared_below: AtomicU64,
 }
 
 #[derive(Default)]
 struct Garbage {
-    /// Nothing can refer to these.
+    /// The keys of objects that nothing can refer to any more.
     keys: Vec<String>,
-    /// Other shards still may.
-    objects: BTreeSet<ObjectId>,
+    /// Run objects that this owner no longer uses, but that other nodes' shards still may.
+    run_objects: BTreeSet<ObjectId>,
 }
 
 impl GarbageCollector {
-    pub fn add_keys(&self, keys: impl IntoIterator<Item = String>) {
-        self.pile.lock().keys.extend(keys);
+    pub fn new(
+        context: &Arc<NodeContext>,
+        committer: &Arc<Committer>,
+        shards: &Arc<OwnedShards>,
+        markers: &Arc<Markers>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            committer: committer.clone(),
+            shards: shards.clone(),
+            markers: markers.clone(),
+            garbage: Mutex::default(),
+            added: Notify::new(),
+            shared_below: AtomicU64::new(0),
+        })
+    }
+
+    /// Queues the deletion of objects that nothing can refer to any more.
+    pub(super) fn add_keys(&self, keys: impl IntoIterator<Item = String>) {
+        self.garbage.lock().keys.extend(keys);
         self.added.notify_one();
     }
 
-    pub fn add_run_objects(&self, objects: impl IntoIterator<Item = ObjectId>) {
-        self.pile.lock().objects.extend(objects);
+    /// Queues the deletion of run objects, unless the database shows that a shard refers to them.
+    pub(super) fn add_run_objects(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        self.garbage.lock().run_objects.extend(objects);
         self.added.notify_one();
     }
 
-    pub fn share_all(&self, below: u64) {
-        self.shared_below.store(below, Relaxed);
+    pub(super) fn set_shared_below(&self, serial: u64) {
+        self.shared_below.store(serial, Relaxed);
     }
-}
 
-impl Owner {
-    /// Each round costs a mark, so there is at most one for each checkpoint.
-    pub(crate) async fn keep_tidy(self: Arc<Self>) {
+    /// Deletes the queued garbage. Each round costs a progress marker, so there is at most one round
+    /// for each checkpoint interval.
+    pub async fn run(self: Arc<Self>) {
         loop {
-            self.litter.added.notified().await;
-            let paced = self.context.host.sleep(self.context.config.checkpoint_every);
-            self.tidy().await;
-            paced.await;
+            self.added.notified().await;
+            let interval = self.context.host.sleep(self.context.config.checkpoint_every);
+            self.collect().await;
+            interval.await;
         }
     }
 
-    async fn tidy(&self) {
-        let context = &self.context;
-        let Garbage { mut keys, objects } = std::mem::take(&mut *self.litter.pile.lock());
-        if keys.is_empty() && objects.is_empty() {
+    async fn collect(&self) {
+        let Garbage { mut keys, run_objects } = std::mem::take(&mut *self.garbage.lock());
+        if keys.is_empty() && run_objects.is_empty() {
             return;
         }
         let unreferenced = loop {
-            let (unreferenced, ledger) = self.mark_unreferenced(objects.clone()).await;
-            if context.claims.is_still_held(&ledger).await {
+            let (unreferenced, snapshot) = self.prepare_deletion(run_objects.clone()).await;
+            if self.context.claims.is_still_held(&snapshot).await {
                 break unreferenced;
             }
         };
         keys.extend(unreferenced.into_iter().map(keys::run_object));
-        context.bucket.delete(&keys).await;
+        self.context.bucket.delete(&keys).await;
     }
 
-    /// Finds those of `objects` that no shard refers to, and saves the marks that deleting them needs.
-    /// Returns them with the ledger that says so.
-    async fn mark_unreferenced(
+    /// Finds those of `objects` that no shard refers to, and saves the progress markers that must
+    /// precede their deletion. Returns them, with the snapshot that shows them to be unreferenced.
+    async fn prepare_deletion(
         &self,
         mut objects: BTreeSet<ObjectId>,
     ) -> (BTreeSet<ObjectId>, MetadataSnapshot) {
         let context = &self.context;
-        let ledger =
-            self.own_ledger(Wanted::Objects(self.epoch, objects.iter().copied().collect())).await;
-        for row in &ledger.tables {
+        let epoch = self.committer.epoch;
+        let wanted = Wanted::Objects(epoch, objects.iter().copied().collect());
+        let snapshot = self.committer.checked_snapshot(wanted).await;
+        for row in &snapshot.tables {
             objects.remove(&row.key.object);
         }
-        let shared_below = self.litter.shared_below.load(Relaxed);
-        if objects.iter().any(|object| object.node != self.epoch || object.serial < shared_below) {
-            let marks = ProgressMarker::list(&context.bucket).await;
+        // Another node's commit may have dropped the last reference to a shared object, so the
+        // markers must cover that node's commits too.
+        let shared_below = self.shared_below.load(Relaxed);
+        if objects.iter().any(|object| object.node != epoch || object.serial < shared_below) {
+            let markers = ProgressMarker::list(&context.bucket).await;
             let (epochs, map) = context.claims.trusted_snapshot(&Wanted::Epochs).await;
-            context.rollback_check.check(&marks, &epochs, &map).await;
-            context.rollback_check.cover_commits(&marks, &epochs).await;
+            context.rollback_check.check(&markers, &epochs, &map).await;
+            context.rollback_check.cover_commits(&markers, &epochs).await;
         }
-        context.bucket_check.check_during(self.save_mark(&ledger)).await;
-        (objects, ledger)
+        context.bucket_check.check_during(self.markers.save(&snapshot)).await;
+        (objects, snapshot)
     }
 
-    pub(crate) async fn sweep_stream_objects(self: Arc<Self>) {
+    /// Sweeps each owned shard when the schedule comes to it.
+    pub async fn run_sweeps(self: Arc<Self>) {
         let mut schedule = SweepSchedule::new(&self.context);
         loop {
-            let passed = schedule.tick().await;
-            for owned in self.holdings().shards.iter().filter(|owned| passed.includes(owned.id())) {
-                self.sweep(owned).await;
+            let due = schedule.tick().await;
+            for shard in self.shards.current().shards.iter().filter(|it| due.includes(it.id())) {
+                self.sweep(shard).await;
             }
         }
     }
 
-    async fn sweep(&self, owned: &OwnedShard) {
-        let (context, floor) = (&self.context, self.object_ids.floor());
-        let listed = list_stream_objects(&context.bucket, owned.range()).await;
+    /// Queues the deletion of the shard's orphaned stream objects, such as a crash leaves behind.
+    async fn sweep(&self, shard: &OwnedShard) {
+        let NodeContext { host, bucket, run_reader, identity, .. } = &*self.context;
+        let epoch = self.committer.epoch;
+        let floor = self.committer.object_ids.floor();
+        let listed = list_stream_objects(bucket, shard.range()).await;
         if listed.is_empty() {
             return;
         }
-        self.own_ledger(Wanted::Objects(self.epoch, Vec::new())).await;
-        let Some(manifest) = self.holdings().still(owned).map(|now| now.manifest.clone()) else {
+        // If the epoch is still live after the listing, no later owner has written what was listed.
+        self.committer.checked_snapshot(Wanted::Objects(epoch, Vec::new())).await;
+        let Some(manifest) = self.shards.current().find_same(shard).map(|it| it.manifest.clone())
+        else {
             return;
         };
-        let seed = context.identity.seed;
-        match orphaned_stream_objects(
-            &context.run_reader,
-            seed,
-            &manifest,
-            listed,
-            (self.epoch, floor),
-        )
-        .await
-        {
+        let orphans =
+            orphaned_stream_objects(run_reader, identity.seed, &manifest, listed, (epoch, floor));
+        match orphans.await {
             Ok(orphans) => {
-                orphans.iter().for_each(|_| context.host.note(Event::OrphanCollected));
-                self.litter.add_keys(orphans);
+                orphans.iter().for_each(|_| host.note(Event::OrphanCollected));
+                self.add_keys(orphans);
             }
             Err(error) => tracing::debug!(%error, "a sweep is left for next time"),
         }

@@ -1,162 +1,230 @@
-//! Shards splitting and leaving.
+//! Splits shards and releases them to new owners, as the cluster map plans.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use freshet_core::NameHash;
 use freshet_core::cluster::{Command, NewOwner, Plan, Shard};
 use freshet_core::codec::Versioned;
+use freshet_core::stream::TailState;
 use freshet_host::Event;
 use freshet_meta::Commit;
 use freshet_storage::lsm::Manifest;
 
+use super::checkpointer::Checkpointer;
+use super::gc::GarbageCollector;
+use super::new_owner_wait::NewOwnerWait;
+use crate::context::NodeContext;
 use crate::new_owners;
-use crate::owner::Owner;
-use crate::owner::jobs::new_owner_wait::NewOwnerWait;
-use crate::owner::serve::append::PendingCall;
-use crate::owner::shards::damage::needs_new_epoch;
-use crate::owner::shards::owned::OwnedShard;
-use crate::peer::wire::Update;
+use crate::owner::serve::{StreamServer, log_departed_readers};
+use crate::owner::shards::{Committer, OwnedShard, OwnedShards};
+use crate::owner::wal::WalBuffer;
+use crate::timing::owner::COMMIT_GRACE_AFTER;
 
-impl Owner {
-    /// The shards that are held as the map has them.
-    fn held_shards(&self) -> Vec<Shard> {
-        let (holdings, map) = (self.holdings(), self.context.map());
-        let shards = holdings.shards.iter().map(|owned| (owned, map.shard_of(owned.id())));
-        shards
-            .filter(|(owned, shard)| owned.epoch == shard.epoch)
-            .map(|(_, shard)| shard.clone())
-            .collect()
+pub(crate) struct Handoff {
+    context: Arc<NodeContext>,
+    wal: Arc<WalBuffer>,
+    committer: Arc<Committer>,
+    shards: Arc<OwnedShards>,
+    server: Arc<StreamServer>,
+    gc: Arc<GarbageCollector>,
+    checkpointer: Arc<Checkpointer>,
+    is_draining: AtomicBool,
+}
+
+impl Handoff {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        wal: &Arc<WalBuffer>,
+        committer: &Arc<Committer>,
+        shards: &Arc<OwnedShards>,
+        server: &Arc<StreamServer>,
+        gc: &Arc<GarbageCollector>,
+        checkpointer: &Arc<Checkpointer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            wal: wal.clone(),
+            committer: committer.clone(),
+            shards: shards.clone(),
+            server: server.clone(),
+            gc: gc.clone(),
+            checkpointer: checkpointer.clone(),
+            is_draining: AtomicBool::new(false),
+        })
     }
 
-    /// Both halves keep the parent's runs. Log entries name no shard, so no checkpoint is needed.
-    pub(crate) async fn split_as_planned(self: &Arc<Self>) {
-        let planned =
-            self.held_shards().into_iter().filter(|shard| shard.plan == Some(Plan::Split));
-        let halves: Vec<_> = planned.filter_map(|shard| shard.range.halves()).collect();
-        if halves.is_empty() {
+    /// From now on, releases every shard that is here or arrives.
+    pub fn drain(&self) {
+        self.is_draining.store(true, Relaxed);
+    }
+
+    /// The cluster map's entries for the owned shards, where it has them in the same stream epoch.
+    fn shards_in_map(&self) -> Vec<Shard> {
+        let set = self.shards.current();
+        let map = self.context.map();
+        let in_map = |owned: &OwnedShard| {
+            Some(map.shard_of(owned.id())).filter(|shard| shard.epoch == owned.epoch).cloned()
+        };
+        set.shards.iter().filter_map(in_map).collect()
+    }
+
+    /// Splits the shards for which that is planned. Both halves keep the parent's runs, and WAL
+    /// entries name no shard, so no checkpoint is needed.
+    pub(super) async fn split_as_planned(&self) {
+        let host = &self.context.host;
+        let planned = self.shards_in_map().into_iter().filter(|it| it.plan == Some(Plan::Split));
+        let splits: Vec<_> = planned.filter_map(|shard| shard.range.halves()).collect();
+        if splits.is_empty() {
             return;
         }
-        let mut turn = self.take_turn().await;
-        let holdings = self.holdings();
-        let manifest = |id| &holdings.find(id).expect("it has just been seen").manifest;
-        let add = halves
+        let mut guard = self.committer.lock().await;
+        let set = self.shards.current();
+        let manifest = |id| &set.find(id).expect("only this task takes shards away").manifest;
+        let add = splits
             .iter()
-            .flat_map(|[low, high]| manifest(low.start).tables().map(|t| t.row(high.start)));
-        let shards = halves.iter().map(|[low, _]| low.start).collect();
-        let command = Some(Command::Split { node: self.epoch, shards }.to_bytes());
-        let position =
-            turn.commit(Commit { add: add.collect(), command, ..Commit::default() }).await;
+            .flat_map(|[low, high]| manifest(low.start).tables().map(|table| table.row(high.start)))
+            .collect();
+        let shards = splits.iter().map(|[low, _]| low.start).collect();
+        let command = Some(Command::Split { node: self.committer.epoch, shards }.to_bytes());
+        let position = guard.commit(Commit { add, command, ..Commit::default() }).await;
 
-        self.change_holdings(|holdings| {
-            let mut highs = Vec::new();
-            for halves in halves {
-                self.context.host.note(Event::ShardSplit);
-                let parent = holdings.get_mut(halves[0].start);
-                let half = |range| OwnedShard {
-                    read_only: parent.read_only,
-                    uncommitted_grace: parent.uncommitted_grace,
-                    ..OwnedShard::new(
-                        Manifest { range, runs: parent.manifest.runs.clone() },
-                        parent.epoch,
-                        &self.context.host,
-                    )
-                };
-                let [low, high] = halves.map(half);
+        self.server.change_shards(|set| {
+            let mut upper_halves = Vec::new();
+            for ranges in splits {
+                host.note(Event::ShardSplit);
+                let parent = set.get_mut(ranges[0].start);
+                let [low, high] = ranges.map(|range| {
+                    let manifest = Manifest { range, runs: parent.manifest.runs.clone() };
+                    OwnedShard {
+                        is_read_only: parent.is_read_only,
+                        uncommitted_grace: parent.uncommitted_grace,
+                        ..OwnedShard::new(manifest, parent.epoch, host)
+                    }
+                });
                 *parent = low;
-                highs.push(high);
+                upper_halves.push(high);
             }
-            holdings.shards.extend(highs);
-            holdings.shards.sort_by_key(OwnedShard::id);
+            set.shards.extend(upper_halves);
+            set.shards.sort_by_key(OwnedShard::id);
         });
-        drop(turn);
+        drop(guard);
         self.context.map_watcher.reach(position).await;
     }
 
-    /// From now on, every shard that is here or arrives is released.
-    pub fn drain(&self) {
-        self.draining.store(true, Relaxed);
-    }
-
-    pub(crate) async fn release_as_planned(self: &Arc<Self>, departures: &mut NewOwnerWait) {
-        let (held, holdings) = (self.held_shards(), self.holdings());
-        let is_draining = self.draining.load(Relaxed) && !held.is_empty();
-        let mut heirs = Vec::from_iter(held.iter().filter_map(|shard| match shard.plan {
+    /// Releases the shards that are planned to move, or all shards if this node is draining, once
+    /// their new owners are ready.
+    pub(super) async fn release_as_planned(&self, wait: &mut NewOwnerWait) {
+        let context = &self.context;
+        let own_epoch = self.committer.epoch;
+        let shards = self.shards_in_map();
+        let set = self.shards.current();
+        let is_draining = self.is_draining.load(Relaxed) && !shards.is_empty();
+        let mut new_owners = Vec::from_iter(shards.iter().filter_map(|shard| match shard.plan {
             Some(Plan::Move(node)) => Some(NewOwner { shard: shard.id(), node }),
-            _ if holdings.find(shard.id()).is_some_and(|it| needs_new_epoch(shard, it)) => {
-                Some(NewOwner { shard: shard.id(), node: self.epoch })
+            _ if set.find(shard.id()).is_some_and(|owned| needs_new_epoch(shard, owned)) => {
+                Some(NewOwner { shard: shard.id(), node: own_epoch })
             }
             _ => None,
         }));
         if is_draining {
-            let Ok(survey) = self.context.metadata.read_heartbeats().await else { return };
-            new_owners::announce(&self.context, self.epoch, &survey).await;
-            heirs = new_owners::choose(&self.context.map(), self.epoch, &survey);
-            heirs.retain(|heir| held.iter().any(|shard| shard.id() == heir.shard));
+            let Ok(heartbeats) = context.metadata.read_heartbeats().await else { return };
+            new_owners::announce(context, own_epoch, &heartbeats).await;
+            new_owners = new_owners::choose(&context.map(), own_epoch, &heartbeats);
+            new_owners.retain(|to| shards.iter().any(|shard| shard.id() == to.shard));
         }
-        if !departures.may_leave(&self.context, &heirs, &self.loads()).await {
+        if !wait.may_release(context, &new_owners, &self.shards.loads()).await {
             return;
         }
         if is_draining {
-            self.release(held.iter().map(Shard::id).collect(), heirs).await;
-        } else if !heirs.is_empty() {
-            self.release(heirs.iter().map(|heir| heir.shard).collect(), heirs).await;
+            self.release(shards.iter().map(Shard::id).collect(), new_owners).await;
+        } else if !new_owners.is_empty() {
+            self.release(new_owners.iter().map(|to| to.shard).collect(), new_owners).await;
         }
     }
 
-    /// A release is a checkpoint that reaches past the shards' last entries.
-    async fn release(self: &Arc<Self>, shards: Vec<NameHash>, heirs: Vec<NewOwner>) {
+    /// Closes the shards, and releases them with a checkpoint that reaches past their last entries.
+    async fn release(&self, shards: Vec<NameHash>, new_owners: Vec<NewOwner>) {
+        let Self { context, wal, committer, server, gc, checkpointer, .. } = self;
         self.commit_graces(&shards).await;
-        // The less is left for the last checkpoint, the shorter the shards are closed. More comes in
-        // while a backlog is worked off, so that goes on for as long as it halves what is left.
-        let mut worth_it = self.context.config.tuning.checkpoint_bytes / 32..usize::MAX;
-        while let Some((_, bytes)) = self.log.backlog().filter(|(_, it)| worth_it.contains(it)) {
-            self.checkpoint(self.work_up_to(self.log.shelved()).await, None).await;
-            worth_it.end = bytes / 2;
-        }
-        self.change_holdings(|holdings| {
+        self.shrink_backlog().await;
+        server.change_shards(|set| {
             for &id in &shards {
-                let owned = holdings.get_mut(id);
-                (owned.open, owned.is_closing) = (false, true);
+                let shard = set.get_mut(id);
+                shard.is_open = false;
+                shard.is_closing = true;
             }
         });
-        self.log_departures();
-        let stretch = self.work_up_to(self.log.flush().await).await;
-        self.litter.share_all(u64::MAX);
+        log_departed_readers(server);
+        let input = checkpointer.last_input_reaching(wal.flush().await).await;
+        // Until the release is committed, it is not known which objects it takes to other nodes.
+        gc.set_shared_below(u64::MAX);
         let command =
-            Command::Release { node: self.epoch, shards: shards.clone(), new_owners: heirs };
-        let position = self.checkpoint(stretch, Some(command)).await;
-        self.litter.share_all(self.object_ids.ceiling());
-        self.context.map_watcher.refresh_soon();
-        self.turn_out_streams();
-        self.context.map_watcher.reach(position).await;
+            Command::Release { node: committer.epoch, shards: shards.clone(), new_owners };
+        let position = checkpointer.checkpoint(input, Some(command)).await;
+        gc.set_shared_below(committer.object_ids.ceiling());
+        context.map_watcher.refresh_soon();
+        server.streams.drop_closed_shards(&self.shards.current());
+        context.map_watcher.reach(position).await;
 
-        self.change_holdings(|holdings| {
-            for gone in holdings.shards.extract_if(.., |owned| !owned.open) {
-                self.context.host.note(Event::ShardReleased);
-                self.context.run_reader.forget(gone.manifest.tables(), |_| true);
+        server.change_shards(|set| {
+            for released in set.shards.extract_if(.., |shard| !shard.is_open) {
+                context.host.note(Event::ShardReleased);
+                context.run_reader.forget(released.manifest.tables(), |_| true);
             }
         });
         tracing::info!(shards = shards.len(), "released shards");
     }
 
-    /// Drops the streams of closed shards, and sends their readers and writers to the new owners.
-    fn turn_out_streams(&self) {
-        let holdings = self.holdings();
-        for mut stripe in self.streams.each() {
-            let gone =
-                stripe.remove(|resident| holdings.find(resident.key.hash).is_some_and(|h| !h.open));
-            drop(stripe);
-            for stream in gone.into_iter().map(|resident| resident.stream) {
-                stream.tell_followers(&Update::Ended);
-                let early = stream.early.into_jobs();
-                stream
-                    .loading
-                    .into_iter()
-                    .flat_map(|jobs| *jobs)
-                    .chain(early)
-                    .for_each(PendingCall::turn_back);
-            }
+    /// Checkpoints the backlog while the shards are still open, like the pre-copy rounds of a live
+    /// migration: the less is left for the last checkpoint, the shorter they are closed. More arrives
+    /// during each round, so the rounds go on only while they halve the backlog.
+    async fn shrink_backlog(&self) {
+        let mut worth_a_round = self.context.config.tuning.checkpoint_bytes / 32..usize::MAX;
+        while let Some((_, bytes)) = self.wal.backlog().filter(|(_, it)| worth_a_round.contains(it))
+        {
+            let input = self.checkpointer.last_input_reaching(self.wal.backlog_end()).await;
+            self.checkpointer.checkpoint(input, None).await;
+            worth_a_round.end = bytes / 2;
         }
+    }
+
+    /// Commits the time by which a previous owner's readers must reconnect (see `serve/presence.rs`),
+    /// for the shards that have been here long enough, and for those that are `leaving`.
+    pub(super) async fn commit_graces(&self, leaving: &[NameHash]) {
+        let now = self.context.host.now();
+        let is_due = |shard: &&OwnedShard| {
+            let is_leaving = leaving.contains(&shard.id());
+            shard.uncommitted_grace.is_some_and(|at| is_leaving || now - at >= COMMIT_GRACE_AFTER)
+        };
+        let due: Vec<_> =
+            self.shards.current().shards.iter().filter(is_due).map(OwnedShard::id).collect();
+        if due.is_empty() {
+            return;
+        }
+        // The entries of the readers that have come back must be durable first.
+        self.wal.flush().await;
+        let mut guard = self.committer.lock().await;
+        let mut add = Vec::new();
+        for shard in self.shards.current().shards.iter().filter(|it| due.contains(&it.id())) {
+            let tables =
+                shard.manifest.tables().filter(|it| matches!(it.tailed, TailState::Until(_)));
+            add.extend(tables.map(|table| table.row(shard.id())));
+        }
+        guard.commit(Commit { add, ..Commit::default() }).await;
+        self.server.change_shards(|set| {
+            due.iter().for_each(|&id| set.get_mut(id).uncommitted_grace = None)
+        });
+    }
+}
+
+/// Whether the owner must hand the shard to itself, because a salvage is due or is over.
+///
+/// A salvage has a read-only stream epoch of its own. The handoff before it puts every change into
+/// its inputs, and the one after it drops every head that was loaded from those.
+fn needs_new_epoch(shard: &Shard, owned: &OwnedShard) -> bool {
+    match shard.loss_accepted_in() {
+        Some(epoch) => epoch == owned.epoch,
+        None => owned.is_read_only,
     }
 }

@@ -1,12 +1,23 @@
-//! Background jobs.
+//! The owner's background jobs.
+//!
+//! The [`Checkpointer`] flushes the WAL into runs, the [`Compactor`] compacts those runs, and the
+//! [`GarbageCollector`] deletes the objects that either has made obsolete. Shards arrive through the
+//! [`Adopter`], and split or leave through [`Handoff`].
 
-pub(super) mod adopter;
-pub(super) mod arrivals;
-pub(super) mod checkpointer;
-pub(super) mod compaction;
-pub(super) mod compactor;
-pub(super) mod deferred_replay;
-pub(super) mod gc;
-pub(super) mod handoff;
-pub(super) mod new_owner_wait;
-pub(super) mod stagger;
+mod adopter;
+mod checkpoint_loop;
+mod checkpointer;
+mod compaction;
+mod compactor;
+mod deferred_replay;
+mod gc;
+mod handoff;
+mod new_owner_wait;
+mod stagger;
+
+pub(super) use adopter::Adopter;
+pub(super) use checkpoint_loop::run_checkpoint_loop;
+pub(super) use checkpointer::Checkpointer;
+pub(super) use compactor::Compactor;
+pub(super) use gc::GarbageCollector;
+pub(super) use handoff::Handoff;

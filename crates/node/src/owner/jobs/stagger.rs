@@ -1,4 +1,4 @@
-//! Staggering compactions. A node's shards fall due together, since one checkpoint adds a run to
+//! Staggers compactions. A node's shards fall due together, since one checkpoint adds a run to
 //! each, and so do those of all nodes after an outage of the database. So a shard that falls due
 //! waits for a random part of the time that its work took to pile up.
 
@@ -8,19 +8,18 @@ use std::time::Duration;
 use freshet_core::NameHash;
 use freshet_host::{Host, Instant};
 
-/// A shard gains runs while it waits, so even a long outage's work is spread over no more than this.
-const LONGEST_SPREAD: Duration = Duration::from_secs(60);
+use crate::timing::owner::COMPACTION_MAX_STAGGER;
 
 #[derive(Default)]
-pub(crate) struct Stagger {
+pub(super) struct Stagger {
     shards: BTreeMap<NameHash, StaggerState>,
 }
 
 #[derive(Clone, Copy)]
 enum StaggerState {
-    /// Its last compaction ended at this time.
+    /// The shard's last compaction ended at this time.
     Resting(Instant),
-    /// It is due, and may begin at this time.
+    /// A compaction is due, and may begin at this time.
     Due(Instant),
 }
 
@@ -33,7 +32,7 @@ impl Stagger {
             Some(&StaggerState::Resting(since)) => host.now() - since,
             None => Duration::MAX,
         };
-        let start = host.now() + host.part_of(spread.min(rest).min(LONGEST_SPREAD));
+        let start = host.now() + host.part_of(spread.min(rest).min(COMPACTION_MAX_STAGGER));
         self.shards.insert(shard, StaggerState::Due(start));
         start
     }
@@ -42,7 +41,7 @@ impl Stagger {
         self.shards.insert(shard, StaggerState::Resting(now));
     }
 
-    pub fn retain(&mut self, stays: impl Fn(NameHash) -> bool) {
-        self.shards.retain(|&shard, _| stays(shard));
+    pub fn retain(&mut self, keep: impl Fn(NameHash) -> bool) {
+        self.shards.retain(|&shard, _| keep(shard));
     }
 }

@@ -1,4 +1,4 @@
-//! Which streams leave memory when their heads have outgrown their share.
+//! Chooses which streams to evict when they take too much memory.
 //!
 //! Stale streams go first. Then memory is divided max-min fairly: the tenants that hold the most
 //! streams give up their least recently used. Under plain LRU, one tenant's storm of creates would
@@ -6,26 +6,25 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_host::Instant;
 
-/// A stream that has not been used for this long is no part of its tenant's fair share.
-const STALE_AFTER: Duration = Duration::from_secs(300);
+use crate::timing::owner::STREAM_STALE_AFTER;
 
 /// For each tenant, the time of last use at or before which its streams are evicted.
 #[derive(Default)]
-pub(crate) struct EvictionCutoffs(BTreeMap<Tenant, Instant>);
+pub(super) struct EvictionCutoffs(BTreeMap<Tenant, Instant>);
 
 impl EvictionCutoffs {
-    /// Those that evict `count` of the streams, which are given by their tenants and last uses.
+    /// The cutoffs that evict `count` streams. Each stream is given as its tenant and its last use.
     pub fn new(mut streams: Vec<(Tenant, Instant)>, count: usize, now: Instant) -> Self {
         streams.sort_unstable();
         let mut candidates = Vec::with_capacity(streams.len());
         for own in streams.chunk_by(|a, b| a.0 == b.0) {
             for (newer_streams, &(tenant, used)) in own.iter().rev().enumerate() {
-                let rank = if now - used >= STALE_AFTER { usize::MAX } else { newer_streams };
+                let rank =
+                    if now - used >= STREAM_STALE_AFTER { usize::MAX } else { newer_streams };
                 candidates.push((Reverse(rank), used, tenant));
             }
         }
@@ -47,12 +46,14 @@ impl EvictionCutoffs {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
     fn stale_streams_go_first_and_then_the_oldest_of_the_tenant_that_has_the_most() {
-        let ([small, large], at) =
-            ([1, 2].map(Tenant::from_hash), |s| Instant(Duration::from_secs(s)));
+        let [small, large] = [1, 2].map(Tenant::from_hash);
+        let at = |s| Instant(Duration::from_secs(s));
         let streams = [(small, 1), (small, 900), (large, 996), (large, 997), (large, 998)];
         let cutoffs = EvictionCutoffs::new(streams.map(|(it, s)| (it, at(s))).into(), 3, at(1000));
         assert_eq!([cutoffs.of(small), cutoffs.of(large)], [Some(at(1)), Some(at(997))]);

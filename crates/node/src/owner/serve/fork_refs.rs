@@ -1,28 +1,30 @@
-//! Asking for a review of a source's anchors, when they are what stands in a request's way.
+//! Queues checks of a stream's fork references, when those references keep a request from succeeding
+//! or a deleted stream from going away.
 
 use freshet_core::stream::fork::Fork;
 
-use crate::owner::Owner;
-use crate::owner::serve::stream::ResidentStream;
+use super::stream::ResidentStream;
+use crate::context::NodeContext;
 
-const SAMPLE: usize = 64;
+/// The number of references that one refused fork has checked.
+const SAMPLE_SIZE: usize = 64;
 
-impl Owner {
-    /// One living fork is reason enough to stay. If this one is not, dropping its anchor leads here
-    /// again.
-    pub(crate) fn review_first_anchor(&self, stream: &ResidentStream) {
-        if let Some((id, fork_ref)) = stream.head.fork_refs().next() {
-            self.context.ref_checks.ask(fork_ref.ref_check(&stream.name, id));
-        }
+/// Queues a check of whether the stream's first fork still exists. One live fork is enough to keep
+/// the stream's records, so one check will do: if that fork is gone, removing its reference calls
+/// this again for the next.
+pub(super) fn check_first_fork_ref(context: &NodeContext, stream: &ResidentStream) {
+    if let Some((id, fork_ref)) = stream.head.fork_refs().next() {
+        context.ref_checks.ask(fork_ref.ref_check(&stream.name, id));
     }
+}
 
-    /// A crash can leave an anchor that keeps no record, and so is found by no merge.
-    pub(crate) fn review_some_anchors(&self, stream: &ResidentStream) {
-        let (ref_checks, first) = (&self.context.ref_checks, self.context.host.random() as usize);
-        if ref_checks.is_mostly_free() {
-            let samples = Fork::MAX_PER_SOURCE.div_ceil(SAMPLE);
-            let sample = stream.head.fork_refs().skip(first % samples * SAMPLE).take(SAMPLE);
-            sample.for_each(|(id, fork_ref)| ref_checks.ask(fork_ref.ref_check(&stream.name, id)));
+/// Queues checks of a random sample of the references of a stream that has too many. A crash can
+/// leave a stale reference that keeps no record alive, and compaction never checks one of those.
+pub(super) fn check_sample_of_fork_refs(context: &NodeContext, stream: &ResidentStream) {
+    let sample = context.host.random() as usize % Fork::MAX_PER_SOURCE.div_ceil(SAMPLE_SIZE);
+    if context.ref_checks.is_mostly_free() {
+        for (id, fork_ref) in stream.head.fork_refs().skip(sample * SAMPLE_SIZE).take(SAMPLE_SIZE) {
+            context.ref_checks.ask(fork_ref.ref_check(&stream.name, id));
         }
     }
 }

@@ -1,9 +1,9 @@
-//! An owner's part of a listing. It is added up from what a recovery would find, the runs and the
-//! durable log, so it takes no stream's lock and cannot show what is not durable.
+//! An owner's part of a listing. It is computed from what a recovery would find, which is the runs
+//! and the durable WAL. So it takes no stream's lock, and cannot show what is not durable.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use freshet_admission::{FairQueue, MemoryPool};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NameHash};
@@ -11,85 +11,133 @@ use freshet_host::ThreadPool;
 use freshet_storage::lsm::{ListQuery, ListScan};
 use futures::future::try_join_all;
 
+use super::read_barrier::ReadBarrier;
 use crate::admission::NORMAL;
-use crate::owner::Owner;
-use crate::owner::shards::owned::{OwnedShard, ShardSet};
+use crate::context::NodeContext;
+use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
+use crate::owner::wal::WalBuffer;
 use crate::peer::Caller;
 use crate::peer::wire::{ListRequest, ListResponse, PeerResponse};
+use crate::timing::owner::LIST_TIMEOUT;
 
-/// So few that listings leave the store and the processors to the streams.
-pub(crate) const PARALLEL_LISTINGS: u32 = 2;
+/// The number of listings that run at once. It is low, to leave the store and the CPUs to streams.
+const PARALLEL_LISTINGS: u32 = 2;
+/// The number of shards that one listing scans at once.
 const PARALLEL_SHARDS: usize = 16;
-/// No relay waits longer.
-const LIMIT: Duration = Duration::from_secs(10);
-/// For the chance that an owner has more than twice its fair part of a page.
+/// An owner returns twice its expected share of a page, plus this many streams in case it has more.
 const SPARE_STREAMS: usize = 16;
 
-impl Owner {
-    pub fn list(self: &Arc<Self>, inquiry: ListRequest, caller: &Caller) {
-        let (this, caller, serial) = (self.clone(), caller.clone(), inquiry.serial);
+pub(crate) struct Lister {
+    context: Arc<NodeContext>,
+    wal: Arc<WalBuffer>,
+    shards: Arc<OwnedShards>,
+    barrier: Arc<ReadBarrier>,
+    waiting_memory: Arc<MemoryPool>,
+    queue: FairQueue,
+}
+
+impl Lister {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        wal: &Arc<WalBuffer>,
+        shards: &Arc<OwnedShards>,
+        barrier: &Arc<ReadBarrier>,
+        waiting_memory: &Arc<MemoryPool>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            wal: wal.clone(),
+            shards: shards.clone(),
+            barrier: barrier.clone(),
+            waiting_memory: waiting_memory.clone(),
+            queue: FairQueue::new(PARALLEL_LISTINGS),
+        })
+    }
+
+    /// Starts a listing, whose response is sent to `caller`.
+    pub fn submit(self: &Arc<Self>, request: ListRequest, caller: &Caller) {
+        let serial = request.serial;
         // On a very small node, one listing must not take the whole pool.
-        let bytes = ListRequest::BYTES.min(self.waiting.limit() / 7);
-        let Some(share) = self.waiting.try_take(inquiry.tenant, bytes, NORMAL) else {
-            return caller
-                .send(PeerResponse::List(serial, Err(Refusal::Overloaded(Shortage::Memory))));
+        let bytes = ListRequest::BYTES.min(self.waiting_memory.limit() / 7);
+        let Some(memory) = self.waiting_memory.try_take(request.tenant, bytes, NORMAL) else {
+            let refusal = Refusal::Overloaded(Shortage::Memory);
+            return caller.send(PeerResponse::List(serial, Err(refusal)));
         };
+        let this = self.clone();
+        let caller = caller.clone();
         self.context.host.detach(async move {
             let host = &this.context.host;
-            let found = async {
-                let found = host.spawn(ThreadPool::Compute, this.clone().find(inquiry)).await;
-                this.confirmed().await.and(found)
+            let listing = async {
+                let result = host.spawn(ThreadPool::Compute, this.clone().list(request)).await;
+                this.barrier.wait().await.and(result)
             };
-            let found = host.timeout(LIMIT, found).await.unwrap_or(Err(Refusal::Unavailable));
-            caller.send_bulky(PeerResponse::List(serial, found), Some(share));
+            let result =
+                host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable));
+            caller.send_bulky(PeerResponse::List(serial, result), Some(memory));
         });
     }
 
-    async fn find(self: Arc<Self>, inquiry: ListRequest) -> Result<ListResponse, Refusal> {
-        let _turn = self.listings.acquire(inquiry.tenant.into(), 1).await;
-        let (names, limit) = (&inquiry.names, inquiry.limit.clamp(1, MAX_LIMIT));
-        // In this order, the two overlap: a batch leaves the log only after it has joined the runs.
-        let (batches, holdings) = (self.log.unretired().await, self.holdings());
-        let parts = parts(&holdings, &inquiry.hashes).ok_or(Refusal::Unavailable)?;
+    async fn list(self: Arc<Self>, request: ListRequest) -> Result<ListResponse, Refusal> {
+        let _permit = self.queue.acquire(request.tenant.into(), 1).await;
+        let names = &request.names;
+        let limit = request.limit.clamp(1, MAX_LIMIT);
+        // The WAL is read before the manifests, so that no batch is missed: a batch leaves the WAL
+        // only after it has joined the runs.
+        let batches = self.wal.uncheckpointed_entries().await;
+        let set = self.shards.current();
+        let parts = split_by_shard(&set, &request.hashes).ok_or(Refusal::Unavailable)?;
         let share = parts.iter().map(|(hashes, _)| hashes.share()).sum();
-        let is_asked = |hash: NameHash| {
-            let at = parts.partition_point(|(hashes, _)| hashes.last < hash);
-            parts.get(at).is_some_and(|(hashes, _)| hashes.contains(hash))
+        let is_requested = |hash: NameHash| {
+            let index = parts.partition_point(|(hashes, _)| hashes.last < hash);
+            parts.get(index).is_some_and(|(hashes, _)| hashes.contains(hash))
         };
 
-        let unchecked = batches.iter().filter(|(number, _)| *number >= holdings.checkpointed);
-        let entries = unchecked.flat_map(|(_, entries)| entries.iter());
-        let entries = entries
-            .filter(|it| names.contains(it.name.as_str()) && is_asked(self.context.hash(&it.name)));
-        let logged = ListScan::of_entries(entries, names, limit, share);
+        let entries = batches
+            .iter()
+            .filter(|(number, _)| *number >= set.checkpointed)
+            .flat_map(|(_, entries)| entries.iter())
+            .filter(|it| {
+                names.contains(it.name.as_str()) && is_requested(self.context.hash(&it.name))
+            });
+        let from_wal = ListScan::of_entries(entries, names, limit, share);
         drop(batches);
 
-        let mut list_scan = ListScan::default();
+        let seed = self.context.identity.seed;
+        let mut scan = ListScan::default();
         for parts in parts.chunks(PARALLEL_SHARDS) {
-            let counts = parts.iter().map(|&(hashes, owned)| {
-                let seed = self.context.identity.seed;
-                self.count(ListQuery { tenant: inquiry.tenant, seed, hashes, names, limit }, owned)
+            let scans = parts.iter().map(|&(hashes, shard)| {
+                self.scan_runs(
+                    ListQuery { tenant: request.tenant, seed, hashes, names, limit },
+                    shard,
+                )
             });
-            try_join_all(counts).await?.into_iter().for_each(|shard| list_scan.absorb(shard));
+            try_join_all(scans).await?.into_iter().for_each(|from_runs| scan.absorb(from_runs));
         }
-        list_scan.absorb(logged);
-        let most = (2.0 * limit as f64 * share) as usize + SPARE_STREAMS;
-        Ok(self.findings(list_scan, most.min(limit)))
+        scan.absorb(from_wal);
+        let max_streams = (2.0 * limit as f64 * share) as usize + SPARE_STREAMS;
+        Ok(self.response(scan, max_streams.min(limit)))
     }
 
-    /// If the runs are merely out of date, the relay asks again.
-    async fn count(&self, count: ListQuery<'_>, owned: &OwnedShard) -> Result<ListScan, Refusal> {
-        match count.take(&self.context.run_reader, &owned.manifest).await {
-            Ok(list_scan) => Ok(list_scan),
+    /// Scans one shard's runs. If the manifest is merely out of date, the relay asks again.
+    async fn scan_runs(
+        &self,
+        query: ListQuery<'_>,
+        shard: &OwnedShard,
+    ) -> Result<ListScan, Refusal> {
+        match query.take(&self.context.run_reader, &shard.manifest).await {
+            Ok(scan) => Ok(scan),
             Err(error) => {
-                let refusal = self.diagnose(owned, count.hashes.start, error).await;
+                let refusal =
+                    self.shards.diagnose_read_error(shard, query.hashes.start, error).await;
                 Err(refusal.unwrap_or(Refusal::Unavailable))
             }
         }
     }
 
-    fn findings(&self, ListScan { heads, through }: ListScan, limit: usize) -> ListResponse {
-        let (now, mut lapsed, mut streams) = (self.context.host.wall(), Vec::new(), Vec::new());
+    fn response(&self, ListScan { heads, through }: ListScan, limit: usize) -> ListResponse {
+        let now = self.context.host.wall();
+        let mut lapsed = Vec::new();
+        let mut streams = Vec::new();
         for (name, head) in heads {
             let Some(info) = head.info(Default::default()) else { continue };
             if streams.len() < limit && head.next_deadline().is_some_and(|deadline| deadline <= now)
@@ -104,9 +152,10 @@ impl Owner {
     }
 }
 
-/// The ranges, cut where their shards have split, if they are in order and all are served here.
-fn parts<'a>(
-    holdings: &'a ShardSet,
+/// Cuts the ranges at the boundaries of shards, which may have split since the relay asked. Returns
+/// `None` unless the ranges are in order, and all of them are in open shards.
+fn split_by_shard<'a>(
+    set: &'a ShardSet,
     ranges: &[HashRange],
 ) -> Option<Vec<(HashRange, &'a OwnedShard)>> {
     if !ranges.is_sorted_by(|a, b| a.start <= a.last && a.last < b.start) {
@@ -116,10 +165,10 @@ fn parts<'a>(
     for &range in ranges {
         let mut rest = Some(range);
         while let Some(range) = rest {
-            let owned = holdings.find(range.start).filter(|owned| owned.open)?;
-            let part;
-            (part, rest) = range.cut_after(owned.range().last);
-            parts.push((part, owned));
+            let shard = set.find(range.start).filter(|shard| shard.is_open)?;
+            let (part, after) = range.cut_after(shard.range().last);
+            parts.push((part, shard));
+            rest = after;
         }
     }
     Some(parts)

@@ -1,13 +1,27 @@
-//! Serving calls.
+//! Serving calls to streams.
+//!
+//! [`StreamServer`] finds a call's stream in memory, or has it loaded ([`cold_load`]). The call is
+//! then decided under the stream's lock ([`append`]), against a head that includes changes that are
+//! not durable yet. If the answer depends on such a change, it waits in the WAL until that is
+//! durable. Otherwise it waits at the [`ReadBarrier`] for proof that this node is still the owner.
 
-pub(super) mod append;
-pub(super) mod cold_load;
-pub(super) mod eviction;
-pub(super) mod fork_refs;
-pub(super) mod lister;
-pub(super) mod presence;
-pub(super) mod producer_cache;
-pub(super) mod read;
-pub(super) mod read_barrier;
-pub(super) mod reorder;
-pub(super) mod stream;
+mod append;
+mod cold_load;
+mod eviction;
+mod fork_refs;
+mod lister;
+mod pending_call;
+mod presence;
+mod producer_cache;
+mod read;
+mod read_barrier;
+mod reorder;
+mod resident;
+mod server;
+mod stream;
+mod timers;
+
+pub(super) use lister::Lister;
+pub(super) use read_barrier::ReadBarrier;
+pub(super) use server::StreamServer;
+pub(super) use timers::{log_departed_readers, run_presence_checks, run_reorder_timeouts};

@@ -12,28 +12,28 @@ use hashbrown::HashTable;
 
 use crate::table_hash::TableHasher;
 
-/// Roughly the memory of one row, with a long ID.
+/// An estimate of the memory of one row with a long ID.
 const ROW_BYTES: usize = 400;
 
-/// Only a stream whose producers have overflowed its head has one of these.
-pub(crate) struct ProducerCache {
+/// A two-generation cache of rows. Only a stream with more producers than fit in its head has one.
+pub(super) struct ProducerCache {
     hasher: TableHasher,
     young: RowGeneration,
-    /// A row here is out of date if the young generation has it too.
+    /// The older rows. One is out of date if the young generation has it too.
     old: RowGeneration,
-    /// What was read from the runs for the calls that are being decided. `None` is a producer that
-    /// has no row.
+    /// The rows that were read from the runs for the calls that are being decided. `None` is a
+    /// producer that has no row.
     fetched: BTreeMap<ProducerId, Option<ProducerState>>,
-    /// The number of rows that the last eviction let stay for good.
+    /// The number of rows that the last eviction kept although the runs may hold them.
     retained: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct RowGeneration {
-    /// Each with the hash of its ID, so that growing the table reads no ID.
+pub(super) struct RowGeneration {
+    /// The rows, each with the hash of its ID, so that growing the table hashes nothing again.
     rows: HashTable<(u64, ProducerId, ProducerState)>,
-    /// The batch after that of the last change to any of them.
-    changed: BatchNo,
+    /// The number of the batch after the one with the last change to any of the rows.
+    changes_end: BatchNo,
 }
 
 impl RowGeneration {
@@ -44,8 +44,13 @@ impl RowGeneration {
 
 impl ProducerCache {
     pub fn new(hasher: TableHasher) -> Box<Self> {
-        let (young, old, fetched, retained) = Default::default();
-        Box::new(Self { hasher, young, old, fetched, retained })
+        Box::new(Self {
+            hasher,
+            young: RowGeneration::default(),
+            old: RowGeneration::default(),
+            fetched: BTreeMap::new(),
+            retained: 0,
+        })
     }
 
     pub fn get(&self, id: &ProducerId) -> Option<&ProducerState> {
@@ -61,7 +66,7 @@ impl ProducerCache {
 
     /// Adds an append in `batch` to its producer's row, which must be here if it exists.
     pub fn update(&mut self, id: &ProducerId, newer: ProducerState, batch: BatchNo) {
-        self.young.changed = batch + 1;
+        self.young.changes_end = batch + 1;
         let hash = self.hasher.hash(id.as_str());
         if let Some((.., row)) = self.young.rows.find_mut(hash, |(_, own, _)| own == id) {
             return row.absorb(newer);
@@ -80,11 +85,11 @@ impl ProducerCache {
         self.fetched = fetched;
     }
 
-    /// Takes out the generations that the runs hold, which have the batches before `checkpointed`,
-    /// but leaves a young one of up to `capacity` rows. Free them outside the lock.
+    /// Takes out the generations whose changes all precede batch `checkpointed`, but keeps a young one
+    /// of up to `capacity` rows. The caller should free them outside the lock.
     pub fn evict(&mut self, checkpointed: BatchNo, capacity: usize) -> Vec<RowGeneration> {
         let mut evicted = Vec::new();
-        while self.old.changed <= checkpointed {
+        while self.old.changes_end <= checkpointed {
             if !self.old.rows.is_empty() {
                 evicted.push(std::mem::take(&mut self.old));
             }
@@ -97,7 +102,7 @@ impl ProducerCache {
         evicted
     }
 
-    /// Roughly the memory of the rows that stay for good. The log counts that of the others.
+    /// An estimate of the memory of the retained rows, in bytes. The WAL counts that of the others.
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + ROW_BYTES * self.retained
     }

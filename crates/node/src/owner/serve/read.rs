@@ -1,134 +1,191 @@
-//! Answering a read: the latest records from memory, and older ones from the runs.
+//! Answers reads: the latest records from memory, and older ones from the runs.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use freshet_admission::MemoryPool;
 use freshet_core::stream::fork::{ForkReply, SourceRange};
 use freshet_core::stream::{Answer, Chunk, Info, Outcome, Refusal, Shortage, Start};
 use freshet_core::{Seq, Span, Timestamp, portion};
 use freshet_storage::lsm::RecordReader;
 
-use crate::owner::serve::append::PendingCall;
-use crate::owner::serve::stream::ResidentStream;
-use crate::owner::shards::owned::OwnedShard;
-use crate::owner::{Owner, Responder};
+use super::pending_call::PendingCall;
+use super::read_barrier::ReadBarrier;
+use super::stream::ResidentStream;
+use crate::context::NodeContext;
+use crate::owner::responder::Responder;
+use crate::owner::shards::{OwnedShard, OwnedShards};
+use crate::owner::wal::WalBuffer;
 use crate::peer::wire::{Call, CallKind};
 
-/// A read that begins in the runs takes no more than this from memory, in case it gets that far.
-const TOP_UP_BYTES: usize = 256 << 10;
+/// The most bytes that a read which begins in the runs takes from memory, in case it gets that far.
+const MAX_TOP_UP_BYTES: usize = 256 << 10;
 
-impl Owner {
-    /// Records that are not durable are simply left out, and any other change is waited for. Returns
-    /// whether there is such a change, and how many of the recent spans may be shown.
-    fn hide_undurable(&self, stream: &ResidentStream, info: &mut Info) -> (bool, usize) {
-        let durable = self.durable();
-        let unsettled = stream.reshaped > durable;
-        let shown = stream.recent.partition_point(|(batch, span)| {
-            (unsettled || *batch < durable) && span.first < info.next
-        });
-        info.next =
-            stream.recent.get(shown).map_or(info.next, |(_, span)| span.first.min(info.next));
-        (unsettled, shown)
+pub(super) struct StreamReader {
+    pub context: Arc<NodeContext>,
+    pub wal: Arc<WalBuffer>,
+    pub shards: Arc<OwnedShards>,
+    pub barrier: Arc<ReadBarrier>,
+    pub waiting_memory: Arc<MemoryPool>,
+}
+
+/// A read that has been decided, and whose first records must come from the runs.
+pub(super) struct RunRead {
+    /// The call to decide again if the runs change under the read.
+    pending: PendingCall,
+    shard: OwnedShard,
+    info: Info,
+    records: Range<Seq>,
+    since: Timestamp,
+    max_bytes: usize,
+    /// The records in memory that follow `records`.
+    top_up: Vec<Span>,
+    awaits_wal: bool,
+}
+
+impl StreamReader {
+    pub fn inspect(&self, stream: &ResidentStream, mut info: Info, responder: Responder) {
+        let (awaits_wal, _) = self.hide_undurable_records(stream, &mut info);
+        self.answer(awaits_wal, responder, Ok(Answer::Found(info)));
     }
 
-    pub(crate) fn inspect(&self, stream: &ResidentStream, mut info: Info, reply: Responder) {
-        let (unsettled, _) = self.hide_undurable(stream, &mut info);
-        self.answer_read(unsettled, reply, Ok(Answer::Found(info)));
-    }
-
-    /// `again` is what to take up anew if the runs change under the read.
-    pub(crate) fn read(
-        self: &Arc<Self>,
-        owned: &OwnedShard,
+    /// Answers a read from memory if it can, and otherwise returns what to read from the runs.
+    /// `retry` is the call to decide again if the runs change meanwhile.
+    pub fn read(
+        &self,
+        shard: &OwnedShard,
         stream: &ResidentStream,
         start: Start,
         mut info: Info,
-        again: CallKind,
-        reply: Responder,
-    ) {
-        let (unsettled, pending) = self.hide_undurable(stream, &mut info);
-
-        let (from, since) = match resolve(start, &info) {
+        retry: CallKind,
+        responder: Responder,
+    ) -> Option<RunRead> {
+        let (awaits_wal, visible) = self.hide_undurable_records(stream, &mut info);
+        let (from, since) = match resolve_start(start, &info) {
             Ok(start) => start,
-            Err(refusal) => return self.answer_read(unsettled, reply, Err(refusal)),
+            Err(refusal) => {
+                self.answer(awaits_wal, responder, Err(refusal));
+                return None;
+            }
         };
         if let Some(lineage) = stream.head.lineage().filter(|_| from < stream.head.fork_point()) {
+            // These records are stored in the fork's source, so the relay is sent there.
             let records = from..stream.head.fork_point().min(info.next);
             let source_range = SourceRange { stream: lineage.stream, records, since };
-            let word = ForkReply::Inherited { info, source: lineage.source.clone(), source_range };
-            return self.answer_read(unsettled, reply, Ok(word.into()));
+            let reply = ForkReply::Inherited { info, source: lineage.source.clone(), source_range };
+            self.answer(awaits_wal, responder, Ok(reply.into()));
+            return None;
         }
-        let in_memory =
+        let first_in_memory =
             stream.recent.front().map_or(info.next, |(_, span)| span.first.min(info.next));
         let skipped =
             stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
-        let in_runs = from < in_memory && skipped == 0;
-        let link_bytes =
-            if reply.is_tail { reply.caller.turn_bytes() } else { reply.caller.read_bytes() };
-        let limit = self.context.config.chunk_bytes().min(link_bytes);
-        let recent = stream.recent.range(skipped.min(pending)..pending).map(|(_, span)| span);
-        let bytes = if in_runs { limit.min(TOP_UP_BYTES) } else { limit };
-        let recent = portion(recent, bytes, |span| span.bytes());
+        let needs_runs = from < first_in_memory && skipped == 0;
+        let caller = &responder.caller;
+        let link_bytes = if responder.is_tail { caller.turn_bytes() } else { caller.read_bytes() };
+        let max_bytes = self.context.config.chunk_bytes().min(link_bytes);
+        let memory_bytes = if needs_runs { max_bytes.min(MAX_TOP_UP_BYTES) } else { max_bytes };
+        let recent = stream.recent.range(skipped.min(visible)..visible).map(|(_, span)| span);
+        let recent = portion(recent, memory_bytes, |span| span.bytes());
         let recent = recent.filter_map(|span| span.clone().starting_at(from)).collect();
-        if !in_runs {
-            return self.answer_with(unsettled, reply, info, recent);
+        if !needs_runs {
+            self.answer_with_records(awaits_wal, responder, info, recent);
+            return None;
         }
 
-        let call = Call::internal(stream.name.clone(), owned.epoch, again);
-        let Some(job) = self.let_wait(PendingCall { call, reply, patient: false }) else { return };
-        let (this, owned) = (self.clone(), owned.clone());
-        self.context.host.detach(async move {
-            let (manifest, name, hash) = (&owned.manifest, &job.call.name, job.reply.ticket.hash);
-            let replay = RecordReader {
-                tenant: job.reply.class.tenant,
-                manifest,
-                name,
-                hash,
-                stream: info.id,
-                records: from..in_memory,
-                since,
-                bytes: limit,
-            };
-            owned.recent_reads.note(&replay, this.context.host.now());
-            match replay.read(&this.context.run_reader).await {
-                Ok(mut spans) => {
-                    if spans.last().is_none_or(|last| last.end() == in_memory) {
-                        spans.extend(recent);
-                    }
-                    this.answer_with(unsettled, job.reply, info, spans);
-                }
-                Err(error) => match this.diagnose(&owned, hash, error).await {
-                    Some(refusal) => this.unconfirmed.push(job.reply, Err(refusal)),
-                    None => this.take_up(&mut this.streams.lock(hash), job),
-                },
-            }
-        });
+        let call = Call::internal(stream.name.clone(), shard.epoch, retry);
+        let pending = PendingCall { call, responder, may_wait_for_predecessor: false };
+        Some(RunRead {
+            pending: pending.reserve_or_refuse(&self.waiting_memory, &self.context.host)?,
+            shard: shard.clone(),
+            info,
+            records: from..first_in_memory,
+            since,
+            max_bytes,
+            top_up: recent,
+            awaits_wal,
+        })
     }
 
-    fn answer_with(&self, unsettled: bool, mut reply: Responder, info: Info, spans: Vec<Span>) {
+    /// Reads the runs, and answers. If the manifest was out of date, returns the call to be retried.
+    pub async fn read_runs(&self, read: RunRead) -> Option<PendingCall> {
+        let RunRead { pending, shard, info, records, since, max_bytes, top_up, awaits_wal } = read;
+        let first_in_memory = records.end;
+        let reader = RecordReader {
+            tenant: pending.tenant(),
+            manifest: &shard.manifest,
+            name: &pending.call.name,
+            hash: pending.hash(),
+            stream: info.id,
+            records,
+            since,
+            bytes: max_bytes,
+        };
+        shard.recent_reads.note(&reader, self.context.host.now());
+        match reader.read(&self.context.run_reader).await {
+            Ok(mut spans) => {
+                if spans.last().is_none_or(|last| last.end() == first_in_memory) {
+                    spans.extend(top_up);
+                }
+                self.answer_with_records(awaits_wal, pending.responder, info, spans);
+            }
+            Err(error) => {
+                match self.shards.diagnose_read_error(&shard, pending.hash(), error).await {
+                    Some(refusal) => self.barrier.send_after_check(pending.responder, Err(refusal)),
+                    None => return Some(pending),
+                }
+            }
+        }
+        None
+    }
+
+    /// Moves the tail in `info` back to the last durable record.
+    ///
+    /// Any other change that is not durable, such as a create or a close, cannot be hidden, so the
+    /// answer must wait for the WAL. Returns whether it must, and how many recent spans it may show.
+    fn hide_undurable_records(&self, stream: &ResidentStream, info: &mut Info) -> (bool, usize) {
+        let durable = self.wal.durable();
+        let awaits_wal = stream.state_changes_end > durable;
+        let visible = stream.recent.partition_point(|(batch, span)| {
+            (awaits_wal || *batch < durable) && span.first < info.next
+        });
+        info.next =
+            stream.recent.get(visible).map_or(info.next, |(_, span)| span.first.min(info.next));
+        (awaits_wal, visible)
+    }
+
+    fn answer_with_records(
+        &self,
+        awaits_wal: bool,
+        mut responder: Responder,
+        info: Info,
+        spans: Vec<Span>,
+    ) {
         if !spans.is_empty() {
-            // Its own share goes first, or a budget full of reads would refuse each one when done.
-            reply.share = None;
+            // The call's own memory is returned first, or a pool that is full of waiting reads would
+            // refuse each of them when it is done.
+            responder.memory = None;
             let bytes = spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum();
-            reply.share = reply.class.try_take(&self.waiting, bytes);
-            if reply.share.is_none() {
-                return self.overloaded(reply, Shortage::Memory);
+            responder.memory = responder.class.try_take(&self.waiting_memory, bytes);
+            if responder.memory.is_none() {
+                return responder.send_overloaded(Shortage::Memory, &self.context.host);
             }
         }
         let start = spans.first().map_or(info.next, |span| span.first);
-        self.answer_read(unsettled, reply, Ok(Answer::Read(Chunk { info, start, spans })));
+        self.answer(awaits_wal, responder, Ok(Answer::Read(Chunk { info, start, spans })));
     }
 
-    fn answer_read(&self, unsettled: bool, reply: Responder, outcome: Outcome) {
-        if unsettled {
-            self.answer_after(&mut self.log.open(), reply, outcome);
+    fn answer(&self, awaits_wal: bool, responder: Responder, outcome: Outcome) {
+        if awaits_wal {
+            self.barrier.send_after_batch(&mut self.wal.open_batch(), responder, outcome);
         } else {
-            self.unconfirmed.push(reply, outcome);
+            self.barrier.send_after_check(responder, outcome);
         }
     }
 }
 
 /// The first record, and the earliest time, that a read may return.
-fn resolve(start: Start, info: &Info) -> Result<(Seq, Timestamp), Refusal> {
+fn resolve_start(start: Start, info: &Info) -> Result<(Seq, Timestamp), Refusal> {
     let from = match start {
         Start::Time(since) => return Ok((info.first, since)),
         Start::Oldest => info.first,

@@ -1,64 +1,99 @@
-//! Answers that log nothing wait here until a check, begun after their calls came, shows that this
-//! node epoch is still live. A node that was paused cannot tell by itself that it has been replaced.
+//! The ownership check that makes reads linearizable. It is Raft's ReadIndex.
 //!
-//! A shard leaves a live epoch only by its own release, so nothing else needs checking.
+//! A node that was paused cannot tell by itself that it has been replaced. So an answer that writes
+//! no WAL entry waits here until a check, begun after its call arrived, shows that this node epoch is
+//! still live. All waiting answers share one check. A shard leaves a live epoch only by the owner's
+//! own release, so nothing else needs checking.
 
 use std::sync::Arc;
 
-use freshet_core::stream::{Outcome, Refusal};
+use freshet_core::NodeEpoch;
+use freshet_core::stream::{Answer, Outcome, Refusal, Shortage};
 use freshet_host::Event;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
-use crate::owner::{Owner, Responder};
+use crate::admission::TrafficClass;
+use crate::context::NodeContext;
+use crate::owner::responder::Responder;
+use crate::owner::wal::{OpenBatch, WalBuffer};
 use crate::peer::Caller;
-use crate::peer::wire::PeerResponse;
+use crate::peer::wire::{CallKey, PeerResponse};
 
-#[derive(Default)]
 pub(crate) struct ReadBarrier {
+    context: Arc<NodeContext>,
+    epoch: NodeEpoch,
+    wal: Arc<WalBuffer>,
+    /// The answers that wait for the next check to begin.
     answers: Mutex<Vec<(Responder, Outcome)>>,
     added: Notify,
 }
 
 impl ReadBarrier {
-    pub fn push(&self, reply: Responder, outcome: Outcome) {
+    pub fn new(context: &Arc<NodeContext>, epoch: NodeEpoch, wal: &Arc<WalBuffer>) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            epoch,
+            wal: wal.clone(),
+            answers: Mutex::default(),
+            added: Notify::new(),
+        })
+    }
+
+    /// Sends an answer once the next check has passed.
+    pub fn send_after_check(&self, responder: Responder, outcome: Outcome) {
         let mut answers = self.answers.lock();
-        answers.push((reply, outcome));
+        answers.push((responder, outcome));
         if answers.len() == 1 {
             self.added.notify_one();
         }
     }
-}
 
-impl Owner {
-    /// The same wait, for what is no stream's answer. If the epoch is over, it never ends.
-    pub(crate) async fn confirmed(&self) -> Result<(), Refusal> {
-        let (sender, mut sent) = mpsc::unbounded_channel();
-        let (caller, (ticket, class)) = (Caller::Local(sender), Default::default());
-        let reply = Responder { caller, ticket, class, is_tail: false, share: None };
-        self.unconfirmed.push(reply, Err(Refusal::NotFound));
-        match sent.recv().await {
-            Some(PeerResponse::Answer(_, Err(Refusal::NotFound))) => Ok(()),
+    /// Sends an answer once the open batch is durable, which proves ownership as well as a check: a
+    /// new owner starts only after the WAL is fenced, and no batch becomes durable after that.
+    pub fn send_after_batch(&self, batch: &mut OpenBatch, responder: Responder, outcome: Outcome) {
+        if batch.is_oversized() {
+            responder.send_overloaded(Shortage::Log, &self.context.host)
+        } else {
+            batch.add_answer(responder, outcome)
+        }
+    }
+
+    /// Waits for the next check to pass. If the epoch is over, the wait fails or never ends.
+    pub async fn wait(&self) -> Result<(), Refusal> {
+        let (sender, mut responses) = mpsc::unbounded_channel();
+        let responder = Responder {
+            caller: Caller::Local(sender),
+            key: CallKey::default(),
+            class: TrafficClass::default(),
+            is_tail: false,
+            memory: None,
+        };
+        // The barrier passes answers, so it is sent one that has no content.
+        self.send_after_check(responder, Ok(Answer::Deleted));
+        match responses.recv().await {
+            Some(PeerResponse::Answer(_, Ok(_))) => Ok(()),
             _ => Err(Refusal::Unavailable),
         }
     }
 
-    pub(crate) async fn confirm_ownership(self: Arc<Self>) {
+    /// Runs checks until one shows that the epoch is sealed.
+    pub async fn run(self: Arc<Self>) {
         loop {
-            self.unconfirmed.added.notified().await;
-            let answers = std::mem::take(&mut *self.unconfirmed.answers.lock());
+            self.added.notified().await;
+            let answers = std::mem::take(&mut *self.answers.lock());
             match self.context.map_watcher.current().await {
                 Some(map) if map.is_live(self.epoch) => {
-                    answers.into_iter().for_each(|(reply, outcome)| reply.send(outcome));
+                    answers.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
                 }
                 Some(_) => return,
-                // No heir starts before the log is fenced, and after that no new batch gets through.
+                // The database is slow, so a WAL batch serves as the check.
                 None => {
                     self.context.host.note(Event::ReadBarrierPassedByBatch);
-                    let mut batch = self.log.open();
-                    answers
-                        .into_iter()
-                        .for_each(|(reply, outcome)| self.answer_after(&mut batch, reply, outcome));
+                    let mut batch = self.wal.open_batch();
+                    for (responder, outcome) in answers {
+                        self.send_after_batch(&mut batch, responder, outcome);
+                    }
                 }
             }
         }

@@ -1,50 +1,33 @@
-//! Appends that have overtaken their predecessors, as pipelined ones do. Refusing them would turn
-//! a burst into stop-and-wait at the store's latency, so they wait a little.
+//! The reorder buffer, which holds appends that have overtaken their predecessors, as pipelined ones
+//! do. Refusing them would turn a burst into stop-and-wait at the store's latency.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use freshet_core::stream::{Stamp, StreamHead};
 use freshet_core::{StreamId, StreamName};
-use freshet_host::{Event, Instant};
+use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::admission::SPECULATIVE;
-use crate::owner::serve::append::PendingCall;
-use crate::owner::serve::producer_cache::ProducerCache;
-use crate::owner::serve::stream::ResidentStream;
-use crate::owner::{Owner, Responder};
+use super::pending_call::PendingCall;
+use super::producer_cache::ProducerCache;
+use crate::timing::owner::REORDER_TIMEOUT;
 
-/// Long enough for a predecessor that was refused to be sent again, a second later.
-const PATIENCE: Duration = Duration::from_secs(2);
-const MOST_PER_STREAM: usize = 4096;
+const MAX_APPENDS_PER_STREAM: usize = 4096;
 
-/// One stream's, in each producer's order. A busy stream may have hundreds behind one slow request.
+/// One stream's out-of-order appends, in each producer's order. A busy stream may have hundreds
+/// behind one slow request.
 #[derive(Default)]
-pub(crate) struct ReorderBuffer(BTreeMap<ReorderKey, Box<BufferedAppend>>);
+pub(super) struct ReorderBuffer(BTreeMap<ReorderKey, Box<BufferedAppend>>);
 
-/// A stamp, and a number that tells its copies apart.
+/// An append's stamp, and a serial number that tells retries with the same stamp apart.
 type ReorderKey = (Stamp, u64);
 
 struct BufferedAppend {
-    job: PendingCall,
-    /// The stream that it waits on. If that goes, so does the reason to wait.
+    pending: PendingCall,
+    /// The stream that had the name when the append arrived. If that changes, the wait is over.
     stream: Option<StreamId>,
-}
-
-/// Every append that has been early, in the order in which they fall due.
-#[derive(Default)]
-pub(crate) struct ReorderDeadlines {
-    due: Mutex<VecDeque<(Instant, StreamName, ReorderKey)>>,
-    count: AtomicU64,
-    added: Notify,
-}
-
-fn existing(head: &StreamHead) -> Option<StreamId> {
-    head.settings().map(|_| head.id)
 }
 
 impl ReorderBuffer {
@@ -52,11 +35,15 @@ impl ReorderBuffer {
         self.0.is_empty()
     }
 
-    pub fn into_jobs(self) -> impl Iterator<Item = PendingCall> {
-        self.0.into_values().map(|early| early.job)
+    pub fn has_room(&self) -> bool {
+        self.0.len() < MAX_APPENDS_PER_STREAM
     }
 
-    /// One that has nothing to wait for any more. Only each producer's first can be such.
+    pub fn insert(&mut self, key: ReorderKey, pending: PendingCall, head: &StreamHead) {
+        self.0.insert(key, Box::new(BufferedAppend { pending, stream: existing_id(head) }));
+    }
+
+    /// Takes an append that no longer has to wait. Only each producer's first needs looking at.
     ///
     /// A producer whose row has been evicted counts as unknown, so its appends go on waiting. That is
     /// right, since the append that ends their wait brings the row back.
@@ -65,68 +52,65 @@ impl ReorderBuffer {
         head: &StreamHead,
         rows: Option<&ProducerCache>,
     ) -> Option<PendingCall> {
-        let waits = |stamp: &Stamp| {
+        let must_wait = |stamp: &Stamp| {
             head.awaits_predecessor_of(stamp, rows.and_then(|rows| rows.get(&stamp.producer)))
         };
-        let (mut place, mut early) = self.0.first_key_value()?;
-        while early.stream == existing(head) && waits(&place.0) {
-            let last = Stamp { epoch: u64::MAX, counter: u64::MAX, ..place.0.clone() };
-            (place, early) = self.0.range((last, u64::MAX)..).next()?;
+        let (mut key, mut append) = self.0.first_key_value()?;
+        while append.stream == existing_id(head) && must_wait(&key.0) {
+            let last_of_producer = Stamp { epoch: u64::MAX, counter: u64::MAX, ..key.0.clone() };
+            (key, append) = self.0.range((last_of_producer, u64::MAX)..).next()?;
         }
-        self.take(&place.clone())
+        self.take(&key.clone())
     }
 
-    fn take(&mut self, place: &ReorderKey) -> Option<PendingCall> {
-        let early = self.0.remove(place)?;
+    pub fn take(&mut self, key: &ReorderKey) -> Option<PendingCall> {
+        let append = self.0.remove(key)?;
         if self.0.is_empty() {
-            // An emptied tree would keep its last node.
+            // This frees the last node, which an emptied tree would keep.
             self.0.clear();
         }
-        Some(early.job)
+        Some(append.pending)
+    }
+
+    pub fn into_calls(self) -> impl Iterator<Item = PendingCall> {
+        self.0.into_values().map(|append| append.pending)
     }
 }
 
-impl Owner {
-    /// Whether an early append of `bytes` may wait. If not, its producer is told of the gap.
-    pub(crate) fn make_room_to_wait(
-        &self,
-        stream: &ResidentStream,
-        reply: &mut Responder,
-        bytes: usize,
-    ) -> bool {
-        reply.share = None;
-        reply.share = self.waiting.try_take(reply.class.tenant, bytes, SPECULATIVE);
-        reply.share.is_some() && stream.early.0.len() < MOST_PER_STREAM
+fn existing_id(head: &StreamHead) -> Option<StreamId> {
+    head.settings().map(|_| head.id)
+}
+
+/// The deadlines of all streams' buffered appends, earliest first. A deadline is not removed when
+/// its append leaves the buffer.
+#[derive(Default)]
+pub(super) struct ReorderDeadlines {
+    queue: Mutex<VecDeque<(Instant, StreamName, ReorderKey)>>,
+    next_serial: AtomicU64,
+    added: Notify,
+}
+
+impl ReorderDeadlines {
+    /// Starts the timeout of an append, and returns the key under which to buffer it.
+    pub fn start(&self, name: &StreamName, stamp: Stamp, now: Instant) -> ReorderKey {
+        let key = (stamp, self.next_serial.fetch_add(1, Relaxed));
+        self.queue.lock().push_back((now + REORDER_TIMEOUT, name.clone(), key.clone()));
+        self.added.notify_one();
+        key
     }
 
-    pub(crate) fn set_aside(&self, stream: &mut ResidentStream, stamp: Stamp, job: PendingCall) {
-        self.context.host.note(Event::AppendWaited);
-        let place = (stamp, self.early.count.fetch_add(1, Relaxed));
-        let early = BufferedAppend { job, stream: existing(&stream.head) };
-        stream.early.0.insert(place.clone(), Box::new(early));
-        let deadline = self.context.host.now() + PATIENCE;
-        self.early.due.lock().push_back((deadline, stream.name.clone(), place));
-        self.early.added.notify_one();
-    }
-
-    pub(crate) async fn refuse_early_appends(self: Arc<Self>) {
-        let host = &self.context.host;
+    /// Waits for the next deadline to pass, and returns whose it was.
+    pub async fn next_timeout(&self, host: &Host) -> (StreamName, ReorderKey) {
         loop {
-            let next = self.early.due.lock().pop_front();
-            let Some((deadline, name, place)) = next else {
-                self.early.added.notified().await;
+            let next = self.queue.lock().pop_front();
+            let Some((deadline, name, key)) = next else {
+                self.added.notified().await;
                 continue;
             };
             if deadline > host.now() {
                 host.sleep(deadline - host.now()).await;
             }
-            let hash = self.context.hash(&name);
-            let stripe = &mut *self.streams.lock(hash);
-            let key = self.context.hasher.key(&name, hash);
-            if let Some(job) = stripe.find(&name, key).and_then(|stream| stream.early.take(&place))
-            {
-                self.take_up(stripe, PendingCall { patient: false, ..job });
-            }
+            return (name, key);
         }
     }
 }

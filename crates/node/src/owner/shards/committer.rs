@@ -1,47 +1,103 @@
-//! An owner's commits. It makes one at a time, each built on the one before and each a
-//! compare-and-swap on its epoch's counter. A shard leaves an epoch only by a commit or a seal, so
-//! a commit that goes through was also made by the shards' owner.
+//! An owner's commits to the database.
+//!
+//! It makes one at a time, each a compare-and-swap on its epoch's commit counter. A shard leaves an
+//! epoch only by a commit or a seal, so a commit that succeeds was made by the shards' owner.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use freshet_core::{BatchNo, LogPosition};
-use freshet_meta::Commit;
-use tokio::sync::{Mutex, MutexGuard};
+use freshet_core::{BatchNo, LogPosition, NodeEpoch};
+use freshet_meta::{Commit, MetadataSnapshot, Wanted};
+use freshet_storage::ObjectIdAllocator;
+use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use crate::owner::Owner;
+use crate::context::NodeContext;
+use crate::fatal::Fatal;
 
-#[derive(Default)]
 pub(crate) struct Committer {
-    trim: Mutex<BatchNo>,
+    context: Arc<NodeContext>,
+    pub epoch: NodeEpoch,
+    /// Allocates the IDs of this epoch's objects. Each commit records which IDs are settled.
+    pub object_ids: Arc<ObjectIdAllocator>,
+    /// The first batch that a recovery must replay. Its mutex is the commit lock.
+    trim_point: Mutex<BatchNo>,
     commits: AtomicU64,
+    epoch_ended: Notify,
 }
 
-/// The right to commit. Keep it until the holdings show what was committed.
+impl Committer {
+    pub fn new(context: &Arc<NodeContext>, epoch: NodeEpoch) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            epoch,
+            object_ids: ObjectIdAllocator::new(epoch),
+            trim_point: Mutex::default(),
+            commits: AtomicU64::new(0),
+            epoch_ended: Notify::new(),
+        })
+    }
+
+    /// Takes the commit lock. Hold it until the set of shards in memory shows what was committed.
+    pub async fn lock(&self) -> CommitGuard<'_> {
+        CommitGuard { committer: self, trim_point: self.trim_point.lock().await }
+    }
+
+    /// The number of commits that are known to have succeeded.
+    pub fn commits(&self) -> u64 {
+        self.commits.load(Relaxed)
+    }
+
+    /// Reads a snapshot of the metadata in which this epoch is live and has all of its commits. Ends
+    /// the epoch if it is sealed, and stops the node if the database has lost commits.
+    pub async fn checked_snapshot(&self, wanted: Wanted) -> MetadataSnapshot {
+        let commits = self.commits();
+        let snapshot = self.context.claims.trusted_snapshot(&wanted).await.0;
+        match snapshot.epoch(self.epoch) {
+            Some(row) if row.commits < commits => {
+                self.context
+                    .fatal
+                    .stop_node(Fatal::behind("it has lost commits of this node"))
+                    .await
+            }
+            Some(row) if !row.sealed => snapshot,
+            _ => self.end_epoch_and_hang().await,
+        }
+    }
+
+    /// Ends the epoch. This never returns: the caller's task is dropped with the owner's others.
+    pub async fn end_epoch_and_hang(&self) -> ! {
+        self.epoch_ended.notify_one();
+        std::future::pending().await
+    }
+
+    /// Waits for a call of [`Self::end_epoch_and_hang`].
+    pub async fn epoch_ended(&self) {
+        self.epoch_ended.notified().await
+    }
+}
+
+/// The commit lock, which is the right to make the next commit.
 pub(crate) struct CommitGuard<'a> {
-    owner: &'a Owner,
-    pub trim: MutexGuard<'a, BatchNo>,
-}
-
-impl Owner {
-    pub(crate) async fn take_turn(&self) -> CommitGuard<'_> {
-        CommitGuard { owner: self, trim: self.commit_state.trim.lock().await }
-    }
-
-    pub(crate) fn commits(&self) -> u64 {
-        self.commit_state.commits.load(Relaxed)
-    }
+    committer: &'a Committer,
+    pub trim_point: MutexGuard<'a, BatchNo>,
 }
 
 impl CommitGuard<'_> {
-    /// Commits the tables and the command of `change`, with the trim point as it now is.
+    /// Commits the tables and the command of `change`, with the current trim point. Ends the epoch if
+    /// it has been sealed.
     pub async fn commit(&mut self, change: Commit) -> LogPosition {
-        let Self { owner, trim } = self;
-        let (node, number, floor) = (owner.epoch, owner.commits() + 1, owner.object_ids.floor());
-        let commit = Commit { node, number, trim: **trim, floor, ..change };
-        let Some(position) = owner.context.metadata.commit(&commit).await else {
-            return owner.end().await;
+        let committer = self.committer;
+        let commit = Commit {
+            node: committer.epoch,
+            number: committer.commits() + 1,
+            trim: *self.trim_point,
+            floor: committer.object_ids.floor(),
+            ..change
         };
-        owner.commit_state.commits.store(number, Relaxed);
+        let Some(position) = committer.context.metadata.commit(&commit).await else {
+            committer.end_epoch_and_hang().await
+        };
+        committer.commits.store(commit.number, Relaxed);
         position
     }
 }

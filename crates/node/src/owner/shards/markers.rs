@@ -1,67 +1,70 @@
-//! This node epoch's mark in the bucket, and its own check that the database has lost nothing.
+//! This node epoch's progress marker: an object in the bucket that records how far the node has seen
+//! the database get. A database that is restored from an older backup fails the check against it.
+
+use std::sync::Arc;
 
 use freshet_core::codec::Versioned;
-use freshet_meta::{MetadataSnapshot, Wanted};
+use freshet_meta::MetadataSnapshot;
 use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use parking_lot::Mutex;
 
-use crate::fatal::Fatal;
-use crate::owner::Owner;
+use super::committer::Committer;
+use super::owned::OwnedShards;
+use crate::context::NodeContext;
 
-#[derive(Default)]
 pub(crate) struct Markers {
+    context: Arc<NodeContext>,
+    committer: Arc<Committer>,
+    shards: Arc<OwnedShards>,
     latest: Mutex<Option<ProgressMarker>>,
 }
 
-impl Owner {
-    /// Saves how far this node has seen the database get, and then drops its older mark. The mark
-    /// is made under the claim of `decided_on`, the ledger on which the node means to act.
-    pub async fn save_mark(&self, decided_on: &MetadataSnapshot) -> ProgressMarker {
-        let (generation, map) = (decided_on.generation(), self.context.map());
-        let (position, fingerprint) = (map.position, map.fingerprint());
-        let mark = ProgressMarker {
-            generation,
-            node: self.epoch,
-            commits: self.commits(),
-            position,
-            fingerprint,
-        };
-        if *self.marks.latest.lock() == Some(mark) {
-            return mark;
-        }
-        let holdings = self.holdings();
-        let tables = holdings
-            .shards
-            .iter()
-            .flat_map(|h| h.manifest.tables().map(|t| (h.id(), t.to_bytes())));
-        mark.save(&self.context.bucket, &MarkerBody(tables.collect())).await;
-
-        let mut latest = self.marks.latest.lock();
-        let outdone = match *latest {
-            Some(other) if other == mark => None,
-            Some(other) if other.covers(&mark) => Some(mark),
-            _ => latest.replace(mark).filter(|other| mark.covers(other)),
-        };
-        if let Some(outdone) = outdone {
-            let bucket = self.context.bucket.clone();
-            self.context.host.detach(async move { bucket.delete(&[outdone.to_string()]).await });
-        }
-        mark
+impl Markers {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        committer: &Arc<Committer>,
+        shards: &Arc<OwnedShards>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            committer: committer.clone(),
+            shards: shards.clone(),
+            latest: Mutex::default(),
+        })
     }
 
-    /// A trusted ledger in which this epoch is live and has all its commits.
-    pub async fn own_ledger(&self, wanted: Wanted) -> MetadataSnapshot {
-        let commits = self.commits();
-        let ledger = self.context.claims.trusted_snapshot(&wanted).await.0;
-        match ledger.epoch(self.epoch) {
-            Some(row) if row.commits < commits => {
-                self.context
-                    .fatal
-                    .stop_node(Fatal::behind("it has lost commits of this node"))
-                    .await
-            }
-            Some(row) if !row.sealed => ledger,
-            _ => self.end().await,
+    /// Saves a marker with the current manifests, and then deletes the one that it supersedes. The
+    /// marker belongs to the bucket claim in `decided_on`, the snapshot on which the node will act.
+    pub async fn save(&self, decided_on: &MetadataSnapshot) -> ProgressMarker {
+        let map = self.context.map();
+        let marker = ProgressMarker {
+            generation: decided_on.generation(),
+            node: self.committer.epoch,
+            commits: self.committer.commits(),
+            position: map.position,
+            fingerprint: map.fingerprint(),
+        };
+        if *self.latest.lock() == Some(marker) {
+            return marker;
         }
+        let set = self.shards.current();
+        let tables = set
+            .shards
+            .iter()
+            .flat_map(|shard| shard.manifest.tables().map(|table| (shard.id(), table.to_bytes())));
+        marker.save(&self.context.bucket, &MarkerBody(tables.collect())).await;
+
+        // Concurrent saves can end in any order, so this marker may be the superseded one.
+        let mut latest = self.latest.lock();
+        let superseded = match *latest {
+            Some(other) if other == marker => None,
+            Some(other) if other.covers(&marker) => Some(marker),
+            _ => latest.replace(marker).filter(|other| marker.covers(other)),
+        };
+        if let Some(superseded) = superseded {
+            let bucket = self.context.bucket.clone();
+            self.context.host.detach(async move { bucket.delete(&[superseded.to_string()]).await });
+        }
+        marker
     }
 }

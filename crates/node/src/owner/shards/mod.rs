@@ -1,7 +1,15 @@
-//! The owned shards.
+//! The shards that this node epoch owns, and its commits of their manifests to the database.
 
-pub(super) mod committer;
-pub(super) mod damage;
-pub(super) mod markers;
-pub(super) mod owned;
-pub(super) mod recent_reads;
+mod committer;
+mod damage;
+mod load_meter;
+mod markers;
+mod owned;
+mod recent_reads;
+mod shard_set;
+
+pub(super) use committer::Committer;
+pub(super) use damage::CompactionStrategy;
+pub(super) use markers::Markers;
+pub(super) use owned::OwnedShards;
+pub(super) use shard_set::{OwnedShard, ShardSet};

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use freshet_admission::Tenant;
 use freshet_core::{NameHash, Seq, StreamId, StreamName, Timestamp};
@@ -14,11 +13,12 @@ use freshet_storage::lsm::{Manifest, RecordReader, RunReader};
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-/// For each shard. With [`BYTES_PER_STREAM`], it bounds what one compaction fetches.
-const MOST_STREAMS: usize = 64;
+use crate::timing::owner::HOT_READ_LIFETIME;
+
+/// The number of streams that are tracked in each shard. With [`BYTES_PER_STREAM`], it bounds what
+/// one compaction fetches.
+const MAX_STREAMS: usize = 64;
 const BYTES_PER_STREAM: usize = 256 << 10;
-/// Records are hot for this long after they were read again.
-const HOT_FOR: Duration = Duration::from_secs(30);
 
 /// The latest read from the runs, for a few of a shard's streams.
 #[derive(Default)]
@@ -32,26 +32,27 @@ struct RecentRead {
     records: Range<Seq>,
     since: Timestamp,
     at: Instant,
-    /// The read before it began at the same record. One that works through a stream never does.
+    /// Whether the previous read began at the same record, which a sequential scan never does.
     is_repeat: bool,
 }
 
 impl RecentRead {
     fn is_hot(&self, now: Instant) -> bool {
-        self.is_repeat && now - self.at < HOT_FOR
+        self.is_repeat && now - self.at < HOT_READ_LIFETIME
     }
 }
 
 impl RecentReads {
-    pub fn note(&self, replay: &RecordReader, now: Instant) {
-        let &RecordReader { tenant, name, hash, stream, since, .. } = replay;
-        let (mut reads, records) = (self.0.lock(), replay.records.clone());
+    pub fn note(&self, reader: &RecordReader, now: Instant) {
+        let &RecordReader { tenant, name, hash, stream, since, .. } = reader;
+        let records = reader.records.clone();
+        let mut reads = self.0.lock();
         let is_repeat = reads.get(name).is_some_and(|last| last.records.start == records.start);
         reads.insert(
             name.clone(),
             RecentRead { tenant, hash, stream, records, since, at: now, is_repeat },
         );
-        if reads.len() > MOST_STREAMS {
+        if reads.len() > MAX_STREAMS {
             let coldest = reads.iter().min_by_key(|(_, read)| (read.is_hot(now), read.at));
             let coldest = coldest.expect("there are many").0.clone();
             reads.remove(&coldest);
@@ -61,14 +62,16 @@ impl RecentReads {
     /// Repeats the hot reads on a manifest that is about to be committed. A read that fails here
     /// is left for its reader to meet.
     pub async fn warm(&self, run_reader: &RunReader, manifest: &Manifest) {
-        let (reads, now) = (self.0.lock().clone(), run_reader.bucket().host().now());
+        let reads = self.0.lock().clone();
+        let now = run_reader.bucket().host().now();
         let hot = reads.into_iter().filter(|(_, read)| read.is_hot(now));
         join_all(hot.map(
             |(name, RecentRead { tenant, hash, stream, records, since, .. })| async move {
-                let (name, bytes) = (&name, BYTES_PER_STREAM);
-                let replay =
+                let name = &name;
+                let bytes = BYTES_PER_STREAM;
+                let reader =
                     RecordReader { tenant, manifest, name, hash, stream, records, since, bytes };
-                let _ = replay.read(run_reader).await;
+                let _ = reader.read(run_reader).await;
             },
         ))
         .await;

@@ -1,221 +1,115 @@
-//! The log in memory: the batch that is being filled, and the durable ones that await a checkpoint.
+//! The WAL's state in memory: the open batch, the durable prefix, and the limits on what it accepts.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
 
-use freshet_admission::{MemoryPermit, MemoryPool, Tenant};
-use freshet_core::BatchNo;
+use freshet_admission::{MemoryPool, Tenant};
 use freshet_core::stream::{Entry, Outcome};
-use freshet_host::{Instant, watch};
+use freshet_core::{BatchNo, NodeEpoch};
+use freshet_host::{Host, Instant, watch};
+use freshet_storage::keys::WalKeys;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use crate::owner::Responder;
+use super::backlog::{CheckpointBacklog, CheckpointInput, NumberedEntries};
+use super::batch::{TenantCharge, WalBatch};
+use crate::context::NodeContext;
+use crate::owner::responder::Responder;
 use crate::table_hash::StreamKey;
 use crate::wait::until;
 
-/// The open batch grows only while the window is full, and this is where that ends.
-const LARGEST_BATCH_BYTES: usize = 32 << 20;
-/// A lagging log spreads what it may take on over at least this many batches. With all of it in one
-/// PUT, the log would stop and go, and get no more of the store's bandwidth than a checkpoint does.
-const LEAST_BATCHES_WHILE_LAGGING: usize = 3;
-/// What one tenant's changes that are not durable may cost while other tenants write too, in bytes.
-/// It is half of what an object carries by default, so the others' batches keep their carry.
-const TENANT_COST_LIMIT: usize = 1 << 20;
-/// That limit is for a tenant whose changes cost over this many times everybody else's together.
-const DOMINANCE: usize = 3;
-/// What a create costs besides its records, in bytes. It is small in the log, but its head takes
-/// memory from other streams, and processor time in the checkpoint.
+/// The size at which the open batch accepts nothing more. It can grow this far only while the window
+/// is full, so that no batch can be cut.
+const MAX_BATCH_BYTES: usize = 32 << 20;
+/// The fewest batches over which a lagging WAL spreads the bytes that it may accept. With all of them
+/// in one PUT, the WAL would stop and go, and get no more of the store's bandwidth than a checkpoint.
+const MIN_BATCHES_WHILE_LAGGING: usize = 3;
+/// The most that a dominant tenant's changes may cost until they are durable, in bytes. It is half of
+/// what an object carries by default, so that other tenants' batches can still be carried.
+const DOMINANT_TENANT_COST_LIMIT: usize = 1 << 20;
+/// A tenant is dominant if its changes cost over this many times those of all others together.
+const DOMINANCE_FACTOR: usize = 3;
+/// What a create costs besides its records, in bytes. Its entry is small, but the new stream's head
+/// takes memory from other streams, and CPU time in the checkpoint.
 pub(crate) const CREATE_COST: usize = 3 << 10;
 
 pub(crate) struct WalBuffer {
+    host: Host,
+    /// Where this epoch's WAL objects are in the bucket.
+    pub keys: WalKeys,
     open: Mutex<WalBatch>,
-    /// Whose the entries are that no checkpoint holds. Its limit is the hard one.
-    usage: Arc<MemoryPool>,
-    /// The cost of each tenant's changes that are not durable. Its own limit is not used.
+    /// Each tenant's bytes of entries that no checkpoint holds. Its limit is the WAL's hard limit.
+    memory: Arc<MemoryPool>,
+    /// The cost of each tenant's changes that are not durable. The pool's own limit is not used.
     costs: Arc<MemoryPool>,
-    /// The open batch has just stopped being empty.
-    pub begun: Notify,
+    /// Notified when the open batch stops being empty.
+    pub(super) batch_begun: Notify,
+    /// The durable prefix: the number of the first batch that is not durable.
     durable: AtomicU64,
-    /// When the oldest batch that is not durable was cut.
-    pub waiting_since: Mutex<Option<Instant>>,
+    /// When that batch was cut, if it has been.
+    pub(super) oldest_in_flight_cut_at: Mutex<Option<Instant>>,
     backlog: watch::Sender<CheckpointBacklog>,
-    /// Of the entries that no checkpoint holds, durable or not.
-    bytes: AtomicUsize,
-    limit: usize,
-    /// The bytes of entries at which the open batch is full because the log is lagging.
-    open_limit: AtomicUsize,
-    /// The size of the largest entry that is cut and not durable, which that limit leaves out.
-    largest_in_flight: AtomicUsize,
-}
-
-#[derive(Default)]
-pub(crate) struct WalBatch {
-    pub number: BatchNo,
-    pub entries: Vec<Entry>,
-    /// Of the entries' names. With these, most who pass over a batch need not read its entries.
-    pub keys: Vec<StreamKey>,
-    pub entry_bytes: usize,
-    pub largest_entry_bytes: usize,
-    /// Each tenant's part of the entries.
-    charges: BTreeMap<Tenant, TenantCharge>,
-    /// To be sent once the batch is durable.
-    pub answers: Vec<(Responder, Outcome)>,
-}
-
-struct TenantCharge {
-    /// Held until the entries are in a checkpoint.
-    usage: MemoryPermit,
-    /// Held until they are durable.
-    cost: MemoryPermit,
-}
-
-impl WalBatch {
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.answers.is_empty()
-    }
-}
-
-#[derive(Default)]
-struct CheckpointBacklog {
-    batches: VecDeque<DurableBatch>,
-    bytes: usize,
-    end: BatchNo,
-    /// These batches, and before them those of a checkpoint that is being written.
-    unretired: VecDeque<(BatchNo, Arc<Vec<Entry>>)>,
-}
-
-struct DurableBatch {
-    since: Instant,
-    entries: Arc<Vec<Entry>>,
-    keys: Vec<StreamKey>,
-    bytes: usize,
-    usage: Vec<MemoryPermit>,
-}
-
-/// Durable batches on their way into a checkpoint.
-#[derive(Default)]
-pub(crate) struct CheckpointInput {
-    pub batches: Vec<Arc<Vec<Entry>>>,
-    pub keys: Vec<StreamKey>,
-    pub end: BatchNo,
-    /// Since when its oldest batch has been waiting.
-    pub since: Option<Instant>,
-    bytes: usize,
-    usage: Vec<MemoryPermit>,
-}
-
-pub(crate) struct OpenBatch<'a> {
-    log: &'a WalBuffer,
-    batch: MutexGuard<'a, WalBatch>,
-}
-
-impl OpenBatch<'_> {
-    pub fn number(&self) -> BatchNo {
-        self.batch.number
-    }
-
-    pub fn is_oversized(&self) -> bool {
-        let answer_bytes = self.batch.answers.len() * size_of::<(Responder, Outcome)>();
-        self.batch.entry_bytes + answer_bytes > LARGEST_BATCH_BYTES
-    }
-
-    pub fn has_reached_lag_limit(&self) -> bool {
-        let exempt = self.log.largest_in_flight.load(Ordering::Relaxed);
-        let also_exempt = self.batch.largest_entry_bytes.saturating_sub(exempt);
-        self.batch.entry_bytes - also_exempt >= self.log.open_limit.load(Ordering::Relaxed)
-    }
-
-    /// Whether changes must be refused, because the store or the database is not keeping up.
-    fn is_full(&self) -> bool {
-        self.is_oversized()
-            || self.has_reached_lag_limit()
-            || self.log.bytes() + self.batch.entry_bytes > self.log.limit
-    }
-
-    /// Whether more of this tenant's changes would slow down those of other tenants.
-    fn is_crowded_by(&self, tenant: Tenant) -> bool {
-        let WalBuffer { usage, costs, .. } = self.log;
-        let cost = costs.held_by(tenant);
-        cost >= TENANT_COST_LIMIT
-            && cost > DOMINANCE * costs.used().saturating_sub(cost)
-            && usage.is_shared()
-    }
-
-    /// Whether this tenant's changes must be refused. Those who have filled the log go first.
-    pub fn refuses(&self, tenant: Tenant) -> bool {
-        let usage = &self.log.usage;
-        let is_overfull = || self.log.bytes() + self.batch.entry_bytes > usage.limit();
-        self.is_crowded_by(tenant)
-            || self.is_full()
-                && (usage.is_heavy_user(tenant) || self.is_oversized() || is_overfull())
-    }
-
-    pub fn entry_bytes(&self) -> usize {
-        self.batch.entry_bytes
-    }
-
-    /// Charges the tenant for `bytes` of entries. Their `cost` is their records' bytes, and any
-    /// [`CREATE_COST`].
-    pub fn attribute(&mut self, tenant: Tenant, bytes: usize, cost: usize) {
-        let WalBuffer { usage, costs, .. } = self.log;
-        let nothing =
-            || TenantCharge { usage: usage.charge(tenant, 0), cost: costs.charge(tenant, 0) };
-        let charge = self.batch.charges.entry(tenant).or_insert_with(nothing);
-        charge.usage.resize(charge.usage.bytes() + bytes);
-        charge.cost.resize(charge.cost.bytes() + cost);
-    }
-
-    pub fn add(&mut self, key: StreamKey, entry: Entry) {
-        self.begin();
-        let bytes = entry.bytes();
-        self.batch.entry_bytes += bytes;
-        self.batch.largest_entry_bytes = self.batch.largest_entry_bytes.max(bytes);
-        self.batch.entries.push(entry);
-        self.batch.keys.push(key);
-    }
-
-    pub fn hold(&mut self, reply: Responder, outcome: Outcome) {
-        self.begin();
-        self.batch.answers.push((reply, outcome));
-    }
-
-    fn begin(&self) {
-        if self.batch.is_empty() {
-            self.log.begun.notify_one();
-        }
-    }
+    uncheckpointed_bytes: AtomicUsize,
+    /// The `uncheckpointed_bytes` above which only tenants that write little are accepted.
+    soft_limit: usize,
+    /// The bytes of entries at which the open batch is full because the WAL is lagging.
+    open_batch_limit: AtomicUsize,
+    /// The size of the largest entry in flight, which that limit does not count.
+    largest_entry_in_flight: AtomicUsize,
 }
 
 impl WalBuffer {
-    /// The last eighth of `hard_limit` is kept for tenants that write little.
-    pub fn new(hard_limit: usize) -> Self {
-        let (usage, limit) = (MemoryPool::new(hard_limit), hard_limit - hard_limit / 8);
-        let (open, begun, durable, waiting_since, backlog, bytes) = Default::default();
-        let open_limit = AtomicUsize::new(usize::MAX);
-        let largest_in_flight = AtomicUsize::new(0);
-        Self {
-            open,
-            usage,
+    pub fn new(context: &NodeContext, epoch: NodeEpoch) -> Arc<Self> {
+        let hard_limit = context.config.log_bytes();
+        Arc::new(Self {
+            host: context.host.clone(),
+            keys: WalKeys { node: epoch, window: context.config.tuning.window },
+            open: Mutex::default(),
+            memory: MemoryPool::new(hard_limit),
             costs: MemoryPool::new(hard_limit),
-            begun,
-            durable,
-            waiting_since,
-            backlog,
-            bytes,
-            limit,
-            open_limit,
-            largest_in_flight,
-        }
+            batch_begun: Notify::new(),
+            durable: AtomicU64::new(0),
+            oldest_in_flight_cut_at: Mutex::default(),
+            backlog: watch::Sender::default(),
+            uncheckpointed_bytes: AtomicUsize::new(0),
+            soft_limit: hard_limit - hard_limit / 8,
+            open_batch_limit: AtomicUsize::new(usize::MAX),
+            largest_entry_in_flight: AtomicUsize::new(0),
+        })
     }
 
-    /// Limits the entries that are not durable to `allowed` bytes, those `in_flight` included.
-    /// The largest entry does not count: one append is no queue, however long it takes to write.
+    /// Locks the batch that is being filled.
+    pub fn open_batch(&self) -> OpenBatch<'_> {
+        OpenBatch { wal: self, batch: self.open.lock() }
+    }
+
+    /// The number of the first batch that is not durable.
+    pub fn durable(&self) -> BatchNo {
+        BatchNo(self.durable.load(Ordering::Acquire))
+    }
+
+    /// How long the oldest batch in flight has been waiting to become durable.
+    pub fn lag(&self) -> Duration {
+        self.oldest_in_flight_cut_at.lock().map_or(Duration::ZERO, |cut| self.host.now() - cut)
+    }
+
+    /// How long the oldest durable batch has been waiting for a checkpoint to take it.
+    pub fn checkpoint_lag(&self) -> Duration {
+        self.backlog().map_or(Duration::ZERO, |(since, _)| self.host.now() - since)
+    }
+
+    /// The bytes of the entries in batches that have been cut, and that no checkpoint holds.
+    pub fn uncheckpointed_bytes(&self) -> usize {
+        self.uncheckpointed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Limits the entries that are not durable to `allowed` bytes, those `in_flight` included. The
+    /// largest entry does not count: one append is not a queue, however long it takes to write.
     ///
-    /// The limit shrinks as the memory fills with entries that await a checkpoint. That leaves
-    /// bandwidth for the checkpoints, without which every append would be refused in the end.
-    pub fn limit_lag<'a>(
+    /// The limit shrinks as memory fills with entries that await a checkpoint. That leaves bandwidth
+    /// for the checkpoints, without which every append would be refused in the end.
+    pub(super) fn limit_lag<'a>(
         &self,
         allowed: Option<usize>,
         in_flight: impl Iterator<Item = &'a WalBatch>,
@@ -223,64 +117,41 @@ impl WalBuffer {
         let (total, largest) = in_flight.fold((0, 0), |(total, largest), batch| {
             (total + batch.entry_bytes, batch.largest_entry_bytes.max(largest))
         });
-        self.largest_in_flight.store(largest, Ordering::Relaxed);
-        let free = 1.0 - self.bytes() as f64 / self.limit as f64;
+        self.largest_entry_in_flight.store(largest, Ordering::Relaxed);
+        let free = 1.0 - self.uncheckpointed_bytes() as f64 / self.soft_limit as f64;
         let room = |allowed: usize| {
             let left = ((allowed as f64 * free.max(0.25)) as usize).saturating_sub(total - largest);
-            left.min(allowed / LEAST_BATCHES_WHILE_LAGGING)
+            left.min(allowed / MIN_BATCHES_WHILE_LAGGING)
         };
-        self.open_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
+        self.open_batch_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
     }
 
-    pub fn open(&self) -> OpenBatch<'_> {
-        OpenBatch { log: self, batch: self.open.lock() }
-    }
-
-    pub fn durable(&self) -> BatchNo {
-        BatchNo(self.durable.load(Ordering::Acquire))
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes.load(Ordering::Relaxed)
-    }
-
-    pub fn has_work(&self) -> bool {
+    pub(super) fn has_work(&self) -> bool {
         !self.open.lock().is_empty()
     }
 
-    pub fn cut(&self) -> WalBatch {
+    /// Takes the open batch, and opens the next.
+    pub(super) fn cut(&self) -> WalBatch {
         let mut open = self.open.lock();
-        self.bytes.fetch_add(open.entry_bytes, Ordering::Relaxed);
-        let next = WalBatch {
-            number: open.number + 1,
-            entries: Vec::with_capacity(open.entries.len() * 9 / 8),
-            keys: Vec::with_capacity(open.keys.len() * 9 / 8),
-            entry_bytes: 0,
-            largest_entry_bytes: 0,
-            charges: BTreeMap::new(),
-            answers: Vec::with_capacity(open.answers.len() * 9 / 8),
-        };
+        self.uncheckpointed_bytes.fetch_add(open.entry_bytes, Ordering::Relaxed);
+        let next = open.successor();
         std::mem::replace(&mut open, next)
     }
 
-    /// Readers see the batches before `durable` from here on. Call it before acknowledging them.
-    pub fn show(&self, durable: BatchNo) {
+    /// Lets readers see the batches before `durable`. This must precede their acknowledgements, or a
+    /// read that follows an acknowledgement could miss its record.
+    pub(super) fn set_durable(&self, durable: BatchNo) {
         self.durable.store(durable.0, Ordering::Release);
     }
 
-    /// Takes the next batch, which is durable and has been answered.
-    pub fn shelve(&self, batch: WalBatch, now: Instant) {
-        let WalBatch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
-        let usage = charges.into_values().map(|charge| charge.usage).collect();
-        let entries = Arc::new(entries);
-        self.backlog.send_modify(|backlog| {
-            backlog.unretired.push_back((backlog.end, entries.clone()));
-            backlog.batches.push_back(DurableBatch { since: now, entries, keys, bytes, usage });
-            (backlog.bytes, backlog.end) = (backlog.bytes + bytes, backlog.end + 1);
-        });
+    /// Queues the next batch for a checkpoint. It must be durable, and its answers sent.
+    pub(super) fn push_to_backlog(&self, batch: WalBatch) {
+        let now = self.host.now();
+        self.backlog.send_modify(|backlog| backlog.push(batch, now));
     }
 
-    /// Waits until all that has been accepted so far is shelved, and says where that ends.
+    /// Waits until all that has been accepted so far is in the backlog, and returns the number of
+    /// the batch after it.
     pub async fn flush(&self) -> BatchNo {
         let end = {
             let open = self.open.lock();
@@ -289,43 +160,111 @@ impl WalBuffer {
         until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
     }
 
-    /// The durable batches that have not been retired, with all that has been acknowledged so far.
-    pub async fn unretired(&self) -> VecDeque<(BatchNo, Arc<Vec<Entry>>)> {
+    /// The entries that no committed checkpoint holds, up to at least the last acknowledged one.
+    pub async fn uncheckpointed_entries(&self) -> NumberedEntries {
         let end = self.durable();
-        until(&self.backlog, |it| (it.end >= end).then(|| it.unretired.clone())).await
+        until(&self.backlog, |it| (it.end >= end).then(|| it.uncheckpointed.clone())).await
     }
 
-    /// When the oldest shelved batch became durable, and the size of them all.
+    /// When the oldest batch that waits for a checkpoint became durable, and the bytes of them all.
     pub fn backlog(&self) -> Option<(Instant, usize)> {
-        let backlog = self.backlog.borrow();
-        Some((backlog.batches.front()?.since, backlog.bytes))
+        self.backlog.borrow().waiting()
     }
 
-    /// The first batch that is not shelved yet.
-    pub fn shelved(&self) -> BatchNo {
+    /// The number of the first batch that has not reached the backlog.
+    pub fn backlog_end(&self) -> BatchNo {
         self.backlog.borrow().end
     }
 
-    /// The oldest shelved batches, up to about `limit`.
-    pub fn take_stretch(&self, limit: usize) -> CheckpointInput {
-        let mut stretch = CheckpointInput::default();
-        self.backlog.send_modify(|backlog| {
-            while let Some(batch) = backlog.batches.pop_front_if(|_| stretch.bytes < limit) {
-                stretch.since.get_or_insert(batch.since);
-                stretch.bytes += batch.bytes;
-                stretch.usage.extend(batch.usage);
-                stretch.batches.push(batch.entries);
-                stretch.keys.extend(batch.keys);
-            }
-            backlog.bytes -= stretch.bytes;
-            stretch.end = BatchNo(backlog.end.0 - backlog.batches.len() as u64);
-        });
-        stretch
+    /// Takes about `max_bytes` of the oldest batches from the backlog.
+    pub fn take_checkpoint_input(&self, max_bytes: usize) -> CheckpointInput {
+        let mut input = CheckpointInput::default();
+        self.backlog.send_modify(|backlog| input = backlog.take(max_bytes));
+        input
     }
 
-    /// Lets go of a stretch that a committed checkpoint holds.
-    pub fn retire(&self, stretch: CheckpointInput) {
-        self.backlog.send_modify(|backlog| drop(backlog.unretired.drain(..stretch.batches.len())));
-        self.bytes.fetch_sub(stretch.bytes, Ordering::Relaxed);
+    /// Frees the batches of a checkpoint that has been committed.
+    pub fn free_checkpointed(&self, input: CheckpointInput) {
+        self.backlog.send_modify(|it| drop(it.uncheckpointed.drain(..input.batches.len())));
+        self.uncheckpointed_bytes.fetch_sub(input.bytes, Ordering::Relaxed);
+    }
+}
+
+/// The lock on the batch that is being filled.
+pub(crate) struct OpenBatch<'a> {
+    wal: &'a WalBuffer,
+    batch: MutexGuard<'a, WalBatch>,
+}
+
+impl OpenBatch<'_> {
+    pub fn number(&self) -> BatchNo {
+        self.batch.number
+    }
+
+    pub fn entry_bytes(&self) -> usize {
+        self.batch.entry_bytes
+    }
+
+    pub fn is_oversized(&self) -> bool {
+        let answer_bytes = self.batch.answers.len() * size_of::<(Responder, Outcome)>();
+        self.batch.entry_bytes + answer_bytes > MAX_BATCH_BYTES
+    }
+
+    pub(super) fn has_reached_lag_limit(&self) -> bool {
+        let exempt = self.wal.largest_entry_in_flight.load(Ordering::Relaxed);
+        let also_exempt = self.batch.largest_entry_bytes.saturating_sub(exempt);
+        self.batch.entry_bytes - also_exempt >= self.wal.open_batch_limit.load(Ordering::Relaxed)
+    }
+
+    /// Whether this tenant's changes must be refused, because the store or the database is not
+    /// keeping up. The tenants that have filled the WAL are refused first.
+    pub fn refuses(&self, tenant: Tenant) -> bool {
+        let WalBuffer { memory, soft_limit, .. } = self.wal;
+        let bytes = || self.wal.uncheckpointed_bytes() + self.batch.entry_bytes;
+        let is_over_soft_limit = || self.has_reached_lag_limit() || bytes() > *soft_limit;
+        self.is_dominated_by(tenant)
+            || self.is_oversized()
+            || is_over_soft_limit() && (memory.is_heavy_user(tenant) || bytes() > memory.limit())
+    }
+
+    /// Whether more of this tenant's changes would slow down those of other tenants.
+    fn is_dominated_by(&self, tenant: Tenant) -> bool {
+        let WalBuffer { memory, costs, .. } = self.wal;
+        let cost = costs.held_by(tenant);
+        cost >= DOMINANT_TENANT_COST_LIMIT
+            && cost > DOMINANCE_FACTOR * costs.used().saturating_sub(cost)
+            && memory.is_shared()
+    }
+
+    /// Charges the tenant for `bytes` of entries. Their `cost` is their records' bytes, plus
+    /// [`CREATE_COST`] if they create a stream.
+    pub fn charge(&mut self, tenant: Tenant, bytes: usize, cost: usize) {
+        let WalBuffer { memory, costs, .. } = self.wal;
+        let nothing =
+            || TenantCharge { memory: memory.charge(tenant, 0), cost: costs.charge(tenant, 0) };
+        let charge = self.batch.charges.entry(tenant).or_insert_with(nothing);
+        charge.memory.resize(charge.memory.bytes() + bytes);
+        charge.cost.resize(charge.cost.bytes() + cost);
+    }
+
+    pub fn add_entry(&mut self, key: StreamKey, entry: Entry) {
+        self.wake_writer_if_empty();
+        let bytes = entry.bytes();
+        self.batch.entry_bytes += bytes;
+        self.batch.largest_entry_bytes = self.batch.largest_entry_bytes.max(bytes);
+        self.batch.entries.push(entry);
+        self.batch.keys.push(key);
+    }
+
+    /// Holds an answer until this batch is durable.
+    pub fn add_answer(&mut self, responder: Responder, outcome: Outcome) {
+        self.wake_writer_if_empty();
+        self.batch.answers.push((responder, outcome));
+    }
+
+    fn wake_writer_if_empty(&self) {
+        if self.batch.is_empty() {
+            self.wal.batch_begun.notify_one();
+        }
     }
 }

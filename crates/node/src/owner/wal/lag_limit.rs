@@ -1,7 +1,7 @@
-//! Backpressure for a log that the store cannot keep up with.
+//! Backpressure for a WAL that the store cannot keep up with.
 //!
 //! By Little's law, a batch waits for as long as the bytes ahead of it take to become durable. So
-//! while the log lags, it takes on only as much as it makes durable in [`TARGET_LAG`]. The
+//! while the WAL lags, it accepts only as much as it makes durable in [`WAL_TARGET_LAG`]. The
 //! appends that it accepts then wait about that long, however many more are refused.
 
 use std::collections::VecDeque;
@@ -9,26 +9,21 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
-/// A burst that can be worked off in this time is queued.
-pub(crate) const TARGET_LAG: Duration = Duration::from_millis(750);
-/// The writer updates the limit at least this often while a batch is not durable.
-pub(crate) const UPDATE_EVERY: Duration = Duration::from_millis(50);
-/// The limit applies from when a batch has waited for the store for this long.
-const LAGGING_AFTER: Duration = Duration::from_millis(500);
-/// It ends once neither that nor a refusal has happened for this long. If it ended while it was
-/// still refusing, the clients' whole backlog would enter the log before the lag could show.
-const APPLIES_FOR: Duration = Duration::from_secs(2);
-/// The rate at which the log drains is measured over this many times the target.
+use crate::timing::owner::{
+    BACKPRESSURE_AFTER_LAG, BACKPRESSURE_HOLD, BACKPRESSURE_UPDATE_INTERVAL, WAL_TARGET_LAG,
+};
+
+/// The rate at which the WAL drains is measured over this many times the target lag.
 const MEASURED_OVER: u32 = 4;
-/// Some appends are always accepted, or nothing would show that the store has recovered.
-const LEAST_BYTES: usize = 64 << 10;
+/// The lowest limit. Unless some appends were accepted, nothing would show that the store recovers.
+const MIN_LIMIT_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
-pub(crate) struct LagLimit {
+pub(super) struct LagLimit {
     /// When each recent batch became durable, and its bytes of entries.
     drained: VecDeque<(Instant, usize)>,
     applies_until: Instant,
-    updated: Instant,
+    updated_at: Instant,
     /// Since when the updates have come on time. A writer that was paused, or short of processor
     /// time, may have left the store's answers waiting, so lag from before then is not the store's.
     on_time_since: Instant,
@@ -40,20 +35,21 @@ impl LagLimit {
     }
 
     /// Returns the most bytes of entries that may be waiting to become durable, if there is a limit.
-    /// `lag` is the age of the oldest such batch, and `was_reached` says whether the last limit was.
+    /// `lag` is the age of the oldest such batch, and `was_reached` says whether the last limit was
+    /// reached.
     pub fn update(&mut self, now: Instant, lag: Duration, was_reached: bool) -> Option<usize> {
-        while self.drained.pop_front_if(|(at, _)| now - *at > TARGET_LAG * MEASURED_OVER).is_some()
-        {
-        }
-        if now - self.updated > UPDATE_EVERY * 2 {
+        let is_old = |(at, _): &mut (Instant, usize)| now - *at > WAL_TARGET_LAG * MEASURED_OVER;
+        while self.drained.pop_front_if(is_old).is_some() {}
+        if now - self.updated_at > BACKPRESSURE_UPDATE_INTERVAL * 2 {
             self.on_time_since = now;
         }
-        self.updated = now;
-        if was_reached || lag.min(now - self.on_time_since) > LAGGING_AFTER {
-            self.applies_until = now + APPLIES_FOR;
+        self.updated_at = now;
+        if was_reached || lag.min(now - self.on_time_since) > BACKPRESSURE_AFTER_LAG {
+            self.applies_until = now + BACKPRESSURE_HOLD;
         }
         let drained = || self.drained.iter().map(|(_, bytes)| bytes).sum::<usize>();
-        (now < self.applies_until).then(|| (drained() / MEASURED_OVER as usize).max(LEAST_BYTES))
+        (now < self.applies_until)
+            .then(|| (drained() / MEASURED_OVER as usize).max(MIN_LIMIT_BYTES))
     }
 }
 
@@ -70,7 +66,7 @@ mod tests {
 
     #[test]
     fn lag_counts_only_while_the_writer_runs_on_time() {
-        assert_eq!(limit_after(12, UPDATE_EVERY), Some(LEAST_BYTES));
-        assert_eq!(limit_after(12, UPDATE_EVERY * 6), None);
+        assert_eq!(limit_after(12, BACKPRESSURE_UPDATE_INTERVAL), Some(MIN_LIMIT_BYTES));
+        assert_eq!(limit_after(12, BACKPRESSURE_UPDATE_INTERVAL * 6), None);
     }
 }

@@ -1,6 +1,16 @@
-//! The write-ahead log.
+//! The owner's write-ahead log (WAL), with group commit.
+//!
+//! Entries and their answers collect in the open batch of the [`WalBuffer`]. The [`writer`] cuts
+//! that batch, writes it to the bucket, and sends the answers once it is durable. The batch then
+//! waits in the [`backlog`] until a checkpoint has put its entries into the shards' runs.
 
-pub(super) mod buffer;
-pub(super) mod carry_budget;
-pub(super) mod lag_limit;
-pub(super) mod writer;
+mod backlog;
+mod batch;
+mod buffer;
+mod carry_budget;
+mod lag_limit;
+mod writer;
+
+pub(super) use backlog::CheckpointInput;
+pub(super) use buffer::{CREATE_COST, OpenBatch, WalBuffer};
+pub(super) use writer::run_writer;

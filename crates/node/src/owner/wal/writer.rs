@@ -1,10 +1,10 @@
-//! The task that cuts batches, writes them, and answers for them once they are durable.
+//! The task that cuts batches, writes them to the bucket, and acknowledges them once they are durable.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::stream::{Change, Entry};
+use freshet_core::stream::Entry;
 use freshet_host::{Event, Instant};
 use freshet_storage::wal::{Landing, SlotObject, WalWindow, encode_batch, write_slot};
 use freshet_storage::{LogCapacity, StorePriority};
@@ -12,198 +12,235 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 
-use crate::owner::Owner;
-use crate::owner::wal::buffer::WalBatch;
-use crate::owner::wal::carry_budget::CarryBudget;
-use crate::owner::wal::lag_limit::{LagLimit, TARGET_LAG, UPDATE_EVERY};
-use crate::peer::wire::Update;
+use super::batch::WalBatch;
+use super::buffer::WalBuffer;
+use super::carry_budget::CarryBudget;
+use super::lag_limit::LagLimit;
+use crate::context::NodeContext;
 use crate::table_hash::StreamKey;
+use crate::timing::owner::{
+    BACKPRESSURE_UPDATE_INTERVAL, WAL_HEDGE_AFTER, WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL,
+    WAL_PUT_RATE_PERIOD, WAL_TARGET_LAG,
+};
 
-/// On a busy node every batch is carried by the next. On a quiet one, an empty batch is cut to
-/// carry one that has been out for this long.
-const HEDGE_AFTER: Duration = Duration::from_millis(200);
-/// With little carry, an append waits for the slowest of the PUTs ahead of it, so more of them make
-/// it no quicker. With none, batches are cut this often.
-const INTERVAL_WITHOUT_CARRY: Duration = Duration::from_millis(35);
+/// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
+/// `on_durable` is called for each entry, in order, just before the entry is acknowledged.
+pub(crate) async fn run_writer(
+    context: Arc<NodeContext>,
+    wal: Arc<WalBuffer>,
+    on_durable: impl Fn(StreamKey, &Entry),
+) {
+    let now = context.host.now();
+    let writer = WalWriter {
+        context: &context,
+        wal: &wal,
+        on_durable,
+        window: WalWindow::new(wal.keys, context.config.tuning.carry_bytes),
+        in_flight: VecDeque::new(),
+        next_cut: now,
+        last_rescue: now,
+        lag_limit: LagLimit::default(),
+        carry_budget: CarryBudget::default(),
+    };
+    writer.run().await
+}
 
-/// No cap on the bill is worth more than this: readers are promised their records within 2 s.
-const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+struct WalWriter<'a, F> {
+    context: &'a NodeContext,
+    wal: &'a WalBuffer,
+    on_durable: F,
+    window: WalWindow,
+    /// The batches that are cut and not durable, oldest first, each with the time of its cut.
+    in_flight: VecDeque<(Instant, WalBatch)>,
+    /// The earliest time at which the next batch may be cut.
+    next_cut: Instant,
+    /// When the oldest batch in flight was last sent again regardless of the limits on carry.
+    last_rescue: Instant,
+    lag_limit: LagLimit,
+    carry_budget: CarryBudget,
+}
 
-impl Owner {
-    /// Returns when the log can take no more.
-    pub(crate) async fn write_log(self: Arc<Self>) {
-        let (host, config, log) = (&self.context.host, &self.context.config, self.log_id());
-        let mut window = WalWindow::new(log, config.tuning.carry_bytes);
-        let mut pending = VecDeque::<(Instant, WalBatch)>::new();
-        let mut writes = FuturesUnordered::new();
-        let (mut next_cut, mut rescued) = (host.now(), host.now());
-        let mut lag_limit = LagLimit::default();
-        let mut carry_budget = CarryBudget::default();
+/// What the writer observes at the top of its loop.
+struct WriterConditions {
+    now: Instant,
+    capacity: LogCapacity,
+    /// The age of the oldest batch in flight.
+    lag: Duration,
+    has_backpressure: bool,
+    /// The age at which a batch in flight is sent again.
+    hedge_after: Duration,
+    /// A batch is not durable although no PUT is in flight, as happens after a torn upload.
+    is_stranded: bool,
+}
+
+impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
+    async fn run(mut self) {
+        let host = &self.context.host;
+        let mut puts = FuturesUnordered::new();
         loop {
-            let (now, capacity) = (host.now(), self.context.bucket.log_capacity());
-            let lag = pending.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
-            let in_flight = pending.iter().map(|(_, batch)| batch);
-            let allowed = lag_limit.update(now, lag, self.log.open().has_reached_lag_limit());
-            self.log.limit_lag(allowed, in_flight);
-            // A batch that is only queued must not be sent again: that takes what the store lacks.
-            let least_wait = if allowed.is_some() { TARGET_LAG } else { Duration::ZERO };
-            let queued_for = capacity.queueing_delay.unwrap_or_default().max(least_wait);
-            let hedge_after = HEDGE_AFTER + queued_for * 2;
-
-            // With nothing in flight, a torn upload has left a batch that no object is bringing.
-            let stranded = writes.is_empty() && !window.is_empty();
-            let awaited = pending.iter().any(|(_, batch)| !batch.is_empty());
-            let due = match pending.back() {
-                _ if !window.has_room() && stranded => return,
-                _ if !window.has_room() => None,
-                _ if stranded || self.log.has_work() => Some(next_cut),
-                Some((cut, _)) if awaited => Some(next_cut.max(*cut + hedge_after)),
-                _ => None,
-            };
-            let due = due.map(|due| due.max(now + capacity.wait));
-            if due.is_some_and(|due| due <= now) {
-                let batch = self.log.cut();
-                if batch.is_empty() {
-                    host.note(Event::BatchHedged);
-                }
-                let may_carry = carry_budget.has_room(now);
-                // A batch that is too large to be carried is sent again each time that its age doubles.
-                let is_overdue =
-                    |cut: Instant| now - rescued.max(cut) >= hedge_after.max(rescued - cut);
-                let rescue = stranded
-                    || may_carry && pending.front().is_some_and(|&(cut, _)| is_overdue(cut));
-                if rescue {
-                    rescued = now;
-                }
-                // When carry has not helped, the store is slow for all, and more bytes would add to that.
-                let helps = lag < HEDGE_AFTER || !capacity.is_backed_up;
-                window.limit_carry(if may_carry && helps { capacity.carried_batches } else { 0 });
-                let object = window.cut(encode_batch(&batch.entries), rescue);
-                if !window.has_room() {
-                    host.note(Event::WindowFull);
-                }
-                carry_budget.note_sent(&object);
-                writes.push(self.write_object(object));
-                pending.push_back((now, batch));
-                self.log.waiting_since.lock().get_or_insert(now);
-                // Timers fire late. Counting from when this cut was due keeps the rate all the same.
-                let interval = self.cut_interval().max(least_interval(&capacity));
-                // Without jitter, nodes keep their phases, and at a store that throttles, the same one
-                // always comes first (the phase effects of Floyd and Jacobson, 1992).
-                let interval = interval * 7 / 8 + host.part_of(interval / 4);
-                next_cut = (next_cut + interval).max(now + interval * 3 / 4);
+            let conditions = self.observe(puts.is_empty());
+            let now = conditions.now;
+            if conditions.is_stranded && !self.window.has_room() {
+                return;
+            }
+            let cut_at = self.cut_due_at(&conditions);
+            if cut_at.is_some_and(|due| due <= now) {
+                let object = self.cut(&conditions);
+                puts.push(put_object(self.context, self.wal, object));
+                self.schedule_next_cut(&conditions);
                 continue;
             }
 
-            let update = (!pending.is_empty() || allowed.is_some()).then_some(now + UPDATE_EVERY);
-            let wake = due.into_iter().chain(update).min();
-            let timer = OptionFuture::from(wake.map(|wake| host.sleep(wake - now)));
+            let needs_update = !self.in_flight.is_empty() || conditions.has_backpressure;
+            let update_at = needs_update.then_some(now + BACKPRESSURE_UPDATE_INTERVAL);
+            let wake_at = cut_at.into_iter().chain(update_at).min();
+            let timer = OptionFuture::from(wake_at.map(|wake_at| host.sleep(wake_at - now)));
             tokio::select! {
                 biased;
-                Some((landing, object)) = writes.next() => {
-                    carry_budget.note_ended(host.now(), &object, landing);
+                Some((landing, object)) = puts.next() => {
+                    self.carry_budget.note_ended(host.now(), &object, landing);
                     match landing {
                         Some(Landing::Fenced) => return,
                         Some(Landing::Spoiled) | None => {}
-                        Some(Landing::Landed) => {
-                            window.landed(&object);
-                            self.log.show(window.durable());
-                            while let Some((_, batch)) = pending.pop_front_if(|(_, b)| b.number < window.durable()) {
-                                lag_limit.note_durable(host.now(), batch.entry_bytes);
-                                if batch.number < object.slot {
-                                    host.note(Event::BatchCarried);
-                                }
-                                self.announce(batch);
-                            }
-                            *self.log.waiting_since.lock() = pending.front().map(|(cut, _)| *cut);
-                        }
+                        Some(Landing::Landed) => self.advance_durable_prefix(&object),
                     }
                 }
                 Some(()) = timer => {}
-                () = self.log.begun.notified() => {}
+                () = self.wal.batch_begun.notified() => {}
             }
         }
     }
 
-    /// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its
-    /// batches durable and the store has no capacity to spare for it.
-    async fn write_object(&self, object: SlotObject) -> (Option<Landing>, SlotObject) {
-        let bucket = self.context.bucket.with_priority(StorePriority::Log);
-        let superfluous = async {
-            loop {
-                self.context.host.sleep(HEDGE_AFTER).await;
-                if self.log.durable() > object.slot && !bucket.has_spare_capacity() {
-                    return;
-                }
-            }
-        };
-        let landing = tokio::select! {
-            biased;
-            landing = write_slot(&bucket, self.log_id(), &object) => Some(landing),
-            () = superfluous => None,
-        };
-        (landing, object)
+    /// Reads the state of the store and of the batches in flight, and updates the backpressure.
+    fn observe(&mut self, has_no_puts: bool) -> WriterConditions {
+        let now = self.context.host.now();
+        let capacity = self.context.bucket.log_capacity();
+        let lag = self.in_flight.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
+        let was_reached = self.wal.open_batch().has_reached_lag_limit();
+        let allowed = self.lag_limit.update(now, lag, was_reached);
+        self.wal.limit_lag(allowed, self.in_flight.iter().map(|(_, batch)| batch));
+
+        // A batch that is merely queued must not be hedged: that takes bandwidth the store lacks.
+        let has_backpressure = allowed.is_some();
+        let min_queueing = if has_backpressure { WAL_TARGET_LAG } else { Duration::ZERO };
+        let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
+        let hedge_after = WAL_HEDGE_AFTER + queueing * 2;
+        let is_stranded = has_no_puts && !self.window.is_empty();
+        WriterConditions { now, capacity, lag, has_backpressure, hedge_after, is_stranded }
     }
 
-    fn cut_interval(&self) -> Duration {
+    /// When to cut the next batch, be it for new entries or as a hedge. `None` if there is no need,
+    /// or no room in the window.
+    fn cut_due_at(&self, conditions: &WriterConditions) -> Option<Instant> {
+        let is_awaited = self.in_flight.iter().any(|(_, batch)| !batch.is_empty());
+        let due = match self.in_flight.back() {
+            _ if !self.window.has_room() => return None,
+            _ if conditions.is_stranded || self.wal.has_work() => self.next_cut,
+            Some((cut, _)) if is_awaited => self.next_cut.max(*cut + conditions.hedge_after),
+            _ => return None,
+        };
+        Some(due.max(conditions.now + conditions.capacity.wait))
+    }
+
+    /// Cuts the open batch, and returns the object that holds it and the batches that it carries.
+    fn cut(&mut self, conditions: &WriterConditions) -> SlotObject {
+        let &WriterConditions { now, capacity, lag, hedge_after, is_stranded, .. } = conditions;
+        let host = &self.context.host;
+        let batch = self.wal.cut();
+        if batch.is_empty() {
+            host.note(Event::BatchHedged);
+        }
+        let may_carry = self.carry_budget.has_room(now);
+        // A batch that is too large to be carried is sent again each time that its age doubles.
+        let is_overdue = |&(cut, _): &(Instant, WalBatch)| {
+            now - self.last_rescue.max(cut) >= hedge_after.max(self.last_rescue - cut)
+        };
+        let rescue = is_stranded || may_carry && self.in_flight.front().is_some_and(is_overdue);
+        if rescue {
+            self.last_rescue = now;
+        }
+        // If batches are late in spite of carry, all PUTs are slow, and more bytes would add to that.
+        let carry_helps = lag < WAL_HEDGE_AFTER || !capacity.is_backed_up;
+        let carried_batches = if may_carry && carry_helps { capacity.carried_batches } else { 0 };
+        self.window.limit_carry(carried_batches);
+        let object = self.window.cut(encode_batch(&batch.entries), rescue);
+        if !self.window.has_room() {
+            host.note(Event::WindowFull);
+        }
+        self.carry_budget.note_sent(&object);
+        self.in_flight.push_back((now, batch));
+        self.wal.oldest_in_flight_cut_at.lock().get_or_insert(now);
+        object
+    }
+
+    fn schedule_next_cut(&mut self, conditions: &WriterConditions) {
+        let interval = self.configured_interval().max(min_interval(&conditions.capacity));
+        // Without jitter, nodes keep their phases, and at a store that throttles, the same one
+        // always comes first (the phase effects of Floyd and Jacobson, 1992).
+        let interval = interval * 7 / 8 + self.context.host.part_of(interval / 4);
+        // Timers fire late. Counting from when this cut was due keeps the rate all the same.
+        self.next_cut = (self.next_cut + interval).max(conditions.now + interval * 3 / 4);
+    }
+
+    /// The interval between batches that keeps to this node's rate of PUTs, and to the cluster's.
+    fn configured_interval(&self) -> Duration {
         let config = &self.context.config;
-        let own = Duration::from_secs(1) / config.log_puts_per_s.max(1);
+        let own = WAL_PUT_RATE_PERIOD / config.log_puts_per_s.max(1);
         let Some(cap) = config.cluster_log_puts_per_s else { return own };
         let writers =
             self.context.map_watcher.peek(|map| map.live().filter(|(_, m)| m.weight > 0).count());
-        own.max((Duration::from_secs(writers as u64) / cap.max(1)).min(LONGEST_INTERVAL))
+        own.max((WAL_PUT_RATE_PERIOD * writers as u32 / cap.max(1)).min(WAL_MAX_INTERVAL))
     }
 
-    fn announce(&self, mut batch: WalBatch) {
-        for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
-            self.tell_followers(key, entry);
-        }
-        batch.answers.drain(..).for_each(|(reply, outcome)| reply.send(outcome));
-        self.log.shelve(batch, self.context.host.now());
-    }
-
-    fn tell_followers(&self, key: StreamKey, entry: &Entry) {
-        let mut stripe = self.streams.lock(key.hash);
-        let mut followed = stripe.with_key(key).filter(|stream| !stream.followers.is_empty());
-        let Some(stream) = followed.find(|stream| stream.name == entry.name) else { return };
-        match &entry.change {
-            Change::Write(write) => {
-                let (span, closed) = (write.span.clone(), write.close);
-                stream.tell_followers(&Update::Written { stream: entry.stream, span, closed });
+    /// Acknowledges the batches that have become durable now that `object` is in the bucket.
+    fn advance_durable_prefix(&mut self, object: &SlotObject) {
+        let host = &self.context.host;
+        self.window.landed(object);
+        let durable = self.window.durable();
+        self.wal.set_durable(durable);
+        while let Some((_, mut batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < durable)
+        {
+            self.lag_limit.note_durable(host.now(), batch.entry_bytes);
+            if batch.number < object.slot {
+                host.note(Event::BatchCarried);
             }
-            Change::Delete { .. } | Change::SoftDelete { .. } => {
-                stream.tell_followers(&Update::Ended);
-                stream.followers.clear();
+            for (&key, entry) in batch.keys.iter().zip(&batch.entries) {
+                (self.on_durable)(key, entry);
             }
-            Change::Trim { .. }
-            | Change::Touch { .. }
-            | Change::Tailed { .. }
-            | Change::AddRef { .. }
-            | Change::DropRef { .. } => {}
+            batch.answers.drain(..).for_each(|(responder, outcome)| responder.send(outcome));
+            self.wal.push_to_backlog(batch);
         }
-    }
-
-    /// For how long a batch has been waiting to become durable.
-    pub fn stalled(&self) -> Duration {
-        self.log
-            .waiting_since
-            .lock()
-            .map_or(Duration::ZERO, |since| self.context.host.now() - since)
-    }
-
-    /// For how long a durable batch has been waiting for a checkpoint to take it up.
-    pub fn checkpoint_lag(&self) -> Duration {
-        self.log.backlog().map_or(Duration::ZERO, |(since, _)| self.context.host.now() - since)
-    }
-
-    pub fn unchecked_bytes(&self) -> usize {
-        self.log.bytes()
+        *self.wal.oldest_in_flight_cut_at.lock() = self.in_flight.front().map(|(cut, _)| *cut);
     }
 }
 
-/// A store that is the bottleneck gets fewer and larger batches. The longer its queue, the fewer,
-/// or the log's many PUTs in flight would leave no share of the bandwidth for a checkpoint's one.
-fn least_interval(capacity: &LogCapacity) -> Duration {
+/// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its
+/// batches durable and the store has no capacity to spare for it.
+async fn put_object(
+    context: &NodeContext,
+    wal: &WalBuffer,
+    object: SlotObject,
+) -> (Option<Landing>, SlotObject) {
+    let bucket = context.bucket.with_priority(StorePriority::Log);
+    let superfluous = async {
+        loop {
+            context.host.sleep(WAL_HEDGE_AFTER).await;
+            if wal.durable() > object.slot && !bucket.has_spare_capacity() {
+                return;
+            }
+        }
+    };
+    let landing = tokio::select! {
+        biased;
+        landing = write_slot(&bucket, wal.keys, &object) => Some(landing),
+        () = superfluous => None,
+    };
+    (landing, object)
+}
+
+/// The shortest interval between batches that suits the store. A store that is the bottleneck gets
+/// fewer and larger batches, or the WAL's many PUTs would leave no bandwidth for a checkpoint's one.
+fn min_interval(capacity: &LogCapacity) -> Duration {
     let queueing_delay = capacity.queueing_delay.unwrap_or_default();
-    INTERVAL_WITHOUT_CARRY.mul_f64(1.0 - capacity.carry_share.powi(2)) + queueing_delay / 8
+    WAL_INTERVAL_WITHOUT_CARRY.mul_f64(1.0 - capacity.carry_share.powi(2)) + queueing_delay / 8
 }

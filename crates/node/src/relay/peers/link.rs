@@ -87,14 +87,14 @@ impl PeerLink {
 
     pub fn send_call(&self, call: Call) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.submit(call, caller),
+            LinkTransport::Local(owner, caller) => owner.server.submit(call, caller),
             LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Call(call)),
         }
     }
 
     pub fn send_list(&self, request: ListRequest) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.list(request, caller),
+            LinkTransport::Local(owner, caller) => owner.lister.submit(request, caller),
             LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::List(request)),
         }
     }
@@ -109,7 +109,7 @@ impl PeerLink {
     /// The owner's durable prefix, as last heard. A call that is sent now can be logged only after it.
     pub fn durable_prefix(&self) -> BatchNo {
         match &self.transport {
-            LinkTransport::Local(owner, _) => owner.durable(),
+            LinkTransport::Local(owner, _) => owner.wal.durable(),
             LinkTransport::Remote(remote) => BatchNo(remote.durable_prefix.load(Relaxed)),
         }
     }

@@ -1,0 +1,60 @@
+//! A call that has reached its owner, and has not been decided yet.
+
+use std::sync::Arc;
+
+use freshet_admission::{MemoryPool, Tenant};
+use freshet_core::NameHash;
+use freshet_core::stream::{ProducerId, Shortage};
+use freshet_host::Host;
+
+use crate::owner::responder::Responder;
+use crate::peer::wire::{Call, CallKind};
+
+pub(crate) struct PendingCall {
+    pub call: Call,
+    pub responder: Responder,
+    /// Whether the call may wait in the reorder buffer. It is false once that wait has timed out.
+    pub may_wait_for_predecessor: bool,
+}
+
+impl PendingCall {
+    pub fn hash(&self) -> NameHash {
+        self.responder.key.hash
+    }
+
+    pub fn tenant(&self) -> Tenant {
+        self.responder.class.tenant
+    }
+
+    /// The producer that the call names, if it is an append with a stamp.
+    pub fn producer(&self) -> Option<&ProducerId> {
+        match &self.call.kind {
+            CallKind::Do(op) => op.producer(),
+            _ => None,
+        }
+    }
+
+    /// Whether the call ends a subscription. Such a call has no answer, and so cannot be refused.
+    pub fn is_unsubscribe(&self) -> bool {
+        matches!(self.call.kind, CallKind::Unfollow)
+    }
+
+    /// Reserves the memory that the call holds while it waits. If there is none, refuses the call.
+    pub fn reserve_or_refuse(mut self, memory: &Arc<MemoryPool>, host: &Host) -> Option<Self> {
+        if self.responder.memory.is_none() {
+            self.responder.memory = self.responder.class.try_take(memory, self.call.kind.bytes());
+        }
+        if self.responder.memory.is_some() || self.is_unsubscribe() {
+            return Some(self);
+        }
+        self.responder.send_overloaded(Shortage::Memory, host);
+        None
+    }
+
+    /// Tells the relay to send the call to the shard's next owner.
+    pub fn refuse_as_not_owner(self) {
+        if !self.is_unsubscribe() {
+            self.responder.send_not_owner();
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! Brings each call to its stream, and has it decided there.
+//!
+//! Nothing here blocks. A call that cannot be decided yet is queued: with its stripe if its shard has
+//! not arrived, or with its stream if that is being loaded. It is dispatched again, in order, when
+//! the wait is over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use freshet_admission::{MemoryPool, Tenant};
+use freshet_core::stream::{Op, ProducerId};
+use freshet_core::{NameHash, NodeEpoch, StreamEpoch, StreamName};
+use freshet_storage::lsm::StreamRef;
+use hashbrown::hash_table::Entry::{Occupied, Vacant};
+
+use super::append::Sequencer;
+use super::cold_load::{ColdLoader, Loaded};
+use super::pending_call::PendingCall;
+use super::presence::PresenceTimers;
+use super::producer_cache::ProducerCache;
+use super::read::{RunRead, StreamReader};
+use super::read_barrier::ReadBarrier;
+use super::reorder::ReorderDeadlines;
+use super::resident::{ResidentStreams, StreamStripe};
+use super::stream::{ResidentStream, StripeEntry};
+use crate::context::NodeContext;
+use crate::owner::responder::Responder;
+use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
+use crate::owner::wal::WalBuffer;
+use crate::peer::Caller;
+use crate::peer::wire::{Call, CallKey, CallKind};
+
+/// The number of a stream's waiting calls that are decided in one round, with their producers loaded
+/// in parallel. It bounds both the stream's GETs in flight and how long its stripe is locked.
+const CALLS_PER_ROUND: usize = 128;
+
+pub(crate) struct StreamServer {
+    pub(super) context: Arc<NodeContext>,
+    epoch: NodeEpoch,
+    shards: Arc<OwnedShards>,
+    barrier: Arc<ReadBarrier>,
+    pub streams: Arc<ResidentStreams>,
+    /// The memory for calls that wait for their shard, their stream, their predecessor or the store.
+    pub waiting_memory: Arc<MemoryPool>,
+    pub(super) sequencer: Sequencer,
+    loader: ColdLoader,
+}
+
+impl StreamServer {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        epoch: NodeEpoch,
+        wal: &Arc<WalBuffer>,
+        shards: &Arc<OwnedShards>,
+        barrier: &Arc<ReadBarrier>,
+    ) -> Arc<Self> {
+        let waiting_memory = MemoryPool::new(context.config.waiting_bytes());
+        let reader = StreamReader {
+            context: context.clone(),
+            wal: wal.clone(),
+            shards: shards.clone(),
+            barrier: barrier.clone(),
+            waiting_memory: waiting_memory.clone(),
+        };
+        let sequencer = Sequencer {
+            context: context.clone(),
+            wal: wal.clone(),
+            barrier: barrier.clone(),
+            waiting_memory: waiting_memory.clone(),
+            reader,
+            reorder_deadlines: ReorderDeadlines::default(),
+            presence_timers: PresenceTimers::default(),
+        };
+        Arc::new(Self {
+            context: context.clone(),
+            epoch,
+            shards: shards.clone(),
+            barrier: barrier.clone(),
+            streams: ResidentStreams::new(context),
+            waiting_memory,
+            sequencer,
+            loader: ColdLoader::new(context, shards),
+        })
+    }
+
+    /// The owner's entry point for every call. The answer is sent to `caller`.
+    pub fn submit(self: &Arc<Self>, call: Call, caller: &Caller) {
+        let hash = self.context.hash(&call.name);
+        let responder = Responder {
+            caller: caller.clone(),
+            key: CallKey { hash, serial: call.id.serial },
+            class: call.class,
+            is_tail: matches!(call.kind, CallKind::Follow(_)),
+            memory: None,
+        };
+        let pending = PendingCall { call, responder, may_wait_for_predecessor: true };
+        self.dispatch(&mut self.streams.lock(hash), pending);
+    }
+
+    /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first, so
+    /// this submits one that has no other effect.
+    pub fn check_expiry(self: &Arc<Self>, name: StreamName, epoch: StreamEpoch) {
+        self.submit(Call::internal(name, epoch, CallKind::Do(Op::Inspect)), &Caller::Nobody);
+    }
+
+    /// Changes the set of owned shards, and dispatches the calls that were waiting for a shard. When
+    /// this returns, no call is being decided under the previous set.
+    pub fn change_shards(self: &Arc<Self>, change: impl FnOnce(&mut ShardSet)) {
+        self.shards.change(change, |set| {
+            for mut stripe in self.streams.lock_each() {
+                stripe.shard_set = set.clone();
+                for pending in std::mem::take(&mut stripe.awaiting_shard) {
+                    self.dispatch(&mut stripe, pending);
+                }
+            }
+        });
+    }
+
+    /// The number of cold streams whose heads are being loaded.
+    pub fn cold_loads(&self) -> usize {
+        self.loader.heads_in_flight()
+    }
+
+    /// Finds the call's shard and stream, and decides the call or queues it.
+    pub(super) fn dispatch(self: &Arc<Self>, stripe: &mut StreamStripe, pending: PendingCall) {
+        let StreamStripe { shard_set, table, bytes, awaiting_shard } = stripe;
+        let Call { name, epoch, kind, .. } = &pending.call;
+        let hash = pending.hash();
+        let tenant = pending.tenant();
+        let key = self.context.hasher.key(name, hash);
+        let is_named = |entry: &StripeEntry| entry.is_for(name, key);
+        let accepts = |shard: &OwnedShard| {
+            let is_plain_read = |entry: &StripeEntry| entry.stream.answers_without_wal_entry(kind);
+            shard.accepts(kind)
+                || shard.is_closing
+                    && table.find(key.table_hash, is_named).is_some_and(is_plain_read)
+        };
+        let shard = match shard_set.find(hash) {
+            Some(shard) if shard.epoch == *epoch && accepts(shard) => shard,
+            Some(shard) if shard.epoch >= *epoch => return pending.refuse_as_not_owner(),
+            _ if self.map_rules_out(hash, *epoch) => return pending.refuse_as_not_owner(),
+            // The relay knows of a handoff to this node that is not complete yet.
+            _ => {
+                self.context.map_watcher.refresh_soon();
+                let Some(pending) = self.reserve_or_refuse(pending) else { return };
+                self.loader.prefetch_head(tenant, shard_set, &pending.call.name, hash);
+                return awaiting_shard.push(pending);
+            }
+        };
+
+        let now = self.context.host.now();
+        let mut entry = match table.entry(key.table_hash, is_named, |it| it.key.table_hash) {
+            Occupied(entry) => entry,
+            Vacant(_) if pending.is_unsubscribe() => return,
+            // The runs' filters show that the stream does not exist, so there is nothing to load.
+            Vacant(entry) if self.context.run_reader.rules_out(&shard.manifest, name, hash) => {
+                let stream = ResidentStream::new(name.clone(), key);
+                *bytes += stream.bytes();
+                entry.insert(StripeEntry { key, last_used: now, tenant, stream })
+            }
+            Vacant(entry) => {
+                // Only the memory that their first calls reserve bounds the number of loads.
+                let Some(pending) = self.reserve_or_refuse(pending) else { return };
+                let mut stream = ResidentStream::new(pending.call.name.clone(), key);
+                self.start_head_load(tenant, shard, stream.name.clone(), hash);
+                stream.awaiting_load = Some(Box::new([pending].into()));
+                *bytes += stream.bytes();
+                entry.insert(StripeEntry { key, last_used: now, tenant, stream });
+                return;
+            }
+        };
+        let StripeEntry { last_used, stream, .. } = entry.get_mut();
+        *last_used = now;
+        if let Some(waiting) = &mut stream.awaiting_load {
+            return waiting.extend(self.reserve_or_refuse(pending));
+        }
+        *bytes -= stream.bytes();
+        self.decide_in_order(shard, stream, pending);
+        self.start_next_round(shard, stream);
+        // A name that has never had a stream is not kept in memory.
+        if stream.head.is_fresh_start() || !stream.reorder_buffer.is_empty() {
+            *bytes += stream.bytes();
+        } else {
+            entry.remove();
+        }
+    }
+
+    /// Whether the cluster map shows that this node will never serve the shard in `epoch`.
+    fn map_rules_out(&self, hash: NameHash, epoch: StreamEpoch) -> bool {
+        self.context.map_watcher.peek(|map| {
+            let shard = map.shard_of(hash);
+            shard.epoch > epoch || shard.epoch == epoch && shard.owner() != Some(self.epoch)
+        })
+    }
+
+    fn reserve_or_refuse(&self, pending: PendingCall) -> Option<PendingCall> {
+        pending.reserve_or_refuse(&self.waiting_memory, &self.context.host)
+    }
+
+    /// Decides a call, and then the appends in the reorder buffer that were waiting for it. If one of
+    /// them needs a producer's row from the runs, it is left as the first call that awaits a load.
+    fn decide_in_order(
+        self: &Arc<Self>,
+        shard: &OwnedShard,
+        stream: &mut ResidentStream,
+        pending: PendingCall,
+    ) {
+        let run_reader = &self.context.run_reader;
+        let mut next = Some(pending);
+        while let Some(pending) = next {
+            let stored = StreamRef { name: &stream.name, hash: pending.hash(), id: stream.head.id };
+            let needs_load = |producer: &ProducerId| {
+                stream.lacks_producer(producer)
+                    && !run_reader.rules_out_producer(&shard.manifest, stored, producer)
+            };
+            if !pending.producer().is_some_and(needs_load) {
+                if let Some(read) = self.sequencer.decide(shard, stream, pending) {
+                    self.start_run_read(read);
+                }
+            } else if let Some(pending) = self.reserve_or_refuse(pending) {
+                stream.awaiting_load = Some(Box::new([pending].into()));
+                return;
+            }
+            next = stream.take_ready_append();
+        }
+    }
+
+    fn start_run_read(self: &Arc<Self>, read: RunRead) {
+        let this = self.clone();
+        self.context.host.detach(async move {
+            if let Some(retry) = this.sequencer.reader.read_runs(read).await {
+                this.dispatch(&mut this.streams.lock(retry.hash()), retry);
+            }
+        });
+    }
+
+    fn start_head_load(
+        self: &Arc<Self>,
+        tenant: Tenant,
+        shard: &OwnedShard,
+        name: StreamName,
+        hash: NameHash,
+    ) {
+        let this = self.clone();
+        let shard = shard.clone();
+        self.context.host.detach(async move {
+            let epoch = shard.epoch;
+            if let Some(loaded) = this.loader.load_head(tenant, shard, &name, hash).await {
+                this.resume_after_load(epoch, &name, hash, loaded);
+            }
+        });
+    }
+
+    /// If calls are waiting on the stream, loads the producer rows that the next round of them needs.
+    /// No other load of the stream may be in progress.
+    fn start_next_round(self: &Arc<Self>, shard: &OwnedShard, stream: &ResidentStream) {
+        let Some(waiting) = &stream.awaiting_load else { return };
+        let tenant = waiting.front().map_or(Tenant::DEFAULT, PendingCall::tenant);
+        let producers = waiting.iter().take(CALLS_PER_ROUND).filter_map(PendingCall::producer);
+        let missing: BTreeSet<_> =
+            producers.filter(|it| stream.lacks_producer(it)).cloned().collect();
+        let this = self.clone();
+        let shard = shard.clone();
+        let name = stream.name.clone();
+        let hash = stream.key.hash;
+        let id = stream.head.id;
+        self.context.host.detach(async move {
+            let stream = StreamRef { name: &name, hash, id };
+            let loaded = this.loader.load_producers(tenant, &shard, stream, missing).await;
+            this.resume_after_load(shard.epoch, &name, hash, loaded);
+        });
+    }
+
+    /// Installs what was loaded in stream epoch `epoch`, and decides a round of the waiting calls.
+    fn resume_after_load(
+        self: &Arc<Self>,
+        epoch: StreamEpoch,
+        name: &StreamName,
+        hash: NameHash,
+        loaded: Loaded,
+    ) {
+        let stripe = &mut *self.streams.lock(hash);
+        // If the shard has left and come back, any calls that wait now are waiting for another load.
+        let Some(shard) = stripe.shard_set.find(hash).filter(|it| it.is_open && it.epoch == epoch)
+        else {
+            return;
+        };
+        let key = self.context.hasher.key(name, hash);
+        let Ok(mut entry) = stripe.table.find_entry(key.table_hash, |it| it.is_for(name, key))
+        else {
+            unreachable!("a stream that is loading leaves only with its shard");
+        };
+        let stream = &mut entry.get_mut().stream;
+        let mut waiting = stream.awaiting_load.take().unwrap_or_default();
+        stripe.bytes -= stream.bytes();
+        let mut unreadable_producers = BTreeMap::new();
+        match loaded {
+            Loaded::Head(head) => stream.head = *head,
+            Loaded::UnreadableHead(refusal) => {
+                entry.remove();
+                for pending in *waiting {
+                    self.barrier.send_after_check(pending.responder, Err(refusal.clone()));
+                }
+                return;
+            }
+            Loaded::Producers { rows, unreadable } => {
+                unreadable_producers = unreadable;
+                if !rows.is_empty() {
+                    let new_cache = || ProducerCache::new(self.context.hasher);
+                    stream.producers.get_or_insert_with(new_cache).set_fetched(rows);
+                }
+            }
+        }
+
+        for _ in 0..CALLS_PER_ROUND {
+            let Some(pending) = waiting.pop_front() else { break };
+            let missing = pending.producer().filter(|producer| stream.lacks_producer(producer));
+            match missing.and_then(|producer| unreadable_producers.get(producer)) {
+                Some(refusal) => {
+                    self.barrier.send_after_check(pending.responder, Err(refusal.clone()))
+                }
+                None => self.decide_in_order(shard, stream, pending),
+            }
+            // A call that needs another load ends the round, and keeps its place at the front.
+            if let Some(blocked) = stream.awaiting_load.take() {
+                blocked.into_iter().rev().for_each(|pending| waiting.push_front(pending));
+                break;
+            }
+        }
+        if let Some(cache) = &mut stream.producers {
+            cache.set_fetched(BTreeMap::new());
+        }
+        stream.awaiting_load = Some(waiting).filter(|waiting| !waiting.is_empty());
+        stripe.bytes += stream.bytes();
+        self.start_next_round(shard, stream);
+    }
+}

@@ -1,0 +1,64 @@
+//! Measures a shard's request rate, by which the coordinator balances shards.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_host::Instant;
+use parking_lot::Mutex;
+
+use crate::timing::owner::{SHARD_LOAD_AVERAGE_WINDOW, SHARD_LOAD_MIN_SAMPLE};
+
+/// A call counts as one more operation for each this many bytes of its records.
+const BYTES_PER_OP: u64 = 4096;
+
+pub(crate) struct LoadMeter {
+    /// The operations since the last sample.
+    ops: AtomicU64,
+    average: Mutex<MovingAverage>,
+}
+
+/// An exponentially weighted moving average, which is a plain average until its window has filled.
+struct MovingAverage {
+    begun_at: Instant,
+    /// How long earlier owners had measured the shard.
+    inherited_age: Duration,
+    sampled_at: Instant,
+    ops_per_s: f64,
+}
+
+impl LoadMeter {
+    pub fn new(now: Instant) -> Self {
+        let average = MovingAverage {
+            begun_at: now,
+            inherited_age: Duration::ZERO,
+            sampled_at: now,
+            ops_per_s: 0.0,
+        };
+        Self { ops: AtomicU64::new(0), average: Mutex::new(average) }
+    }
+
+    pub fn count_call(&self, record_bytes: usize) {
+        self.ops.fetch_add(1 + record_bytes as u64 / BYTES_PER_OP, Relaxed);
+    }
+
+    /// Continues from the previous owner's average, as if it had been measured here.
+    pub fn start_from(&self, ops_per_s: u32) {
+        let mut average = self.average.lock();
+        average.ops_per_s = ops_per_s.into();
+        average.inherited_age = SHARD_LOAD_AVERAGE_WINDOW;
+    }
+
+    /// Takes a sample if one is due, and returns the average. `None` until there is one.
+    pub fn ops_per_s(&self, now: Instant) -> Option<u32> {
+        let average = &mut *self.average.lock();
+        let age = now - average.begun_at + average.inherited_age;
+        let elapsed = now - average.sampled_at;
+        if elapsed >= SHARD_LOAD_MIN_SAMPLE {
+            let rate = self.ops.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
+            let weight = elapsed.div_duration_f64(age.min(SHARD_LOAD_AVERAGE_WINDOW)).min(1.0);
+            average.ops_per_s += (rate - average.ops_per_s) * weight;
+            average.sampled_at = now;
+        }
+        (age >= SHARD_LOAD_MIN_SAMPLE).then_some(average.ops_per_s as u32)
+    }
+}

@@ -1,0 +1,106 @@
+//! One version of the set of owned shards, like RocksDB's `Version`. It does not refer to the
+//! streams in memory, which is why a split moves no state.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::cluster::{Ownership, Shard};
+use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
+use freshet_host::{Host, Instant};
+use freshet_storage::lsm::Manifest;
+
+use super::load_meter::LoadMeter;
+use super::recent_reads::RecentReads;
+use crate::peer::wire::CallKind;
+
+#[derive(Clone, Default)]
+pub(crate) struct ShardSet {
+    /// The owned shards, sorted by range.
+    pub shards: Vec<OwnedShard>,
+    /// The manifests of shards that are being adopted. They may be used only to fill caches.
+    pub arriving: Vec<Arc<Manifest>>,
+    /// The manifests hold the entries of every batch before this one.
+    pub checkpointed: BatchNo,
+    /// How long the last checkpoint's oldest batch had been waiting for it.
+    pub checkpoint_lag: Duration,
+}
+
+#[derive(Clone)]
+pub(crate) struct OwnedShard {
+    pub manifest: Arc<Manifest>,
+    pub epoch: StreamEpoch,
+    /// Whether the shard accepts calls. A closed shard never opens again, and can only be released.
+    pub is_open: bool,
+    /// Whether the shard is closed but its release has not been sent, so that what is in memory can
+    /// still be read. A reader that is between two long-polls then gets the last acknowledged
+    /// records from here, and need not wait for the new owner.
+    pub is_closing: bool,
+    /// Whether this stream epoch is for a salvage, so that changes wait for the next one. A head that
+    /// is loaded now may come from a row that the salvage then loses, and would hand out sequence
+    /// numbers that the salvage skips.
+    pub is_read_only: bool,
+    /// When the previous owner's readers were given their grace, as long as that is not committed.
+    pub uncommitted_grace: Option<Instant>,
+    pub meter: Arc<LoadMeter>,
+    pub recent_reads: Arc<RecentReads>,
+}
+
+impl OwnedShard {
+    pub fn new(manifest: Manifest, epoch: StreamEpoch, host: &Host) -> Self {
+        Self {
+            manifest: Arc::new(manifest),
+            epoch,
+            is_open: true,
+            is_closing: false,
+            is_read_only: false,
+            uncommitted_grace: None,
+            meter: Arc::new(LoadMeter::new(host.now())),
+            recent_reads: Arc::default(),
+        }
+    }
+
+    pub fn accepts(&self, kind: &CallKind) -> bool {
+        self.is_open && !(self.is_read_only && kind.is_change())
+    }
+
+    pub fn range(&self) -> HashRange {
+        self.manifest.range
+    }
+
+    pub fn id(&self) -> NameHash {
+        self.range().start
+    }
+
+    pub fn as_shard(&self, owner: NodeEpoch) -> Shard {
+        Shard::new(self.range(), self.epoch, Ownership::Owned(owner))
+    }
+}
+
+impl ShardSet {
+    fn index_of(&self, hash: NameHash) -> Option<usize> {
+        let index = self.shards.partition_point(|shard| shard.range().last < hash);
+        self.shards.get(index)?.range().contains(hash).then_some(index)
+    }
+
+    /// The shard whose range contains `hash`.
+    pub fn find(&self, hash: NameHash) -> Option<&OwnedShard> {
+        Some(&self.shards[self.index_of(hash)?])
+    }
+
+    pub fn get_mut(&mut self, hash: NameHash) -> &mut OwnedShard {
+        let index = self.index_of(hash).expect("only the checkpoint loop takes shards away");
+        &mut self.shards[index]
+    }
+
+    /// This set's version of `earlier`, if that shard is open and has neither split nor changed its
+    /// stream epoch since.
+    pub fn find_same(&self, earlier: &OwnedShard) -> Option<&OwnedShard> {
+        self.find(earlier.id()).filter(|now| {
+            now.is_open && now.range() == earlier.range() && now.epoch == earlier.epoch
+        })
+    }
+
+    pub fn open_shards(&self) -> impl Iterator<Item = &OwnedShard> {
+        self.shards.iter().filter(|shard| shard.is_open)
+    }
+}

@@ -1,0 +1,80 @@
+//! The durable batches that no committed checkpoint holds yet.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use freshet_admission::MemoryPermit;
+use freshet_core::BatchNo;
+use freshet_core::stream::Entry;
+use freshet_host::Instant;
+
+use super::batch::WalBatch;
+use crate::table_hash::StreamKey;
+
+/// The entries of consecutive batches, each with its batch's number.
+pub(super) type NumberedEntries = VecDeque<(BatchNo, Arc<Vec<Entry>>)>;
+
+#[derive(Default)]
+pub(super) struct CheckpointBacklog {
+    /// The batches that no checkpoint has taken yet, oldest first.
+    waiting: VecDeque<DurableBatch>,
+    waiting_bytes: usize,
+    /// The number of the next batch to be pushed.
+    pub end: BatchNo,
+    /// The waiting batches, preceded by those of a checkpoint that is being written.
+    pub uncheckpointed: NumberedEntries,
+}
+
+struct DurableBatch {
+    durable_at: Instant,
+    entries: Arc<Vec<Entry>>,
+    keys: Vec<StreamKey>,
+    bytes: usize,
+    memory: Vec<MemoryPermit>,
+}
+
+/// The consecutive durable batches that go into one checkpoint.
+#[derive(Default)]
+pub(crate) struct CheckpointInput {
+    pub batches: Vec<Arc<Vec<Entry>>>,
+    /// The key of each entry's stream.
+    pub keys: Vec<StreamKey>,
+    /// The number of the batch after the last one.
+    pub end: BatchNo,
+    /// When the oldest batch became durable.
+    pub oldest_durable_at: Option<Instant>,
+    pub(super) bytes: usize,
+    memory: Vec<MemoryPermit>,
+}
+
+impl CheckpointBacklog {
+    pub fn push(&mut self, batch: WalBatch, durable_at: Instant) {
+        let WalBatch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
+        let memory = charges.into_values().map(|charge| charge.memory).collect();
+        let entries = Arc::new(entries);
+        self.uncheckpointed.push_back((self.end, entries.clone()));
+        self.waiting.push_back(DurableBatch { durable_at, entries, keys, bytes, memory });
+        self.waiting_bytes += bytes;
+        self.end = self.end + 1;
+    }
+
+    /// When the oldest waiting batch became durable, and the bytes of all that wait.
+    pub fn waiting(&self) -> Option<(Instant, usize)> {
+        Some((self.waiting.front()?.durable_at, self.waiting_bytes))
+    }
+
+    /// Takes the oldest waiting batches, until they add up to `max_bytes` or more.
+    pub fn take(&mut self, max_bytes: usize) -> CheckpointInput {
+        let mut input = CheckpointInput::default();
+        while let Some(batch) = self.waiting.pop_front_if(|_| input.bytes < max_bytes) {
+            input.oldest_durable_at.get_or_insert(batch.durable_at);
+            input.bytes += batch.bytes;
+            input.memory.extend(batch.memory);
+            input.batches.push(batch.entries);
+            input.keys.extend(batch.keys);
+        }
+        self.waiting_bytes -= input.bytes;
+        input.end = BatchNo(self.end.0 - self.waiting.len() as u64);
+        input
+    }
+}
