@@ -2,7 +2,8 @@
 //!
 //! Each shard is an LSM tree, and all of a node's shards share one write-ahead log (WAL).
 //!
-//! - [`serve`] decides each call under its stream's lock. An append is decided in `serve/append.rs`.
+//! - [`serve`] decides each call under its stream's lock. An append is decided in
+//!   `serve/append.rs`.
 //! - [`wal`] groups the resulting entries into batches, writes those to the bucket, and sends each
 //!   answer once its batch is durable.
 //! - [`shards`] knows which shards are owned and what their runs are, and commits changes to that.

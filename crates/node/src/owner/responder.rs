@@ -21,8 +21,8 @@ pub(crate) struct Responder {
 }
 
 impl Responder {
-    /// Sends the answer. If the link is congested, a tenant that holds much memory gets a refusal in
-    /// place of its records.
+    /// Sends the answer. If the link is congested, a tenant that holds much memory gets a refusal
+    /// in place of its records.
     pub fn send(self, outcome: Outcome) {
         let is_bulky = matches!(&outcome, Ok(Answer::Read(chunk)) if !chunk.spans.is_empty());
         let is_heavy_user = |memory: &MemoryPermit| memory.pool().is_heavy_user(memory.tenant());

@@ -3,3 +3,6 @@
 pub mod control;
 pub mod owner;
 pub mod relay;
+
+// An owner must not give up on a listing for which its relay is still waiting.
+const _: () = assert!(relay::CALL_DEADLINE.as_millis() <= owner::LIST_TIMEOUT.as_millis());

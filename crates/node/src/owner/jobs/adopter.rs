@@ -67,8 +67,8 @@ impl Adopter {
         loop {
             let map = maps.borrow_and_update().clone();
             let move_here = Some(Plan::Move(self.committer.epoch));
-            // A prefetch is not declared as a job, so a crash in it could not be blamed on the shard.
-            // Shards that may have crashed nodes already are therefore left out.
+            // A prefetch is not declared as a job, so a crash in it could not be blamed on the
+            // shard. Shards that may have crashed nodes already are therefore left out.
             let planned = map.shards().iter().filter(|it| it.plan == move_here).filter(|shard| {
                 let recovery = shard.owner().map(Job::Recovery).into_iter();
                 recovery.chain([Job::Adoption(shard.id())]).all(|job| map.jobs().crashes(job) == 0)
@@ -112,8 +112,8 @@ impl Adopter {
         let mut adoptions = FuturesUnordered::new();
         let mut in_progress = BTreeSet::new();
         loop {
-            // The set is read before the map, because a released shard leaves the set only after the
-            // map shows it gone. In the other order, it could be adopted again.
+            // The set is read before the map, because a released shard leaves the set only after
+            // the map shows it gone. In the other order, it could be adopted again.
             let set = sets.borrow_and_update().clone();
             let map = maps.borrow_and_update().clone();
             let is_new = |it: &&Shard| set.find(it.id()).is_none() && in_progress.insert(it.id());
@@ -155,7 +155,8 @@ impl Adopter {
         {
             if !replay_deferred(context, committer, shard, wal).await {
                 attempt.forget();
-                // The shard has stopped. An empty change dispatches its waiting calls, to be refused.
+                // The shard has stopped. An empty change dispatches its waiting calls, to be
+                // refused.
                 server.change_shards(|_| {});
                 return shards;
             }
@@ -168,8 +169,9 @@ impl Adopter {
             }
         }
 
-        // If the database lost this handoff, the shards' next owners would never see what is written
-        // here. So a progress marker records it first, while filters and heads are loading anyway.
+        // If the database lost this handoff, the shards' next owners would never see what is
+        // written here. So a progress marker records it first, while filters and heads are loading
+        // anyway.
         let filters = self.start_loading_filters(&manifests);
         server.change_shards(|set| set.arriving.extend(manifests.iter().cloned()));
         let marker = async {

@@ -1,5 +1,5 @@
-//! The one task that makes checkpoints, splits and releases. Because they take turns, a checkpoint's
-//! shards stay as they are between its writing and its commit.
+//! The one task that makes checkpoints, splits and releases. Because they take turns, a
+//! checkpoint's shards stay as they are between its writing and its commit.
 
 use std::sync::Arc;
 

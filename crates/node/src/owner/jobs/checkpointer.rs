@@ -1,5 +1,6 @@
 //! Checkpoints, which are the LSM tree's memtable flushes. Each writes durable batches into one
-//! object, with a run for each shard, and commits those runs together with the WAL's new trim point.
+//! object, with a run for each shard, and commits those runs together with the WAL's new trim
+//! point.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -61,8 +62,8 @@ impl Checkpointer {
         })
     }
 
-    /// Takes the batches for the next checkpoint. A large backlog, such as an outage of the database
-    /// leaves, is taken in parts.
+    /// Takes the batches for the next checkpoint. A large backlog, such as an outage of the
+    /// database leaves, is taken in parts.
     pub(super) fn next_input(&self) -> CheckpointInput {
         self.wal.take_checkpoint_input(self.context.config.largest_checkpoint_bytes())
     }
@@ -102,7 +103,8 @@ impl Checkpointer {
         let old_trim_point = std::mem::replace(&mut *guard.trim_point, end);
         let add = written.iter().map(|it| it.table.row(it.table.hashes.start)).collect();
         if matches!(command, Some(Command::Release { .. })) {
-            // Once a release is sent, the next owner may be taking appends, so reads must stop here.
+            // Once a release is sent, the next owner may be taking appends, so reads must stop
+            // here.
             server.change_shards(|set| set.shards.iter_mut().for_each(|it| it.is_closing = false));
         }
         let command = command.as_ref().map(Command::to_bytes);

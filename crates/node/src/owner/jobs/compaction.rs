@@ -106,7 +106,8 @@ impl CompactionJob<'_> {
         &self.shard.manifest.runs[self.runs.clone()]
     }
 
-    /// Whether the error means damage. Objects also go missing because the shard has split or moved.
+    /// Whether the error means damage. Objects also go missing because the shard has split or
+    /// moved.
     fn is_damage(&self, error: &ReadError) -> bool {
         error.is_damage() && self.is_still_owned()
     }
@@ -130,8 +131,8 @@ impl CompactionJob<'_> {
         context.quarantine.declare(Vec::from_iter(is_risky.then_some(job))).await
     }
 
-    /// Compacts each group of adjacent sound inputs by itself. Returns the rank of the newest damaged
-    /// input.
+    /// Compacts each group of adjacent sound inputs by itself. Returns the rank of the newest
+    /// damaged input.
     async fn compact_around_damage(&self) -> Result<Option<LogicalTime>, ReadError> {
         let compaction = self.plan(self.runs.clone());
         let search = async move { compaction.find_damaged_inputs().await };
@@ -210,7 +211,8 @@ impl CompactionJob<'_> {
         Ok(damage)
     }
 
-    /// Replaces `inputs` with `output` in the manifest. Returns false if the shard has split or moved.
+    /// Replaces `inputs` with `output` in the manifest. Returns false if the shard has split or
+    /// moved.
     async fn commit(&self, inputs: &[Run], output: Run, command: Option<Command>) -> bool {
         let run_reader = &self.context.run_reader;
         let mut guard = self.committer.lock().await;
@@ -250,8 +252,8 @@ impl CompactionJob<'_> {
         }
     }
 
-    /// Has the server check the streams that seem to have expired. Each check loads a stream, so this
-    /// leaves most of the memory for loads to clients.
+    /// Has the server check the streams that seem to have expired. Each check loads a stream, so
+    /// this leaves most of the memory for loads to clients.
     async fn queue_expiry_checks(&self, names: Vec<StreamName>) {
         let host = &self.context.host;
         for names in names.chunks(EXPIRY_GROUP_SIZE) {

@@ -187,8 +187,8 @@ impl Compactor {
         due.into_iter().map(|due| (due, CompactionStrategy::Tiered { after })).collect()
     }
 
-    /// Ends the salvages that no compaction will carry out, so that their shards take changes again.
-    /// Such a shard has no runs, or its compaction is quarantined.
+    /// Ends the salvages that no compaction will carry out, so that their shards take changes
+    /// again. Such a shard has no runs, or its compaction is quarantined.
     fn end_futile_salvages(&self, shards: &[OwnedShard]) {
         let map = self.context.map();
         let is_quarantined = |id| {

@@ -18,8 +18,8 @@ use crate::context::NodeContext;
 use crate::owner::shards::Committer;
 use crate::wal_replay::{Scope, WalReplay};
 
-/// Commits the shard's entries to its runs. Returns `false` if the WAL has turned out to have a gap,
-/// in which case the shard is stopped and no longer this owner's.
+/// Commits the shard's entries to its runs. Returns `false` if the WAL has turned out to have a
+/// gap, in which case the shard is stopped and no longer this owner's.
 pub(super) async fn replay_deferred(
     context: &Arc<NodeContext>,
     committer: &Committer,

@@ -71,8 +71,8 @@ impl GarbageCollector {
         self.shared_below.store(serial, Relaxed);
     }
 
-    /// Deletes the queued garbage. Each round costs a progress marker, so there is at most one round
-    /// for each checkpoint interval.
+    /// Deletes the queued garbage. Each round costs a progress marker, so there is at most one
+    /// round for each checkpoint interval.
     pub async fn run(self: Arc<Self>) {
         loop {
             self.added.notified().await;

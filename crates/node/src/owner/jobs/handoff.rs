@@ -177,8 +177,8 @@ impl Handoff {
     }
 
     /// Checkpoints the backlog while the shards are still open, like the pre-copy rounds of a live
-    /// migration: the less is left for the last checkpoint, the shorter they are closed. More arrives
-    /// during each round, so the rounds go on only while they halve the backlog.
+    /// migration: the less is left for the last checkpoint, the shorter they are closed. More
+    /// arrives during each round, so the rounds go on only while they halve the backlog.
     async fn shrink_backlog(&self) {
         let mut worth_a_round = self.context.config.tuning.checkpoint_bytes / 32..usize::MAX;
         while let Some((_, bytes)) = self.wal.backlog().filter(|(_, it)| worth_a_round.contains(it))
@@ -189,8 +189,9 @@ impl Handoff {
         }
     }
 
-    /// Commits the time by which a previous owner's readers must reconnect (see `serve/presence.rs`),
-    /// for the shards that have been here long enough, and for those that are `leaving`.
+    /// Commits the time by which a previous owner's readers must reconnect (see
+    /// `serve/presence.rs`), for the shards that have been here long enough, and for those that are
+    /// `leaving`.
     pub(super) async fn commit_graces(&self, leaving: &[NameHash]) {
         let now = self.context.host.now();
         let is_due = |shard: &&OwnedShard| {

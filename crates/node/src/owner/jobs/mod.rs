@@ -1,8 +1,8 @@
 //! The owner's background jobs.
 //!
 //! The [`Checkpointer`] flushes the WAL into runs, the [`Compactor`] compacts those runs, and the
-//! [`GarbageCollector`] deletes the objects that either has made obsolete. Shards arrive through the
-//! [`Adopter`], and split or leave through [`Handoff`].
+//! [`GarbageCollector`] deletes the objects that either has made obsolete. Shards arrive through
+//! the [`Adopter`], and split or leave through [`Handoff`].
 
 mod adopter;
 mod checkpoint_loop;

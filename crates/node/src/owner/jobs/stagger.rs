@@ -24,8 +24,8 @@ enum StaggerState {
 }
 
 impl Stagger {
-    /// When a shard that is due may begin. The first call draws that from the next `spread`, or from
-    /// the length of the shard's rest if that is shorter, so that a busy shard keeps up.
+    /// When a shard that is due may begin. The first call draws that from the next `spread`, or
+    /// from the length of the shard's rest if that is shorter, so that a busy shard keeps up.
     pub fn start_of(&mut self, shard: NameHash, spread: Duration, host: &Host) -> Instant {
         let rest = match self.shards.get(&shard) {
             Some(&StaggerState::Due(start)) => return start,

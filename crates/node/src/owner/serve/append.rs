@@ -163,8 +163,8 @@ impl Sequencer {
         }
     }
 
-    /// Makes the changes that are due before any call is decided: the stream's expiry or the renewal
-    /// of its TTL, and the trim that its retention asks for.
+    /// Makes the changes that are due before any call is decided: the stream's expiry or the
+    /// renewal of its TTL, and the trim that its retention asks for.
     fn apply_expiry_and_retention(
         &self,
         stream: &mut ResidentStream,
@@ -205,7 +205,8 @@ impl Sequencer {
         }
     }
 
-    /// Reserves memory for an out-of-order append of `bytes`, and returns whether it may be buffered.
+    /// Reserves memory for an out-of-order append of `bytes`, and returns whether it may be
+    /// buffered.
     fn reserve_reorder_room(
         &self,
         stream: &ResidentStream,

@@ -43,8 +43,8 @@ impl ColdLoader {
         self.heads_in_flight.load(Relaxed)
     }
 
-    /// Loads a head, starting again if the manifest changes under it. Returns `None` if the shard has
-    /// been closed meanwhile, in which case its release refuses the waiting calls.
+    /// Loads a head, starting again if the manifest changes under it. Returns `None` if the shard
+    /// has been closed meanwhile, in which case its release refuses the waiting calls.
     pub async fn load_head(
         &self,
         tenant: Tenant,
@@ -72,8 +72,8 @@ impl ColdLoader {
         loaded
     }
 
-    /// Loads producer rows in parallel. A producer whose lookup met an outdated manifest is left out
-    /// of the result, so that the next round asks for it again.
+    /// Loads producer rows in parallel. A producer whose lookup met an outdated manifest is left
+    /// out of the result, so that the next round asks for it again.
     pub async fn load_producers(
         &self,
         tenant: Tenant,

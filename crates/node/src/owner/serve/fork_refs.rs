@@ -1,5 +1,5 @@
-//! Queues checks of a stream's fork references, when those references keep a request from succeeding
-//! or a deleted stream from going away.
+//! Queues checks of a stream's fork references, when those references keep a request from
+//! succeeding or a deleted stream from going away.
 
 use freshet_core::stream::fork::Fork;
 

@@ -4,8 +4,8 @@
 //! have stayed away, and has that written to the WAL. Streams without a TTL never get here.
 //!
 //! Readers that are there when the shard changes owner get a *grace*: a time in which to reconnect.
-//! The new owner does not know which streams they had, so it notes the end of the grace on the tables
-//! that hold any tailed stream, and commits that. Later owners do not extend it.
+//! The new owner does not know which streams they had, so it notes the end of the grace on the
+//! tables that hold any tailed stream, and commits that. Later owners do not extend it.
 
 use std::collections::BTreeSet;
 

@@ -85,8 +85,8 @@ impl ProducerCache {
         self.fetched = fetched;
     }
 
-    /// Takes out the generations whose changes all precede batch `checkpointed`, but keeps a young one
-    /// of up to `capacity` rows. The caller should free them outside the lock.
+    /// Takes out the generations whose changes all precede batch `checkpointed`, but keeps a young
+    /// one of up to `capacity` rows. The caller should free them outside the lock.
     pub fn evict(&mut self, checkpointed: BatchNo, capacity: usize) -> Vec<RowGeneration> {
         let mut evicted = Vec::new();
         while self.old.changes_end <= checkpointed {

@@ -107,7 +107,8 @@ impl StreamReader {
         })
     }
 
-    /// Reads the runs, and answers. If the manifest was out of date, returns the call to be retried.
+    /// Reads the runs, and answers. If the manifest was out of date, returns the call to be
+    /// retried.
     pub async fn read_runs(&self, read: RunRead) -> Option<PendingCall> {
         let RunRead { pending, shard, info, records, since, max_bytes, top_up, awaits_wal } = read;
         let first_in_memory = records.end;
@@ -142,7 +143,8 @@ impl StreamReader {
     /// Moves the tail in `info` back to the last durable record.
     ///
     /// Any other change that is not durable, such as a create or a close, cannot be hidden, so the
-    /// answer must wait for the WAL. Returns whether it must, and how many recent spans it may show.
+    /// answer must wait for the WAL. Returns whether it must, and how many recent spans it may
+    /// show.
     fn hide_undurable_records(&self, stream: &ResidentStream, info: &mut Info) -> (bool, usize) {
         let durable = self.wal.durable();
         let awaits_wal = stream.state_changes_end > durable;
@@ -162,8 +164,8 @@ impl StreamReader {
         spans: Vec<Span>,
     ) {
         if !spans.is_empty() {
-            // The call's own memory is returned first, or a pool that is full of waiting reads would
-            // refuse each of them when it is done.
+            // The call's own memory is returned first, or a pool that is full of waiting reads
+            // would refuse each of them when it is done.
             responder.memory = None;
             let bytes = spans.iter().map(|span| size_of::<Span>() + span.bytes()).sum();
             responder.memory = responder.class.try_take(&self.waiting_memory, bytes);

@@ -1,9 +1,9 @@
 //! The ownership check that makes reads linearizable. It is Raft's ReadIndex.
 //!
 //! A node that was paused cannot tell by itself that it has been replaced. So an answer that writes
-//! no WAL entry waits here until a check, begun after its call arrived, shows that this node epoch is
-//! still live. All waiting answers share one check. A shard leaves a live epoch only by the owner's
-//! own release, so nothing else needs checking.
+//! no WAL entry waits here until a check, begun after its call arrived, shows that this node epoch
+//! is still live. All waiting answers share one check. A shard leaves a live epoch only by the
+//! owner's own release, so nothing else needs checking.
 
 use std::sync::Arc;
 

@@ -1,5 +1,5 @@
-//! The reorder buffer, which holds appends that have overtaken their predecessors, as pipelined ones
-//! do. Refusing them would turn a burst into stop-and-wait at the store's latency.
+//! The reorder buffer, which holds appends that have overtaken their predecessors, as pipelined
+//! ones do. Refusing them would turn a burst into stop-and-wait at the store's latency.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -45,8 +45,8 @@ impl ReorderBuffer {
 
     /// Takes an append that no longer has to wait. Only each producer's first needs looking at.
     ///
-    /// A producer whose row has been evicted counts as unknown, so its appends go on waiting. That is
-    /// right, since the append that ends their wait brings the row back.
+    /// A producer whose row has been evicted counts as unknown, so its appends go on waiting. That
+    /// is right, since the append that ends their wait brings the row back.
     pub fn take_ready(
         &mut self,
         head: &StreamHead,

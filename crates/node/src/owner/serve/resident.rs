@@ -140,7 +140,8 @@ impl StreamStripe {
         Some(&mut self.table.find_mut(key.table_hash, |entry| entry.is_for(name, key))?.stream)
     }
 
-    /// The streams with this key, found without comparing names. There is hardly ever more than one.
+    /// The streams with this key, found without comparing names. There is hardly ever more than
+    /// one.
     fn with_key(&mut self, key: StreamKey) -> impl Iterator<Item = &mut ResidentStream> {
         let candidates = self.table.iter_hash_mut(key.table_hash);
         candidates.filter(move |entry| entry.key == key).map(|entry| &mut *entry.stream)

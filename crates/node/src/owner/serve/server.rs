@@ -1,8 +1,8 @@
 //! Brings each call to its stream, and has it decided there.
 //!
-//! Nothing here blocks. A call that cannot be decided yet is queued: with its stripe if its shard has
-//! not arrived, or with its stream if that is being loaded. It is dispatched again, in order, when
-//! the wait is over.
+//! Nothing here blocks. A call that cannot be decided yet is queued: with its stripe if its shard
+//! has not arrived, or with its stream if that is being loaded. It is dispatched again, in order,
+//! when the wait is over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,8 +30,9 @@ use crate::owner::wal::WalBuffer;
 use crate::peer::Caller;
 use crate::peer::wire::{Call, CallKey, CallKind};
 
-/// The number of a stream's waiting calls that are decided in one round, with their producers loaded
-/// in parallel. It bounds both the stream's GETs in flight and how long its stripe is locked.
+/// The number of a stream's waiting calls that are decided in one round, with their producers
+/// loaded in parallel. It bounds both the stream's GETs in flight and how long its stripe is
+/// locked.
 const CALLS_PER_ROUND: usize = 128;
 
 pub(crate) struct StreamServer {
@@ -40,7 +41,8 @@ pub(crate) struct StreamServer {
     shards: Arc<OwnedShards>,
     barrier: Arc<ReadBarrier>,
     pub streams: Arc<ResidentStreams>,
-    /// The memory for calls that wait for their shard, their stream, their predecessor or the store.
+    /// The memory for calls that wait for their shard, their stream, their predecessor or the
+    /// store.
     pub waiting_memory: Arc<MemoryPool>,
     pub(super) sequencer: Sequencer,
     loader: ColdLoader,
@@ -97,14 +99,14 @@ impl StreamServer {
         self.dispatch(&mut self.streams.lock(hash), pending);
     }
 
-    /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first, so
-    /// this submits one that has no other effect.
+    /// Deletes or trims the stream if its TTL or its retention says so. Any call does that first,
+    /// so this submits one that has no other effect.
     pub fn check_expiry(self: &Arc<Self>, name: StreamName, epoch: StreamEpoch) {
         self.submit(Call::internal(name, epoch, CallKind::Do(Op::Inspect)), &Caller::Nobody);
     }
 
-    /// Changes the set of owned shards, and dispatches the calls that were waiting for a shard. When
-    /// this returns, no call is being decided under the previous set.
+    /// Changes the set of owned shards, and dispatches the calls that were waiting for a shard.
+    /// When this returns, no call is being decided under the previous set.
     pub fn change_shards(self: &Arc<Self>, change: impl FnOnce(&mut ShardSet)) {
         self.shards.change(change, |set| {
             for mut stripe in self.streams.lock_each() {
@@ -197,8 +199,9 @@ impl StreamServer {
         pending.reserve_or_refuse(&self.waiting_memory, &self.context.host)
     }
 
-    /// Decides a call, and then the appends in the reorder buffer that were waiting for it. If one of
-    /// them needs a producer's row from the runs, it is left as the first call that awaits a load.
+    /// Decides a call, and then the appends in the reorder buffer that were waiting for it. If one
+    /// of them needs a producer's row from the runs, it is left as the first call that awaits a
+    /// load.
     fn decide_in_order(
         self: &Arc<Self>,
         shard: &OwnedShard,
@@ -251,8 +254,8 @@ impl StreamServer {
         });
     }
 
-    /// If calls are waiting on the stream, loads the producer rows that the next round of them needs.
-    /// No other load of the stream may be in progress.
+    /// If calls are waiting on the stream, loads the producer rows that the next round of them
+    /// needs. No other load of the stream may be in progress.
     fn start_next_round(self: &Arc<Self>, shard: &OwnedShard, stream: &ResidentStream) {
         let Some(waiting) = &stream.awaiting_load else { return };
         let tenant = waiting.front().map_or(Tenant::DEFAULT, PendingCall::tenant);
@@ -280,7 +283,8 @@ impl StreamServer {
         loaded: Loaded,
     ) {
         let stripe = &mut *self.streams.lock(hash);
-        // If the shard has left and come back, any calls that wait now are waiting for another load.
+        // If the shard has left and come back, any calls that wait now are waiting for another
+        // load.
         let Some(shard) = stripe.shard_set.find(hash).filter(|it| it.is_open && it.epoch == epoch)
         else {
             return;

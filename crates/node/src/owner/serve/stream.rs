@@ -21,7 +21,8 @@ pub(super) struct ResidentStream {
     pub key: StreamKey,
     /// The stream's state, including changes that are not durable yet.
     pub head: StreamHead,
-    /// The records that no checkpoint holds, each with its batch: the stream's part of the memtable.
+    /// The records that no checkpoint holds, each with its batch: the stream's part of the
+    /// memtable.
     pub recent: VecDeque<(BatchNo, Span)>,
     /// The number of the batch after the one with the stream's last entry.
     pub entries_end: BatchNo,
@@ -105,8 +106,9 @@ impl ResidentStream {
     pub fn apply(&mut self, entry: &Entry, batch: BatchNo, hasher: TableHasher) {
         self.head.apply(entry);
         self.entries_end = batch + 1;
-        if !matches!(&entry.change, Change::Write(write) if write.creation.is_none() && !write.close)
-        {
+        let only_adds_records =
+            matches!(&entry.change, Change::Write(it) if it.creation.is_none() && !it.close);
+        if !only_adds_records {
             self.state_changes_end = batch + 1;
         }
         if entry.change.is_fresh_start() {
@@ -140,8 +142,8 @@ impl ResidentStream {
         self.count_as_tailed_until(now);
     }
 
-    /// Whether the stream is tailed. Subscribers whose links have broken are dropped here, and their
-    /// readers are given time to reconnect.
+    /// Whether the stream is tailed. Subscribers whose links have broken are dropped here, and
+    /// their readers are given time to reconnect.
     pub fn tailed(&mut self, now: Timestamp) -> TailState {
         if self.subscribers.iter().any(Caller::is_gone) {
             self.count_as_tailed_until(now + READER_RECONNECT_GRACE);

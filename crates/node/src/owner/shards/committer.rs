@@ -47,8 +47,8 @@ impl Committer {
         self.commits.load(Relaxed)
     }
 
-    /// Reads a snapshot of the metadata in which this epoch is live and has all of its commits. Ends
-    /// the epoch if it is sealed, and stops the node if the database has lost commits.
+    /// Reads a snapshot of the metadata in which this epoch is live and has all of its commits.
+    /// Ends the epoch if it is sealed, and stops the node if the database has lost commits.
     pub async fn checked_snapshot(&self, wanted: Wanted) -> MetadataSnapshot {
         let commits = self.commits();
         let snapshot = self.context.claims.trusted_snapshot(&wanted).await.0;
@@ -83,8 +83,8 @@ pub(crate) struct CommitGuard<'a> {
 }
 
 impl CommitGuard<'_> {
-    /// Commits the tables and the command of `change`, with the current trim point. Ends the epoch if
-    /// it has been sealed.
+    /// Commits the tables and the command of `change`, with the current trim point. Ends the epoch
+    /// if it has been sealed.
     pub async fn commit(&mut self, change: Commit) -> LogPosition {
         let committer = self.committer;
         let commit = Commit {

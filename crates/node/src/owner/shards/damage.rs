@@ -19,7 +19,8 @@ const RETRY_BACKOFF: u32 = 4;
 /// The damage that one owner has met, by shard and stream epoch.
 pub(crate) struct DamageTracker {
     shards: BTreeMap<(NameHash, StreamEpoch), KnownDamage>,
-    /// The longest wait between retries, which are also what reclaims a damaged shard's deleted data.
+    /// The longest wait between retries, which are also what reclaims a damaged shard's deleted
+    /// data.
     max_wait: Duration,
 }
 
@@ -50,8 +51,8 @@ impl DamageTracker {
         self.shards.contains_key(&(shard, epoch))
     }
 
-    /// How to compact a shard that is owned in `epoch`. Damage that an earlier owner found is retried
-    /// at once.
+    /// How to compact a shard that is owned in `epoch`. Damage that an earlier owner found is
+    /// retried at once.
     pub fn strategy(&self, shard: &Shard, epoch: StreamEpoch, now: Instant) -> CompactionStrategy {
         use CompactionStrategy::{Retry, Salvage, Tiered};
         match self.shards.get(&(shard.id(), epoch)) {

@@ -1,5 +1,6 @@
-//! This node epoch's progress marker: an object in the bucket that records how far the node has seen
-//! the database get. A database that is restored from an older backup fails the check against it.
+//! This node epoch's progress marker: an object in the bucket that records how far the node has
+//! seen the database get. A database that is restored from an older backup fails the check against
+//! it.
 
 use std::sync::Arc;
 

@@ -63,9 +63,9 @@ impl OwnedShards {
         (shards.len(), shards.iter().map(|shard| shard.manifest.runs.len()).sum())
     }
 
-    /// The refusal for a call whose read of the runs of `shard` has failed, or `None` if the manifest
-    /// was merely out of date, so that the read should be retried. The refusal must still pass the
-    /// read barrier, because the runs of a sealed owner vanish too.
+    /// The refusal for a call whose read of the runs of `shard` has failed, or `None` if the
+    /// manifest was merely out of date, so that the read should be retried. The refusal must still
+    /// pass the read barrier, because the runs of a sealed owner vanish too.
     pub async fn diagnose_read_error(
         &self,
         shard: &OwnedShard,
@@ -78,7 +78,8 @@ impl OwnedShards {
             self.current().find(hash).is_some_and(same)
         };
         if matches!(error, ReadError::Gone(_)) && is_current() {
-            // A sweeper may have acted on a commit whose reply is still on its way here. Wait for it.
+            // A sweeper may have acted on a commit whose reply is still on its way here. Wait for
+            // it.
             drop(self.committer.lock().await);
             self.context.claims.check_not_deposed().await;
         }
@@ -96,8 +97,9 @@ impl OwnedShards {
         }
     }
 
-    /// Records in the cluster map the damage that a read has met, since compaction may not come to an
-    /// old run for days. The next compaction of the whole shard confirms the report or clears it.
+    /// Records in the cluster map the damage that a read has met, since compaction may not come to
+    /// an old run for days. The next compaction of the whole shard confirms the report or clears
+    /// it.
     fn report_damage(&self, owned: &OwnedShard, error: &ReadError) {
         if owned.is_read_only || self.current().find_same(owned).is_none() {
             return;

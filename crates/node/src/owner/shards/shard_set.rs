@@ -35,9 +35,9 @@ pub(crate) struct OwnedShard {
     /// still be read. A reader that is between two long-polls then gets the last acknowledged
     /// records from here, and need not wait for the new owner.
     pub is_closing: bool,
-    /// Whether this stream epoch is for a salvage, so that changes wait for the next one. A head that
-    /// is loaded now may come from a row that the salvage then loses, and would hand out sequence
-    /// numbers that the salvage skips.
+    /// Whether this stream epoch is for a salvage, so that changes wait for the next one. A head
+    /// that is loaded now may come from a row that the salvage then loses, and would hand out
+    /// sequence numbers that the salvage skips.
     pub is_read_only: bool,
     /// When the previous owner's readers were given their grace, as long as that is not committed.
     pub uncommitted_grace: Option<Instant>,

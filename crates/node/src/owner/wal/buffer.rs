@@ -1,4 +1,5 @@
-//! The WAL's state in memory: the open batch, the durable prefix, and the limits on what it accepts.
+//! The WAL's state in memory: the open batch, the durable prefix, and the limits on what it
+//! accepts.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -19,14 +20,15 @@ use crate::owner::responder::Responder;
 use crate::table_hash::StreamKey;
 use crate::wait::until;
 
-/// The size at which the open batch accepts nothing more. It can grow this far only while the window
-/// is full, so that no batch can be cut.
+/// The size at which the open batch accepts nothing more. It can grow this far only while the
+/// window is full, so that no batch can be cut.
 const MAX_BATCH_BYTES: usize = 32 << 20;
-/// The fewest batches over which a lagging WAL spreads the bytes that it may accept. With all of them
-/// in one PUT, the WAL would stop and go, and get no more of the store's bandwidth than a checkpoint.
+/// The fewest batches over which a lagging WAL spreads the bytes that it may accept. With all of
+/// them in one PUT, the WAL would stop and go, and get no more of the store's bandwidth than a
+/// checkpoint.
 const MIN_BATCHES_WHILE_LAGGING: usize = 3;
-/// The most that a dominant tenant's changes may cost until they are durable, in bytes. It is half of
-/// what an object carries by default, so that other tenants' batches can still be carried.
+/// The most that a dominant tenant's changes may cost until they are durable, in bytes. It is half
+/// of what an object carries by default, so that other tenants' batches can still be carried.
 const DOMINANT_TENANT_COST_LIMIT: usize = 1 << 20;
 /// A tenant is dominant if its changes cost over this many times those of all others together.
 const DOMINANCE_FACTOR: usize = 3;
@@ -107,8 +109,8 @@ impl WalBuffer {
     /// Limits the entries that are not durable to `allowed` bytes, those `in_flight` included. The
     /// largest entry does not count: one append is not a queue, however long it takes to write.
     ///
-    /// The limit shrinks as memory fills with entries that await a checkpoint. That leaves bandwidth
-    /// for the checkpoints, without which every append would be refused in the end.
+    /// The limit shrinks as memory fills with entries that await a checkpoint. That leaves
+    /// bandwidth for the checkpoints, without which every append would be refused in the end.
     pub(super) fn limit_lag<'a>(
         &self,
         allowed: Option<usize>,
@@ -138,8 +140,8 @@ impl WalBuffer {
         std::mem::replace(&mut open, next)
     }
 
-    /// Lets readers see the batches before `durable`. This must precede their acknowledgements, or a
-    /// read that follows an acknowledgement could miss its record.
+    /// Lets readers see the batches before `durable`. This must precede their acknowledgements, or
+    /// a read that follows an acknowledgement could miss its record.
     pub(super) fn set_durable(&self, durable: BatchNo) {
         self.durable.store(durable.0, Ordering::Release);
     }

@@ -1,8 +1,9 @@
 //! Limits the bytes of carried batches that are on their way to the store.
 //!
 //! Carry is earned by what the store has just accepted, as a retry budget is earned by successes.
-//! Backing off once PUTs are late is not enough: a quiet node knows nothing of the store's bandwidth,
-//! and by the time that a large batch is late, every object since has taken a copy of it.
+//! Backing off once PUTs are late is not enough: a quiet node knows nothing of the store's
+//! bandwidth, and by the time that a large batch is late, every object since has taken a copy of
+//! it.
 
 use std::collections::VecDeque;
 
@@ -22,8 +23,8 @@ pub(super) struct CarryBudget {
 }
 
 impl CarryBudget {
-    /// Whether the next object may carry. It may exceed the budget, so that a batch of any size gets
-    /// one copy.
+    /// Whether the next object may carry. It may exceed the budget, so that a batch of any size
+    /// gets one copy.
     pub fn has_room(&mut self, now: Instant) -> bool {
         while self.landed.pop_front_if(|(at, _)| now - *at > CARRY_CREDIT_LIFETIME).is_some() {}
         let earned = self.landed.iter().map(|(_, bytes)| bytes).sum::<usize>();

@@ -34,9 +34,9 @@ impl LagLimit {
         self.drained.push_back((now, bytes));
     }
 
-    /// Returns the most bytes of entries that may be waiting to become durable, if there is a limit.
-    /// `lag` is the age of the oldest such batch, and `was_reached` says whether the last limit was
-    /// reached.
+    /// Returns the most bytes of entries that may be waiting to become durable, if there is a
+    /// limit. `lag` is the age of the oldest such batch, and `was_reached` says whether the last
+    /// limit was reached.
     pub fn update(&mut self, now: Instant, lag: Duration, was_reached: bool) -> Option<usize> {
         let is_old = |(at, _): &mut (Instant, usize)| now - *at > WAL_TARGET_LAG * MEASURED_OVER;
         while self.drained.pop_front_if(is_old).is_some() {}

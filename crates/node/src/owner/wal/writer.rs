@@ -1,4 +1,5 @@
-//! The task that cuts batches, writes them to the bucket, and acknowledges them once they are durable.
+//! The task that cuts batches, writes them to the bucket, and acknowledges them once they are
+//! durable.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -159,7 +160,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         if rescue {
             self.last_rescue = now;
         }
-        // If batches are late in spite of carry, all PUTs are slow, and more bytes would add to that.
+        // If batches are late in spite of carry, all PUTs are slow, and more bytes would add to
+        // that.
         let carry_helps = lag < WAL_HEDGE_AFTER || !capacity.is_backed_up;
         let carried_batches = if may_carry && carry_helps { capacity.carried_batches } else { 0 };
         self.window.limit_carry(carried_batches);
@@ -239,7 +241,8 @@ async fn put_object(
 }
 
 /// The shortest interval between batches that suits the store. A store that is the bottleneck gets
-/// fewer and larger batches, or the WAL's many PUTs would leave no bandwidth for a checkpoint's one.
+/// fewer and larger batches, or the WAL's many PUTs would leave no bandwidth for a checkpoint's
+/// one.
 fn min_interval(capacity: &LogCapacity) -> Duration {
     let queueing_delay = capacity.queueing_delay.unwrap_or_default();
     WAL_INTERVAL_WITHOUT_CARRY.mul_f64(1.0 - capacity.carry_share.powi(2)) + queueing_delay / 8
