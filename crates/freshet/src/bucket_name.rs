@@ -12,21 +12,21 @@ use reqwest::Url;
 /// Names `bucket/prefix` at an endpoint, which is `None` for AWS's default one.
 pub fn of_s3(path: &str, endpoint: Option<&str>) -> String {
     let path = path.trim_matches('/');
-    match endpoint.and_then(site) {
-        Some(site) => format!("s3://{path}@{site}"),
+    match endpoint.and_then(store_address) {
+        Some(store_address) => format!("s3://{path}@{store_address}"),
         None => format!("s3://{path}"),
     }
 }
 
 /// The endpoint's host and port, if they say which store it is. AWS's do not, since a bucket's name
 /// is unique there. Nor does a loopback address, which is a sidecar or a proxy of the node's own.
-fn site(endpoint: &str) -> Option<String> {
+fn store_address(endpoint: &str) -> Option<String> {
     let url = Url::parse(endpoint).ok()?;
     let host = url.host_str()?;
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
     let is_loopback = host == "localhost" || address.is_ok_and(|address| address.is_loopback());
-    let site = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
-    (!is_loopback && !host.ends_with(".amazonaws.com")).then_some(site)
+    let store_address = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
+    (!is_loopback && !host.ends_with(".amazonaws.com")).then_some(store_address)
 }
 
 /// Names a directory by its full path, or if it lies in the folder of a SQLite file, by its path from

@@ -48,11 +48,11 @@ impl Inventory {
         let mut orphans = Orphans::default();
         self.find_orphaned_slots(snapshot, map, &mut orphans);
 
-        let referred: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
+        let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
         for listed in &self.runs {
             let Some(object) = keys::parse_run_object(&listed.key) else { continue };
             let settled = snapshot.epoch(object.node).is_none_or(|row| object.serial < row.floor);
-            if settled && !referred.contains(&object) {
+            if settled && !referenced.contains(&object) {
                 orphans.delete.push(listed.key.clone());
             }
         }
@@ -60,11 +60,11 @@ impl Inventory {
         let is_superseded = |marker: &ProgressMarker| {
             self.markers.iter().any(|other| other != marker && other.covers(marker))
         };
-        let spent = self
+        let obsolete = self
             .markers
             .iter()
             .filter(|marker| snapshot.epoch(marker.node).is_none() || is_superseded(marker));
-        orphans.delete.extend(spent.map(ProgressMarker::to_string));
+        orphans.delete.extend(obsolete.map(ProgressMarker::to_string));
         orphans
     }
 
@@ -91,8 +91,8 @@ impl Inventory {
             // windows of them, since a sealer that misread an object, and lost, may have fenced up to
             // one window further. A listing that is older than the fences only keeps more.
             let kept = 2 * usize::from(log.window);
-            let (spent, last) = slots.split_at(slots.len().saturating_sub(kept));
-            orphans.delete.extend(spent.iter().map(key));
+            let (obsolete, last) = slots.split_at(slots.len().saturating_sub(kept));
+            orphans.delete.extend(obsolete.iter().map(key));
             orphans.empty.extend(last.iter().filter(|(_, listed)| listed.bytes > 0).map(key));
         }
     }

@@ -174,7 +174,7 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn a_merge_holds_only_a_few_windows_of_each_input() {
+async fn a_compaction_holds_only_a_few_windows_of_each_input() {
     let mut shard = Fixture::new().await;
     shard.compact_all().await;
     assert!(shard.store.most_held_bytes.load(Relaxed) <= 2 * 8 * WINDOW_BYTES);
@@ -201,7 +201,7 @@ async fn nothing_stays_cached_of_a_table_that_is_forgotten() {
 }
 
 #[tokio::test]
-async fn of_records_that_are_merged_again_only_the_directory_stays_at_hand() {
+async fn of_records_that_are_compacted_again_only_the_directory_stays_cached() {
     let mut shard = Fixture::new().await;
     shard.compact_all().await;
     let bytes: u64 = shard.manifest.tables().map(Table::bytes).sum();

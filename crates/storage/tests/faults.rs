@@ -79,7 +79,7 @@ fn bucket(quirk: impl Fn(Put) -> Result<Put, StoreError> + Send + Sync + 'static
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mark_is_saved_although_its_first_write_meets_a_conflict() {
+async fn a_marker_is_saved_although_its_first_write_meets_a_conflict() {
     let bucket = bucket_with_conflicts(1);
     MARKER.save(&bucket, &MarkerBody::default()).await;
     assert_eq!(ProgressMarker::list(&bucket).await, [MARKER]);

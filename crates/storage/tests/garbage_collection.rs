@@ -66,7 +66,7 @@ async fn a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it() {
 }
 
 #[tokio::test]
-async fn a_stream_object_stays_while_a_merge_of_its_owner_can_commit_it() {
+async fn a_stream_object_stays_while_a_compaction_of_its_owner_can_commit_it() {
     let keys = objects().map(|id| keys::stream_object(NameHash(1), StreamId::default(), id));
     let bucket = bucket_with(&keys).await;
     let listed = gc::list_stream_objects(&bucket, HashRange::ALL).await;

@@ -122,8 +122,8 @@ async fn weigh(admin: &AdminClient, format: OutputFormat, node: &str, weight: u1
     admin.post(&["weigh", &number, &weight.to_string()]).await?;
     let left = |view: &ClusterStatus| {
         let node = view.node(&number).context("the node's epoch has ended meanwhile")?;
-        let unheard = u64::from(node.weight != weight);
-        Ok(if weight == 0 { node.shards.max(unheard) } else { unheard })
+        let pending = u64::from(node.weight != weight);
+        Ok(if weight == 0 { node.shards.max(pending) } else { pending })
     };
     let (task, done) = match weight {
         0 => ("draining", "is drained, and only relays".into()),

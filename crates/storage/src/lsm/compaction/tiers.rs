@@ -55,7 +55,7 @@ impl Tiers {
             runs: start..manifest.runs.len(),
             can_wait: reclaim_from(manifest, self.reclaim_within * 5 / 12, now).is_none(),
         });
-        let tier = self.crowded_tier(manifest, first_idle);
+        let tier = self.full_tier(manifest, first_idle);
         reclaim
             .into_iter()
             .chain(tier.map(|runs| DueCompaction { runs, can_wait: false }))
@@ -64,7 +64,7 @@ impl Tiers {
 
     /// The newest tier that has too many runs. A run counts as no smaller than any newer one, which
     /// keeps a tier's runs together, and their number bounded whatever the sizes are.
-    fn crowded_tier(&self, manifest: &Manifest, first_idle: usize) -> Option<Range<usize>> {
+    fn full_tier(&self, manifest: &Manifest, first_idle: usize) -> Option<Range<usize>> {
         let (mut tier, mut end) = (0, manifest.runs.len());
         for (at, run) in manifest.runs.iter().enumerate().skip(first_idle).rev() {
             let size = run.bytes_in(manifest.range) / self.lowest_bytes;

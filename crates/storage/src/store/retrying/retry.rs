@@ -151,8 +151,8 @@ impl RetryingStore {
     /// The delay creeps down and leaps up, and so comes to rest where one GET in so many is slow.
     fn adapt_hedging(&self, was_slow: bool) {
         let delay = &mut self.health.lock().hedge_after;
-        let leap = *delay / 32;
-        let wanted = if was_slow { *delay + leap } else { *delay - leap / HEDGE_ONE_IN };
+        let step = *delay / 32;
+        let wanted = if was_slow { *delay + step } else { *delay - step / HEDGE_ONE_IN };
         *delay = wanted.clamp(timing::SHORTEST_HEDGE_DELAY, timing::LONGEST_HEDGE_DELAY);
     }
 }

@@ -46,10 +46,10 @@ impl RetryingStore {
         let stored = self.retry_forever("a new object", put_of(body), call).await;
 
         // One that lands after this falls to the next sweep.
-        let strays = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
-        if !strays.is_empty() {
+        let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
+        if !unused.is_empty() {
             let this = self.clone();
-            self.host.detach(async move { this.delete(&strays).await });
+            self.host.detach(async move { this.delete(&unused).await });
         }
         stored
     }

@@ -212,14 +212,16 @@ impl CongestionState {
         let delay = self.queueing_delay(now);
         let congested = self.classes.each_mut().map(|class| class.end_round(now, rounds, delay));
         let is_congested = |priority| congested[priority as usize];
-        let Some(foremost) = StorePriority::ALL.into_iter().find(|&it| is_congested(it)) else {
+        let Some(most_important) = StorePriority::ALL.into_iter().find(|&it| is_congested(it))
+        else {
             return false;
         };
         // Redundancy is given up first for what appends wait for, and only then does that yield.
         let has_carry = self.carry.batches(now) >= 1.0;
         self.carry.halve(now);
         for priority in StorePriority::ALL {
-            let makes_way = foremost < priority && !(has_carry && priority.holds_up_appends());
+            let makes_way =
+                most_important < priority && !(has_carry && priority.holds_up_appends());
             let window = &mut self.class(priority).window;
             if is_congested(priority) {
                 window.halve(now);

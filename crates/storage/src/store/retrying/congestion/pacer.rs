@@ -20,7 +20,7 @@ pub(super) struct RatePacer {
     next_turn: Instant,
     /// The last cut was for an outage, which says nothing of the rate that the store can take.
     in_slow_start: bool,
-    tally: OutcomeCounts,
+    outcomes: OutcomeCounts,
 }
 
 #[derive(Default)]
@@ -33,8 +33,8 @@ struct OutcomeCounts {
 
 impl RatePacer {
     pub fn new(policy: ClassPolicy) -> Self {
-        let (next_turn, tally) = Default::default();
-        Self { policy, cut: None, next_turn, in_slow_start: false, tally }
+        let (next_turn, outcomes) = Default::default();
+        Self { policy, cut: None, next_turn, in_slow_start: false, outcomes }
     }
 
     pub fn was_cut_recently(&self, now: Instant) -> bool {
@@ -60,17 +60,17 @@ impl RatePacer {
     }
 
     pub fn count(&mut self, now: Instant, error: Option<&StoreError>) {
-        self.tally.since.get_or_insert(now);
+        self.outcomes.since.get_or_insert(now);
         match error {
             Some(StoreError::Throttled(_)) => {
-                self.tally.throttled += 1;
-                self.in_slow_start &= self.tally.accepted == 0;
+                self.outcomes.throttled += 1;
+                self.in_slow_start &= self.outcomes.accepted == 0;
             }
             // A denial says nothing of load, and one object's must not slow the reads of others.
             Some(StoreError::Denied(_)) => {}
-            Some(error) if error.is_failure() => self.tally.failed += 1,
+            Some(error) if error.is_failure() => self.outcomes.failed += 1,
             _ => {
-                self.tally.accepted += 1;
+                self.outcomes.accepted += 1;
                 if let Some(cut) = self.cut.as_mut().filter(|_| self.in_slow_start) {
                     cut.to *= 1.5;
                 }
@@ -80,15 +80,16 @@ impl RatePacer {
 
     /// Slows down to the rate that the store accepted, if it throttled too many or accepted none.
     pub fn end_round(&mut self, now: Instant) {
-        let OutcomeCounts { since: Some(since), accepted, throttled, failed } = self.tally else {
+        let OutcomeCounts { since: Some(since), accepted, throttled, failed } = self.outcomes
+        else {
             return;
         };
         if accepted + throttled + failed < OUTCOMES {
             return;
         }
-        self.tally = OutcomeCounts::default();
-        let borne = f64::from(accepted) * self.policy.attempts_per_accept;
-        if accepted == 0 || f64::from(accepted + throttled) > borne {
+        self.outcomes = OutcomeCounts::default();
+        let tolerated = f64::from(accepted) * self.policy.attempts_per_accept;
+        if accepted == 0 || f64::from(accepted + throttled) > tolerated {
             let rate =
                 f64::from(accepted) / (now - since).max(timing::CONGESTION_ROUND).as_secs_f64();
             self.in_slow_start = accepted == 0 && self.was_cut_recently(now);
