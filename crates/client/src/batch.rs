@@ -1,4 +1,4 @@
-//! Sends items to their owners, and sends again what failed where that can do no harm.
+//! Batch calls: sends items to their owners, and retries those that are safe to retry.
 
 use std::collections::HashMap;
 
@@ -11,7 +11,7 @@ use crate::Error;
 use crate::cluster::ClusterHandle;
 use crate::node_client::{NodeClient, RequestFailure};
 
-/// More than all of an item but its records can take: a name, a content type, a stamp and so on.
+/// An upper bound on an item's size without its records: a name, a content type, a stamp and so on.
 const ITEM_BYTES: usize = 1400;
 
 /// Checks the items, sends each owner its share, and returns the results in the items' order.
@@ -36,7 +36,7 @@ pub async fn send(
     results.into_iter().map(|(_, result)| result).collect()
 }
 
-/// Does valid items that have one owner, in as many requests as it takes, one after another.
+/// Sends valid items that have one owner, in as many requests as it takes, one after another.
 pub async fn send_to_owner(
     cluster: &ClusterHandle,
     mut items: &[Item],
@@ -107,13 +107,13 @@ async fn exchange(node: &NodeClient, items: &[&Item]) -> Result<Vec<Outcome>, Re
     }
 }
 
-/// An item, and how it has fared so far.
+/// An item, and the result of its attempts so far.
 struct BatchEntry<'a> {
     item: &'a Item,
     result: Result<Answer, Error>,
-    /// Some attempt may have changed the stream.
+    /// Whether some attempt may have changed the stream.
     in_doubt: bool,
-    /// It is to be sent.
+    /// Whether the item is to be sent, for the first time or again.
     open: bool,
 }
 
@@ -138,7 +138,8 @@ impl<'a> BatchEntry<'a> {
         self.result = result;
     }
 
-    /// Only the stream's own answer can end a doubt.
+    /// The item's final result. An item in doubt ends as [`Error::UNKNOWN`], unless a later attempt
+    /// got a definite answer from the stream.
     fn finish(self) -> Result<Answer, Error> {
         self.result.map_err(|error| match error {
             Error::Refused(_) if !error.is_transient() => error,
@@ -148,8 +149,8 @@ impl<'a> BatchEntry<'a> {
     }
 }
 
-/// For an op that may have been done. By now its name may belong to a later stream, which a second
-/// closing, trim or deletion would harm for good.
+/// Whether an op that may have been done can safely be sent again. By now its name may belong to a
+/// later stream, which a second close, trim or delete would harm for good.
 fn is_idempotent(op: &Op) -> bool {
     match op {
         Op::Create(_) | Op::Read(_) | Op::Inspect => true,
@@ -164,7 +165,8 @@ fn keep_order(entries: &mut [BatchEntry]) {
     if !entries.iter().any(|entry| entry.open) {
         return;
     }
-    // The streams with later items that may have been done, and the producer of all of those.
+    // For each stream with later items that may have been done: their producer, if all have the
+    // same.
     let mut later = HashMap::new();
     for entry in entries.iter_mut().rev() {
         let Item { name, op } = entry.item;

@@ -1,4 +1,4 @@
-//! The handle on a cluster, from which every call starts.
+//! The client, from which every call starts.
 
 use freshet_core::StreamName;
 use freshet_core::batch::Item;

@@ -31,9 +31,10 @@ use crate::{Trust, timing};
 /// The most requests that are open on one connection. It is below a node's limit, beyond which
 /// hyper would queue a request unsent while its timeout ran.
 const MAX_STREAMS: usize = 1024;
-/// What a tail that nobody reads can pile up here.
+/// The HTTP/2 window of one request, which is the most that an unread tail buffers here.
 const WINDOW_BYTES: u32 = 4 << 20;
-/// As large as can be, so that such tails do not stall the calls that share their connection.
+/// The HTTP/2 window of the connection. It is the largest allowed, so that unread tails do not
+/// stall the calls that share their connection.
 const CONNECTION_WINDOW_BYTES: u32 = i32::MAX as u32;
 
 type Http2Sender = SendRequest<Full<Bytes>>;
@@ -77,7 +78,7 @@ impl Http2Connection {
         self.sender.is_closed()
     }
 
-    /// None, if the connection is full.
+    /// Reserves room for one request. Returns `None` if the connection is full.
     pub fn reserve(&self) -> Option<StreamSlot> {
         let permit = self.free_streams.clone().try_acquire_owned().ok()?;
         Some(StreamSlot { sender: self.sender.clone(), _permit: permit })
@@ -103,7 +104,8 @@ struct FrozenNodeDetector {
 impl FrozenNodeDetector {
     /// Returns when the node has frozen, or when the connection has no user left.
     async fn watch(self) {
-        // Counted in checks and not read off the clock, so that a pause of this process is no silence.
+        // Silence is counted in ticks, not read off the clock, so that a pause of this process is
+        // not blamed on the node.
         let mut silence = Duration::ZERO;
         let mut probe = JoinSet::new();
         while silence < timing::FROZEN_AFTER && Arc::strong_count(&self.free_streams) > 1 {
@@ -120,7 +122,8 @@ impl FrozenNodeDetector {
     }
 }
 
-/// Holds a connection open until it is aborted. A node that runs sends its settings unasked.
+/// Holds a probe connection open until the task is aborted. A running node sends its HTTP/2
+/// settings at once, which sets `heard`.
 async fn keep_open(endpoint: NodeEndpoint, heard: Arc<AtomicBool>) {
     let tasks = ConnectionTasks::default();
     let _closing = tasks.0.clone().drop_guard();

@@ -1,4 +1,4 @@
-//! How a client proves who it is, and how it knows a node.
+//! The token that authenticates a client, and the certificate authorities that authenticate nodes.
 
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
@@ -21,7 +21,8 @@ use crate::{Error, explain_tls};
 pub struct Token(Arc<RwLock<HeaderValue>>);
 
 impl Token {
-    /// Requests use `text` from now on. Call this before the old token expires, and tails go on.
+    /// Replaces the token for all later requests. Call this before the old one expires, so that
+    /// tails continue.
     pub fn renew(&self, text: &str) -> Result<(), Error> {
         *self.0.write() = bearer(text)?;
         Ok(())
@@ -51,7 +52,8 @@ fn bearer(text: &str) -> Result<HeaderValue, Error> {
     HeaderValue::try_from(format!("Bearer {}", text.trim())).map_err(|_| Error::Token)
 }
 
-/// The authorities that may vouch for a node. By default they are the system's.
+/// The certificate authorities that are trusted to sign a node's certificate. By default, the
+/// system's.
 #[derive(Clone, Debug, Default)]
 pub struct Trust(Arc<OnceLock<Arc<ClientConfig>>>);
 

@@ -4,7 +4,8 @@ use freshet_core::batch::Invalid;
 use freshet_core::stream::Refusal;
 use freshet_core::{BadName, RecordTooLarge};
 
-/// After any of these but [`Error::UNKNOWN`], the call has had no effect and will have none.
+/// Why a call failed. After any error but [`Error::UNKNOWN`], the call has had no effect and will
+/// have none.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     #[error(transparent)]

@@ -1,4 +1,4 @@
-//! Forking a stream, which the protocol has a call for and the batch calls do not.
+//! Forking a stream. This uses a PUT of the stream protocol, since batch calls cannot fork.
 
 use bytes::Bytes;
 use freshet_core::stream::Refusal;
@@ -9,7 +9,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use crate::Error;
 use crate::cluster::ClusterHandle;
 
-/// Slashes stay, since a proxy may refuse them escaped.
+/// The characters to escape in a name. Slashes are left alone, since a proxy may refuse them
+/// escaped.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/');
 
 /// Creates `name` as a fork of `source`, retrying after transient failures.
@@ -34,7 +35,8 @@ pub async fn create(
         in_doubt |= failure.in_doubt;
         match failure.error {
             Error::Rejected { status: 404, .. } => return Err(Refusal::NotFound.into()),
-            // Only the stream's own answer can end a doubt, and a token is checked before that.
+            // A token is checked before the stream is, so this refusal says nothing of what an
+            // earlier attempt did.
             Error::Rejected { status: 401 | 403, .. } if in_doubt => {
                 return Err(Error::UNKNOWN);
             }

@@ -7,9 +7,10 @@ use std::iter::successors;
 use rustls::CertificateError::{self, *};
 use rustls::InvalidMessage::InvalidContentType;
 
-/// None unless `error` comes from TLS, and there is something plainer to say than rustls does.
+/// Explains a TLS error in plain words. Returns `None` for other errors, and where rustls is as
+/// clear.
 pub fn explain_tls(error: &(dyn Error + 'static)) -> Option<&'static str> {
-    // An I/O error gives the source of what it wraps, and so would skip that.
+    // `io::Error::source` skips the error that it wraps, so that one is fetched with `get_ref`.
     let mut causes = successors(Some(error), |&error| match error.downcast_ref::<io::Error>() {
         Some(wrapper) => Some(wrapper.get_ref()?),
         None => error.source(),

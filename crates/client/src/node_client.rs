@@ -22,10 +22,11 @@ use crate::{Config, Error, Token, timing};
 /// running. A tail counts only until its answer begins.
 const MAX_UNANSWERED: usize = 1024;
 
+/// The connections to one node, and whether that node is answering.
 pub struct NodeClient {
     endpoint: NodeEndpoint,
     token: Option<Token>,
-    /// There is more than one only if tails have filled the first.
+    /// The open connections. There is more than one only if tails have filled the first.
     connections: Mutex<Vec<Http2Connection>>,
     window: Semaphore,
     answering: AtomicBool,
@@ -40,7 +41,7 @@ pub struct ResponseBody {
 /// A request that brought no answer.
 pub struct RequestFailure {
     pub error: Error,
-    /// The node may have acted on it.
+    /// Whether the node may have acted on the request.
     pub in_doubt: bool,
 }
 
@@ -76,7 +77,7 @@ impl NodeClient {
         self.send(method, path, &[(CONTENT_TYPE.as_str(), MEDIA_TYPE)], body).await
     }
 
-    /// The same for any request.
+    /// Sends any request, and returns the body of a successful response as it arrives.
     pub async fn send(
         &self,
         method: Method,
@@ -114,7 +115,7 @@ impl NodeClient {
             429 => {
                 let reason = head.headers.get("freshet-refusal-reason");
                 let is_named = |shortage: &Shortage| reason.is_some_and(|it| it == shortage.name());
-                // A proxy's 429 names none.
+                // A proxy's 429 gives no reason.
                 Refusal::Overloaded(
                     Shortage::ALL.into_iter().find(is_named).unwrap_or(Shortage::Cpu),
                 )
@@ -138,7 +139,7 @@ impl NodeClient {
         self.read_to_end(self.open(method, path, body).await?).await
     }
 
-    /// Adds the next piece of `body` to `bytes`, or says that there is none.
+    /// Adds the next piece of `body` to `bytes`. Returns `false` at the end of the body.
     pub async fn receive(
         &self,
         body: &mut ResponseBody,

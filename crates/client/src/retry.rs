@@ -59,7 +59,7 @@ impl CallBackoff {
         Self { budget, pause: timing::FIRST_RETRY_PAUSE, deadline, has_retried: false }
     }
 
-    /// Waits for the next attempt, or says that there is to be none.
+    /// Waits until the next attempt may go. Returns `false` if the call's patience has run out.
     ///
     /// A call that is still waiting for the budget at its deadline makes a last attempt anyway, so
     /// that it never fails for lack of tokens alone.

@@ -19,17 +19,18 @@ use crate::{Config, Error, timing};
 
 pub struct OwnerRouter {
     view: Arc<Mutex<Arc<RoutingTable>>>,
-    /// Ends with the router.
+    /// The task that refreshes the table. It is aborted when the router is dropped.
     _refreshing: JoinSet<Infallible>,
 }
 
-/// The cluster, as some node last described it.
+/// The nodes and the shards' owners, as some node last described them.
 #[derive(Default)]
 pub struct RoutingTable {
     config: Config,
     routes: Routes,
     /// The nodes that the client was given, then the other owners.
     nodes: Vec<(String, Arc<NodeClient>)>,
+    /// How many of `nodes` the client was given.
     given: usize,
     /// For each shard, its owner's place in `nodes`.
     owners: Vec<Option<usize>>,
@@ -60,7 +61,7 @@ impl OwnerRouter {
 }
 
 impl RoutingTable {
-    /// Sorts `things` into one group for each owner, keeping their order within a group.
+    /// Sorts `items` into one group for each owner, keeping their order within a group.
     pub fn group<T>(
         &self,
         items: impl IntoIterator<Item = T>,
@@ -78,7 +79,8 @@ impl RoutingTable {
         Some(&self.nodes[self.owner(name)?].0)
     }
 
-    /// The node to ask about `name`. It is not `failed` if any other is answering.
+    /// Picks the node for a request about `name`. It avoids `failed` if any other node is
+    /// answering.
     pub fn pick(&self, name: &StreamName, failed: Option<&Arc<NodeClient>>) -> Arc<NodeClient> {
         let fit = |link: &Arc<NodeClient>| {
             link.is_answering() && failed.is_none_or(|f| !Arc::ptr_eq(f, link))
@@ -95,7 +97,8 @@ impl RoutingTable {
         self.nodes.iter().map(|(_, link)| link)
     }
 
-    /// Prefers the given nodes, since the others may be out of this client's reach.
+    /// Picks a random node, if possible one that is `fit`. It prefers the nodes that the client was
+    /// given, since the others may be out of its reach.
     pub fn any(&self, fit: impl Fn(&Arc<NodeClient>) -> bool) -> Arc<NodeClient> {
         let rng = &mut rand::rng();
         let link = (self.links().take(self.given).filter(|link| fit(link)).choose(rng))
@@ -105,10 +108,11 @@ impl RoutingTable {
         link.expect("a client is given at least one node").clone()
     }
 
-    /// The view that follows this one, with the connections that are still of use.
+    /// Builds the table for new routes, keeping the connections that are still needed.
     fn with(&self, routes: Routes) -> Self {
         let mut nodes = self.nodes[..self.given].to_vec();
-        // Nodes behind a proxy that ends TLS may advertise plain URLs, which would bare the token.
+        // Nodes behind a proxy that ends TLS may advertise plain URLs, which would expose the
+        // token.
         let requires_tls = nodes.iter().any(|(_, link)| link.is_encrypted());
         let is_as_safe =
             |(_, link): &(String, Arc<NodeClient>)| link.is_encrypted() || !requires_tls;
@@ -137,7 +141,7 @@ async fn fetch_routes(link: &NodeClient) -> Result<Routes, Error> {
     serde_json::from_slice(&body).map_err(|error| link.mark_unreachable(error).error)
 }
 
-/// Follows the map, and tries the nodes that have failed, so that no request has to.
+/// Keeps the routing table current, and probes the nodes that have failed, so that no call has to.
 async fn refresh(shared: Arc<Mutex<Arc<RoutingTable>>>, direct: bool) -> Infallible {
     let mut probes = JoinSet::new();
     loop {

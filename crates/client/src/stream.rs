@@ -29,13 +29,14 @@ impl Stream {
     }
 
     /// Creates the stream, from a [`ContentType`] or whole [`Settings`]. It is no error if the
-    /// stream already exists just so.
+    /// stream already exists with the same settings.
     pub async fn create(&self, settings: impl Into<Settings>) -> Result<Info, Error> {
         self.describe(Op::Create(Create { settings: settings.into(), ..Create::default() })).await
     }
 
-    /// Creates the stream with the settings of `source`, and its records numbered below `before`:
-    /// by default, all that it has. None is copied. It is no error if the fork exists just so.
+    /// Creates the stream as a fork, with the settings of `source` and its records numbered below
+    /// `before`: by default, all that it has. No record is copied. It is no error if the same fork
+    /// exists already.
     pub async fn fork_from(&self, source: &StreamName, before: Option<Seq>) -> Result<(), Error> {
         fork::create(&self.cluster, &self.name, source, before).await
     }
@@ -118,7 +119,8 @@ impl Stream {
         tail::start(&self.cluster, [(self.name.clone(), from)]).map(|(_, chunk)| chunk).boxed()
     }
 
-    /// Ends the doubt about a change that cannot be sent again, if its effect shows.
+    /// Resolves a change that is in doubt and unsafe to resend, by checking whether the stream
+    /// shows its `effect`.
     async fn check_effect(&self, effect: impl FnOnce(&Info) -> bool) -> Result<Info, Error> {
         self.info().await.ok().filter(effect).ok_or(Error::UNKNOWN)
     }

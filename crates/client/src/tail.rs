@@ -45,9 +45,10 @@ struct TailCursor {
 }
 
 impl TailCursor {
-    /// Takes in what a node said, and returns what of it is news.
+    /// Moves the cursor past what a node delivered. Returns that, unless it tells the caller
+    /// nothing new.
     fn advance(&mut self, delivered: Result<Chunk, Error>) -> Option<Result<Chunk, Error>> {
-        // The position may have been taken to a later stream of the same name.
+        // After a reconnection, the name may belong to a later stream.
         let replaced = self.id.is_some_and(|id| match &delivered {
             Ok(chunk) => chunk.info.id != id,
             Err(error) => matches!(error, Error::Refused(Refusal::BeyondTail { .. })),
@@ -64,7 +65,7 @@ impl TailCursor {
     }
 }
 
-/// The streams that share one request.
+/// The tail of the streams that share one request, which is sent again after a failure.
 struct TailRequest {
     cluster: ClusterHandle,
     cursors: Vec<TailCursor>,
@@ -72,7 +73,7 @@ struct TailRequest {
     response: Option<TailResponse>,
     /// The node that was last asked.
     node: Option<Arc<NodeClient>>,
-    /// Present from a failure until the next news.
+    /// The backoff, from a failure until the next delivery.
     backoff: Option<CallBackoff>,
     final_errors: VecDeque<TailEvent>,
 }
@@ -134,7 +135,7 @@ impl TailRequest {
     }
 }
 
-/// The answer to one request, as it arrives.
+/// The response to one tail request, decoded as it arrives.
 struct TailResponse {
     node: Arc<NodeClient>,
     body: ResponseBody,

@@ -1,6 +1,7 @@
 //! jemalloc, which keeps freed pages for some seconds, unless the node is close to its limit.
 
-/// Its background threads give memory back even when every other thread is asleep.
+/// The global allocator. Its background threads return memory even when every other thread is
+/// asleep.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -16,15 +17,18 @@ mod linux {
 
     use crate::timing;
 
-    /// No huge pages: giving back any part of one splits it, so they soon save little, while Linux
-    /// goes on filling in the holes with memory that the allocator does not know it has.
+    /// jemalloc's options. Huge pages are off: returning any part of one splits it, so they soon
+    /// save little, while Linux goes on filling in the holes with memory that the allocator does
+    /// not count.
     ///
-    /// Buffers from 128 KiB come from one arena. Merges wander among threads, and would otherwise
-    /// leave their freed buffers in the arena of each.
+    /// Buffers from 128 KiB come from one arena. Compactions move among threads, and would
+    /// otherwise leave their freed buffers in the arena of each.
     #[expect(unsafe_code, reason = "jemalloc finds its options, a C string, under this name")]
     #[unsafe(export_name = "_rjem_malloc_conf")]
     static OPTIONS: &[u8; 36] = b"thp:never,oversize_threshold:131072\0";
 
+    /// Returns freed pages to the system whenever the process holds over three quarters of its
+    /// limit. Runs for ever.
     pub async fn purge_near_memory_limit(memory_bytes: usize) {
         loop {
             tokio::time::sleep(timing::CHECK_MEMORY_EVERY).await;
@@ -39,10 +43,10 @@ mod linux {
         Some(sizes.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
     }
 
-    #[expect(unsafe_code, reason = "jemalloc takes its orders through a C function")]
+    #[expect(unsafe_code, reason = "jemalloc takes its commands through a C function")]
     fn give_back_freed_pages() {
         let all_arenas = c"arena.4096.purge".as_ptr();
-        // SAFETY: the name is a C string, and this order neither reads nor writes a value.
+        // SAFETY: the name is a C string, and this command neither reads nor writes a value.
         unsafe { tikv_jemalloc_sys::mallctl(all_arenas, null_mut(), null_mut(), null_mut(), 0) };
     }
 }

@@ -22,7 +22,7 @@ use tracing::warn;
 
 use crate::timing;
 
-/// The settings of the S3 client. Starts the task that refreshes its credentials.
+/// Builds the settings of the S3 client, and starts the task that refreshes its credentials.
 pub async fn client_settings() -> AmazonS3Builder {
     let config = load_config().await;
     let mut settings = AmazonS3Builder::from_env();
@@ -52,7 +52,8 @@ async fn load_config() -> SdkConfig {
     aws_config::defaults(BehaviorVersion::latest()).region(region).load().await
 }
 
-/// `None` until the first attempt is over, and an error until one has succeeded.
+/// The latest credentials: `None` until the first attempt is over, and an error until one has
+/// succeeded.
 type RefreshResult = Option<Result<Arc<AwsCredential>, String>>;
 
 async fn keep_refreshing(latest: watch::Sender<RefreshResult>) {
@@ -74,7 +75,8 @@ async fn keep_refreshing(latest: watch::Sender<RefreshResult>) {
                 let error = format!("{error:#}");
                 let valid_for_s = expiry.map(|expiry| time_left(expiry).as_secs());
                 warn!(error, valid_for_s, "cannot get credentials for the store");
-                // Old ones are kept even past their expiry: the store is the judge of that.
+                // Old credentials are kept even past their expiry, since the store may still accept
+                // them.
                 if !matches!(*latest.borrow(), Some(Ok(_))) {
                     latest.send_replace(Some(Err(error)));
                 }

@@ -41,7 +41,8 @@ pub struct Locations {
 }
 
 impl LocationFlags {
-    /// The database and the bucket. Half of a cluster's pair must not meet half of the local one.
+    /// Fills in the defaults. Both flags or neither must be given, so that a cluster's database is
+    /// never paired with the local bucket, or the reverse.
     pub fn resolve(&self) -> anyhow::Result<Locations> {
         let (sql, store) = match (&self.sql, &self.store) {
             // The bucket's URL is logged and quoted in errors, so it must hold no secret.
@@ -87,7 +88,8 @@ pub struct ServeFlags {
     /// Threads that serve requests [default: the available cores]
     #[arg(long, env = "FRESHET_THREADS", value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// The process's memory, unless it is crowded with connections [default: half of the machine's or the container's]
+    /// The process's memory limit, which very many connections can exceed [default: half of the
+    /// machine's or the container's]
     #[arg(long, env = "FRESHET_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// This node's share of the load, against the others'. With 0 it only relays
@@ -110,14 +112,14 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
     checkpoint_every: Duration,
-    /// A stream with this much in a merge gets an object of its own
+    /// A stream with this much data in one compaction gets an object of its own
     #[arg(long, env = "FRESHET_STREAM_OBJECT_SIZE", value_name = "SIZE", default_value = "256KiB")]
     stream_object_size: ByteSize,
     /// How soon the space of deleted, expired and trimmed records is given back
     #[arg(long, env = "FRESHET_RECLAIM_WITHIN", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = period)]
     reclaim_within: Duration,
-    /// The time between searches of the bucket for objects that nothing refers to
+    /// The time between garbage collection sweeps for objects that nothing refers to
     #[arg(long, env = "FRESHET_SWEEP_EVERY", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = period)]
     sweep_every: Duration,
@@ -135,7 +137,8 @@ impl ServeFlags {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
 
-    /// `clients` and `peers` are the addresses that the listeners got.
+    /// Builds the node's configuration. `clients` and `peers` are the addresses that the listeners
+    /// got.
     pub fn config(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<NodeConfig> {
         ensure!(
             self.advertise.is_some() || !peers.ip().is_unspecified(),

@@ -1,4 +1,4 @@
-//! Listening sockets that can take a crowd.
+//! Listening sockets, set up for very many connections.
 
 use std::io;
 use std::net::SocketAddr;
@@ -7,10 +7,11 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
-/// When a node dies, all of its clients come to the others at once. The kernel may cap this.
+/// The length of the accept queue, which the kernel may cap. When a node dies, all of its clients
+/// connect to the others at once.
 const BACKLOG: u32 = 65_535;
 
-/// `flag` is the one that chose the address, for the advice.
+/// Listens on `address`. An error names `flag`, the flag that sets the address.
 pub fn listen(address: SocketAddr, flag: &str) -> anyhow::Result<TcpListener> {
     bind(address)
         .with_context(|| format!("cannot listen on {address} (choose another with {flag})"))
@@ -23,7 +24,8 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Each connection is a file, and the usual soft limit of 1,024 is only there for `select`.
+/// Raises the limit on open files to its maximum. Each connection is a file, and the usual soft
+/// limit of 1,024 exists only for programs that use `select`.
 pub fn use_all_allowed_files() {
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {

@@ -23,7 +23,7 @@ impl LogFormat {
             .with_default_directive(LevelFilter::INFO.into())
             .from_env_lossy();
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
-        // Libraries' details include request headers and the parameters of statements, so secrets.
+        // Libraries' debug logs include request headers and SQL parameters, which hold secrets.
         let without_secrets = Targets::new()
             .with_target("freshet", LevelFilter::TRACE)
             .with_target("aws_", LevelFilter::ERROR)

@@ -77,7 +77,8 @@ fn main() -> ExitCode {
     }
 }
 
-/// For `freshet --server URL ls`, clap would suggest the node's flag that is spelt most like it.
+/// Replaces the tip for a misplaced flag, as in `freshet --server URL ls`. Otherwise clap would
+/// suggest the flag of `serve` that is spelt most like it.
 fn with_better_tip(error: clap::Error) -> clap::Error {
     let Some(ContextValue::String(flag)) = error.get(ContextKind::InvalidArg) else { return error };
     let comes_first = std::env::args_os()

@@ -1,4 +1,4 @@
-//! One node's life as a process: start, join, serve, and leave without a client noticing.
+//! `freshet serve`: starts a node, joins the cluster, serves, and leaves without a client noticing.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(run_node(flags));
-    // Nothing that is still running was promised to anybody.
+    // No task that is still running holds acknowledged data, so none is waited for.
     runtime.shutdown_background();
     outcome
 }
@@ -90,7 +90,7 @@ async fn join(
     config: NodeConfig,
 ) -> anyhow::Result<Node> {
     let host = Host::new(RealMachine::with_thread_pools(threads)?);
-    // The store's connections belong to the lane on which it is opened.
+    // The store's connections run on the thread pool on which it is opened.
     let sql = locations.sql.clone();
     let store = async move { store::open(&locations, StoreUser::Node).await };
     let (store, bucket_name) = host.spawn(ThreadPool::Store, store).await?;

@@ -11,9 +11,10 @@ use object_store::aws::AmazonS3ConfigKey;
 use crate::flags::Locations;
 use crate::{aws, bucket_name, timing};
 
+/// Who is opening the store.
 #[derive(Clone, Copy, PartialEq)]
 pub enum StoreUser {
-    /// For a command, which leaves the upkeep of a directory to the nodes.
+    /// A one-off command, which leaves the maintenance of a directory to the nodes.
     Command,
     Node,
 }

@@ -1,4 +1,4 @@
-//! `freshet key` and `freshet token`. Nodes get only the public keys, so no node can mint a token.
+//! `freshet key` and `freshet token`. Nodes get only the public keys, so no node can sign a token.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
@@ -115,7 +115,8 @@ impl TokenFlags {
     }
 }
 
-/// Its ID is its thumbprint, so the private key alone is enough to mint a token.
+/// The public key for a private one. Its ID is its thumbprint, so signing needs only the private
+/// key.
 fn public_half(key: &EncodingKey) -> anyhow::Result<Jwk> {
     let mut jwk = Jwk::from_encoding_key(key, Algorithm::EdDSA)
         .context("give --signing-key an Ed25519 key, as `freshet key new` makes")?;
@@ -123,7 +124,7 @@ fn public_half(key: &EncodingKey) -> anyhow::Result<Jwk> {
     Ok(jwk)
 }
 
-/// No message repeats the path, since it is an easy slip to give the key itself in its place.
+/// No error message repeats the path, since a user may give the key itself in its place by mistake.
 impl SigningKey {
     fn create(&self) -> anyhow::Result<EncodingKey> {
         let key = Ed25519KeyPair::generate()?.to_pkcs8v1()?;
@@ -154,7 +155,7 @@ impl TrustedKeys {
         }
     }
 
-    /// By renaming, so that a node never reads half of it.
+    /// Replaces the file by a rename, so that a node never reads half of it.
     fn write(&self, set: &JwkSet) -> anyhow::Result<()> {
         let path: &Path = &self.auth_keys;
         let draft = path.with_added_extension("new");

@@ -1,8 +1,9 @@
-//! The chain of claims: the bucket's record of which incarnation of which database may use it.
+//! Bucket claims, which record which incarnation of which database may use the bucket.
 //!
-//! Claims are numbered from 1 without gaps, are written with `If-None-Match`, and are never changed
-//! or deleted. So a generation is a fencing token: one GET shows whether a later one exists. And a
-//! claim has a nonce, so another GET shows whether this is the bucket in which it was made.
+//! Claims form a chain. Their generations count from 1 without gaps, and each is written with
+//! `If-None-Match` and never changed or deleted. So a generation is a fencing token: one GET shows
+//! whether a later one exists. A claim also has a nonce, so another GET shows whether this is the
+//! bucket in which it was made.
 
 use freshet_core::Generation;
 use freshet_core::codec::Versioned;
@@ -11,7 +12,7 @@ use freshet_meta::BucketClaim;
 use crate::store::retrying::READS_BEFORE_DAMAGE;
 use crate::{Put, RetryingStore, StorePriority, frame, keys};
 
-/// The end of the chain.
+/// The newest generation in the chain, and the claim that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LastClaim {
     pub generation: Generation,
@@ -19,7 +20,8 @@ pub struct LastClaim {
     pub claim: Option<BucketClaim>,
 }
 
-/// Adds the claim to the chain, unless its generation is taken. Only reading it back shows which.
+/// Adds the claim to the chain, unless its generation is taken. Call [`is_in`] to learn the
+/// outcome: a retried write cannot tell its own earlier attempt from a rival's.
 pub async fn create(bucket: &RetryingStore, claim: BucketClaim) {
     let mut body = Vec::new();
     frame::write(&mut body, |payload| payload.extend(claim.to_bytes()));
@@ -27,11 +29,12 @@ pub async fn create(bucket: &RetryingStore, claim: BucketClaim) {
     bucket.with_priority(StorePriority::Recovery).put(&key, &[body.into()], Put::IfAbsent).await;
 }
 
+/// Whether the bucket holds exactly this claim at its generation.
 pub async fn is_in(bucket: &RetryingStore, claim: BucketClaim) -> bool {
     read(bucket, claim.generation).await.is_some_and(|found| found.claim == Some(claim))
 }
 
-/// Whether the chain goes on beyond `generation`.
+/// Whether the bucket holds a generation after `generation`.
 pub async fn is_superseded(bucket: &RetryingStore, generation: Generation) -> bool {
     read(bucket, generation + 1).await.is_some()
 }
@@ -46,7 +49,7 @@ pub async fn last(bucket: &RetryingStore, known: BucketClaim) -> LastClaim {
 }
 
 async fn read(bucket: &RetryingStore, generation: Generation) -> Option<LastClaim> {
-    // A failover waits for this, so it does not queue behind the log's reads and fences.
+    // A failover waits for this read, so it must not queue behind WAL recovery's reads and fences.
     let (bucket, key) = (bucket.with_priority(StorePriority::Load), keys::claim(generation));
     for _ in 0..READS_BEFORE_DAMAGE {
         if let Some(payload) = frame::read(&bucket.get(&key, 0).await?) {

@@ -1,9 +1,11 @@
-//! Finding the objects that nothing refers to, and that no future commit can.
+//! Garbage collection: finds *orphans*, the objects that nothing refers to and no future commit
+//! can.
 //!
-//! A node deletes what its own commits let go of. The sweeps here find what was left behind: by a
-//! crash, a seal, or a request that landed after its sender had given up. Each lists first and
-//! judges afterwards, so whatever it sees was written before the state that it is judged by. Keys
-//! are never used again, so a deletion is still right however late it lands.
+//! A node deletes the objects that its own commits release. The sweeps here find the rest: what was
+//! left by a crash, a seal, or a request that landed after its sender had given up. A sweep lists
+//! the bucket first and reads the metadata afterwards, so every listed object is older than the
+//! metadata that it is checked against. Keys are never reused, so a deletion is safe however late
+//! it lands.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,17 +19,20 @@ use crate::lsm::{Manifest, RunReader, Scan};
 use crate::markers::ProgressMarker;
 use crate::{ListedObject, Put, ReadError, RetryingStore, StorePriority};
 
-/// All that is in the bucket, but for stream objects.
+/// A listing of the bucket's markers, WAL slots and run objects. Each shard's owner lists that
+/// shard's stream objects, with [`list_stream_objects`].
 pub struct Inventory {
     pub markers: Vec<ProgressMarker>,
     slots: Vec<ListedObject>,
     runs: Vec<ListedObject>,
 }
 
+/// What a sweep has found to remove, by key.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Orphans {
     pub delete: Vec<String>,
-    /// The last slots of finished logs that still hold records. They become fences.
+    /// The last slots of finished WALs, if they still hold records. They are overwritten with empty
+    /// objects, and remain as fences.
     pub empty: Vec<String>,
 }
 
@@ -43,7 +48,8 @@ impl Inventory {
         self.slots.iter().chain(&self.runs).map(|listed| listed.bytes).sum()
     }
 
-    /// `ledger` has everything and was taken after the inventory, and `map` is no older than that.
+    /// Finds the orphans among the listed objects. `snapshot` must be complete and taken after the
+    /// inventory, and `map` must be at least as recent as `snapshot`.
     pub fn orphans(&self, snapshot: &MetadataSnapshot, map: &ClusterMap) -> Orphans {
         let mut orphans = Orphans::default();
         self.find_orphaned_slots(snapshot, map, &mut orphans);
@@ -87,9 +93,10 @@ impl Inventory {
                 orphans.delete.extend(slots.iter().filter(|(slot, _)| *slot < row.trim).map(key));
                 continue;
             }
-            // The last slots stop a writer that wakes up next year, so they are kept for ever. Two
-            // windows of them, since a sealer that misread an object, and lost, may have fenced up to
-            // one window further. A listing that is older than the fences only keeps more.
+            // The last slots fence out a writer that resumes at any later time, so they are kept
+            // for ever. Two windows are kept, since a recovery that misread an object, and then
+            // lost the race to commit, may have fenced up to one window further. A listing that is
+            // older than the fences only keeps more.
             let kept = 2 * usize::from(log.window);
             let (obsolete, last) = slots.split_at(slots.len().saturating_sub(kept));
             orphans.delete.extend(obsolete.iter().map(key));
@@ -103,6 +110,7 @@ impl Orphans {
         self.delete.len() + self.empty.len()
     }
 
+    /// Deletes or empties the orphans.
     pub async fn clear(&self, bucket: &RetryingStore) {
         let bucket = bucket.with_priority(StorePriority::GarbageCollection);
         bucket.delete(&self.delete).await;
@@ -112,7 +120,7 @@ impl Orphans {
     }
 }
 
-/// The stream objects of the shard with this range.
+/// Lists the stream objects of the shard with this range.
 pub async fn list_stream_objects(bucket: &RetryingStore, range: HashRange) -> Vec<ListedObject> {
     let start = format!("{}{}", keys::STREAMS, range.start);
     let end = format!("{}{}{}", keys::STREAMS, range.last, keys::END);
@@ -120,10 +128,11 @@ pub async fn list_stream_objects(bucket: &RetryingStore, range: HashRange) -> Ve
     bucket.list(keys::STREAMS, start.as_str()..end.as_str()).await
 }
 
-/// Those of a shard's stream objects that are orphans.
+/// Finds the orphans among a shard's `listed` stream objects.
 ///
-/// `owner` held the shard, with this manifest, at some moment after the listing; and `floor` was
-/// its floor before the listing. Whatever anybody else wrote, no commit of theirs can follow.
+/// `owner` must have held the shard, with this manifest, at some moment after the listing, and
+/// `floor` must be its [floor](crate::ObjectIdAllocator::floor) from before the listing. Then only
+/// `owner` can still commit a listed object, and only one with a serial of `floor` or more.
 pub async fn orphaned_stream_objects(
     run_reader: &RunReader,
     seed: HashSeed,

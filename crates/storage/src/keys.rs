@@ -17,17 +17,17 @@ pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
 
-/// An empty object that is written to see whether the store works. There are many, to be drawn at
-/// random, since some stores take only one write a second for a key.
+/// The key of an empty object that is written to test whether the store works. It is one of many,
+/// chosen at random, since some stores take only one write a second for a key.
 pub(crate) fn probe(random: u64) -> String {
     format!("probes/{}", random % 1024)
 }
 
-/// Sorts after every key.
+/// A string that sorts after every key.
 pub(crate) const END: &str = "~";
 
-/// One node epoch's write-ahead log. The window is in its keys because the collector must know how
-/// many slots to keep long after the cluster map has forgotten the node.
+/// The keys of one node epoch's write-ahead log. They include the window, because garbage
+/// collection must know how many slots to keep long after the cluster map has forgotten the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WalKeys {
     pub node: NodeEpoch,

@@ -1,5 +1,9 @@
-//! What lives in the bucket, in the order in which a record passes through it: the write-ahead
-//! log, checkpoints, runs and stream objects, and at last the collector.
+//! Everything that Freshet keeps in the bucket: a write-ahead log, and an LSM tree for each shard.
+//!
+//! A record is first written to its node's [`wal`]. A [checkpoint](lsm::checkpoint) later sorts it
+//! into a run of its shard's [`lsm`] tree, and [compaction](lsm::compaction) combines runs. [`gc`]
+//! finds the objects that are left over. [`markers`] and [`claim`] guard the bucket against a stale
+//! or copied database. Requests go through [`RetryingStore`], and [`keys`] has the bucket's layout.
 
 pub mod claim;
 mod compression;

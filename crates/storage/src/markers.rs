@@ -1,9 +1,10 @@
-//! Marks: the bucket's own record of how far the database has been.
+//! Progress markers: small objects that record how far the metadata database has advanced.
 //!
-//! A database that was lost, or restored from an old backup, would call live objects garbage and
-//! give shards to the wrong nodes. So a node leaves a mark before it uses a new epoch, its own or a
-//! shard's, and before it deletes anything; and whoever starts, sweeps, or [claims](crate::claim) the
-//! bucket checks all marks. All that the check needs is in the keys, so it takes one listing.
+//! A database that was lost, or restored from an old backup, would treat live objects as garbage
+//! and give shards to the wrong nodes. So a node writes a marker before it uses a new node epoch or
+//! shard epoch, and before it deletes anything. A node checks the database against all markers
+//! before it starts, sweeps or [claims](crate::claim) the bucket. All that the check needs is in
+//! the markers' keys, so it takes one listing.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -17,18 +18,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Put, RetryingStore, StorePriority, keys};
 
+/// How far one node has seen the database advance. Its `Display` form is its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProgressMarker {
-    /// Of the claim under which it was made.
+    /// The generation of the bucket claim under which the marker was written.
     pub generation: Generation,
     pub node: NodeEpoch,
+    /// How many commits the node had made.
     pub commits: u64,
+    /// How far the node had read the command log.
     pub position: LogPosition,
-    /// Of the command log up to `position`, which a restored database can reach again by itself.
+    /// The fingerprint of the command log up to `position`. A restored database can reach the same
+    /// position again with other commands, and then only this differs.
     pub fingerprint: Fingerprint,
 }
 
-/// A mark's body: its node's tables by shard, for whoever has to rebuild a lost database.
+/// A marker's contents: the node's tables by shard, for an operator who has to rebuild a lost
+/// database.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct MarkerBody(pub Vec<(NameHash, Bytes)>);
 
@@ -54,7 +60,8 @@ impl ProgressMarker {
         Some(Self { generation, node, commits, position, fingerprint })
     }
 
-    /// Take the listing before the ledger that it is checked against.
+    /// Lists all markers. Call this before taking the snapshot that they are checked against, or a
+    /// marker written in between would make a sound database look stale.
     pub async fn list(bucket: &RetryingStore) -> Vec<Self> {
         let listed = bucket.with_priority(StorePriority::Recovery).list_all(keys::MARKERS).await;
         listed.iter().filter_map(|marker| Self::parse(&marker.key)).collect()
@@ -67,29 +74,32 @@ impl ProgressMarker {
             .await;
     }
 
-    /// Whether the store refuses to replace this mark, which has been saved, when asked not to.
+    /// Tests that the store honours `If-None-Match`, on which fencing depends, by writing this
+    /// marker again. The marker must have been saved already.
     pub async fn is_safe_from_overwriting(&self, bucket: &RetryingStore) -> bool {
         !bucket.put(&self.to_string(), &[MarkerBody::default().to_bytes()], Put::IfAbsent).await
     }
 
-    /// Whether any database that passes this mark also passes `other`, which is of the same node.
+    /// Whether this marker makes `other` redundant: both are from one node, and any database that
+    /// passes this one passes `other` too.
     pub fn covers(&self, other: &Self) -> bool {
         let is_as_far = self.commits >= other.commits && self.position >= other.position;
         let is_later = self.generation > other.generation;
         self.node == other.node && (is_later || self.generation == other.generation && is_as_far)
     }
 
-    /// Whether the database has lost none of what this mark records. `map` is as far on as `ledger`.
+    /// Whether the database has all the progress that this marker records. `map` must be at least
+    /// as recent as `snapshot`.
     pub fn is_passed_by(&self, snapshot: &MetadataSnapshot, map: &ClusterMap) -> bool {
         match self.generation.cmp(&snapshot.generation()) {
-            // The database passed this mark when it made its claim, or else nobody acted on it.
+            // The database passed this marker when it made its claim, or else nobody acted on it.
             Ordering::Less => true,
             Ordering::Equal => {
                 self.position <= snapshot.end
                     && snapshot.epoch(self.node).is_none_or(|row| self.commits <= row.commits)
                     && !map.has_diverged_from(self.position, self.fingerprint)
             }
-            // Another incarnation has used the bucket since.
+            // Another incarnation of the database has claimed the bucket since.
             Ordering::Greater => false,
         }
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use freshet_core::{NodeEpoch, ObjectId};
 use parking_lot::Mutex;
 
+/// The source of one node epoch's object IDs, whose serials only rise.
 pub struct ObjectIdAllocator {
     node: NodeEpoch,
     state: Mutex<AllocatorState>,
@@ -13,11 +14,12 @@ pub struct ObjectIdAllocator {
 
 struct AllocatorState {
     next: u64,
-    /// Where each open lease began.
+    /// The first serial of each open lease.
     leases: BTreeSet<u64>,
 }
 
-/// The right to write objects and commit them. Hold it until the commit is settled.
+/// The right to write objects and commit them. While it is held, garbage collection spares those
+/// objects, so hold it until the commit's outcome is known.
 pub struct ObjectIdLease {
     object_ids: Arc<ObjectIdAllocator>,
     start: u64,
@@ -28,8 +30,9 @@ impl ObjectIdAllocator {
         Self::starting_at(node, 0)
     }
 
-    /// For writing a sealed node's last checkpoint. The objects are named as that node's, above
-    /// any floor of its own, so they are safe for exactly as long as the seal is unfinished.
+    /// An allocator for the last checkpoint of a sealed node. The objects get that node's epoch,
+    /// and serials above any floor of its own. So garbage collection spares them for exactly as
+    /// long as the seal is unfinished.
     pub fn on_behalf_of(node: NodeEpoch, random: u64) -> Arc<Self> {
         Self::starting_at(node, 1 << 63 | random >> 2)
     }
@@ -46,12 +49,12 @@ impl ObjectIdAllocator {
         Arc::new(ObjectIdLease { object_ids: self.clone(), start })
     }
 
-    /// Every object so far has a lower serial.
+    /// A serial above that of every object allocated so far.
     pub fn ceiling(&self) -> u64 {
         self.state.lock().next
     }
 
-    /// Objects with lower serials have been committed already, or never will be.
+    /// The serial below which every object has been committed already, or never will be.
     pub fn floor(&self) -> u64 {
         let state = self.state.lock();
         state.leases.first().copied().unwrap_or(state.next)

@@ -33,7 +33,7 @@ impl ShardVerification {
     }
 }
 
-/// Fails with [`ReadError::Gone`] if a merge gets in the way.
+/// Fails with [`ReadError::Gone`] if a compaction gets in the way.
 pub async fn shard(
     run_reader: &RunReader,
     seed: HashSeed,
@@ -65,7 +65,7 @@ async fn check(
         Origin::Earlier => verification.problems.push(format!("{name} was never created")),
     }
     // A fork's earlier records are its source's to show, and a source may have gaps between
-    // anchors.
+    // fork references.
     let (kept, own) = (head.kept(), head.fork_point()..head.next);
     let kept_from =
         |from| kept.within(&(from..own.end)).next().map_or(own.end.max(from), |it| it.start);

@@ -1,4 +1,4 @@
-//! What a merge holds in memory, and what it leaves there.
+//! What a compaction holds in memory, and what it leaves there.
 
 use std::ops::Range;
 use std::sync::Arc;

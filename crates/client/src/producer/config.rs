@@ -12,24 +12,24 @@ pub struct ProducerConfig {
     pub content_type: ContentType,
     /// Create the streams that do not exist, with this expiry.
     pub or_create: Option<Expiry>,
-    /// For the streams that it creates.
+    /// The retention of the streams that the producer creates.
     pub retention: Option<Retention>,
     /// How long a record waits for others to share its request.
     pub linger: Duration,
     /// How many calls may be in flight to one node. Records queue behind them, and then go together.
     pub max_in_flight: usize,
-    /// A call that takes longer shows a backlog at its node, and fewer are then kept in flight. It
-    /// should be well above an append's usual latency.
+    /// The latency beyond which a call shows a backlog at its node, so that fewer are kept in
+    /// flight. It should be well above an append's usual latency.
     pub slow_call: Duration,
-    /// How much may be unacknowledged before [`Producer::append`] waits.
+    /// How many bytes may be unacknowledged before [`crate::Producer::append`] waits.
     pub buffer_bytes: u32,
-    /// Once a record has failed, fail every later one until [`Producer::flush`] has reported it,
-    /// so that none is stored behind a hole.
+    /// Once a record has failed, fail every later one until [`crate::Producer::flush`] has reported
+    /// it, so that none is stored after a gap.
     pub halt_on_failure: bool,
 }
 
 impl ProducerConfig {
-    /// For streams of this type, which must exist.
+    /// The defaults for streams of this type, which must exist already.
     pub fn of(content_type: ContentType) -> Self {
         Self {
             content_type,

@@ -1,8 +1,9 @@
-//! The task behind a producer: sorts records into outboxes, and turns outboxes into calls.
+//! The task behind a producer: sorts records into a queue for each stream, and sends those in batch
+//! calls.
 //!
 //! Each node has a window of calls in flight, like Kafka's `max.in.flight.requests.per.connection`.
-//! What queues behind a full window is only the names of streams. Their records stay in the outboxes
-//! until a call has room for them, so the longer a node takes, the more streams share a call and
+//! Only the names of streams wait behind a full window. Their records stay in the stream queues
+//! until a call has room for them. So the longer a node takes, the more streams share a call and
 //! the more records share an append: a backlog makes records cheaper.
 
 use std::collections::hash_map::Entry;
@@ -25,7 +26,8 @@ use crate::Error;
 use crate::batch::send_to_owner;
 use crate::cluster::ClusterHandle;
 
-/// A call takes no more once it has this much. Several small ones keep more of a node's cores busy.
+/// The items and the bytes at which a call is full. Several small calls keep more of a node's cores
+/// busy than one large one.
 const CALL_ITEMS: usize = 1024;
 const CALL_BYTES: usize = 1 << 20;
 
@@ -51,9 +53,10 @@ pub struct Dispatcher {
     id: ProducerId,
     next_epoch: u64,
     stream_queues: HashMap<StreamName, StreamQueue>,
-    /// Every outbox that has something to send is among these, or in a destination's queue.
+    /// The streams that wait for the linger timer. Every stream with something to send is here, or
+    /// in a destination's queue.
     lingering: Vec<StreamName>,
-    /// Only those that have a call in flight.
+    /// The nodes that have a call in flight.
     destinations: HashMap<OwnerUrl, Destination>,
     calls: JoinSet<SettledCall>,
 }
@@ -174,7 +177,7 @@ impl Dispatcher {
 
     fn finish(&mut self, SettledCall { owner, took, items, results }: SettledCall) {
         for (Item { name, op }, result) in items.into_iter().zip(results) {
-            // The outbox that sent the append may have failed since.
+            // The queue that sent the append may have failed, and been replaced, since.
             if let Op::Append(Append { stamp: Some(stamp), .. }) = op
                 && let Entry::Occupied(mut stream_queue) = self.stream_queues.entry(name)
                 && stream_queue.get().epoch == stamp.epoch

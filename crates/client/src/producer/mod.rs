@@ -23,13 +23,15 @@ use self::dispatcher::Dispatcher;
 use crate::Error;
 use crate::cluster::ClusterHandle;
 
-/// What a waiting record costs besides its bytes, if it has a stream to itself.
+/// The memory charged for a queued record besides its body: enough for a stream queue of its own.
 const RECORD_OVERHEAD_BYTES: usize = 1024;
 
-/// Cheap to clone. When the last clone is dropped, what it has taken is still sent.
+/// Appends records to any number of streams, each exactly once and in order. Cheap to clone.
+/// Records that are queued when the last clone is dropped are still sent.
 #[derive(Clone)]
 pub struct Producer {
-    /// Bounded by the buffer, in which each record has room before it is sent here.
+    /// The channel to the dispatcher. It is bounded in effect, since each record first takes a
+    /// share of the buffer.
     records: mpsc::UnboundedSender<(StreamName, QueuedRecord)>,
     buffer: Arc<ProducerBuffer>,
     json: bool,

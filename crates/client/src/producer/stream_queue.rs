@@ -1,6 +1,6 @@
 //! One stream's unsettled records: what may be sent next, and what each answer means.
 //!
-//! An outbox lasts only while it has records, and each has a producer epoch above all before it. So
+//! A queue lasts only while it has records, and each gets a producer epoch above all before it. So
 //! counters can start at 0 every time, and a producer keeps nothing about a stream that is idle.
 
 use std::collections::VecDeque;
@@ -11,21 +11,23 @@ use freshet_core::stream::{Answer, Refusal};
 use super::buffer::{QueuedRecord, ReceiptSender};
 use crate::Error;
 
-/// A stream remembers the numbers of this many of a producer's appends, so a retry gets its own.
+/// The most appends in flight to one stream. A stream remembers the record numbers of this many of
+/// a producer's appends, so a retry is told its original numbers.
 const WINDOW: usize = 32;
-/// An append takes no more records once it has this much.
+/// The size at which an append takes no more records.
 const APPEND_BYTES: usize = 256 << 10;
 
 pub struct StreamQueue {
     pub epoch: u64,
-    /// Not yet part of an append.
+    /// The records that are not yet part of an append.
     records: Vec<QueuedRecord>,
-    /// From the oldest append that is not settled, whose counter is `front`.
+    /// The appends from the oldest that is not settled, whose counter is `front`.
     appends: VecDeque<PendingAppend>,
     front: u64,
 }
 
-/// An append's records are fixed for good, as its counter stands for them.
+/// An append that has a counter. Its records never change, since the stream deduplicates by
+/// counter.
 struct PendingAppend {
     bodies: Bodies,
     waiters: Vec<ReceiptSender>,
@@ -33,16 +35,16 @@ struct PendingAppend {
 }
 
 enum AppendState {
-    /// `leading` says that every earlier append had been acknowledged by then.
+    /// In flight. `leading` says that every earlier append had been acknowledged when it was sent.
     Sent {
         leading: bool,
     },
-    /// It arrived before its predecessor, and goes again once that is acknowledged.
+    /// Refused for arriving before its predecessor. It is sent again once that is acknowledged.
     OutOfOrder,
-    /// It is to go with the next call that has room.
+    /// Waiting for the next call that has room.
     Due,
     Stored,
-    /// Counts only at the front, since an earlier append may yet succeed.
+    /// Failed. This takes effect only at the front, since an earlier append may yet succeed.
     Failed(Error),
 }
 
@@ -106,7 +108,8 @@ impl StreamQueue {
         Some(self.appends.len() - 1)
     }
 
-    /// Takes the result of the append with this counter. After a failure the outbox is empty.
+    /// Takes the result of the append with this counter. Once the oldest append has failed, all
+    /// later records fail too, and the queue is empty.
     pub fn answer(&mut self, counter: u64, result: Result<Answer, Error>) {
         let append = &mut self.appends[(counter - self.front) as usize];
         append.state = match result {
@@ -178,7 +181,7 @@ mod tests {
         std::iter::from_fn(|| queue.next_append()).map(|(counter, _)| counter).collect()
     }
 
-    /// An outbox with `N` appends of one record in flight.
+    /// A queue with `N` appends of one record in flight.
     fn flying<const N: usize>() -> (StreamQueue, [Receipt; N]) {
         let mut queue = StreamQueue::new(0);
         let receipts = std::array::from_fn(|counter| {

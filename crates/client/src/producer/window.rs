@@ -12,7 +12,8 @@ use super::ProducerConfig;
 const MIN_LIMIT: usize = 2;
 
 pub struct CallWindow {
-    /// A call counts until it is settled, so that its retries hold back new calls.
+    /// The calls in flight. A call counts until it is settled, so that its retries hold back new
+    /// calls.
     in_flight: usize,
     limit: usize,
     max_limit: usize,

@@ -16,9 +16,10 @@ use super::input;
 use super::output::{count, progress};
 use super::streams::{SettingsFlags, StreamFlags};
 
-/// Records that have been read and wait for room in the producer.
+/// How many records are read ahead while the producer's buffer is full.
 const READ_AHEAD: usize = 64;
-/// More than a producer's buffer holds, so that the buffer is what sets the pace.
+/// The most receipts that are awaited. It is more than a producer's buffer holds, so that the
+/// buffer sets the pace.
 const UNSETTLED: usize = 1 << 17;
 
 #[derive(Args)]
@@ -40,7 +41,7 @@ pub struct AppendFlags {
 #[derive(Default)]
 struct StoredPrefix {
     records: u64,
-    /// Other writers' records may lie among them.
+    /// The range of their record numbers. Other writers' records may lie among them.
     numbers: Option<Range<Seq>>,
 }
 
@@ -50,7 +51,7 @@ pub async fn append(
     let (name, client) = (&flags.name, flags.connection.open().await?);
     let stream = client.stream(name.as_str())?;
     let found = match stream.info().await {
-        // A token that may only write learns of the stream in this way too.
+        // A token that may only write is refused `info`, but `create` describes the stream too.
         Err(Error::Refused(Refusal::NotFound) | Error::Rejected { status: 403, .. }) if create => {
             stream.create(settings.settings()).await
         }

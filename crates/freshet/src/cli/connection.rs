@@ -36,7 +36,7 @@ pub struct CommonConnectionFlags {
 }
 
 impl CommonConnectionFlags {
-    /// Not parsed with the flags, whose errors repeat what they were given.
+    /// Parses the token. This is not left to clap, whose errors would print it.
     pub fn token(&self) -> Result<Option<Token>> {
         Ok(self.token.as_deref().filter(|text| !text.is_empty()).map(str::parse).transpose()?)
     }

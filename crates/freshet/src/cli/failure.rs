@@ -33,7 +33,8 @@ impl FailureCode {
 }
 
 impl CommandFailure {
-    /// A port that speaks TLS, called without it, fails in several ways that are like any other's.
+    /// The failure when no node answered. The advice mentions https://, since a plain request to a
+    /// TLS port fails in ways that look like any other broken connection.
     pub fn unanswered(why: &str, flag: &str) -> Self {
         if why.contains("certificate") {
             let advice = "check the URL's host, and name its authority with --ca";
@@ -65,7 +66,7 @@ impl CommandFailure {
     }
 }
 
-/// The client's own words are for those who call it. These name commands and flags.
+/// Rewrites the client library's errors as advice that names commands and flags.
 impl From<Error> for CommandFailure {
     fn from(error: Error) -> Self {
         match error {
@@ -122,7 +123,7 @@ impl<T> About<T> for Result<T, Error> {
 }
 
 pub fn report(error: &anyhow::Error) -> ExitCode {
-    // Whoever read the output has seen enough, as `head` does.
+    // The reader of the output has closed the pipe, as `head` does, which is no failure.
     if error.downcast_ref().is_some_and(|e: &io::Error| e.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }

@@ -8,7 +8,7 @@ use freshet_client::Bodies;
 use serde_json::value::RawValue;
 
 const MAX_BYTES: usize = Bodies::MAX_RECORD_BYTES;
-/// A value, and as much white space before it.
+/// The most input read for one JSON value: the largest record, and as much white space before it.
 const ALLOWANCE_BYTES: usize = 2 * MAX_BYTES;
 
 /// Gives `take` each line with its newline, so that the records end to end are the input again.
@@ -23,7 +23,7 @@ pub fn lines(mut input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> 
     }
 }
 
-/// The same for JSON values, however they are spread over lines.
+/// Gives `take` each JSON value, however the values are spread over lines.
 pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> anyhow::Result<()> {
     let allowance = Cell::new(ALLOWANCE_BYTES);
     let parser =
@@ -33,7 +33,7 @@ pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> any
         let value: Box<str> = match value {
             Ok(value) if value.get().len() <= MAX_BYTES => value.into(),
             Err(error) if error.is_io() && !spent => bail!("cannot read the input: {error}"),
-            Err(error) if !spent => bail!("this stream takes only JSON; mend the input: {error}"),
+            Err(error) if !spent => bail!("this stream takes only JSON; fix the input: {error}"),
             _ => {
                 bail!("a value is larger than a record's 8 MiB; split it, perhaps with `jq '.[]'`")
             }
@@ -45,7 +45,8 @@ pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> any
     Ok(())
 }
 
-/// Fails once the allowance is spent, so that an endless value does not fill the memory.
+/// A reader that fails once its allowance is spent, so that an endless value does not fill the
+/// memory.
 struct LimitedReader<'a, R> {
     input: R,
     allowance: &'a Cell<usize>,

@@ -18,7 +18,7 @@ pub use self::output::print_completions;
 
 #[derive(Subcommand)]
 pub enum ClientCommand {
-    /// Create a stream, unless it exists just so
+    /// Create a stream, unless it exists with the same settings
     Create(streams::CreateFlags),
     /// Append standard input to a stream: each line or JSON value is a record, stored exactly once
     #[command(override_usage = "COMMAND | freshet append [OPTIONS] <NAME>")]
@@ -30,7 +30,7 @@ pub enum ClientCommand {
     Tail {
         #[command(flatten)]
         flags: read::ReadFlags,
-        /// Changes nothing, and is there for fingers that type `tail -f`
+        /// Ignored, and accepted for those who are used to `tail -f`
         #[arg(short = 'f', long = "follow", hide = true)]
         _follow: bool,
     },

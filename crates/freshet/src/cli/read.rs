@@ -44,7 +44,7 @@ fn since(text: &str) -> Result<Timestamp, &'static str> {
 
 pub async fn read(flags: ReadFlags) -> anyhow::Result<()> {
     let chunks = flags.stream.open().await?.replay(flags.start().unwrap_or(Start::Oldest));
-    // Anywhere but in a file, the records may be on their way to the terminal that has the bar.
+    // Show a bar only when writing to a file. Otherwise the records may reach the same terminal.
     let bar = if fstat(stdout()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) {
         progress("{wide_bar} {human_pos} of {human_len} records, {eta} left", None)
     } else {
@@ -116,13 +116,13 @@ fn records(chunk: &Chunk) -> impl Iterator<Item = PrintedRecord<'_>> {
 }
 
 impl PrintedRecord<'_> {
-    /// On one line. In valid JSON a line can break only where that means nothing.
+    /// Writes a JSON record on one line. In valid JSON, line breaks are only white space.
     fn write_value(&self, out: &mut impl Write) -> io::Result<()> {
         let lines = self.body.split(|byte| matches!(byte, b'\n' | b'\r'));
         lines.map(<[u8]>::trim_ascii).try_for_each(|line| out.write_all(line))
     }
 
-    /// With the names that a read with `format=records` uses.
+    /// Writes the record as a JSON object, with the field names of a read with `format=records`.
     fn write_described(&self, out: &mut impl Write, json: bool) -> io::Result<()> {
         write!(out, r#"{{"seq":{},"timestamp_ms":{},"#, self.number, self.timestamp.0)?;
         match str::from_utf8(self.body) {

@@ -14,7 +14,7 @@ use super::connection::ConnectionFlags;
 use super::failure::About;
 use super::output::{OutputFormat, count, progress, table, time};
 
-/// `rm` deletes this many with one call.
+/// How many streams `rm` deletes with one call.
 const DELETES_AT_ONCE: usize = 1000;
 
 #[derive(Args)]
@@ -99,7 +99,8 @@ pub fn instant(text: &str) -> Result<Timestamp, &'static str> {
     ms.map(Timestamp).ok_or("give a time such as 2030-01-31T12:00:00Z")
 }
 
-/// The protocol takes an expiry in the past, and makes a stream that nobody can ever see.
+/// Parses a time that must be in the future. The protocol would accept an expiry in the past, and
+/// make a stream that nobody can ever see.
 fn future(text: &str) -> Result<Timestamp, &'static str> {
     let (at, now) = (instant(text)?, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     if at > Timestamp(0) + now { Ok(at) } else { Err("that time has passed") }
@@ -235,7 +236,7 @@ pub async fn remove(
     format.print(json!({ "deleted": names }), text)
 }
 
-/// With the names that the batch calls use.
+/// The stream as JSON, with the field names that batch calls use.
 fn describe(name: &StreamName, info: &Info) -> Value {
     let mut described = json!({
         "stream": name,

@@ -32,7 +32,7 @@ impl Certificate {
         self.0.read().iter().flat_map(|current| current.cert.clone()).collect()
     }
 
-    /// `protocols` are offered by ALPN, the best first.
+    /// The server's TLS settings. `protocols` are offered by ALPN, the best first.
     pub fn settings(self: &Arc<Self>, protocols: &[&str]) -> Arc<ServerConfig> {
         let mut settings = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
@@ -50,7 +50,7 @@ impl ResolvesServerCert for Certificate {
     }
 }
 
-/// The PEM parser's errors are dropped, because they can quote a line of the key.
+/// Parses a chain and its key. The PEM parser's errors are dropped, because they can quote the key.
 fn parse(chain: &[u8], key: &[u8]) -> anyhow::Result<CertifiedKey> {
     let chain = Result::<Vec<_>, _>::from_iter(CertificateDer::pem_slice_iter(chain)).ok();
     let chain = chain.filter(|chain| !chain.is_empty()).context("give certificates in PEM")?;

@@ -1,4 +1,4 @@
-//! The flags that say who gets into a node, and the ports that they make.
+//! The flags for authentication and TLS, and how they are applied to the node's three ports.
 
 mod certificate;
 mod peers;
@@ -48,7 +48,8 @@ pub struct SecurityFlags {
     #[arg(long, env = "FRESHET_TLS_PORTS", value_name = "PORTS", requires = "tls_cert")]
     #[arg(value_delimiter = ',')]
     tls_ports: Vec<PortKind>,
-    /// The authorities that vouch for other nodes, in PEM [default: the system's]
+    /// The certificate authorities that sign other nodes' certificates, in PEM [default: the
+    /// system's]
     #[arg(long, env = "FRESHET_PEER_CA", value_name = "FILE", requires = "tls_cert")]
     peer_ca: Option<PathBuf>,
     /// A name that every node's certificate has [default: each node's advertised host]
@@ -65,7 +66,8 @@ pub enum PortKind {
 }
 
 impl SecurityFlags {
-    /// Peers always prove that they know the cluster's secret, so their port may be anywhere.
+    /// Refuses a listener beyond loopback that has no authentication. The peer port needs no such
+    /// check, since peers always prove that they know the cluster's secret.
     pub fn check_exposure(&self, flag: &str, address: SocketAddr) -> anyhow::Result<()> {
         let is_private = address.ip().to_canonical().is_loopback();
         ensure!(
@@ -111,7 +113,7 @@ pub struct PortSecurity<'a> {
 impl PortSecurity<'_> {
     pub fn port(&self, kind: PortKind, listener: TcpListener, config: &NodeConfig) -> Port {
         let tls = self.certificate(kind).map(|it| it.settings(&["h2", "http/1.1"]));
-        // Without tokens, these two are all that keeps a web page out of its visitor's node.
+        // Without tokens, only these two checks keep a web page from using its visitor's node.
         let (origins, hosts) = match self.keyring {
             Some(_) => (AllowedOrigins::Any, AllowedHosts::Any),
             None => (AllowedOrigins::Loopback, AllowedHosts::Only([].into())),
@@ -122,7 +124,8 @@ impl PortSecurity<'_> {
         Port { listener, tls, keyring: self.keyring.clone(), origins, hosts }
     }
 
-    /// `advertised` is what the other nodes will dial.
+    /// Builds the network between nodes. `advertised` is the address that the other nodes will
+    /// dial.
     pub fn network(
         &self,
         listener: TcpListener,

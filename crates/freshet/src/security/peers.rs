@@ -1,4 +1,5 @@
-//! TLS between nodes. The certificate proves the listener; inside, both prove the cluster's secret.
+//! TLS between nodes. The certificate authenticates the listener. Inside the connection, both sides
+//! then prove that they know the cluster's secret.
 
 use std::io;
 use std::path::Path;
@@ -28,16 +29,16 @@ pub struct TlsNetwork {
     tcp: Tcp,
     acceptor: TlsAcceptor,
     connector: TlsConnector,
-    /// Expected of every peer, in place of its host.
+    /// The name expected in every peer's certificate, in place of its host.
     name: Option<ServerName<'static>>,
-    /// These run side by side, so that a silent caller holds up no other.
+    /// The handshakes under way. They run concurrently, so that a silent caller holds up no other.
     handshakes: Mutex<JoinSet<Option<Connection>>>,
     quiet_until: parking_lot::Mutex<Instant>,
 }
 
 impl TlsNetwork {
-    /// Fails if this node would refuse its own certificate. Nodes that cannot reach each other
-    /// take each other for dead, so it had better not join.
+    /// Fails if this node would refuse its own certificate. Its peers would refuse it too, and
+    /// nodes that cannot reach each other take each other for dead.
     pub fn new(
         tcp: Tcp,
         certificate: &Arc<Certificate>,

@@ -1,4 +1,5 @@
-//! A checkpoint: a stretch of one node's log, sorted into one new run for each shard, in one object.
+//! A checkpoint: a batch range of one node's log, sorted into one new run for each shard, in one
+//! object.
 //!
 //! It is made from log entries and nothing else, by the node itself or by whoever seals it.
 

@@ -1,4 +1,6 @@
-//! Runs: immutable, sorted by name, each the sum of one stretch of a shard's log.
+//! A shard's LSM tree. It is made of *runs*, each immutable, sorted by name, and the sum of one
+//! range of batches of the shard's log. A [`checkpoint`] adds a run, [`compaction`] combines runs,
+//! the [`Manifest`] lists them, and [`RunReader`] reads them.
 //!
 //! A run is one or more *tables*, each for a range of keys. A table is a part of an object:
 //!
@@ -8,8 +10,8 @@
 //!
 //! The index holds a filter and the first key of each directory block. A stream's first row holds
 //! its head and its *extents*, which say where its records are: in this table's record blocks, or in
-//! stream objects. Extents, anchors and producers beyond a few are in further rows (see [`RowKey`]).
-//! Whatever points to a block also holds its checksum, from SQL downwards.
+//! stream objects. Extents, fork references and producers beyond a few are in further rows (see
+//! [`RowKey`]). Whatever points to a block also holds its checksum, from SQL downwards.
 
 pub mod checkpoint;
 pub mod compaction;

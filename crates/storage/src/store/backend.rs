@@ -18,9 +18,10 @@ use tokio::runtime::Handle;
 
 use crate::{ListedObject, Put, Store, StoreError, timing};
 
+/// A [`Store`] on top of an `object_store` client.
 pub struct ObjectStoreBackend {
     objects: Arc<dyn ObjectStore>,
-    /// Requests run here whoever makes them, since they share one pool of connections.
+    /// The runtime on which all requests run, since they share one pool of connections.
     runtime: Handle,
 }
 
@@ -33,11 +34,12 @@ impl ObjectStoreBackend {
     pub fn s3(mut builder: AmazonS3Builder, path: &str) -> object_store::Result<Self> {
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
-            // This guards an upload as well as signing it would, at a tenth of the cost.
+            // A checksum protects an upload against corruption as well as a signature would, at a
+            // tenth of the cost.
             builder =
                 builder.with_checksum_algorithm(Checksum::CRC64NVME).with_unsigned_payload(true);
         }
-        // Callers retry and time out by themselves, since only they know what that means.
+        // `RetryingStore` retries and times out, since it knows what is safe for each request.
         let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let client = AmazonS3ConfigKey::Client;
         let longest = format!("{}s", timing::LONGEST_STORE_REQUEST.as_secs());

@@ -5,34 +5,36 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-/// Each call is one attempt. A write that fails may have taken effect, or may take effect later.
+/// An object store, such as S3. Each call is one attempt, without retries. A write that fails may
+/// have taken effect, or may take effect later.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError>;
 
-    /// A range that reaches past the end is cut short.
+    /// Reads an object, or a range of its bytes. A range that reaches past the end is cut short.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError>;
 
     /// The objects in `folder` whose keys lie strictly between the ends of `keys`, in order.
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError>;
 
-    /// Keys that are absent are no error.
+    /// Deletes the objects. A key that is absent is no error.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
 
-    /// As last measured: it makes no request.
+    /// The free space as last measured. This makes no request.
     fn space(&self) -> Space {
         Space { free_bytes: u64::MAX, is_low: false }
     }
 }
 
-/// The room that is left in a store. Only a directory's has a limit.
+/// The free space in a store. Only a directory has a limit.
 #[derive(Clone, Copy, Debug)]
 pub struct Space {
     pub free_bytes: u64,
-    /// What is left must be kept for deleting and recovering, so appends are refused.
+    /// Whether appends must be refused, to keep the remaining space for deletions and recovery.
     pub is_low: bool,
 }
 
+/// What a PUT does if the key exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Put {
     IfAbsent,
@@ -45,9 +47,11 @@ pub struct ListedObject {
     pub bytes: u64,
 }
 
+/// Why one attempt at a request did not succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
-    /// Proves nothing: clients also report a conflict that they gave up on in this way.
+    /// A conditional write was refused. This does not prove that the object exists: S3 clients
+    /// report a conflict with a concurrent write in the same way.
     #[error("the object exists already")]
     Exists,
     #[error("the object does not exist")]
@@ -64,7 +68,7 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    /// Whether the attempt got no answer about its object.
+    /// Whether the attempt failed, as opposed to learning that its object exists or does not.
     pub fn is_failure(&self) -> bool {
         !matches!(self, Self::Exists | Self::NotFound)
     }

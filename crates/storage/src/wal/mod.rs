@@ -1,7 +1,8 @@
 //! The write-ahead log: one object per batch, each carrying the earlier batches still in doubt.
 //!
 //! The *durable prefix* is the first batch that no landed object covers. A writer never starts a
-//! slot a whole window past it, which is what lets a sealer stop the writer with that many fences.
+//! slot a whole window past it, so another node can stop the writer by filling that many slots with
+//! empty objects. That is *sealing*, which is BookKeeper's ledger fencing: see [`WalRecovery`].
 
 mod audit;
 mod budget;

@@ -1,5 +1,6 @@
-//! Recovering a sealed node's log: reading it a stretch at a time, and fencing it so that its end can
-//! never move again, as BookKeeper fences a ledger.
+//! WAL recovery: reads a sealed node's log one batch range at a time, and fences it so that its end
+//! can never move again. This is BookKeeper's ledger fencing and recovery, with a conditional write
+//! to each free slot of the window in place of the bookies' fence flag.
 //!
 //! Damage must never pass for the end of the log. A run of lost objects is noticed if it begins before
 //! the durable prefix of the writer's last heartbeat, or if an object survives within [`READ_AHEAD`]
@@ -114,7 +115,7 @@ impl WalRecovery {
         Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.reader.next() }))
     }
 
-    /// Makes the next round of requests, which a caller may do while it works on a stretch. Returns
+    /// Makes the next round of requests, which a caller may do while it works on a batch range. Returns
     /// `false` if none is left to make.
     pub async fn advance(&mut self) -> bool {
         self.finish_fences().await
@@ -126,7 +127,7 @@ impl WalRecovery {
             || self.consult_listing().await
     }
 
-    /// The end of the log, or else what is wrong with it. Ask when there are no more stretches.
+    /// The end of the log, or else what is wrong with it. Ask when there are no more ranges.
     pub fn outcome(&self) -> Result<BatchNo, WalGap> {
         let from = self.reader.next();
         if from >= self.reader.end() {

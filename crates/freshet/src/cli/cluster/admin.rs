@@ -59,7 +59,7 @@ impl AdminClient {
         ClusterStatus::deserialize(self.get(&["cluster"]).await?).context(WRONG_PORT)
     }
 
-    /// Watches the cluster until `left` counts no more steps of the `task`.
+    /// Polls the cluster until `left`, which counts the remaining steps of the `task`, returns 0.
     pub async fn wait_until_done(
         &self,
         task: &str,
@@ -69,14 +69,17 @@ impl AdminClient {
         bar.set_message(task.to_owned());
         let (mut most, mut least, mut advanced) = (0, u64::MAX, Instant::now());
         loop {
-            let view = self.view().await.with_context(|| format!("{task} goes on unwatched"))?;
+            let view = self
+                .view()
+                .await
+                .with_context(|| format!("{task} continues, but cannot be watched"))?;
             let left = left(&view)?;
             if left == 0 {
                 return Ok(());
             } else if left < least {
                 (least, advanced) = (left, Instant::now());
             } else if advanced.elapsed() > self.flags.common.patience {
-                let advice = "is stuck, and stays ordered; see `freshet cluster status`";
+                let advice = "is stuck, but has not been cancelled; see `freshet cluster status`";
                 return Err(FailureCode::Unavailable.because(format!("{task} {advice}")).into());
             }
             most = most.max(left);
@@ -86,7 +89,7 @@ impl AdminClient {
         }
     }
 
-    /// Asks each node in turn, which is safe since every order may be given twice.
+    /// Tries each node in turn, which is safe since every admin call is idempotent.
     async fn call(&self, method: Method, path: &[&str]) -> Result<String> {
         let mut errors = Vec::new();
         for base in &self.flags.admin {

@@ -1,4 +1,4 @@
-//! `freshet cluster`: an operator's orders, each watched until it has been carried out.
+//! `freshet cluster`: asks the admin port for a change, and waits until the cluster has made it.
 
 mod admin;
 mod view;
@@ -153,7 +153,7 @@ async fn pin(admin: &AdminClient, format: OutputFormat, hash: &str, node: &str) 
     format.print(json!({ "shard": shard, "node": epoch, "url": url }), text)
 }
 
-/// Without a hash, every shard.
+/// Unpins the shard that has this hash, or else every shard.
 async fn unpin(admin: &AdminClient, format: OutputFormat, hash: Option<String>) -> Result<()> {
     let view = admin.view().await?;
     let pinned = view.shards.iter().filter(|shard| shard.pin.is_some());
@@ -180,7 +180,7 @@ async fn resume(admin: &AdminClient, format: OutputFormat, node: u64) -> Result<
     format.print(json!({ "resumed": node }), format_args!("the shards of node {node} are resumed"))
 }
 
-/// Returns once the order is in the log: whether an attempt survives shows only later.
+/// Returns once the retry is in the command log. Whether it succeeds shows only later.
 async fn retry(admin: &AdminClient, format: OutputFormat) -> Result<()> {
     let jobs = Vec::from_iter(admin.view().await?.failed_jobs());
     admin.post(&["retry"]).await?;
@@ -188,7 +188,7 @@ async fn retry(admin: &AdminClient, format: OutputFormat) -> Result<()> {
     format.print(json!({ "retried": jobs }), text)
 }
 
-/// Returns once the order is in the log, since a salvage reads the whole shard.
+/// Returns once the request is in the command log, since the salvage has to read the whole shard.
 async fn accept_loss(admin: &AdminClient, format: OutputFormat, hash: &str) -> Result<()> {
     let view = admin.view().await?;
     admin.post(&["accept-loss", hash]).await?;

@@ -50,7 +50,7 @@ struct FailingRequestStatus {
 
 #[derive(Deserialize)]
 pub struct ShardStatus {
-    /// Always 16 hexadecimal digits, so that text compares as the hashes do.
+    /// The shard's first hash, as 16 hexadecimal digits, so that the text sorts as the hashes do.
     pub start: String,
     pub owner: Option<u64>,
     pub pin: Option<u64>,
@@ -69,8 +69,8 @@ pub struct StopStatus {
 }
 
 impl ShardStatus {
-    /// Whether it is pinned to the node and will stay there. A move that was ordered before the pin
-    /// still takes it away, and it then has to come back.
+    /// Whether the shard is pinned to the node and will stay there. A move that was planned before
+    /// the pin still takes the shard away, and it then has to come back.
     pub fn has_settled_on(&self, node: u64) -> bool {
         self.pin == Some(node) && self.owner == Some(node) && !self.moving
     }

@@ -32,10 +32,10 @@ impl Compaction {
         Ok(())
     }
 
-    /// Merges inputs that a damaged run cuts off from the others. `newer` are the sound runs beyond
+    /// Compacts inputs that a damaged run cuts off from the others. `newer` are the sound runs beyond
     /// it: a stream that they delete is dropped here, whatever the damaged run says of it.
     ///
-    /// Their trims are not applied, since the damaged run may hold a fork's anchor on those records.
+    /// Their trims are not applied, since the damaged run may hold a fork reference to those records.
     pub async fn run_beside_damage(&self, newer: &[Run]) -> Result<CompactionOutput, ReadError> {
         let open = |runs, with_records| {
             Scan::open(&self.run_reader, self.seed, self.range, runs, with_records)
@@ -55,7 +55,7 @@ impl Compaction {
                     output.discard(stream);
                     continue;
                 }
-                // No merge from the oldest run can reach these streams, to see that they expire.
+                // No compaction from the oldest run can reach these streams, to see that they expire.
                 if !self.from_oldest && stream.head.is_fresh_start() {
                     output.note_what_is_due(&stream);
                 }

@@ -26,21 +26,21 @@ pub struct Compaction {
     pub range: HashRange,
     /// Neighbours in the manifest, oldest first.
     pub inputs: Vec<Run>,
-    /// The first input is the shard's oldest run, so the merge sees every stream whole.
+    /// The first input is the shard's oldest run, so the compaction sees every stream whole.
     pub from_oldest: bool,
 }
 
 #[derive(Default)]
 pub struct CompactionOutput {
     pub tables: Vec<Table>,
-    /// Every object that was written: to be deleted if the merge is abandoned.
+    /// Every object that was written: to be deleted if the compaction is abandoned.
     pub created: Vec<String>,
     /// Stream objects that the output no longer refers to: to be deleted once it is committed.
     pub retired: Vec<String>,
     /// Streams that seem to have expired, or whose oldest records have. Only their owner can tell,
     /// and it does so in its log.
     pub expired: Vec<StreamName>,
-    /// The anchors for which alone something was kept.
+    /// The fork references that are the only reason why some records were kept.
     pub ref_checks: Vec<ForkRefCheck>,
     /// Why some stream object that was due to be rewritten was left as it is.
     pub damage: Option<ReadError>,

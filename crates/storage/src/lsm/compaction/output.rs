@@ -1,4 +1,4 @@
-//! Writing a merge's streams into tables, while the large ones go to objects of their own.
+//! Writing a compaction's streams into tables, while the large ones go to objects of their own.
 
 use std::collections::VecDeque;
 use std::slice;
@@ -16,7 +16,7 @@ use crate::{ReadError, keys};
 
 /// Together they also move no more than one object's worth.
 const PARALLEL_SPILLS: usize = 64;
-/// The rest are found by the next merge.
+/// The rest are found by the next compaction.
 const MOST_EXPIRED: usize = 1 << 20;
 
 pub(super) struct Output<'a> {

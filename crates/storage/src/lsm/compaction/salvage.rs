@@ -91,8 +91,8 @@ fn repair_head(
     losses
 }
 
-/// Adds an extent for each stretch of records that the stream should have and does not, and returns
-/// those stretches.
+/// Adds an extent for each range of records that the stream should have and does not, and returns
+/// those ranges.
 fn mark_holes(stream: &mut ScannedStream) -> Vec<Range<Seq>> {
     let (head, mut holes) = (&stream.head, Vec::new());
     let (kept, mut next) = (head.kept(), head.fork_point());

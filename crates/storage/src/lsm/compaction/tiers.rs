@@ -1,4 +1,4 @@
-//! Which of a shard's runs to merge next. No I/O.
+//! Which of a shard's runs to compact next. No I/O.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use crate::lsm::{Manifest, Run};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tiers {
-    /// This many runs of one tier are merged, and a tier's runs are this many times the last's.
+    /// This many runs of one tier are compacted, and a tier's runs are this many times the last's.
     pub fan_in: usize,
     /// All runs below this size are of the lowest tier.
     pub lowest_bytes: u64,
@@ -17,7 +17,7 @@ pub struct Tiers {
     pub reclaim_within: Duration,
 }
 
-/// Some neighbouring runs that should be merged.
+/// Some neighbouring runs that should be compacted.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DueCompaction {
     pub runs: Range<usize>,
@@ -26,7 +26,7 @@ pub struct DueCompaction {
 }
 
 impl DueCompaction {
-    /// Whether to start the merge with so much free space. Its output is written before its inputs
+    /// Whether to start the compaction with so much free space. Its output is written before its inputs
     /// are deleted, and one that runs out of room keeps it from the log too. So it may take only a
     /// part, unless it drops deleted records, which is how room is made.
     pub fn fits_in(&self, manifest: &Manifest, free_bytes: u64) -> bool {
@@ -42,7 +42,7 @@ impl Tiers {
     /// What is due, given that the runs before `first_idle` are not to be touched. Start the first
     /// that there is room for: a shard that waits to be rewritten must still keep its runs few.
     ///
-    /// An expired stream takes two merges, one to find it and one to drop it, so each is due after
+    /// An expired stream takes two compactions, one to find it and one to drop it, so each is due after
     /// a third of the time and a third is left for the work.
     pub fn due(
         &self,
@@ -76,7 +76,7 @@ impl Tiers {
                 (tier, end) = (own, at + 1);
             }
         }
-        // After a backlog, the oldest go first: they are merged a bounded number at a time.
+        // After a backlog, the oldest go first: they are compacted a bounded number at a time.
         (end - first_idle.min(end) >= self.fan_in)
             .then(|| first_idle..end.min(first_idle + 4 * self.fan_in))
     }

@@ -18,8 +18,8 @@ const SPARE_ROWS: usize = 128;
 /// each then end a page after a few GETs, and a single one does not.
 const MOST_CHARGED_PER_BLOCK: usize = 16;
 
-/// What some stretch of the log says of the first of some names. A head here may lack its anchors,
-/// which no listing shows.
+/// What some range of the log says of the first of some names. A head here may lack its fork
+/// references, which no listing shows.
 #[derive(Default)]
 pub struct ListScan {
     pub heads: BTreeMap<StreamName, StreamHead>,
@@ -55,7 +55,7 @@ impl ListScan {
         list_scan
     }
 
-    /// Adds the census of the stretch that follows this one.
+    /// Adds the scan of the batch range that follows this one.
     pub fn absorb(&mut self, newer: Self) {
         for (name, head) in newer.heads {
             self.heads.entry(name).or_default().absorb(head);

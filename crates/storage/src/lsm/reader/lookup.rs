@@ -90,7 +90,7 @@ impl RunReader {
     ) -> Result<Option<StreamHead>, ReadError> {
         let mut head = self.row(tenant, table, name, hash, |row| row.head()).await?;
         head.iter_mut().for_each(|head| table.resolve_readers(head));
-        // A head keeps either all of its anchors or none.
+        // A head keeps either all of its fork references or none.
         let is_bare =
             |head: &&mut StreamHead| head.fork_links.is_some() && head.fork_refs().next().is_none();
         if let Some(head) = head.as_mut().filter(is_bare) {

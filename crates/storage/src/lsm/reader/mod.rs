@@ -1,4 +1,4 @@
-//! A node's way into its runs, and what it keeps of them in memory.
+//! The run reader: a node's lookups and reads in its shards' runs, and the caches behind them.
 
 mod blocks;
 mod cache;
@@ -34,11 +34,11 @@ use crate::{ReadError, RetryingStore, StorePriority};
 pub struct CacheSizes {
     pub index_bytes: usize,
     pub block_bytes: usize,
-    /// For objects that this node has just written, which merges and readers want next.
+    /// For objects that this node has just written, which compactions and readers want next.
     pub fresh_bytes: usize,
     /// For blocks that readers are waiting for.
     pub reading_bytes: usize,
-    /// What a merge fetches at once. It holds a few of these for each of its inputs.
+    /// What a compaction fetches at once. It holds a few of these for each of its inputs.
     pub window_bytes: usize,
 }
 

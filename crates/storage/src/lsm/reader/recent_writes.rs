@@ -1,4 +1,4 @@
-//! What this node has just written, as it is stored, for the merges and readers that want it next.
+//! What this node has just written, as it is stored, for the compactions and readers that want it next.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -7,7 +7,7 @@ use freshet_core::{HashSeed, Seq, StreamName};
 
 use crate::lsm::Index;
 
-/// The stretches of one run's keys whose rows are lost, in order.
+/// The ranges of one run's keys whose rows are lost, in order.
 #[derive(Clone, Default)]
 pub(super) struct LostRows(Vec<LostKeyRange>);
 

@@ -121,7 +121,7 @@ impl<'a> Scan<'a> {
         self.doubt
     }
 
-    /// The stretches of keys that were skipped, in words.
+    /// The ranges of keys that were skipped, in words.
     pub fn skipped(&self) -> impl Iterator<Item = String> {
         self.cursors.iter().flat_map(|cursor| &cursor.lost).flat_map(LostRows::describe)
     }

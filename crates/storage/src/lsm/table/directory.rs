@@ -50,7 +50,7 @@ impl Extent {
 pub struct Row<'a> {
     pub key: &'a str,
     pub stream: StreamId,
-    /// A [`StreamHead`], a page of its anchors in the same form, or a [`ProducerState`].
+    /// A [`StreamHead`], a page of its fork references in the same form, or a [`ProducerState`].
     #[serde(serialize_with = "as_bytes")]
     pub(super) state: &'a [u8],
     #[serde(serialize_with = "as_bytes")]

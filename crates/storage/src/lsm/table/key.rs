@@ -17,7 +17,7 @@ pub enum Part<'a> {
     /// A further page of extents. Those of the earlier pages end at `after`, with a record of the
     /// time `latest`, so the index alone can find a page by either.
     Extents { after: Seq, latest: Timestamp },
-    /// A page of the anchors of the stream's forks, by its number.
+    /// A page of the stream's fork references, by its number.
     Forks(u32),
     /// A producer that is not inline in the head, by its ID.
     Producer(&'a str),

@@ -1,4 +1,6 @@
-//! What SQL knows of a table: where it is, and enough to plan merges without reading it.
+//! A table: one part of a run, like an SSTable. The child modules have its format. [`Table`] is
+//! what the metadata database knows of it: where it is, and enough to plan compactions without
+//! reading it.
 
 mod block;
 mod directory;
@@ -34,7 +36,7 @@ pub struct Table {
     pub directory: u32,
     /// Its last block.
     pub index: BlockRef,
-    /// Where its run's stretch of the log ends. This tells runs apart, and orders them.
+    /// Where its run's range of the log ends. This tells runs apart, and orders them.
     pub rank: LogicalTime,
     /// Its first row's key. Every key in the run's earlier tables sorts before it.
     pub first_name: Box<str>,
@@ -46,7 +48,8 @@ pub struct Table {
     /// Since when its run has deleted or trimmed records that may still be stored.
     pub obsoletes: Option<Timestamp>,
     /// No stream that was created in it expires before this, and no cohort that began in it.
-    /// An anchor that keeps records counts as due already, since only a review can tell.
+    /// A fork reference that keeps records counts as due already, since only a check of the fork
+    /// can tell.
     pub expires: Option<Timestamp>,
     /// Every tombstone that has been dropped from its run came before this.
     pub forgotten: LogicalTime,

@@ -20,7 +20,7 @@ pub struct TableSizes {
     /// Small streams share these, and a read of one pays for its neighbours.
     pub record_block_bytes: usize,
     pub stream_block_bytes: usize,
-    /// For tables and stream objects. A merge holds the one that it is writing in memory.
+    /// For tables and stream objects. A compaction holds the one that it is writing in memory.
     pub object_bytes: usize,
 }
 
@@ -41,7 +41,7 @@ impl TableSizes {
         (self.directory_block_bytes / 2 / Extent::MOST_BYTES).max(1)
     }
 
-    /// An anchor holds a name of up to 512 bytes, so a page of them is at most half a block too.
+    /// A fork reference holds a name of up to 512 bytes, so a page of them is at most half a block too.
     fn fork_refs_per_row(self) -> usize {
         (self.directory_block_bytes / 1200).max(1)
     }
@@ -91,7 +91,7 @@ impl TableWriter {
         self.records.bytes() + self.keys.len() + self.states.len() >= self.sizes.object_bytes
     }
 
-    /// Adds the stream's head and its anchors. Returns the number of its head row.
+    /// Adds the stream's head and its fork references. Returns the number of its head row.
     pub fn end_stream(&mut self, name: &str, hash: NameHash, head: &StreamHead) -> usize {
         let paged = head.page_fork_refs(self.sizes.fork_refs_per_row());
         let inline = paged.as_ref().map_or(head, |(bare, _)| bare);

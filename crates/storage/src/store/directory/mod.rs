@@ -24,11 +24,11 @@ use self::space::DiskSpace;
 use self::staging::Staging;
 use crate::{ListedObject, Put, Space, Store, StoreError, keys};
 
-/// Cheap to clone. Several processes may share one directory.
+/// A [`Store`] in a local directory, which several processes may share. Cheap to clone.
 #[derive(Clone)]
 pub struct DirectoryStore {
     files: Arc<DirectoryFiles>,
-    /// Its blocking threads do the I/O, whoever makes the request.
+    /// The runtime whose blocking threads do all the file I/O.
     runtime: Handle,
 }
 
@@ -39,7 +39,7 @@ struct DirectoryFiles {
 }
 
 impl DirectoryStore {
-    /// Needs a tokio runtime.
+    /// Opens the store at `root`, without touching the disk. Needs a tokio runtime.
     pub fn new(root: impl AsRef<Path>) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
         let private = root.join(".freshet");

@@ -14,13 +14,13 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use super::missing::unless_missing;
 use crate::Space;
 
-/// For checkpoints, the database, and the appends between two looks at the disk.
+/// The free space kept for checkpoints, the database, and the appends between two measurements.
 const HEADROOM_BYTES: u64 = 512 << 20;
-/// For a recovery's checkpoint and a small compaction.
+/// The size of the ballast: enough for a recovery's checkpoint and a small compaction.
 const BALLAST_BYTES: u64 = 64 << 20;
 
 pub(super) struct DiskSpace {
-    /// Holds the ballast. It exists once the store has been written to.
+    /// The folder that holds the ballast. It exists once the store has been written to.
     folder: PathBuf,
     free_bytes: AtomicU64,
     low: AtomicBool,
@@ -47,8 +47,8 @@ impl DiskSpace {
         let ballast_bytes = BALLAST_BYTES.min(disk_bytes / 8);
         let mut headroom = disk_bytes / 4;
         if free_bytes < headroom + ballast_bytes {
-            // A compaction writes a shard's runs anew before it deletes them, and two of the nine
-            // or more shards may be at it.
+            // A compaction rewrites a shard's runs before it deletes them, and two of the nine or
+            // more shards may be compacting at once.
             headroom = headroom.min(HEADROOM_BYTES + run_bytes()? / 4);
         }
 

@@ -16,9 +16,10 @@ use crate::Put;
 
 pub(super) struct Staging {
     folder: PathBuf,
-    /// Held while folders are made, so that no thread uses one that is not durable yet, and while a
-    /// file is made, so that this process does not take it for abandoned before it is locked. If
-    /// another process does, the rename fails and the PUT is retried.
+    /// A lock held while folders are made, so that no thread uses one that is not durable yet. It
+    /// is also held while a file is made, so that this process does not delete the file as
+    /// abandoned before it is locked. If another process does, the rename fails and the PUT is
+    /// retried.
     creating: Mutex<()>,
 }
 
@@ -27,7 +28,7 @@ impl Staging {
         Self { folder, creating: Mutex::default() }
     }
 
-    /// Returns false if `mode` forbids replacing the file that is at `path`.
+    /// Writes `body` to `path`. Returns false if a file is there and `mode` forbids replacing it.
     pub fn store(&self, path: &Path, body: &[Bytes], mode: Put) -> io::Result<bool> {
         let parent = path.parent().expect("an object lies below the root");
         let mut file = {
@@ -45,8 +46,8 @@ impl Staging {
             Put::IfAbsent => file.persist_noclobber(path),
             Put::Overwrite => file.persist(path),
         };
-        // Also if the file was there already: the caller may count on it, and its writer may not
-        // have synced the folder yet.
+        // Sync the folder even if the file was there already: the caller may rely on that file, and
+        // its writer may not have synced the folder yet.
         File::open(parent)?.sync_all()?;
         match renamed {
             Ok(_) => Ok(true),

@@ -8,7 +8,8 @@ use freshet_core::codec::DecodeError;
 /// Why a read failed, after its retries.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    /// The reader's manifest is out of date, or else the object has been lost.
+    /// The object is absent: the reader's manifest is out of date, or else the object has been
+    /// lost.
     #[error("{0} is missing from the bucket")]
     Gone(String),
     #[error("{0}")]
@@ -23,8 +24,8 @@ pub enum ReadError {
 }
 
 impl ReadError {
-    /// Whether the bytes are wrong, missing or out of reach at rest, so that asking again would not
-    /// help until somebody has mended the object.
+    /// Whether the stored object itself is corrupt, missing or forbidden, so that a retry cannot
+    /// help until somebody has repaired it.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Gone(_) | Self::Damaged(_) | Self::Unreadable(_))
     }
@@ -36,7 +37,7 @@ impl From<DecodeError> for ReadError {
     }
 }
 
-/// An object that the store refuses to give, though it gives others. It may still be whole.
+/// An object that the store refuses to serve, though it serves others. Its bytes may be intact.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{key} cannot be read: {error}")]
 pub struct Unreadable {

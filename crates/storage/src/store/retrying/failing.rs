@@ -7,13 +7,14 @@ use freshet_host::Instant;
 
 use crate::{StoreError, timing};
 
-/// In an outage every request fails, and the first few tell as much as all.
+/// The most keys whose failures are tracked. In an outage all fail, and the first few show that.
 const MOST_TRACKED: usize = 64;
-/// These go into every heartbeat.
+/// The most keys in a report, which goes into every heartbeat.
 const MOST_REPORTED: usize = 3;
 const LONGEST_ERROR_CHARS: usize = 400;
 
-/// By key and not by request, since some callers give up soon and ask again.
+/// The recent failures of each key. They are not tracked by request, since some callers give up
+/// soon and ask again.
 #[derive(Default)]
 pub(super) struct FailingKeys(BTreeMap<String, KeyFailures>);
 

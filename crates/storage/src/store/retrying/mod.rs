@@ -1,4 +1,4 @@
-//! The store made dependable: congestion control, retries and hedges around its single attempts.
+//! The retrying store, which adds retries, hedged reads and congestion control to a [`Store`].
 
 mod congestion;
 mod error;
@@ -39,14 +39,14 @@ pub struct RetryingStore {
 }
 
 struct StoreHealth {
-    /// When the first request since the last answer was sent.
+    /// When the first request was sent since the store last answered any.
     waiting_since: Option<Instant>,
     /// How long a small GET is given before it is hedged.
     hedge_after: Duration,
 }
 
 impl RetryingStore {
-    /// Its requests are of the class [`StorePriority::Load`], and are the node's own.
+    /// Wraps `store`. Requests have the class [`StorePriority::Load`], and the default tenant.
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
         let health = StoreHealth { waiting_since: None, hedge_after: timing::INITIAL_HEDGE_DELAY };
         let controller = CongestionController::new(host.clone());
@@ -82,7 +82,7 @@ impl RetryingStore {
         self.controller.log_capacity()
     }
 
-    /// For how long requests have gone out and no answer has come back.
+    /// How long the store has left all requests unanswered. Zero if it is answering.
     pub fn stalled(&self) -> Duration {
         self.health.lock().waiting_since.map_or(Duration::ZERO, |since| self.host.now() - since)
     }
@@ -98,8 +98,9 @@ impl RetryingStore {
         self.failing.lock().longest_failing(prefix, self.host.now())
     }
 
-    /// Keeps [`Self::stalled`] up to date. The wait for a call that a healthy store may take long
-    /// over, and so is not `prompt`, counts only once it has failed.
+    /// Runs `call`, and keeps [`Self::stalled`] up to date. If `prompt`, a healthy store answers
+    /// the call quickly, so the wait counts as silence from the start. Otherwise only a failure
+    /// does.
     async fn watch_for_silence<T>(
         &self,
         prompt: bool,

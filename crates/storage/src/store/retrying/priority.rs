@@ -6,7 +6,7 @@
 pub enum StorePriority {
     /// This node's own write-ahead log.
     Log,
-    /// What a failover or a handoff waits for: WAL recovery, fences, marks and adoption.
+    /// What a failover or a handoff waits for: WAL recovery, fences, markers and adoption.
     Recovery,
     /// The head of a cold stream, for which a request is waiting.
     Load,
@@ -28,7 +28,7 @@ impl StorePriority {
         Self::GarbageCollection,
     ];
 
-    /// Whether nobody is waiting for it.
+    /// Whether no client waits for requests of this class.
     pub(super) fn is_background(self) -> bool {
         self >= Self::Compaction
     }

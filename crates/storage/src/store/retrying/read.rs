@@ -1,4 +1,5 @@
-//! Reading and listing. A read that somebody waits for is hedged, checked, and given up in the end.
+//! GETs and LISTs. A ranged read is checked against its checksum and has a deadline, and it is
+//! hedged if somebody waits for it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,18 +13,20 @@ use super::unreadable::get_if_present;
 use super::{ReadError, RetryingStore, Unreadable};
 use crate::{ListedObject, Store, keys, timing};
 
-/// Bits can flip on the way, too. Only bytes that are wrong this often are wrong at rest.
+/// How many reads must return wrong bytes before the object counts as damaged. Bits can also flip
+/// in transit.
 pub(crate) const READS_BEFORE_DAMAGE: usize = 4;
 
 impl RetryingStore {
-    /// The whole object, however long that takes. `bytes` is a guess at its size.
+    /// Reads a whole object, retrying for ever. `bytes` is a guess at its size.
     pub(crate) async fn get(&self, key: &str, bytes: u64) -> Option<Bytes> {
         let call = |store| get_if_present(store, key.to_owned(), None);
         self.retry_forever(key, StoreRequest::GetUpTo(bytes), call).await
     }
 
-    /// The whole object, or with a `limit` no more than its first bytes. It waits for as long as
-    /// the store is out of order, but not for an object that the store refuses to give.
+    /// Reads a whole object, or at most its first `limit` bytes. `bytes` is a guess at its size.
+    /// This retries through an outage of any length, but fails if the store refuses this one
+    /// object.
     pub async fn try_get(
         &self,
         key: &str,
@@ -37,7 +40,8 @@ impl RetryingStore {
         }
     }
 
-    /// A part of an object, as `check` decodes it. It returns `None` for bytes that are wrong.
+    /// Reads a range of an object, and decodes it with `check`. If `check` returns `None`, the
+    /// bytes are wrong and are read again.
     pub(crate) async fn read<T>(
         &self,
         key: &str,

@@ -1,4 +1,4 @@
-//! Getting an answer to a request, by as many attempts as that takes.
+//! The retry loop of one request, with hedging as in "The Tail at Scale" (Dean and Barroso).
 //!
 //! An attempt that times out is not abandoned, since it may only be slow, and beginning again would
 //! waste the capacity that is short. Another is sent beside it, and the first answer counts.
@@ -15,7 +15,8 @@ use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
 use crate::{Store, StoreError, timing};
 
-/// Of one request. The oldest attempt stays, as the nearest to its end if the store is slow.
+/// The most attempts in flight for one request. Beyond it the second oldest is dropped, since on a
+/// slow store the oldest is the nearest to finishing.
 const MOST_ATTEMPTS_AT_ONCE: usize = 3;
 /// One GET in this many is slow enough to be hedged.
 const HEDGE_ONE_IN: u32 = 32;
@@ -89,9 +90,9 @@ impl RetryingStore {
         }
     }
 
-    /// One attempt, after `repeats` earlier ones were overdue. It runs on the store's own lane, so
-    /// a caller that is busy, or has stopped polling, neither distorts its latency nor keeps its
-    /// part of the window.
+    /// Makes one attempt, after `repeats` earlier ones were overdue. It runs on the store's own
+    /// thread pool, so a caller that is busy, or has stopped polling, neither distorts the measured
+    /// latency nor holds on to a part of the congestion window.
     async fn attempt<T>(
         self,
         request: StoreRequest,
@@ -119,8 +120,9 @@ impl RetryingStore {
         result
     }
 
-    /// Timeouts double, though not so far that a failover would be slow to notice a store's return.
-    /// A lost read is cheap to repeat, and a tail may be waiting for it.
+    /// The multiple of the usual timeout that an attempt gets. It doubles with each repeat, up to a
+    /// cap so that a failover soon notices that the store is back. A ranged GET's never grows: it
+    /// is cheap to repeat, and a tail may be waiting for it.
     fn timeout_factor(&self, request: StoreRequest, repeats: u32) -> u32 {
         match request {
             _ if self.priority == StorePriority::GarbageCollection => 8 << repeats.min(3),
@@ -141,14 +143,16 @@ impl RetryingStore {
         has_spare
     }
 
-    /// Only a GET of a known size that somebody waits for is hedged.
+    /// The delay before the request is hedged. Only a GET of a known size that somebody waits for
+    /// has one.
     fn hedge_after(&self, request: StoreRequest) -> Option<Duration> {
         let StoreRequest::Get(bytes) = request else { return None };
         let transfer = timing::transfer(timing::HEDGE_PER_BYTE, bytes);
         (!self.priority.is_background()).then(|| self.health.lock().hedge_after + transfer)
     }
 
-    /// The delay creeps down and leaps up, and so comes to rest where one GET in so many is slow.
+    /// Adjusts the hedge delay: a large step up after a slow GET, and a small step down after a
+    /// fast one. The delay settles where one GET in [`HEDGE_ONE_IN`] is slow.
     fn adapt_hedging(&self, was_slow: bool) {
         let delay = &mut self.health.lock().hedge_after;
         let step = *delay / 32;
@@ -157,7 +161,8 @@ impl RetryingStore {
     }
 }
 
-/// The answer of any attempt, or the failure of the newest, or `None` once that one is overdue.
+/// Waits until any attempt succeeds or the newest fails. Returns `None` if the newest becomes
+/// overdue first.
 async fn first_answer<T>(
     attempts: &mut Vec<Task<Result<T, StoreError>>>,
     overdue: oneshot::Receiver<()>,

@@ -1,9 +1,9 @@
-//! Telling an object that the store refuses to give from a store that refuses this node everything.
+//! Tells an object that the store refuses to serve from a store that refuses this node everything.
 //!
 //! An archived object answers 403, and so does every object once the node's credentials have expired.
 //! So a denied GET is followed by a *control*: a GET of an object that is known to be sound. Only an
 //! object that is denied again and again, with an answered control after each denial, is unreadable.
-//! Nothing is remembered, so the next read of an object that has been mended succeeds.
+//! Nothing is remembered, so the next read of an object that has been repaired succeeds.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -17,13 +17,14 @@ use super::congestion::StoreRequest;
 use super::{ReadError, RetryingStore, Unreadable};
 use crate::{Store, StoreError, keys};
 
-/// While new credentials spread through a store, it may deny requests at random. At worst, when it
-/// denies half, that looks like an unreadable object for one read in 4 to the power of this.
+/// How many denials in a row make an object unreadable. While new credentials spread through a
+/// store, it may deny requests at random. At worst, when it denies half, one read in 4^8 is
+/// misjudged.
 const DENIALS_BEFORE_UNREADABLE: u32 = 8;
 
 impl RetryingStore {
-    /// A GET that ends with the bytes, with `None` if the object is absent, with
-    /// [`ReadError::Unreadable`], or once `patience` has run out with [`ReadError::Unavailable`].
+    /// Reads an object, or returns `None` if it is absent. Fails with [`ReadError::Unreadable`] if
+    /// only this object is denied, and with [`ReadError::Unavailable`] once `patience` has run out.
     pub(super) async fn get_or_diagnose(
         &self,
         key: &str,
@@ -31,7 +32,8 @@ impl RetryingStore {
         request: StoreRequest,
         patience: Duration,
     ) -> Result<Option<Bytes>, ReadError> {
-        // Time in this node's own queue, as behind the cold loads of a failover, is not the store's.
+        // Patience runs from the first failure, so that time in this node's own queue does not
+        // count.
         let first_failure = OnceLock::new();
         let is_late =
             || self.host.now() - *first_failure.get_or_init(|| self.host.now()) >= patience;

@@ -1,4 +1,4 @@
-//! Writing and deleting. None of it is ever given up, but for a probe.
+//! PUTs and DELETEs. All but the health probe are retried until they succeed.
 
 use std::sync::Arc;
 
@@ -9,11 +9,12 @@ use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
 use crate::{ObjectIdLease, Put, Store, StoreError, keys, timing};
 
-/// The most that S3 takes.
+/// The most keys that S3 accepts in one bulk delete.
 const KEYS_PER_DELETE: usize = 1000;
 
 impl RetryingStore {
-    /// Whether this call stored the object. If not, something may be there, of anybody's making.
+    /// Writes an object, and returns whether this call is known to have stored it. If not, the key
+    /// may hold another writer's object, or one from an earlier attempt of this call.
     pub(crate) async fn put(&self, key: &str, body: &[Bytes], mode: Put) -> bool {
         let call = |store: Arc<dyn Store>| {
             let (key, body) = (key.to_owned(), body.to_vec());
@@ -28,8 +29,8 @@ impl RetryingStore {
         self.retry_forever(key, put_of(body), call).await
     }
 
-    /// Stores `body` as a new object. Every attempt has an ID of its own, so one that did not count
-    /// cannot land later, whole or torn, on top of the one that did.
+    /// Stores `body` as a new object, and returns its ID. Each attempt has an ID of its own, so an
+    /// abandoned attempt cannot land later, whole or torn, on top of the successful one.
     pub(crate) async fn upload(
         &self,
         lease: &ObjectIdLease,
@@ -45,7 +46,7 @@ impl RetryingStore {
         };
         let stored = self.retry_forever("a new object", put_of(body), call).await;
 
-        // One that lands after this falls to the next sweep.
+        // An attempt that lands after this deletion is left to the next garbage collection sweep.
         let unused = Vec::from_iter(tried.into_iter().filter(|&it| it != stored).map(key_of));
         if !unused.is_empty() {
             let this = self.clone();
@@ -54,7 +55,7 @@ impl RetryingStore {
         stored
     }
 
-    /// Always of the class [`StorePriority::GarbageCollection`].
+    /// Deletes the objects, always with the class [`StorePriority::GarbageCollection`].
     pub async fn delete(&self, keys: &[String]) {
         let this = self.with_priority(StorePriority::GarbageCollection);
         for keys in keys.chunks(KEYS_PER_DELETE) {
@@ -71,7 +72,8 @@ impl RetryingStore {
         }
     }
 
-    /// Whether the store takes a write just now. One that fails some requests at random still does.
+    /// Tests whether the store accepts writes now. It makes a few attempts, so that a store that
+    /// fails some requests at random still passes.
     pub async fn probe(&self) -> bool {
         const ATTEMPTS: usize = 3;
         for _ in 0..ATTEMPTS {

@@ -1,16 +1,15 @@
 //! How many earlier batches each object of the log may carry.
 //!
-//! The limit is in batches and not in bytes in flight. It then fixes the log's bandwidth at a
-//! multiple of its records', and a slower store no longer gets more bytes. It is halved on
-//! congestion and grows back with the square of the time. So it stays low between one
-//! checkpoint and the next if each of those meets congestion.
+//! The limit counts batches, not bytes in flight. So the WAL's bandwidth stays a fixed multiple of
+//! the rate of appends, and does not grow when the store slows down. The limit is halved on
+//! congestion, and grows back with the square of the time since.
 
 use freshet_host::Instant;
 
 use super::cut::LimitCut;
 use crate::timing;
 
-/// About what a healthy store's objects carry at the default rate of PUTs.
+/// About how many batches an object carries on a healthy store, at the default rate of PUTs.
 const USUAL_BATCHES: f64 = 4.0;
 
 #[derive(Default)]

@@ -21,22 +21,25 @@ pub(super) struct PriorityClass {
     pub window: CongestionWindow,
     pub pacer: RatePacer,
     pub queue: AttemptQueue<(AttemptPlan, oneshot::Sender<()>)>,
-    /// With the moment at which each was sent.
+    /// The attempts in flight, each with the time at which it was sent.
     in_flight: BTreeMap<AttemptId, (AttemptPlan, Instant)>,
     in_flight_bytes: u64,
 }
 
+/// The size and the deadlines of one attempt, which are fixed when it is queued.
 #[derive(Clone, Copy)]
 pub(super) struct AttemptPlan {
     pub body_bytes: u64,
-    /// `None` if its latency says nothing of congestion.
+    /// The latency beyond which the attempt is late. `None` if its latency says nothing of
+    /// congestion.
     pub late_after: Option<Duration>,
-    /// On a store that is not congested.
+    /// The timeout on a store that is not congested.
     pub timeout: Duration,
 }
 
 impl AttemptPlan {
-    /// While there is a `queueing_delay`, an attempt is far more likely to be slow than lost.
+    /// The timeout, extended while there is a `queueing_delay`: an attempt is then far more likely
+    /// to be slow than lost.
     pub fn timeout_given(&self, queueing_delay: Option<Duration>) -> Duration {
         let extra = |delay| delay * 2 + longest_transfer(self.body_bytes);
         self.timeout + queueing_delay.map_or(Duration::ZERO, extra)
@@ -118,7 +121,8 @@ impl PriorityClass {
             if attempt.late_after.is_some_and(|limit| limit < age && age <= attempt.timeout) {
                 self.signal.sample(attempt.body_bytes, true);
             }
-            // A few that are lost must not hold up the rest.
+            // Attempts that have timed out leave the window, so that lost ones do not block the
+            // rest.
             let has_timed_out = age > attempt.timeout_given(delay);
             if has_timed_out {
                 self.in_flight_bytes -= attempt.window_bytes();

@@ -11,8 +11,8 @@ pub(super) struct LimitCut {
 }
 
 impl LimitCut {
-    /// As in TCP CUBIC, growth goes by the time since the cut, slowly at first and then fast: by
-    /// a seventh in 1 s, threefold in 3 s, and a thousandfold in 6 s.
+    /// The limit at `now`. As in TCP CUBIC, it grows with the time since the cut, slowly at first
+    /// and then fast: by a seventh in 1 s, threefold in 3 s, and a thousandfold in 6 s.
     pub fn limit(&self, now: Instant) -> f64 {
         let seconds = (now - self.at).as_secs_f64();
         self.to * (0.1 * seconds + 0.03 * seconds.powi(3)).exp()

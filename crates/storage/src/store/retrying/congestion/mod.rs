@@ -43,14 +43,14 @@ pub(super) enum StoreRequest {
     Bulk,
 }
 
-/// What the store can take of this node's log just now.
+/// How much of this node's WAL traffic the store can take now.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LogCapacity {
     /// How many earlier batches the next object may carry.
     pub carried_batches: usize,
     /// From 0 while the store has no room for carry, to 1 when it has as much as usual.
     pub carry_share: f64,
-    /// Whether several PUTs in flight are late. It shows congestion before any verdict can.
+    /// Whether several PUTs in flight are late. This shows congestion sooner than the delay signal.
     pub is_backed_up: bool,
     /// How long the next PUT would wait for its turn, because the store is throttling.
     pub wait: Duration,
@@ -101,7 +101,8 @@ impl CongestionController {
         Arc::new(Self { host, state: Mutex::new(state) })
     }
 
-    /// Waits until an attempt may be sent, at a request that was first made at `since`.
+    /// Waits until an attempt may be sent. `since` is when its request was first made, which sets
+    /// its place in the queue.
     pub async fn admit(
         self: &Arc<Self>,
         priority: StorePriority,
@@ -158,7 +159,7 @@ impl CongestionController {
         }
     }
 
-    /// The state, brought up to date. An idle node needs no timer for that.
+    /// Locks the state, and ends the round if that is due. So an idle node needs no timer.
     fn current(&self) -> (MutexGuard<'_, CongestionState>, Instant) {
         let mut state = self.state.lock();
         let now = self.host.now();
@@ -205,7 +206,8 @@ impl CongestionState {
         }
     }
 
-    /// Cuts the windows that must make way, and says whether there were any.
+    /// Ends a round, and returns whether any class was congested. If so, it cuts that class's
+    /// window and those of the less important classes.
     fn end_round(&mut self, now: Instant) -> bool {
         let rounds = (now - self.round_began).div_duration_f64(timing::CONGESTION_ROUND);
         self.round_began = now;
@@ -216,7 +218,7 @@ impl CongestionState {
         else {
             return false;
         };
-        // Redundancy is given up first for what appends wait for, and only then does that yield.
+        // Carry is given up first. The classes that appends wait for yield only once it is gone.
         let has_carry = self.carry.batches(now) >= 1.0;
         self.carry.halve(now);
         for priority in StorePriority::ALL {
@@ -259,7 +261,8 @@ impl AttemptPermit {
         let is_answer = !error.is_some_and(StoreError::is_failure);
         let Some(late_after) = self.attempt.late_after.filter(|_| is_answer) else { return };
         class.signal.sample(self.attempt.body_bytes, took > late_after);
-        // One large request at a time from each node can still fill a link, so these rest between.
+        // Even one large request at a time from each node can fill a link. So a background class
+        // that is at its least window also pauses between requests.
         if self.priority.is_background() && class.window.is_exhausted(now) {
             class.pacer.pause_until(now + took.min(self.attempt.timeout));
         }

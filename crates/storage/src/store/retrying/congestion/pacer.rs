@@ -10,15 +10,16 @@ use super::cut::LimitCut;
 use super::policy::ClassPolicy;
 use crate::{StoreError, timing};
 
-/// A verdict takes this many outcomes.
+/// The outcomes needed before the rate is reconsidered.
 const OUTCOMES: u32 = 8;
 
 pub(super) struct RatePacer {
     policy: ClassPolicy,
-    /// Of the requests a second.
+    /// The last cut of the rate, in requests a second.
     cut: Option<LimitCut>,
     next_turn: Instant,
-    /// The last cut was for an outage, which says nothing of the rate that the store can take.
+    /// Whether the rate grows with each success, as in TCP's slow start. It does after a cut for an
+    /// outage, which says nothing of the rate that the store can take.
     in_slow_start: bool,
     outcomes: OutcomeCounts,
 }

@@ -1,4 +1,4 @@
-//! What each priority class may ask of the store, at best and at worst.
+//! The limits of each priority class: its window, its concurrency and its request rate.
 
 use super::queue::QueueOrder;
 use crate::StorePriority;
@@ -14,14 +14,15 @@ pub(super) const REQUEST_BYTES: u64 = 8 * KIB;
 pub(super) struct ClassPolicy {
     /// The window of a class that has not been using more, in bytes.
     pub initial_window: u64,
-    /// No cut takes the window below this, so no class starves.
+    /// The least window after a cut, in bytes, so that no class starves.
     pub least_window: u64,
-    /// Each request in flight takes a connection.
+    /// The most requests in flight, each of which takes a connection.
     pub most_requests: usize,
-    /// No cut takes the rate below this many requests a second.
+    /// The least rate after a cut, in requests a second.
     pub least_rate: f64,
-    /// The attempts for each accepted one that are borne without slowing down. Classes that
-    /// somebody waits for bear more, since some stores throttle at random, whatever the rate.
+    /// How many attempts for each accepted one are tolerated before the rate is cut, like K in the
+    /// adaptive throttling of Google's SRE book. Classes that somebody waits for tolerate more,
+    /// since some stores throttle at random, whatever the rate.
     pub attempts_per_accept: f64,
     pub order: QueueOrder,
 }

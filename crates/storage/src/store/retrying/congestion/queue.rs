@@ -11,7 +11,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 use freshet_admission::Tenant;
 use freshet_host::{Instant, watch};
 
-/// When an attempt's request was first made, and a serial. So a retry keeps its place in the queue.
+/// An attempt's sort key: when its request was first made, and a serial. So a retry keeps its
+/// place.
 pub(super) type AttemptId = (Instant, u64);
 
 /// The tenants that wait for a request, in the order in which they came. Clones share the list.
@@ -67,7 +68,7 @@ impl<T> AttemptQueue<T> {
         self.update_requesters(id, requesters);
     }
 
-    /// Puts the attempt, if it still waits, into the queues of those who have come since.
+    /// Adds the attempt, if it still waits, to the queues of the tenants that have joined it since.
     pub fn update_requesters(&mut self, id: AttemptId, requesters: &[Tenant]) {
         let Some((_, known)) = self.waiting.get_mut(&id) else { return };
         for &tenant in &requesters[known.len()..] {

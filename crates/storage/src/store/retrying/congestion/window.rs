@@ -5,15 +5,16 @@ use freshet_host::Instant;
 use super::cut::LimitCut;
 use super::policy::ClassPolicy;
 
-/// Slow start takes a window no further than this, in bytes.
+/// The largest window that slow start reaches, in bytes.
 const LARGEST: f64 = 128e6;
 
 pub(super) struct CongestionWindow {
     policy: ClassPolicy,
     cut: Option<LimitCut>,
-    /// Follows the use of the window, so that a burst begins with a slow start (RFC 7661).
+    /// An upper bound that follows the window's use, so that a burst begins with a slow start (RFC
+    /// 7661).
     ceiling: f64,
-    /// The most bytes in flight of late.
+    /// The recent peak of bytes in flight, which decays with each round.
     peak: f64,
 }
 
@@ -31,7 +32,7 @@ impl CongestionWindow {
         self.cut.is_some_and(|cut| cut.is_recent(now))
     }
 
-    /// Whether the last cut was recent and went as far as any can.
+    /// Whether the window was recently cut to its minimum.
     pub fn is_exhausted(&self, now: Instant) -> bool {
         self.cut.is_some_and(|cut| cut.is_recent(now) && cut.to <= self.policy.least_window as f64)
     }
@@ -55,7 +56,8 @@ impl CongestionWindow {
         self.cut_to(now, self.peak.min(self.bytes(now) as f64) / 2.0);
     }
 
-    /// Makes way for a more important class. One false alarm there costs an idle class little.
+    /// Cuts the window because a more important class is congested. The cut is bounded, so that one
+    /// false alarm there costs an idle class little.
     pub fn make_way(&mut self, now: Instant) {
         let bytes = self.bytes(now) as f64;
         self.cut_to(now, self.peak.clamp(bytes / 4.0, bytes) / 2.0);
