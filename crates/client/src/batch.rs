@@ -19,7 +19,8 @@ pub async fn send(
     cluster: &ClusterHandle,
     items: impl IntoIterator<Item = Item>,
 ) -> Vec<Result<Answer, Error>> {
-    let (mut results, mut valid) = (Vec::new(), Vec::new());
+    let mut results = Vec::new();
+    let mut valid = Vec::new();
     for (index, item) in items.into_iter().enumerate() {
         match batch::check_op(&item.op) {
             Ok(()) => valid.push((index, item)),
@@ -55,7 +56,8 @@ async fn send_with_retries(
     items: &[Item],
 ) -> impl Iterator<Item = Result<Answer, Error>> {
     let mut entries = Vec::from_iter(items.iter().map(BatchEntry::new));
-    let (mut backoff, mut failed) = (cluster.backoff(), None);
+    let mut backoff = cluster.backoff();
+    let mut failed = None;
     loop {
         let open =
             Vec::from_iter(entries.iter().filter(|entry| entry.open).map(|entry| entry.item));
@@ -85,7 +87,8 @@ async fn send_with_retries(
 
 /// How many of `items` fit in one request.
 fn items_that_fit(items: &[Item]) -> usize {
-    let (mut bytes, mut reads) = (0, 0);
+    let mut bytes = 0;
+    let mut reads = 0;
     let fits = |item: &&Item| {
         bytes += ITEM_BYTES + item.op.bytes();
         reads += usize::from(matches!(item.op, Op::Read(_)));

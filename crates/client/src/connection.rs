@@ -65,7 +65,8 @@ impl Http2Connection {
             heard: Arc::default(),
             free_streams: Arc::new(Semaphore::new(MAX_STREAMS)),
         };
-        let (tasks, free_streams) = (ConnectionTasks::default(), detector.free_streams.clone());
+        let tasks = ConnectionTasks::default();
+        let free_streams = detector.free_streams.clone();
         let sender = dial(endpoint, detector.heard.clone(), tasks.clone()).await?;
         tokio::spawn(async move {
             detector.watch().await;
@@ -138,7 +139,8 @@ async fn dial(
 ) -> io::Result<Http2Sender> {
     let NodeEndpoint { address, tls } = endpoint;
     let usual_port = if tls.is_some() { 443 } else { 80 };
-    let (host, port) = (address.host(), address.port_u16().unwrap_or(usual_port));
+    let host = address.host();
+    let port = address.port_u16().unwrap_or(usual_port);
     let socket = TcpStream::connect(format!("{host}:{port}")).await?;
     socket.set_nodelay(true)?;
     let socket = match tls {

@@ -22,12 +22,15 @@ pub async fn create(
 ) -> Result<(), Error> {
     let path =
         |name: &StreamName| format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED));
-    let (own, source) = (path(name), path(source));
+    let own = path(name);
+    let source = path(source);
     let offset = before.map(|Seq(number)| format!("{number:016}_{:016}", 0));
     let mut headers = vec![("stream-forked-from", source.as_str())];
     headers.extend(offset.as_deref().map(|offset| ("stream-fork-offset", offset)));
 
-    let (mut backoff, mut failed, mut in_doubt) = (cluster.backoff(), None, false);
+    let mut backoff = cluster.backoff();
+    let mut failed = None;
+    let mut in_doubt = false;
     loop {
         let node = cluster.router.view().pick(name, failed.as_ref());
         let sent = node.send(Method::PUT, &own, &headers, Bytes::new()).await;

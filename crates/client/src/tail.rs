@@ -80,7 +80,8 @@ struct TailRequest {
 
 impl TailRequest {
     fn new(cluster: ClusterHandle, cursors: Vec<TailCursor>) -> Self {
-        let (unended, final_errors) = (cursors.len(), VecDeque::new());
+        let unended = cursors.len();
+        let final_errors = VecDeque::new();
         Self { cluster, cursors, unended, response: None, node: None, backoff: None, final_errors }
     }
 

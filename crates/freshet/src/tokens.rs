@@ -81,8 +81,8 @@ impl KeyCommand {
                 let id = public.common.key_id.clone().unwrap_or_default();
                 set.keys.push(public);
                 trusted.write(&set)?;
-                let (private, public) =
-                    (signing.signing_key.display(), trusted.auth_keys.display());
+                let private = signing.signing_key.display();
+                let public = trusted.auth_keys.display();
                 eprintln!("Keep {private} secret, and start nodes with --auth-keys {public}");
                 println!("{id}");
             }

@@ -48,6 +48,7 @@ fn print(found: &Verification) {
     found.unreferenced.iter().for_each(|key| println!("unreferenced: {key}"));
     found.problems.iter().for_each(|problem| println!("problem: {problem}"));
     let Verification { streams, records, live_bytes, stored_bytes, .. } = *found;
-    let (live, stored) = (ByteSize(live_bytes), ByteSize(stored_bytes));
+    let live = ByteSize(live_bytes);
+    let stored = ByteSize(stored_bytes);
     println!("{streams} streams with {records} records of {live}; the bucket holds {stored}");
 }

@@ -50,7 +50,8 @@ pub async fn last(bucket: &RetryingStore, known: BucketClaim) -> LastClaim {
 
 async fn read(bucket: &RetryingStore, generation: Generation) -> Option<LastClaim> {
     // A failover waits for this read, so it must not queue behind WAL recovery's reads and fences.
-    let (bucket, key) = (bucket.with_priority(StorePriority::Load), keys::claim(generation));
+    let bucket = bucket.with_priority(StorePriority::Load);
+    let key = keys::claim(generation);
     for _ in 0..READS_BEFORE_DAMAGE {
         if let Some(payload) = frame::read(&bucket.get(&key, 0).await?) {
             return Some(LastClaim { generation, claim: BucketClaim::from_bytes(&payload).ok() });

@@ -39,7 +39,8 @@ pub struct Orphans {
 impl Inventory {
     pub async fn take(bucket: &RetryingStore) -> Self {
         let bucket = &bucket.with_priority(StorePriority::GarbageCollection);
-        let (slots, runs) = (bucket.list_all(keys::LOG), bucket.list_all(keys::RUNS));
+        let slots = bucket.list_all(keys::LOG);
+        let runs = bucket.list_all(keys::RUNS);
         let (markers, slots, runs) = join3(ProgressMarker::list(bucket), slots, runs).await;
         Self { markers, slots, runs }
     }

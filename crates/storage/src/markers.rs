@@ -55,7 +55,9 @@ impl ProgressMarker {
         let mut parts = key.strip_prefix(keys::MARKERS)?.split('-');
         let mut number = || parts.next()?.parse().ok();
         let generation = Generation(number()?);
-        let (node, commits, position) = (NodeEpoch(number()?), number()?, LogPosition(number()?));
+        let node = NodeEpoch(number()?);
+        let commits = number()?;
+        let position = LogPosition(number()?);
         let fingerprint = Fingerprint(u32::from_str_radix(parts.next()?, 16).ok()?);
         Some(Self { generation, node, commits, position, fingerprint })
     }

@@ -66,7 +66,8 @@ async fn check(
     }
     // A fork's earlier records are its source's to show, and a source may have gaps between
     // fork references.
-    let (kept, own) = (head.kept(), head.fork_point()..head.next);
+    let kept = head.kept();
+    let own = head.fork_point()..head.next;
     let kept_from =
         |from| kept.within(&(from..own.end)).next().map_or(own.end.max(from), |it| it.start);
     // Nor are records missing whose loss has been accepted.
@@ -77,7 +78,8 @@ async fn check(
             |due, lost: &Range<Seq>| if lost.contains(&due) { kept_from(lost.end) } else { due };
         lost.iter().fold(kept_from(from), skip)
     };
-    let (mut next, mut latest) = (due_from(own.start), Default::default());
+    let mut next = due_from(own.start);
+    let mut latest = Default::default();
     let mut loads = load(bucket, hash, head.id, sources);
     while let Some((extent, block)) = loads.try_next().await? {
         for span in decode_spans(&extent, &block)?.into_iter().flat_map(|span| kept.parts_of(span))

@@ -70,7 +70,8 @@ impl Dispatcher {
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, QueuedRecord)>) {
-        let (mut linger, mut arrivals) = (pin!(sleep(self.config.linger)), Vec::new());
+        let mut linger = pin!(sleep(self.config.linger));
+        let mut arrivals = Vec::new();
         let mut open = true;
         loop {
             let was_quiet = self.lingering.is_empty();
@@ -133,7 +134,8 @@ impl Dispatcher {
                 break;
             }
             destination.window.start_call();
-            let (cluster, owner) = (self.cluster.clone(), owner.clone());
+            let cluster = self.cluster.clone();
+            let owner = owner.clone();
             self.calls.spawn(async move {
                 let sent = Instant::now();
                 let results = send_to_owner(&cluster, &items).await;
@@ -147,7 +149,8 @@ impl Dispatcher {
 
     /// Takes an append from each queued stream in turn, until they make a full call.
     fn next_call(&mut self, queue: &mut VecDeque<StreamName>) -> Vec<Item> {
-        let (mut items, mut bytes) = (Vec::with_capacity(queue.len().min(CALL_ITEMS)), 0);
+        let mut items = Vec::with_capacity(queue.len().min(CALL_ITEMS));
+        let mut bytes = 0;
         while items.len() < CALL_ITEMS
             && bytes < CALL_BYTES
             && let Some(name) = queue.pop_front()

@@ -48,7 +48,8 @@ struct StoredPrefix {
 pub async fn append(
     AppendFlags { create, close, settings, stream: flags }: AppendFlags,
 ) -> anyhow::Result<()> {
-    let (name, client) = (&flags.name, flags.connection.open().await?);
+    let name = &flags.name;
+    let client = flags.connection.open().await?;
     let stream = client.stream(name.as_str())?;
     let found = match stream.info().await {
         // A token that may only write is refused `info`, but `create` describes the stream too.
@@ -61,7 +62,8 @@ pub async fn append(
     let cut = if content_type.is_json() { input::values } else { input::lines };
     let config = ProducerConfig { halt_on_failure: true, ..ProducerConfig::of(content_type) };
 
-    let (bar, mut stored) = (bar(), StoredPrefix::default());
+    let bar = bar();
+    let mut stored = StoredPrefix::default();
     let ((records, inbox), (receipts, settling)) =
         (mpsc::channel(READ_AHEAD), mpsc::channel(UNSETTLED));
     let reader = tokio::task::spawn_blocking(move || {

@@ -30,7 +30,8 @@ pub struct ListFlags {
 
 pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
     let client = flags.connection.open().await?;
-    let (mut after, mut wanted) = (flags.after, flags.limit.unwrap_or(usize::MAX));
+    let mut after = flags.after;
+    let mut wanted = flags.limit.unwrap_or(usize::MAX);
     let mut found_any = false;
     while wanted > 0 {
         let page = client.list(&flags.prefix, after, wanted).await;
@@ -38,7 +39,8 @@ pub async fn list(flags: ListFlags) -> anyhow::Result<()> {
         found_any |= !page.streams.is_empty();
         wanted = wanted.saturating_sub(page.streams.len());
         for ListedStream { name, content_type, first, next, closed } in page.streams {
-            let (records, state) = (next - first, if closed { "closed" } else { "open" });
+            let records = next - first;
+            let state = if closed { "closed" } else { "open" };
             let text = match flags.long {
                 true => format!("{records:>10}  {state:6}  {:24}  {name}", content_type.as_str()),
                 false => name.to_string(),

@@ -73,7 +73,8 @@ impl ReadFlags {
         bar: ProgressBar,
     ) -> anyhow::Result<()> {
         let mut out = BufWriter::with_capacity(64 << 10, stdout());
-        let (mut wanted, mut in_mid_line) = (self.limit.unwrap_or(u64::MAX), false);
+        let mut wanted = self.limit.unwrap_or(u64::MAX);
+        let mut in_mid_line = false;
         while let Some(chunk) = chunks.try_next().await.about(&self.stream.name)? {
             bar.set_length(bar.position() + wanted.min(chunk.info.next - chunk.start));
             let count = wanted.min(chunk.end() - chunk.start);

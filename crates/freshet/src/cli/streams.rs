@@ -102,7 +102,8 @@ pub fn instant(text: &str) -> Result<Timestamp, &'static str> {
 /// Parses a time that must be in the future. The protocol would accept an expiry in the past, and
 /// make a stream that nobody can ever see.
 fn future(text: &str) -> Result<Timestamp, &'static str> {
-    let (at, now) = (instant(text)?, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    let at = instant(text)?;
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     if at > Timestamp(0) + now { Ok(at) } else { Err("that time has passed") }
 }
 
@@ -123,7 +124,8 @@ pub struct CreateFlags {
 pub async fn create(
     CreateFlags { settings, fork_of, before, stream: flags }: CreateFlags,
 ) -> anyhow::Result<()> {
-    let (name, stream) = (&flags.name, flags.open().await?);
+    let name = &flags.name;
+    let stream = flags.open().await?;
     let info = match fork_of {
         None => stream.create(settings.settings()).await.about(name)?,
         Some(source) => {
@@ -184,7 +186,8 @@ struct TrimPoint {
 }
 
 pub async fn trim(TrimFlags { cut, stream: flags }: TrimFlags) -> anyhow::Result<()> {
-    let (name, stream) = (&flags.name, flags.open().await?);
+    let name = &flags.name;
+    let stream = flags.open().await?;
     let before = match cut.keep {
         Some(keep) => stream.info().await.about(name)?.next.0.saturating_sub(keep),
         None => cut.before.context("give --before or --keep")?,

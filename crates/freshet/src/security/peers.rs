@@ -61,11 +61,12 @@ impl TlsNetwork {
             handshakes: Mutex::default(),
             quiet_until: Instant::now().into(),
         };
-        let (chain, name) = (certificate.chain(), tls.name_at(advertised)?);
+        let chain = certificate.chain();
+        let name = tls.name_at(advertised)?;
         let now = UnixTime::now();
         if let Err(error) = verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now) {
-            let (why, advice) =
-                (describe_tls_error(&error), "see --peer-ca, --peer-name and --tls-ports");
+            let why = describe_tls_error(&error);
+            let advice = "see --peer-ca, --peer-name and --tls-ports";
             bail!("other nodes would refuse this one, since {why}; {advice}");
         }
         Ok(tls)
@@ -77,7 +78,8 @@ impl TlsNetwork {
     }
 
     fn warn_of_tls_error(&self, address: &str, error: &io::Error) {
-        let (mut quiet_until, now) = (self.quiet_until.lock(), Instant::now());
+        let mut quiet_until = self.quiet_until.lock();
+        let now = Instant::now();
         if error.kind() == io::ErrorKind::InvalidData && now >= *quiet_until {
             *quiet_until = now + timing::WARN_OF_PEER_TLS_EVERY;
             tracing::warn!(%address, error = %describe_tls_error(error), "TLS with a peer fails");

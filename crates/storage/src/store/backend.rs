@@ -98,7 +98,8 @@ fn has_status(error: &(dyn Error + 'static), wanted: &[u16]) -> bool {
 #[async_trait]
 impl Store for ObjectStoreBackend {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
-        let (objects, path) = (self.objects.clone(), Path::from(key));
+        let objects = self.objects.clone();
+        let path = Path::from(key);
         let mode = if mode == Put::IfAbsent { PutMode::Create } else { PutMode::Overwrite };
         let put =
             async move { objects.put_opts(&path, body.into_iter().collect(), mode.into()).await };
@@ -106,7 +107,8 @@ impl Store for ObjectStoreBackend {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        let (objects, path) = (self.objects.clone(), Path::from(key));
+        let objects = self.objects.clone();
+        let path = Path::from(key);
         let start = range.as_ref().map(|range| range.start);
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let get = async move {

@@ -67,7 +67,9 @@ impl AdminClient {
     ) -> Result<()> {
         let bar = progress("{spinner} {msg} {wide_bar} {pos} of {len}", None);
         bar.set_message(task.to_owned());
-        let (mut most, mut least, mut advanced) = (0, u64::MAX, Instant::now());
+        let mut most = 0;
+        let mut least = u64::MAX;
+        let mut advanced = Instant::now();
         loop {
             let view = self
                 .view()

@@ -116,7 +116,8 @@ impl Store for DirectoryStore {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        let (key, range) = (key.to_owned(), range.unwrap_or(0..u64::MAX));
+        let key = key.to_owned();
+        let range = range.unwrap_or(0..u64::MAX);
         self.run(move |files| files.get(&key, range)).await?.ok_or(StoreError::NotFound)
     }
 

@@ -50,7 +50,8 @@ impl RetryingStore {
     pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
         let health = StoreHealth { waiting_since: None, hedge_after: timing::INITIAL_HEDGE_DELAY };
         let controller = CongestionController::new(host.clone());
-        let (health, failing) = (Arc::new(health.into()), Arc::default());
+        let health = Arc::new(health.into());
+        let failing = Arc::default();
         let requesters = Requesters::new(Tenant::DEFAULT);
         Self { store, host, priority: StorePriority::Load, requesters, controller, health, failing }
     }

@@ -33,7 +33,8 @@ impl RetryingStore {
         bytes: u64,
         limit: Option<u64>,
     ) -> Result<Option<Bytes>, Unreadable> {
-        let (request, range) = (StoreRequest::GetUpTo(bytes), limit.map(|limit| 0..limit));
+        let request = StoreRequest::GetUpTo(bytes);
+        let range = limit.map(|limit| 0..limit);
         match self.get_or_diagnose(key, range, request, Duration::MAX).await {
             Err(ReadError::Unreadable(object)) => Err(object),
             found => Ok(found.expect("its patience has no end")),

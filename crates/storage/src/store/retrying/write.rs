@@ -17,7 +17,8 @@ impl RetryingStore {
     /// may hold another writer's object, or one from an earlier attempt of this call.
     pub(crate) async fn put(&self, key: &str, body: &[Bytes], mode: Put) -> bool {
         let call = |store: Arc<dyn Store>| {
-            let (key, body) = (key.to_owned(), body.to_vec());
+            let key = key.to_owned();
+            let body = body.to_vec();
             async move {
                 match store.put(&key, body, mode).await {
                     Err(StoreError::Exists) if mode == Put::IfAbsent => Ok(false),
@@ -41,7 +42,8 @@ impl RetryingStore {
         let call = |store: Arc<dyn Store>| {
             let object = lease.allocate();
             tried.push(object);
-            let (key, body) = (key_of(object), body.to_vec());
+            let key = key_of(object);
+            let body = body.to_vec();
             async move { store.put(&key, body, Put::Overwrite).await.map(|()| object) }
         };
         let stored = self.retry_forever("a new object", put_of(body), call).await;

@@ -114,7 +114,8 @@ impl CongestionController {
         let (mut permit, mut admitted) = {
             let (mut state, now) = self.current();
             state.serial += 1;
-            let (id, attempt) = ((since, state.serial), state.plan(request));
+            let id = (since, state.serial);
+            let attempt = state.plan(request);
             let class = state.class(priority);
             let admitted = class.enqueue(id, attempt, &requesters.borrow_and_update());
             class.dispatch(now);
