@@ -115,7 +115,7 @@ No mutation showed a rule that the code fails to keep. `node/a.rs` stands for `c
 | What is referred to stays | `storage/collect.rs` | `orphans` ignores `referred` | `deleted_trimmed_and_expired_records_leave_the_bucket_untouched` | old |
 | Also if only another node's shard refers to it | `node/owner/litter.rs` | `tidy` ignores the ledger's tables | `a_checkpoint_stays_while_a_shard_of_another_node_refers_to_it` | new |
 | What a future commit may refer to stays | `storage/collect.rs` | `orphans` ignores the floor | `a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it` | new |
-| The same, for stream objects | `storage/collect.rs` | `orphaned_stream_objects` ignores the floor | `a_stream_object_stays_while_a_merge_of_its_owner_can_commit_it` | new |
+| The same, for stream objects | `storage/collect.rs` | `orphaned_stream_objects` ignores the floor | `a_stream_object_stays_while_a_compaction_of_its_owner_can_commit_it` | new |
 | The judging snapshot follows the listing | `node/watch/steward.rs` | `sweep` reads the ledger first | `a_sweep_judges_by_the_database_as_it_is_after_the_listing` | new |
 | Slots stay until the seal is finished | `storage/collect.rs` | `judge_slots` takes a sealed epoch for finished | `slots_from_the_trim_point_on_stay_until_the_seal_is_finished` | new |
 | A stream object goes after the commit | `node/owner/merges.rs` | Delete `retired` before `commit_merge` | `a_stream_object_stays_until_its_removal_is_committed` | new |
