@@ -33,7 +33,7 @@ pub struct NodeClient {
 }
 
 /// The body of a successful response, as it arrives.
-pub struct ResponseBody {
+pub struct IncomingBody {
     frames: Incoming,
     _slot: StreamSlot,
 }
@@ -73,7 +73,7 @@ impl NodeClient {
         method: Method,
         path: &str,
         body: Bytes,
-    ) -> Result<ResponseBody, RequestFailure> {
+    ) -> Result<IncomingBody, RequestFailure> {
         self.send(method, path, &[(CONTENT_TYPE.as_str(), MEDIA_TYPE)], body).await
     }
 
@@ -84,7 +84,7 @@ impl NodeClient {
         path: &str,
         headers: &[(&str, &str)],
         body: Bytes,
-    ) -> Result<ResponseBody, RequestFailure> {
+    ) -> Result<IncomingBody, RequestFailure> {
         let scheme = if self.is_encrypted() { Scheme::HTTPS } else { Scheme::HTTP };
         let mut request = (headers.iter())
             .fold(Request::builder(), |request, &(name, value)| request.header(name, value))
@@ -104,7 +104,7 @@ impl NodeClient {
         let mut slot = slot.map_err(|failure| RequestFailure { in_doubt: false, ..failure })?;
         let (head, frames) =
             self.within(timing::RESPONSE_TIMEOUT, slot.send(request)).await?.into_parts();
-        let body = ResponseBody { frames, _slot: slot };
+        let body = IncomingBody { frames, _slot: slot };
         self.answering.store(true, Relaxed);
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {
             return Ok(body);
@@ -142,7 +142,7 @@ impl NodeClient {
     /// Adds the next piece of `body` to `bytes`. Returns `false` at the end of the body.
     pub async fn receive(
         &self,
-        body: &mut ResponseBody,
+        body: &mut IncomingBody,
         bytes: &mut Vec<u8>,
     ) -> Result<bool, RequestFailure> {
         let frame = self
@@ -152,7 +152,7 @@ impl NodeClient {
         Ok(piece.map(|piece| bytes.extend_from_slice(&piece)).is_some())
     }
 
-    async fn read_to_end(&self, mut body: ResponseBody) -> Result<Vec<u8>, RequestFailure> {
+    async fn read_to_end(&self, mut body: IncomingBody) -> Result<Vec<u8>, RequestFailure> {
         let mut bytes = Vec::new();
         while self.receive(&mut body, &mut bytes).await? {}
         Ok(bytes)

@@ -12,7 +12,7 @@ use http::Method;
 
 use crate::Error;
 use crate::cluster::ClusterHandle;
-use crate::node_client::{NodeClient, ResponseBody};
+use crate::node_client::{IncomingBody, NodeClient};
 use crate::retry::CallBackoff;
 
 type TailEvent = (StreamName, Result<Chunk, Error>);
@@ -70,7 +70,7 @@ struct TailRequest {
     cluster: ClusterHandle,
     cursors: Vec<TailCursor>,
     unended: usize,
-    response: Option<TailResponse>,
+    response: Option<DeliveryReader>,
     /// The node that was last asked.
     node: Option<Arc<NodeClient>>,
     /// The backoff, from a failure until the next delivery.
@@ -104,7 +104,7 @@ impl TailRequest {
                 let view = self.cluster.router.view();
                 let node = view.pick(&self.cursors[0].follow.name, self.node.as_ref());
                 self.node = Some(node.clone());
-                self.response.insert(TailResponse::open(node, &self.cursors).await?)
+                self.response.insert(DeliveryReader::open(node, &self.cursors).await?)
             }
         };
         let Delivery { index, chunk } = response.next().await?;
@@ -137,14 +137,14 @@ impl TailRequest {
 }
 
 /// The response to one tail request, decoded as it arrives.
-struct TailResponse {
+struct DeliveryReader {
     node: Arc<NodeClient>,
-    body: ResponseBody,
+    body: IncomingBody,
     arrived: Vec<u8>,
     taken: usize,
 }
 
-impl TailResponse {
+impl DeliveryReader {
     async fn open(node: Arc<NodeClient>, cursors: &[TailCursor]) -> Result<Self, Error> {
         let mut request = Vec::new();
         batch::encode(&Vec::from_iter(cursors.iter().map(|cursor| &cursor.follow)), &mut request);
