@@ -5,7 +5,7 @@
 //! Damage must never pass for the end of the log. A run of lost objects is noticed if it begins before
 //! the durable prefix of the writer's last heartbeat, or if an object survives within [`READ_AHEAD`]
 //! slots of its start. A listing finds survivors at any distance, but is used only if it comes in time.
-//! What it would have found later is left to the [audit](super::audit).
+//! What it would have found later is left to the [audit](super::audit()).
 
 use std::ops::Range;
 use std::time::Duration;

@@ -44,7 +44,7 @@ impl Extent {
     }
 }
 
-/// A row, of the kind that its [key](super::Key) says. The state and the extents stay encoded,
+/// A row, of the kind that its [key](super::RowKey) says. The state and the extents stay encoded,
 /// since most who pass a row want at most one of them.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Row<'a> {
