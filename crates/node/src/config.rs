@@ -153,12 +153,12 @@ impl NodeConfig {
         self.share(memory::WAITING_CALLS)
     }
 
-    pub(crate) fn inbox_bytes(&self) -> usize {
-        self.share(memory::INBOXES)
+    pub(crate) fn update_buffer_bytes(&self) -> usize {
+        self.share(memory::UPDATE_BUFFERS)
     }
 
-    pub(crate) fn outbox_bytes(&self) -> usize {
-        self.share(memory::OUTBOXES)
+    pub(crate) fn send_buffer_bytes(&self) -> usize {
+        self.share(memory::SEND_BUFFERS)
     }
 
     /// The memory for reading other nodes' WALs. Its floor keeps a failover quick on a tiny node.

@@ -28,7 +28,7 @@ struct QueuedChecks {
 
 impl ForkRefCheckQueue {
     /// Queues a check, unless it is queued already or the queue is full.
-    pub fn ask(&self, check: ForkRefCheck) {
+    pub fn push(&self, check: ForkRefCheck) {
         let mut queued = self.queued.lock();
         if queued.order.len() < CAPACITY && queued.members.insert(check.clone()) {
             queued.order.push_back(check);

@@ -82,7 +82,7 @@ async fn serve_link(
     connection: Connection,
     process: u64,
 ) -> io::Result<()> {
-    let send_buffer = Arc::new(SendBuffer::in_pool(&owner.outboxes, process));
+    let send_buffer = Arc::new(SendBuffer::in_pool(&owner.send_buffer_memory, process));
     let link = Arc::new(InboundLink { send_buffer, taking_calls: Mutex::default() });
     // `links` stays locked, so that a third link cannot start while the second waits for the first.
     if let Some(earlier) = links.lock().insert(process, link.clone()) {

@@ -28,9 +28,9 @@ shares! {
     /// Calls at the owner that wait for their stream, and reads' answers until a link has sent them.
     WAITING_CALLS = 7,
     /// Records that wait for slow tails.
-    INBOXES = 2,
+    UPDATE_BUFFERS = 2,
     /// Acknowledgements and updates that wait for slow peers.
-    OUTBOXES = 3,
+    SEND_BUFFERS = 3,
     /// WAL entries that are in no checkpoint yet.
     WAL = 12,
     /// The tables of the checkpoint that is being written.

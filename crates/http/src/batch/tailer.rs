@@ -72,7 +72,7 @@ impl StreamTailer {
     /// Makes the next read begin where `chunk` ends, after the chunk has been truncated.
     pub fn resume_after(&mut self, chunk: &Chunk) {
         let rest = Chunk { info: chunk.info.clone(), start: chunk.end(), spans: Vec::new() };
-        self.tail.as_mut().expect("the chunk came from it").take_back(rest);
+        self.tail.as_mut().expect("the chunk came from it").rewind(rest);
     }
 
     /// Reads a chunk, and takes permits and memory for it. It retries under overload, because
@@ -111,7 +111,7 @@ impl StreamTailer {
                 self.permits = if chunk.is_up_to_date() { 0 } else { self.permits.max(1) };
                 return (self, Ok(chunk));
             }
-            tail.take_back(chunk);
+            tail.rewind(chunk);
             drop(taken);
             awaited_room = Some(context.read_ahead(bytes).await);
         }

@@ -42,7 +42,7 @@ pub(crate) struct Owner {
     pub context: Arc<NodeContext>,
     pub epoch: NodeEpoch,
     /// The memory for responses that are queued on the links from other nodes.
-    pub outboxes: Arc<MemoryPool>,
+    pub send_buffer_memory: Arc<MemoryPool>,
     pub wal: Arc<WalBuffer>,
     committer: Arc<Committer>,
     pub shards: Arc<OwnedShards>,
@@ -73,7 +73,7 @@ impl Owner {
             Handoff::new(&context, &wal, &committer, &shards, &server, &gc, &checkpointer);
         let adopter = Adopter::new(&context, &committer, &shards, &server, &markers);
         Arc::new(Self {
-            outboxes: MemoryPool::new(context.config.outbox_bytes()),
+            send_buffer_memory: MemoryPool::new(context.config.send_buffer_bytes()),
             context,
             epoch,
             wal,

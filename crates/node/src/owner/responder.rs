@@ -33,7 +33,7 @@ impl Responder {
         }
         let answer = PeerResponse::Answer(self.key, outcome);
         if is_bulky && !self.is_tail {
-            self.caller.send_bulky(answer, self.memory)
+            self.caller.send_bulk(answer, self.memory)
         } else {
             self.caller.send(answer)
         }

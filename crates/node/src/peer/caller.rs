@@ -30,7 +30,7 @@ impl Caller {
 
     /// Sends a response that may be large, and that later ones may overtake. `memory` is held until
     /// it has been sent.
-    pub fn send_bulky(&self, response: PeerResponse, memory: Option<MemoryPermit>) {
+    pub fn send_bulk(&self, response: PeerResponse, memory: Option<MemoryPermit>) {
         match self {
             Self::Remote(buffer) => buffer.send_bulk(&response, memory),
             Self::Local(_) | Self::Nobody => self.send(response),
@@ -38,7 +38,7 @@ impl Caller {
     }
 
     /// See [`SendBuffer::quantum_bytes`].
-    pub fn turn_bytes(&self) -> usize {
+    pub fn quantum_bytes(&self) -> usize {
         match self {
             Self::Remote(buffer) => buffer.quantum_bytes(),
             Self::Local(_) | Self::Nobody => usize::MAX,
@@ -46,7 +46,7 @@ impl Caller {
     }
 
     /// See [`SendBuffer::max_read_bytes`].
-    pub fn read_bytes(&self) -> usize {
+    pub fn max_read_bytes(&self) -> usize {
         match self {
             Self::Remote(buffer) => buffer.max_read_bytes(),
             Self::Local(_) | Self::Nobody => usize::MAX,

@@ -43,7 +43,7 @@ impl ListRequest {
 pub struct ListResponse {
     pub page: ListPage,
     /// The streams in the page that seem to have expired, or whose oldest records do.
-    pub lapsed: Vec<StreamName>,
+    pub expired: Vec<StreamName>,
 }
 
 /// One operation on one stream, which a relay asks of the stream's owner.
@@ -73,9 +73,9 @@ impl Call {
 pub enum CallKind {
     Do(Op),
     /// Reads, and subscribes this link to the stream's later updates.
-    Follow(Read),
+    Subscribe(Read),
     /// Ends this link's subscription. It gets no answer.
-    Unfollow,
+    Unsubscribe,
     Fork(Box<ForkStep>),
 }
 
@@ -90,7 +90,7 @@ impl CallKind {
         match self {
             Self::Do(op) => op.is_change(),
             Self::Fork(step) => step.is_change(),
-            Self::Follow(_) | Self::Unfollow => false,
+            Self::Subscribe(_) | Self::Unsubscribe => false,
         }
     }
 
@@ -113,7 +113,7 @@ impl CallKind {
         match self {
             Self::Do(op) => op.bytes(),
             Self::Fork(step) => step.bytes(),
-            Self::Follow(_) | Self::Unfollow => 0,
+            Self::Subscribe(_) | Self::Unsubscribe => 0,
         }
     }
 }

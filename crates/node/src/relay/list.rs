@@ -106,7 +106,7 @@ impl ListClient {
                 match outcome {
                     Ok(response) => {
                         page.absorb(response.page, limit);
-                        expired.extend(response.lapsed);
+                        expired.extend(response.expired);
                     }
                     Err(Refusal::Unavailable | Refusal::Overloaded(_)) => unanswered.extend(hashes),
                     Err(refusal) => return Err(refusal),

@@ -248,7 +248,7 @@ impl CompactionJob<'_> {
             while !ref_checks.is_mostly_free() {
                 host.sleep(COMPACTION_FOLLOW_UP_POLL_INTERVAL).await;
             }
-            ref_checks.ask(check);
+            ref_checks.push(check);
         }
     }
 

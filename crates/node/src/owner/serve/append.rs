@@ -51,7 +51,7 @@ impl Sequencer {
         let PendingCall { call, mut responder, may_wait_for_predecessor } = pending;
         let Call { id, name, epoch, first_sent, class, kind } = call;
         let host = &self.context.host;
-        if matches!(kind, CallKind::Unfollow) {
+        if matches!(kind, CallKind::Unsubscribe) {
             stream.unsubscribe(&responder.caller, host.wall());
             return None;
         }
@@ -83,12 +83,12 @@ impl Sequencer {
                 let producer_row = op.producer().and_then(|id| stream.producer_row(id));
                 stream::decide(&stream.head, op, &Context { producer_row, ..context })
             }
-            CallKind::Follow(read) => stream::decide(&stream.head, Op::Read(read), &context),
+            CallKind::Subscribe(read) => stream::decide(&stream.head, Op::Read(read), &context),
             CallKind::Fork(step) => {
                 read_source_step = matches!(*step, ForkStep::ReadSource(_)).then(|| step.clone());
                 stream::decide_fork_step(&stream.head, *step, &context)
             }
-            CallKind::Unfollow => unreachable!("it needs no decision"),
+            CallKind::Unsubscribe => unreachable!("it needs no decision"),
         };
         match decision {
             Decision::Log(_, Change::Write(_), _) if self.context.bucket.space().is_low => {
@@ -153,7 +153,7 @@ impl Sequencer {
     ) {
         if let (Change::Delete { .. }, Some(lineage)) = (&change, stream.head.lineage()) {
             // A fork is being deleted, so its source can drop the reference to it.
-            self.context.ref_checks.ask(lineage.fork_ref.ref_check(&lineage.source, id));
+            self.context.ref_checks.push(lineage.fork_ref.ref_check(&lineage.source, id));
         }
         let entry = Entry { name: stream.name.clone(), stream: id, change };
         stream.apply(&entry, batch.number(), self.context.hasher);

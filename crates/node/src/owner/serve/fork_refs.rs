@@ -14,7 +14,7 @@ const SAMPLE_SIZE: usize = 64;
 /// this again for the next.
 pub(super) fn check_first_fork_ref(context: &NodeContext, stream: &ResidentStream) {
     if let Some((id, fork_ref)) = stream.head.fork_refs().next() {
-        context.ref_checks.ask(fork_ref.ref_check(&stream.name, id));
+        context.ref_checks.push(fork_ref.ref_check(&stream.name, id));
     }
 }
 
@@ -24,7 +24,7 @@ pub(super) fn check_sample_of_fork_refs(context: &NodeContext, stream: &Resident
     let sample = context.host.random() as usize % Fork::MAX_PER_SOURCE.div_ceil(SAMPLE_SIZE);
     if context.ref_checks.is_mostly_free() {
         for (id, fork_ref) in stream.head.fork_refs().skip(sample * SAMPLE_SIZE).take(SAMPLE_SIZE) {
-            context.ref_checks.ask(fork_ref.ref_check(&stream.name, id));
+            context.ref_checks.push(fork_ref.ref_check(&stream.name, id));
         }
     }
 }

@@ -73,7 +73,7 @@ impl Lister {
             };
             let result =
                 host.timeout(LIST_TIMEOUT, listing).await.unwrap_or(Err(Refusal::Unavailable));
-            caller.send_bulky(PeerResponse::List(serial, result), Some(memory));
+            caller.send_bulk(PeerResponse::List(serial, result), Some(memory));
         });
     }
 
@@ -136,19 +136,19 @@ impl Lister {
 
     fn response(&self, ListScan { heads, through }: ListScan, limit: usize) -> ListResponse {
         let now = self.context.host.wall();
-        let mut lapsed = Vec::new();
+        let mut expired = Vec::new();
         let mut streams = Vec::new();
         for (name, head) in heads {
             let Some(info) = head.info(Default::default()) else { continue };
             if streams.len() < limit && head.next_deadline().is_some_and(|deadline| deadline <= now)
             {
-                lapsed.push(name.clone());
+                expired.push(name.clone());
             }
             streams.push(ListedStream::new(name, info));
         }
         let mut page = ListPage::default();
         page.absorb(ListPage { streams, next_after: through }, limit);
-        ListResponse { page, lapsed }
+        ListResponse { page, expired }
     }
 }
 

@@ -36,7 +36,7 @@ impl PendingCall {
 
     /// Whether the call ends a subscription. Such a call has no answer, and so cannot be refused.
     pub fn is_unsubscribe(&self) -> bool {
-        matches!(self.call.kind, CallKind::Unfollow)
+        matches!(self.call.kind, CallKind::Unsubscribe)
     }
 
     /// Reserves the memory that the call holds while it waits. If there is none, refuses the call.

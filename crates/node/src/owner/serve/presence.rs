@@ -22,11 +22,11 @@ pub(super) fn usage(stream: &mut ResidentStream, kind: &CallKind, now: Timestamp
     let call = match kind {
         // A relay is renewing its subscription. Its reader was there all along, however long the
         // relay was cut off.
-        CallKind::Follow(read) if read.stream == Some(stream.head.id) => {
+        CallKind::Subscribe(read) if read.stream == Some(stream.head.id) => {
             return StreamUsage { call: Use::Tail, tailed: TailState::Now };
         }
-        CallKind::Follow(_) => Use::Tail,
-        CallKind::Do(Op::Inspect) | CallKind::Fork(_) | CallKind::Unfollow => Use::None,
+        CallKind::Subscribe(_) => Use::Tail,
+        CallKind::Do(Op::Inspect) | CallKind::Fork(_) | CallKind::Unsubscribe => Use::None,
         CallKind::Do(_) => Use::Once,
     };
     StreamUsage { call, tailed: stream.tailed(now) }

@@ -82,7 +82,8 @@ impl StreamReader {
             stream.recent.partition_point(|(_, span)| span.end() <= from || span.timestamp < since);
         let needs_runs = from < first_in_memory && skipped == 0;
         let caller = &responder.caller;
-        let link_bytes = if responder.is_tail { caller.turn_bytes() } else { caller.read_bytes() };
+        let link_bytes =
+            if responder.is_tail { caller.quantum_bytes() } else { caller.max_read_bytes() };
         let max_bytes = self.context.config.chunk_bytes().min(link_bytes);
         let memory_bytes = if needs_runs { max_bytes.min(MAX_TOP_UP_BYTES) } else { max_bytes };
         let recent = stream.recent.range(skipped.min(visible)..visible).map(|(_, span)| span);

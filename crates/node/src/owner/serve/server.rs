@@ -92,7 +92,7 @@ impl StreamServer {
             caller: caller.clone(),
             key: CallKey { hash, serial: call.id.serial },
             class: call.class,
-            is_tail: matches!(call.kind, CallKind::Follow(_)),
+            is_tail: matches!(call.kind, CallKind::Subscribe(_)),
             memory: None,
         };
         let pending = PendingCall { call, responder, may_wait_for_predecessor: true };

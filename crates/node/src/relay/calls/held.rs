@@ -52,7 +52,7 @@ impl HeldCalls {
     /// can serve the client. But a peer that refuses connections shows that the network works, and
     /// in that case only tails are ended early.
     fn is_overdue(&self, pending: &RelayedCall, now: Instant) -> bool {
-        let is_tail = matches!(pending.call.kind, CallKind::Follow(_));
+        let is_tail = matches!(pending.call.kind, CallKind::Subscribe(_));
         now >= pending.deadline
             || self.isolation.is_isolated()
                 && (is_tail || self.calls.pool.table.refused().is_empty())

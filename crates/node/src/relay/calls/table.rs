@@ -81,7 +81,7 @@ impl CallTable {
             return future;
         }
         // A read that names its stream's ID comes from a tail that has fallen behind.
-        let is_urgent = matches!(kind, CallKind::Follow(Read { stream: Some(_), .. }));
+        let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }));
         let class = TrafficClass { tenant, is_urgent };
         let now = self.context.host.now();
         let id = self.next_id();
@@ -154,7 +154,7 @@ impl CallTable {
             }
             let pending = queue.remove_answered(index);
             let is_read =
-                matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Follow(_));
+                matches!(pending.call.kind, CallKind::Do(Op::Read(_)) | CallKind::Subscribe(_));
             match outcome {
                 Ok(Answer::Fork(referral)) if is_read => on_referral(pending, *referral),
                 outcome => pending.complete(&self.context.host, outcome),
@@ -181,7 +181,7 @@ impl CallTable {
             (shard.owner(), shard.epoch)
         });
         if let Some(link) = owner.and_then(|owner| self.pool.table.link(owner)) {
-            link.send_call(Call::internal(name, epoch, CallKind::Unfollow));
+            link.send_call(Call::internal(name, epoch, CallKind::Unsubscribe));
         }
     }
 

@@ -41,7 +41,7 @@ impl ForkRefGuard<'_> {
 impl Drop for ForkRefGuard<'_> {
     fn drop(&mut self) {
         if let Some(check) = self.check.take() {
-            self.context.ref_checks.ask(check);
+            self.context.ref_checks.push(check);
         }
     }
 }

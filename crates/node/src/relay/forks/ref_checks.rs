@@ -35,7 +35,7 @@ impl ForkRefChecker {
                 if result.is_err_and(|refusal| !matches!(refusal, Refusal::Damaged(_))) {
                     pause = FORK_REF_CHECK_PAUSE_AFTER_FAILURE;
                     if queue.is_mostly_free() {
-                        queue.ask(check);
+                        queue.push(check);
                     }
                 }
             }

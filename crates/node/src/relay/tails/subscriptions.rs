@@ -49,7 +49,7 @@ impl Subscriptions {
     pub fn new(calls: Arc<CallTable>, isolation: Arc<IsolationDetector>) -> Arc<Self> {
         Arc::new(Self {
             context: calls.context.clone(),
-            memory: MemoryPool::new(calls.context.config.inbox_bytes()),
+            memory: MemoryPool::new(calls.context.config.update_buffer_bytes()),
             calls,
             isolation,
             stripes: Stripes::default(),

@@ -85,7 +85,7 @@ impl Tail {
     }
 
     /// Moves back to the start of a chunk that this tail gave, so that its records are read again.
-    pub fn take_back(&mut self, chunk: Chunk) {
+    pub fn rewind(&mut self, chunk: Chunk) {
         self.position = Some((chunk.info, chunk.start));
         self.is_caught_up = false;
     }
@@ -108,7 +108,7 @@ impl Tail {
                 Some((info, end)) => Read { from: Start::At(*end), stream: Some(info.id) },
                 None => Read { from: self.from, stream: None },
             };
-            calls.submit(self.tenant, self.name.clone(), CallKind::Follow(read))
+            calls.submit(self.tenant, self.name.clone(), CallKind::Subscribe(read))
         });
         let outcome = pending_read.await;
         self.pending_read = None;
