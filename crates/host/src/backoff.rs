@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use crate::Host;
 
 /// Short enough that the end of an outage is noticed before anybody is suspected for it.
-const LONGEST_WAIT: Duration = Duration::from_millis(200);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
 
 pub struct Backoff<'a> {
     host: &'a Host,
@@ -32,6 +32,6 @@ impl<'a> Backoff<'a> {
             tracing::warn!(%error, failures = self.failures, "{} keeps failing", self.what);
         }
         let wait = Duration::from_millis(10) * ((1 << (self.failures - 1).min(8)) - 1);
-        self.host.sleep_about(wait.min(LONGEST_WAIT))
+        self.host.sleep_about(wait.min(MAX_BACKOFF))
     }
 }

@@ -9,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OnceCell;
 
-use crate::real::is_on_vital_lane;
+use crate::real::is_on_control_thread;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -41,32 +41,32 @@ impl Tcp {
 #[async_trait]
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
-        Socket::open(TcpStream::connect(address).await?)
+        MigratingSocket::open(TcpStream::connect(address).await?)
     }
 
     async fn accept(&self) -> io::Result<Connection> {
         let register = async || TcpListener::from_std(self.socket.try_clone()?);
-        Socket::open(self.listener.get_or_try_init(register).await?.accept().await?.0)
+        MigratingSocket::open(self.listener.get_or_try_init(register).await?.accept().await?.0)
     }
 }
 
 /// A TCP stream that moves to the runtime of whoever uses it once it has left the vital lane.
 /// Otherwise the vital lane's one thread would handle the readiness events of all peer traffic.
-struct Socket {
+struct MigratingSocket {
     /// `None` if the move failed.
     stream: Option<TcpStream>,
-    is_vital: bool,
+    is_on_control: bool,
 }
 
-impl Socket {
+impl MigratingSocket {
     fn open(stream: TcpStream) -> io::Result<Connection> {
         stream.set_nodelay(true)?;
-        Ok(Box::new(Self { stream: Some(stream), is_vital: is_on_vital_lane() }))
+        Ok(Box::new(Self { stream: Some(stream), is_on_control: is_on_control_thread() }))
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if self.is_vital && !is_on_vital_lane() {
-            self.is_vital = false;
+        if self.is_on_control && !is_on_control_thread() {
+            self.is_on_control = false;
             let moved = self.stream.take().map(|stream| TcpStream::from_std(stream.into_std()?));
             self.stream = moved.transpose()?;
         }
@@ -74,7 +74,7 @@ impl Socket {
     }
 }
 
-impl AsyncRead for Socket {
+impl AsyncRead for MigratingSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -84,7 +84,7 @@ impl AsyncRead for Socket {
     }
 }
 
-impl AsyncWrite for Socket {
+impl AsyncWrite for MigratingSocket {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

@@ -12,47 +12,47 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::{Instant, Machine, ThreadPool};
 
 thread_local! {
-    static IS_VITAL: Cell<bool> = const { Cell::new(false) };
+    static IS_CONTROL: Cell<bool> = const { Cell::new(false) };
     static IS_STORE: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(crate) fn is_on_vital_lane() -> bool {
-    IS_VITAL.get()
+pub(crate) fn is_on_control_thread() -> bool {
+    IS_CONTROL.get()
 }
 
 pub struct RealMachine {
     started: tokio::time::Instant,
     /// Set if the time of day follows the runtime's clock, from this start.
     wall_start: Option<Timestamp>,
-    vital: Handle,
+    control: Handle,
     store: Handle,
-    live: Handle,
-    bulk: Handle,
-    spare: Handle,
+    requests: Handle,
+    compute: Handle,
+    background: Handle,
 }
 
 impl RealMachine {
     /// Runs every lane on the current runtime, and follows its clock if a test has paused that.
     pub fn on_current_runtime() -> Self {
-        let (live, started) = (Handle::current(), tokio::time::Instant::now());
+        let (requests, started) = (Handle::current(), tokio::time::Instant::now());
         Self {
             started,
             wall_start: Some(time_of_day()),
-            vital: live.clone(),
-            store: live.clone(),
-            bulk: live.clone(),
-            spare: live.clone(),
-            live,
+            control: requests.clone(),
+            store: requests.clone(),
+            compute: requests.clone(),
+            background: requests.clone(),
+            requests,
         }
     }
 
     /// Runs the live lane on the current runtime, and each other lane on threads of its own.
     pub fn with_thread_pools(threads: usize) -> io::Result<Self> {
-        let (bulk, spare) = (pool("bulk", threads, 0)?, pool("spare", threads, 10)?);
-        let vital = Builder::new_multi_thread()
+        let (compute, background) = (pool("bulk", threads, 0)?, pool("spare", threads, 10)?);
+        let control = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("vital")
-            .on_thread_start(|| IS_VITAL.set(true))
+            .on_thread_start(|| IS_CONTROL.set(true))
             .enable_all()
             .build()?;
         let store = Builder::new_multi_thread()
@@ -62,10 +62,10 @@ impl RealMachine {
             .enable_all()
             .build()?;
         Ok(Self {
-            vital: for_ever(vital),
-            store: for_ever(store),
-            bulk,
-            spare,
+            control: leak_runtime(control),
+            store: leak_runtime(store),
+            compute,
+            background,
             wall_start: None,
             ..Self::on_current_runtime()
         })
@@ -77,7 +77,7 @@ fn time_of_day() -> Timestamp {
 }
 
 /// The threads last as long as the process.
-fn for_ever(runtime: Runtime) -> Handle {
+fn leak_runtime(runtime: Runtime) -> Handle {
     Box::leak(Box::new(runtime)).handle().clone()
 }
 
@@ -87,7 +87,7 @@ fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<Handle> {
         .thread_name(name)
         .on_thread_start(move || be_nice(niceness))
         .build()?;
-    Ok(for_ever(runtime))
+    Ok(leak_runtime(runtime))
 }
 
 /// Only Linux gives each thread a priority of its own.
@@ -108,10 +108,10 @@ impl Machine for RealMachine {
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         // The lanes that compute would fire their timers late, and so have none of their own.
-        let timers = match (IS_VITAL.get(), IS_STORE.get()) {
-            (true, _) => &self.vital,
+        let timers = match (IS_CONTROL.get(), IS_STORE.get()) {
+            (true, _) => &self.control,
             (_, true) => &self.store,
-            _ => &self.live,
+            _ => &self.requests,
         };
         let _timers = timers.enter();
         Box::pin(tokio::time::sleep(duration))
@@ -119,11 +119,11 @@ impl Machine for RealMachine {
 
     fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>) {
         match pool {
-            ThreadPool::Control => self.vital.spawn(task),
+            ThreadPool::Control => self.control.spawn(task),
             ThreadPool::Store => self.store.spawn(task),
-            ThreadPool::Requests => self.live.spawn(task),
-            ThreadPool::Compute => self.bulk.spawn(task),
-            ThreadPool::Background => self.spare.spawn(task),
+            ThreadPool::Requests => self.requests.spawn(task),
+            ThreadPool::Compute => self.compute.spawn(task),
+            ThreadPool::Background => self.background.spawn(task),
         };
     }
 

@@ -12,28 +12,28 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 
 #[derive(Default)]
-pub struct Sender<T>(Arc<Shared<T>>);
+pub struct Sender<T>(Arc<WatchState<T>>);
 
 /// Remembers which version of the value it saw last.
 #[derive(Clone)]
 pub struct Receiver<T> {
-    shared: Arc<Shared<T>>,
+    shared: Arc<WatchState<T>>,
     seen: u64,
 }
 
 #[derive(Default)]
-struct Shared<T> {
-    current: RwLock<Versioned<T>>,
+struct WatchState<T> {
+    current: RwLock<VersionedValue<T>>,
     changed: Notify,
 }
 
 #[derive(Default)]
-struct Versioned<T> {
+struct VersionedValue<T> {
     value: T,
     version: u64,
 }
 
-impl<T> Shared<T> {
+impl<T> WatchState<T> {
     fn borrow(&self) -> impl Deref<Target = T> {
         RwLockReadGuard::map(self.current.read(), |current| &current.value)
     }
@@ -41,8 +41,8 @@ impl<T> Shared<T> {
 
 impl<T> Sender<T> {
     pub fn new(value: T) -> Self {
-        let current = RwLock::new(Versioned { value, version: 0 });
-        Self(Arc::new(Shared { current, changed: Notify::new() }))
+        let current = RwLock::new(VersionedValue { value, version: 0 });
+        Self(Arc::new(WatchState { current, changed: Notify::new() }))
     }
 
     /// The value cannot change while it is borrowed, so keep it only briefly.

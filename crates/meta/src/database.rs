@@ -203,7 +203,7 @@ pub struct HeartbeatRow {
 
 impl Commit {
     /// The answer to give instead of making this commit, if its epoch's row is not ready for it.
-    pub(crate) fn preempted(
+    pub(crate) fn early_outcome(
         &self,
         row: Option<&EpochRow>,
         end: LogPosition,
@@ -223,7 +223,7 @@ impl Commit {
 impl EpochRow {
     /// The answer to give instead of finishing this epoch, if its row is not as it was read. A sealed
     /// row never changes, unless it was restored and sealed again.
-    pub(crate) fn preempted(&self, row: Option<&Self>) -> Option<WriteOutcome> {
+    pub(crate) fn early_outcome(&self, row: Option<&Self>) -> Option<WriteOutcome> {
         match row.filter(|row| row.sealed) {
             Some(row) => (row != self).then_some(WriteOutcome::Behind),
             None => Some(WriteOutcome::Refused),

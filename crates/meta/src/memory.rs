@@ -15,15 +15,15 @@ use crate::{Incarnation, Pairing};
 /// Every call takes effect when it is first polled, and none fails.
 pub struct MemoryDatabase {
     clock: Box<dyn Fn() -> Duration + Send + Sync>,
-    state: Mutex<State>,
+    state: Mutex<Contents>,
 }
 
 /// All that a [`MemoryDatabase`] held at one moment. The default is an empty database.
 #[derive(Clone, Debug, Default)]
-pub struct Backup(State);
+pub struct Backup(Contents);
 
 #[derive(Clone, Debug, Default)]
-struct State {
+struct Contents {
     incarnation: Incarnation,
     identity: Option<Bytes>,
     pairing: Pairing,
@@ -33,15 +33,15 @@ struct State {
     /// Each with the fingerprint of the log that it ends.
     commands: VecDeque<(Bytes, Fingerprint)>,
     fingerprint: Fingerprint,
-    epochs: BTreeMap<NodeEpoch, Epoch>,
+    epochs: BTreeMap<NodeEpoch, StoredEpoch>,
     tables: BTreeMap<TableKey, Bytes>,
 }
 
 #[derive(Clone, Debug)]
-struct Epoch {
+struct StoredEpoch {
     row: EpochRow,
     nonce: u64,
-    beat_at: Duration,
+    heartbeat_at: Duration,
     report: Bytes,
 }
 
@@ -57,7 +57,7 @@ impl MemoryDatabase {
 
     pub fn restore(&self, backup: Backup) {
         let mut state = self.state.lock();
-        *state = State { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
+        *state = Contents { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
     }
 
     /// Makes it another incarnation, as a restart does. Every new `MemoryDatabase` is the same one, so two that
@@ -69,14 +69,14 @@ impl MemoryDatabase {
     fn write(
         &self,
         seen: LogPosition,
-        change: impl FnOnce(&mut State) -> WriteOutcome,
+        change: impl FnOnce(&mut Contents) -> WriteOutcome,
     ) -> WriteOutcome {
         let mut state = self.state.lock();
         if state.end() < seen { WriteOutcome::Behind } else { change(&mut state) }
     }
 }
 
-impl State {
+impl Contents {
     fn end(&self) -> LogPosition {
         self.dropped + self.commands.len() as u64
     }
@@ -154,13 +154,13 @@ impl Database for MemoryDatabase {
     }
 
     async fn join(&self, seen: LogPosition, nonce: u64, command: Bytes) -> Answered<WriteOutcome> {
-        let beat_at = (self.clock)();
+        let heartbeat_at = (self.clock)();
         Ok(self.write(seen, |state| {
             if let Some(epoch) = state.epochs.values().find(|epoch| epoch.nonce == nonce) {
                 return WriteOutcome::Done(LogPosition(epoch.row.node.0));
             }
             let row = EpochRow { node: NodeEpoch(state.end().0 + 1), ..EpochRow::default() };
-            state.epochs.insert(row.node, Epoch { row, nonce, beat_at, report: Bytes::new() });
+            state.epochs.insert(row.node, StoredEpoch { row, nonce, heartbeat_at, report: Bytes::new() });
             state.append(Some(command))
         }))
     }
@@ -168,7 +168,7 @@ impl Database for MemoryDatabase {
     async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
         let &Commit { node, number, trim, floor, .. } = commit;
         Ok(self.write(seen, |state| {
-            if let Some(answer) = commit.preempted(state.row(node), state.end()) {
+            if let Some(answer) = commit.early_outcome(state.row(node), state.end()) {
                 return answer;
             }
             let row = EpochRow { node, commits: number, trim, floor, ..EpochRow::default() };
@@ -205,7 +205,7 @@ impl Database for MemoryDatabase {
         command: Bytes,
     ) -> Answered<WriteOutcome> {
         Ok(self.write(seen, |state| {
-            if let Some(answer) = epoch.preempted(state.row(epoch.node)) {
+            if let Some(answer) = epoch.early_outcome(state.row(epoch.node)) {
                 return answer;
             }
             state.epochs.remove(&epoch.node);
@@ -228,7 +228,7 @@ impl Database for MemoryDatabase {
             Wanted::Epochs => (all(), Vec::new()),
             Wanted::Everything => (all(), state.tables_where(|_| true)),
         };
-        let State { incarnation, fingerprint, .. } = *state;
+        let Contents { incarnation, fingerprint, .. } = *state;
         let (pairing, end) = (state.pairing.clone(), state.end());
         Ok(MetadataSnapshot { incarnation, pairing, end, fingerprint, epochs, tables })
     }
@@ -236,18 +236,18 @@ impl Database for MemoryDatabase {
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let now = (self.clock)();
         if let Some(epoch) = self.state.lock().epochs.get_mut(&node) {
-            (epoch.beat_at, epoch.report) = (now, report);
+            (epoch.heartbeat_at, epoch.report) = (now, report);
         }
         Ok(())
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
         let now = (self.clock)();
-        let beat = |epoch: &Epoch| HeartbeatRow {
+        let heartbeat = |epoch: &StoredEpoch| HeartbeatRow {
             node: epoch.row.node,
-            age: now.saturating_sub(epoch.beat_at),
+            age: now.saturating_sub(epoch.heartbeat_at),
             report: epoch.report.clone(),
         };
-        Ok(self.state.lock().epochs.values().map(beat).collect())
+        Ok(self.state.lock().epochs.values().map(heartbeat).collect())
     }
 }

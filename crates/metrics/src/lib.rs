@@ -3,7 +3,7 @@
 //!
 //! The metrics belong to the process, as a scrape does. The node itself knows nothing of them.
 
-mod port;
+mod listener;
 mod requests;
 mod state;
 mod store;
@@ -11,7 +11,7 @@ mod store;
 use freshet_node::Node;
 use prometheus::TextEncoder;
 
-pub use port::{count_eviction, count_token_cache_miss};
+pub use listener::{count_eviction, count_token_cache_miss};
 pub use prometheus::TEXT_FORMAT as MEDIA_TYPE;
 pub use requests::{RequestKind, Stopwatch, count_batch, count_refusal, count_response};
 pub use store::Metered;
@@ -22,12 +22,12 @@ const LATENCY_BUCKETS: [f64; 18] = [
     5.0, 10.0,
 ];
 
-const SOUND: &str = "each metric has a valid name of its own";
+const VALID_METRIC: &str = "each metric has a valid name of its own";
 
 /// Every metric, as text. There are fewer until the node has joined.
 pub fn scrape(node: Option<&Node>) -> String {
     requests::flush();
     let mut families = prometheus::gather();
     families.extend(state::of(node).gather());
-    TextEncoder.encode_to_string(&families).expect(SOUND)
+    TextEncoder.encode_to_string(&families).expect(VALID_METRIC)
 }

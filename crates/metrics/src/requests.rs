@@ -15,7 +15,7 @@ use prometheus::{
 };
 use thread_local::ThreadLocal;
 
-use crate::{LATENCY_BUCKETS, SOUND};
+use crate::{LATENCY_BUCKETS, VALID_METRIC};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestKind {
@@ -28,8 +28,8 @@ pub enum RequestKind {
     Live,
 }
 
-const CALLS: [&str; 6] = ["append", "create", "read", "batch", "other", "live"];
-const TIMED_CALLS: usize = RequestKind::Live as usize;
+const KIND_LABELS: [&str; 6] = ["append", "create", "read", "batch", "other", "live"];
+const TIMED_KINDS: usize = RequestKind::Live as usize;
 const REASONS: [&str; 7] = {
     let [cpu, memory, log, link] = Shortage::ALL;
     ["unavailable", "unknown", "damaged", cpu.name(), memory.name(), log.name(), link.name()]
@@ -37,27 +37,27 @@ const REASONS: [&str; 7] = {
 
 /// One request, from its head's arrival to its response's.
 pub struct Stopwatch {
-    call: RequestKind,
+    kind: RequestKind,
     started: Option<Instant>,
 }
 
 impl Stopwatch {
-    pub fn start(call: RequestKind) -> Self {
-        Self { call, started: (call != RequestKind::Live).then(Instant::now) }
+    pub fn start(kind: RequestKind) -> Self {
+        Self { kind, started: (kind != RequestKind::Live).then(Instant::now) }
     }
 
     pub fn stop(self, status: u16) {
-        let mut tally = TOTALS.own_tally();
-        tally.responses(self.call, status).inc();
+        let mut metrics = TOTALS.for_this_thread();
+        metrics.responses(self.kind, status).inc();
         if let Some(started) = self.started {
-            tally.seconds[self.call as usize].observe(started.elapsed().as_secs_f64());
+            metrics.seconds[self.kind as usize].observe(started.elapsed().as_secs_f64());
         }
     }
 }
 
 /// For a request that was answered without being timed.
-pub fn count_response(call: RequestKind, status: u16) {
-    TOTALS.own_tally().responses(call, status).inc();
+pub fn count_response(kind: RequestKind, status: u16) {
+    TOTALS.for_this_thread().responses(kind, status).inc();
 }
 
 /// Only a refusal that is the cluster's doing counts, and not one that answers the question.
@@ -69,41 +69,41 @@ pub fn count_refusal(refusal: &Refusal) {
         Refusal::Overloaded(shortage) => 3 + *shortage as usize,
         _ => return,
     };
-    TOTALS.own_tally().refusals[reason].inc();
+    TOTALS.for_this_thread().refusals[reason].inc();
 }
 
 pub fn count_batch(outcomes: &[Outcome]) {
-    TOTALS.own_tally().batch_items.inc_by(outcomes.len() as u64);
+    TOTALS.for_this_thread().batch_items.inc_by(outcomes.len() as u64);
     outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(count_refusal);
 }
 
 /// Adds every thread's tally to the totals.
 pub fn flush() {
-    for Padded(tally) in &TOTALS.tallies {
-        let tally = tally.lock();
-        tally.seconds.iter().for_each(LocalHistogram::flush);
-        tally.responses.iter().for_each(|(_, counter)| counter.flush());
-        tally.refusals.iter().for_each(LocalIntCounter::flush);
-        tally.batch_items.flush();
+    for Padded(metrics) in &TOTALS.per_thread {
+        let metrics = metrics.lock();
+        metrics.seconds.iter().for_each(LocalHistogram::flush);
+        metrics.responses.iter().for_each(|(_, counter)| counter.flush());
+        metrics.refusals.iter().for_each(LocalIntCounter::flush);
+        metrics.batch_items.flush();
     }
 }
 
-static TOTALS: LazyLock<Totals> = LazyLock::new(|| Totals::register().expect(SOUND));
+static TOTALS: LazyLock<Totals> = LazyLock::new(|| Totals::register().expect(VALID_METRIC));
 
 struct Totals {
     seconds: HistogramVec,
     responses: IntCounterVec,
     refusals: IntCounterVec,
     batch_items: IntCounter,
-    tallies: ThreadLocal<Padded>,
+    per_thread: ThreadLocal<Padded>,
 }
 
 /// Keeps the threads' locks on cache lines of their own.
 #[repr(align(128))]
-struct Padded(Mutex<Tally>);
+struct Padded(Mutex<ThreadMetrics>);
 
-struct Tally {
-    seconds: [LocalHistogram; TIMED_CALLS],
+struct ThreadMetrics {
+    seconds: [LocalHistogram; TIMED_KINDS],
     /// In the order of first sight. There are a few dozen at most.
     responses: Vec<((RequestKind, u16), LocalIntCounter)>,
     refusals: [LocalIntCounter; REASONS.len()],
@@ -133,31 +133,31 @@ impl Totals {
                 "freshet_batch_items_total",
                 "Items that came in batch calls."
             )?,
-            tallies: ThreadLocal::new(),
+            per_thread: ThreadLocal::new(),
         };
         // An alert sees a counter's first rise only if it has seen the zero.
-        drop(totals.own_tally());
+        drop(totals.for_this_thread());
         Ok(totals)
     }
 
-    fn own_tally(&self) -> MutexGuard<'_, Tally> {
-        let fresh = || Tally {
-            seconds: from_fn(|call| self.seconds.with_label_values(&[CALLS[call]]).local()),
+    fn for_this_thread(&self) -> MutexGuard<'_, ThreadMetrics> {
+        let fresh = || ThreadMetrics {
+            seconds: from_fn(|kind| self.seconds.with_label_values(&[KIND_LABELS[kind]]).local()),
             responses: Vec::new(),
             refusals: REASONS.map(|reason| self.refusals.with_label_values(&[reason]).local()),
             batch_items: self.batch_items.local(),
         };
-        self.tallies.get_or(|| Padded(Mutex::new(fresh()))).0.lock()
+        self.per_thread.get_or(|| Padded(Mutex::new(fresh()))).0.lock()
     }
 }
 
-impl Tally {
-    fn responses(&mut self, call: RequestKind, status: u16) -> &LocalIntCounter {
-        let known = self.responses.iter().position(|(key, _)| *key == (call, status));
+impl ThreadMetrics {
+    fn responses(&mut self, kind: RequestKind, status: u16) -> &LocalIntCounter {
+        let known = self.responses.iter().position(|(key, _)| *key == (kind, status));
         let at = known.unwrap_or_else(|| {
-            let labels = [CALLS[call as usize], &status.to_string()];
+            let labels = [KIND_LABELS[kind as usize], &status.to_string()];
             let counter = TOTALS.responses.with_label_values(&labels).local();
-            self.responses.push(((call, status), counter));
+            self.responses.push(((kind, status), counter));
             self.responses.len() - 1
         });
         &self.responses[at].1

@@ -5,27 +5,27 @@ use freshet_host::{Event, Host};
 use freshet_node::{Gauges, Node};
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry};
 
-use crate::SOUND;
+use crate::VALID_METRIC;
 
 pub fn of(node: Option<&Node>) -> Registry {
-    let page = Page(Registry::new_custom(Some("freshet".into()), None).expect(SOUND));
+    let registry = GaugeRegistry(Registry::new_custom(Some("freshet".into()), None).expect(VALID_METRIC));
     let version = [(env!("CARGO_PKG_VERSION"), 1)];
-    page.gauges("build_info", "Always 1, labelled with the release.", "version", &version);
+    registry.gauges("build_info", "Always 1, labelled with the release.", "version", &version);
     let is_ready = node.is_some_and(Node::is_ready);
-    page.gauge("ready", "Whether the node has joined and is not draining.", is_ready.into());
+    registry.gauge("ready", "Whether the node has joined and is not draining.", is_ready.into());
     if let Some(node) = node {
         let gauges = node.gauges();
-        page.work(&gauges);
-        page.memory(&gauges);
-        page.cluster(&node.map());
-        page.events(node.host());
+        registry.work(&gauges);
+        registry.memory(&gauges);
+        registry.cluster(&node.map());
+        registry.events(node.host());
     }
-    page.0
+    registry.0
 }
 
-struct Page(Registry);
+struct GaugeRegistry(Registry);
 
-impl Page {
+impl GaugeRegistry {
     fn work(&self, now: &Gauges) {
         let count = |name, help, count: usize| self.gauge(name, help, count as f64);
         count("shards", "Shards that this node owns.", now.shards);
@@ -80,22 +80,22 @@ impl Page {
 
     fn events(&self, host: &Host) {
         let options = Opts::new("events_total", "Handoffs, seals, merges and other rare paths.");
-        let events = IntCounterVec::new(options, &["event"]).expect(SOUND);
+        let events = IntCounterVec::new(options, &["event"]).expect(VALID_METRIC);
         for &event in Event::ALL {
             events.with_label_values(&[event.name()]).inc_by(host.count(event));
         }
-        self.0.register(Box::new(events)).expect(SOUND);
+        self.0.register(Box::new(events)).expect(VALID_METRIC);
     }
 
     fn gauge(&self, name: &str, help: &str, value: f64) {
-        let gauge = Gauge::new(name, help).expect(SOUND);
+        let gauge = Gauge::new(name, help).expect(VALID_METRIC);
         gauge.set(value);
-        self.0.register(Box::new(gauge)).expect(SOUND);
+        self.0.register(Box::new(gauge)).expect(VALID_METRIC);
     }
 
     fn gauges(&self, name: &str, help: &str, label: &str, values: &[(&str, usize)]) {
-        let gauges = GaugeVec::new(Opts::new(name, help), &[label]).expect(SOUND);
+        let gauges = GaugeVec::new(Opts::new(name, help), &[label]).expect(VALID_METRIC);
         values.iter().for_each(|&(key, value)| gauges.with_label_values(&[key]).set(value as f64));
-        self.0.register(Box::new(gauges)).expect(SOUND);
+        self.0.register(Box::new(gauges)).expect(VALID_METRIC);
     }
 }

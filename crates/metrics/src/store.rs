@@ -9,7 +9,7 @@ use bytes::Bytes;
 use freshet_storage::{ListedObject, Put, Space, Store, StoreError, keys};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
-use crate::{LATENCY_BUCKETS, SOUND};
+use crate::{LATENCY_BUCKETS, VALID_METRIC};
 
 const FOLDERS: [&str; 5] = [keys::LOG, keys::RUNS, keys::STREAMS, keys::MARKERS, keys::CLAIMS];
 
@@ -47,14 +47,14 @@ async fn attempt<T>(
     request: impl Future<Output = Result<T, StoreError>>,
 ) -> Result<T, StoreError> {
     let (folder, started) = (folder_of(key), Instant::now());
-    let mut sent = Sent { method, folder, outcome: "abandoned" };
+    let mut counter = AttemptCounter { method, folder, outcome: "abandoned" };
     let result = request.await;
     if let Err(StoreError::Throttled(_)) = result {
-        sent.outcome = "throttled";
+        counter.outcome = "throttled";
     } else if result.as_ref().is_err_and(StoreError::is_failure) {
-        sent.outcome = "failed";
+        counter.outcome = "failed";
     } else {
-        sent.outcome = "answered";
+        counter.outcome = "answered";
         let seconds = started.elapsed().as_secs_f64();
         METERS.seconds.with_label_values(&[method, folder]).observe(seconds);
     }
@@ -62,13 +62,13 @@ async fn attempt<T>(
 }
 
 /// Counted when dropped, since a request that times out or loses to its hedge is paid for too.
-struct Sent {
+struct AttemptCounter {
     method: &'static str,
     folder: &'static str,
     outcome: &'static str,
 }
 
-impl Drop for Sent {
+impl Drop for AttemptCounter {
     fn drop(&mut self) {
         METERS.requests.with_label_values(&[self.method, self.folder, self.outcome]).inc();
     }
@@ -83,7 +83,7 @@ fn folder_of(key: &str) -> &'static str {
     folder.map_or("other", |folder| folder.trim_end_matches('/'))
 }
 
-static METERS: LazyLock<Meters> = LazyLock::new(|| Meters::register().expect(SOUND));
+static METERS: LazyLock<Meters> = LazyLock::new(|| Meters::register().expect(VALID_METRIC));
 
 struct Meters {
     requests: IntCounterVec,

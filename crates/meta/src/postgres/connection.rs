@@ -15,13 +15,13 @@ use crate::{Answered, Unavailable};
 /// cancelled the commit still succeeds, with nothing but a warning from here.
 const STANDBY_WAIT: &str = "SyncRepWaitForLSN";
 
-pub struct Connection {
+pub struct PostgresConnection {
     client: Client,
     /// Does the I/O, and resolves to the reason why the connection is of no more use.
     driver: BoxFuture<'static, Unavailable>,
 }
 
-impl Connection {
+impl PostgresConnection {
     /// The server's timeout covers the whole handshake, since a host may accept and then say nothing.
     pub async fn open(server: &Server) -> Answered<Self> {
         let connecting = timeout(server.connect_timeout, server.config.connect(server.tls.clone()));

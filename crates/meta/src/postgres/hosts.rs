@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
-use super::connection::Connection;
+use super::connection::PostgresConnection;
 use super::server::Server;
 use crate::Answered;
 
@@ -25,23 +25,23 @@ const PROBE: &str = "
         if to_regproc('freshet.make_durable') is not null then perform freshet.make_durable(); end if;
     end $$";
 
-pub struct Hosts {
-    hosts: Vec<Host>,
+pub struct PostgresHosts {
+    hosts: Vec<ProbedHost>,
     /// An index into `hosts`.
     primary: watch::Sender<usize>,
     /// For the probes.
     runtime: Handle,
 }
 
-struct Host {
+struct ProbedHost {
     server: Arc<Server>,
     probing: Arc<Mutex<()>>,
 }
 
-impl Hosts {
+impl PostgresHosts {
     /// Takes the first of `servers` for the primary, until a call to it fails.
     pub fn new(servers: Vec<Server>) -> Self {
-        let host = |server| Host { server: Arc::new(server), probing: Arc::default() };
+        let host = |server| ProbedHost { server: Arc::new(server), probing: Arc::default() };
         Self {
             hosts: servers.into_iter().map(host).collect(),
             primary: watch::Sender::new(0),
@@ -92,6 +92,6 @@ impl Hosts {
 }
 
 async fn probe(server: &Server) -> Answered<()> {
-    let mut connection = Connection::open(server).await?;
+    let mut connection = PostgresConnection::open(server).await?;
     connection.ask(async |client| client.batch_execute(PROBE).await).await
 }

@@ -2,7 +2,7 @@
 
 mod connection;
 mod hosts;
-mod lane;
+mod session;
 mod literal;
 mod server;
 
@@ -17,8 +17,8 @@ use freshet_core::{Generation, LogPosition, NodeEpoch};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
-use self::hosts::Hosts;
-use self::lane::Lane;
+use self::hosts::PostgresHosts;
+use self::session::PostgresSession;
 use self::literal::Literal;
 use self::server::Server;
 use crate::columns::count;
@@ -31,26 +31,26 @@ const SCHEMA_VERSION: u32 = 6;
 /// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
 pub struct Postgres {
     /// For heartbeats and surveys, by which a node lives.
-    vital: Lane,
+    control: PostgresSession,
     /// For following the command log, which reads wait for.
-    urgent: Lane,
+    urgent: PostgresSession,
     /// For the writes that wait for the disk, and for locks.
-    durable: Lane,
+    durable: PostgresSession,
     /// For what may be large.
-    bulk: Lane,
-    hosts: Arc<Hosts>,
+    bulk: PostgresSession,
+    hosts: Arc<PostgresHosts>,
 }
 
 impl Postgres {
     /// Connects only when it is first asked something.
     pub fn new(url: &str) -> Result<Self, OpenError> {
-        let hosts = Arc::new(Hosts::new(Server::parse(url)?));
-        let lane = || Lane::new(hosts.clone());
+        let hosts = Arc::new(PostgresHosts::new(Server::parse(url)?));
+        let session = || PostgresSession::new(hosts.clone());
         Ok(Self {
-            vital: Lane::on_callers_runtime(hosts.clone()),
-            urgent: lane(),
-            durable: lane(),
-            bulk: lane(),
+            control: PostgresSession::on_callers_runtime(hosts.clone()),
+            urgent: session(),
+            durable: session(),
+            bulk: session(),
             hosts,
         })
     }
@@ -180,43 +180,43 @@ impl Database for Postgres {
             (&serials as _, Type::INT8_ARRAY),
         ];
 
-        let mut ledger = MetadataSnapshot::default();
+        let mut snapshot = MetadataSnapshot::default();
         for row in &self.bulk.read(sql, &arguments).await? {
             match (get(row, 0)?, &get::<Vec<i64>>(row, 1)?[..]) {
                 ("end", &[end, fingerprint, incarnation]) => {
-                    ledger.incarnation = Incarnation(incarnation.cast_unsigned());
-                    ledger.pairing = Pairing::from_column(get(row, 3)?)?;
-                    ledger.end = LogPosition(end.cast_unsigned());
-                    ledger.fingerprint = Fingerprint(fingerprint as u32);
+                    snapshot.incarnation = Incarnation(incarnation.cast_unsigned());
+                    snapshot.pairing = Pairing::from_column(get(row, 3)?)?;
+                    snapshot.end = LogPosition(end.cast_unsigned());
+                    snapshot.fingerprint = Fingerprint(fingerprint as u32);
                 }
                 ("epoch", &[node, commits, trim, floor, seal]) => {
                     let numbers = [node, commits, trim, floor, seal];
-                    ledger.epochs.push(EpochRow::from_columns(get(row, 2)?, numbers));
+                    snapshot.epochs.push(EpochRow::from_columns(get(row, 2)?, numbers));
                 }
-                ("table", &[shard, node, serial]) => ledger.tables.push(TableRow {
+                ("table", &[shard, node, serial]) => snapshot.tables.push(TableRow {
                     key: TableKey::from_columns([shard, node, serial]),
                     table: get::<Vec<u8>>(row, 3)?.into(),
                 }),
                 _ => return Err(malformed()),
             }
         }
-        Ok(ledger)
+        Ok(snapshot)
     }
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
         let sql = call("beat", &[&node, &report]);
-        self.vital.write(&sql).await.map(drop)
+        self.control.write(&sql).await.map(drop)
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
-        let beat = |row| {
+        let heartbeat = |row| {
             Ok(HeartbeatRow {
                 node: NodeEpoch(get::<i64>(row, 0)?.cast_unsigned()),
                 age: Duration::from_micros(get::<i64>(row, 1)?.cast_unsigned()),
                 report: get::<Vec<u8>>(row, 2)?.into(),
             })
         };
-        self.vital.read("select * from freshet.survey()", &[]).await?.iter().map(beat).collect()
+        self.control.read("select * from freshet.survey()", &[]).await?.iter().map(heartbeat).collect()
     }
 }
 

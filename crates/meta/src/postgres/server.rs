@@ -122,12 +122,12 @@ fn take_roots(url: &str) -> (String, Option<String>) {
 
 fn tls(roots: Option<&str>) -> Result<ClientConfig, OpenError> {
     let provider = Arc::new(crypto::aws_lc_rs::default_provider());
-    let anyone = Arc::new(Anyone(provider.signature_verification_algorithms));
+    let accept_any = Arc::new(AcceptAnyCertificate(provider.signature_verification_algorithms));
     let builder = ClientConfig::builder_with_provider(provider);
     let builder = builder.with_safe_default_protocol_versions().map_err(tls_error)?;
     let builder = match roots {
         Some(roots) => builder.with_root_certificates(load(roots)?),
-        None => builder.dangerous().with_custom_certificate_verifier(anyone),
+        None => builder.dangerous().with_custom_certificate_verifier(accept_any),
     };
     Ok(builder.with_no_client_auth())
 }
@@ -150,9 +150,9 @@ fn tls_error(error: impl Display) -> OpenError {
 
 /// Accepts any certificate whose key the server holds.
 #[derive(Debug)]
-struct Anyone(WebPkiSupportedAlgorithms);
+struct AcceptAnyCertificate(WebPkiSupportedAlgorithms);
 
-impl ServerCertVerifier for Anyone {
+impl ServerCertVerifier for AcceptAnyCertificate {
     fn verify_server_cert(
         &self,
         _: &CertificateDer<'_>,

@@ -1,6 +1,6 @@
 //! The database in one SQLite file, for a cluster that lives on one machine.
 
-mod lane;
+mod session;
 mod rows;
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use rusqlite::Connection;
 
-use self::lane::{Access, Lane};
+use self::session::{TransactionKind, SqliteSession};
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
 use self::rows::{file_id, fingerprint, generation, incarnation, select, tables};
 use crate::columns::count;
@@ -23,9 +23,9 @@ use crate::{OpenError, Pairing};
 /// Needs a tokio runtime.
 pub struct Sqlite {
     /// SQLite has one writer at a time, which its readers never wait for.
-    writer: Lane,
-    urgent: Lane,
-    bulk: Lane,
+    writer: SqliteSession,
+    urgent: SqliteSession,
+    bulk: SqliteSession,
     file_id: u64,
 }
 
@@ -34,8 +34,8 @@ impl Sqlite {
     pub async fn open(path: impl Into<PathBuf>) -> Result<Self, OpenError> {
         let path = path.into();
         let opened = tokio::task::spawn_blocking(move || {
-            let lane = || Lane::open(&path).map_err(|error| OpenError::Sqlite(error.to_string()));
-            let (writer, urgent, bulk) = (lane()?, lane()?, lane()?);
+            let session = || SqliteSession::open(&path).map_err(|error| OpenError::Sqlite(error.to_string()));
+            let (writer, urgent, bulk) = (session()?, session()?, session()?);
             let file_id = file_id(&path).map_err(|error| OpenError::Sqlite(error.to_string()))?;
             Ok(Self { writer, urgent, bulk, file_id })
         });
@@ -49,7 +49,7 @@ impl Sqlite {
     ) -> Answered<WriteOutcome> {
         let work =
             move |sql: &_| if log_end(sql)? < seen { Ok(WriteOutcome::Behind) } else { work(sql) };
-        self.writer.run(Access::Durable, work).await
+        self.writer.run(TransactionKind::Durable, work).await
     }
 }
 
@@ -58,13 +58,13 @@ impl Database for Sqlite {
     async fn identity(&self) -> Answered<Option<Bytes>> {
         let query = "select identity from cluster where identity is not null";
         let work = move |sql: &_| Ok(select(sql, query, [], |row| bytes(row, 0))?.pop());
-        self.urgent.run(Access::Read, work).await
+        self.urgent.run(TransactionKind::Read, work).await
     }
 
     async fn identify(&self, fresh: Bytes) -> Answered<Bytes> {
         let keep = "update cluster set identity = coalesce(identity, ?) returning identity";
         let work = move |sql: &Connection| sql.query_one(keep, [&fresh[..]], |row| bytes(row, 0));
-        self.writer.run(Access::Durable, work).await
+        self.writer.run(TransactionKind::Durable, work).await
     }
 
     async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
@@ -76,26 +76,26 @@ impl Database for Sqlite {
             }
             Ok(())
         };
-        self.writer.run(Access::Durable, work).await
+        self.writer.run(TransactionKind::Durable, work).await
     }
 
     async fn catch_up(&self, mut after: LogPosition) -> Answered<CatchUp> {
         let work = move |sql: &_| {
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
             let generation = generation(sql)?;
-            let mut news = CatchUp { end, fingerprint, generation, ..CatchUp::default() };
+            let mut catch_up = CatchUp { end, fingerprint, generation, ..CatchUp::default() };
             if after < end {
                 let query = "select at, map from snapshot, cluster where ? < dropped";
                 let read = |row: &rusqlite::Row| Ok((position(row)?, bytes(row, 1)?));
                 if let Some((at, map)) = select(sql, query, [count(after.0)], read)?.pop() {
-                    (after, news.snapshot) = (at, Some(map));
+                    (after, catch_up.snapshot) = (at, Some(map));
                 }
                 let query = "select command from commands where position > ? order by position";
-                news.commands = select(sql, query, [count(after.0)], |row| bytes(row, 0))?;
+                catch_up.commands = select(sql, query, [count(after.0)], |row| bytes(row, 0))?;
             }
-            Ok(news)
+            Ok(catch_up)
         };
-        self.urgent.run(Access::Read, work).await
+        self.urgent.run(TransactionKind::Read, work).await
     }
 
     async fn save_snapshot(&self, snapshot: MapSnapshot) -> Answered<()> {
@@ -110,7 +110,7 @@ impl Database for Sqlite {
             }
             Ok(())
         };
-        self.writer.run(Access::Durable, work).await
+        self.writer.run(TransactionKind::Durable, work).await
     }
 
     async fn propose(&self, seen: LogPosition, command: Bytes) -> Answered<WriteOutcome> {
@@ -137,7 +137,7 @@ impl Database for Sqlite {
         let work = move |sql: &_| {
             let Commit { node, number, trim, floor, .. } = commit;
             let end = log_end(sql)?;
-            if let Some(answer) = commit.preempted(epochs(sql, Some(node))?.first(), end) {
+            if let Some(answer) = commit.early_outcome(epochs(sql, Some(node))?.first(), end) {
                 return Ok(answer);
             }
             let step = "update epochs set commits = ?, trim = ?, floor = ? where node = ?";
@@ -178,7 +178,7 @@ impl Database for Sqlite {
     ) -> Answered<WriteOutcome> {
         let tables = tables.to_vec();
         let work = move |sql: &_| {
-            if let Some(answer) = epoch.preempted(epochs(sql, Some(epoch.node))?.first()) {
+            if let Some(answer) = epoch.early_outcome(epochs(sql, Some(epoch.node))?.first()) {
                 return Ok(answer);
             }
             change(sql, "delete from epochs where node = ?", [count(epoch.node.0)])?;
@@ -212,7 +212,7 @@ impl Database for Sqlite {
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);
             let (incarnation, epochs) = (incarnation(sql, file_id)?, epochs(sql, only)?);
             let pairing = sql.query_one("select body from pairing", [], |row| row.get(0))?;
-            let ledger = |pairing| MetadataSnapshot {
+            let snapshot = |pairing| MetadataSnapshot {
                 incarnation,
                 pairing,
                 end,
@@ -220,26 +220,26 @@ impl Database for Sqlite {
                 epochs,
                 tables: found,
             };
-            Ok(Pairing::from_column(pairing).map(ledger))
+            Ok(Pairing::from_column(pairing).map(snapshot))
         };
-        self.bulk.run(Access::Read, work).await?
+        self.bulk.run(TransactionKind::Read, work).await?
     }
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {
-        let beat = "update epochs set beat_at_us = ?, report = ? where node = ?";
-        let work = move |sql: &_| change(sql, beat, (now_us(), &report[..], count(node.0)));
-        self.writer.run(Access::Unsynced, work).await.map(drop)
+        let heartbeat = "update epochs set beat_at_us = ?, report = ? where node = ?";
+        let work = move |sql: &_| change(sql, heartbeat, (now_us(), &report[..], count(node.0)));
+        self.writer.run(TransactionKind::Unsynced, work).await.map(drop)
     }
 
     async fn read_heartbeats(&self) -> Answered<Vec<HeartbeatRow>> {
         let query = "select node, abs(? - beat_at_us), report from epochs order by node";
-        let beat = |row: &rusqlite::Row| {
+        let heartbeat = |row: &rusqlite::Row| {
             Ok(HeartbeatRow {
                 node: NodeEpoch(row.get(0).map(i64::cast_unsigned)?),
                 age: Duration::from_micros(row.get(1).map(i64::cast_unsigned)?),
                 report: bytes(row, 2)?,
             })
         };
-        self.urgent.run(Access::Read, move |sql| select(sql, query, [now_us()], beat)).await
+        self.urgent.run(TransactionKind::Read, move |sql| select(sql, query, [now_us()], heartbeat)).await
     }
 }

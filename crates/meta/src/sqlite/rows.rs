@@ -32,9 +32,9 @@ pub fn change(sql: &Connection, statement: &str, arguments: impl Params) -> Resu
 pub fn file_id(path: &Path) -> io::Result<u64> {
     let file = fs::metadata(path)?;
     // Inodes are used again, so the time of birth counts too, where the file system keeps one.
-    let born =
-        file.created().ok().and_then(|born| born.duration_since(SystemTime::UNIX_EPOCH).ok());
-    let parts = [file.dev(), file.ino(), born.unwrap_or_default().as_nanos() as u64];
+    let created =
+        file.created().ok().and_then(|created| created.duration_since(SystemTime::UNIX_EPOCH).ok());
+    let parts = [file.dev(), file.ino(), created.unwrap_or_default().as_nanos() as u64];
     Ok(xxh3_64(parts.map(u64::to_le_bytes).as_flattened()))
 }
 

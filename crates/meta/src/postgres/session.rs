@@ -12,36 +12,36 @@ use tokio::sync::Mutex;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Error, Row, SimpleQueryMessage};
 
-use super::connection::Connection;
-use super::hosts::Hosts;
+use super::connection::PostgresConnection;
+use super::hosts::PostgresHosts;
 use crate::{Answered, Unavailable};
 
-pub struct Lane {
-    hosts: Arc<Hosts>,
+pub struct PostgresSession {
+    hosts: Arc<PostgresHosts>,
     /// Sockets belong to this runtime whoever opens them. A caller's own may have no I/O, or be
     /// too busy to look after a connection that others will use.
     runtime: Option<Handle>,
-    state: Mutex<State>,
+    state: Mutex<SessionState>,
 }
 
 #[derive(Default)]
-enum State {
+enum SessionState {
     #[default]
     Closed,
     /// The handshake outlives a caller that gives up, and the next caller carries it on.
-    Opening { host: usize, deadline: Instant, handshake: BoxFuture<'static, Answered<Connection>> },
+    Opening { host: usize, deadline: Instant, handshake: BoxFuture<'static, Answered<PostgresConnection>> },
     /// A call takes the connection out. If the call fails or is dropped, so is the socket.
-    Idle { host: usize, connection: Connection },
+    Idle { host: usize, connection: PostgresConnection },
 }
 
 /// Reports its host when it is dropped, unless the call was answered.
-struct Attempt<'a> {
-    hosts: &'a Hosts,
+struct FailureReporter<'a> {
+    hosts: &'a PostgresHosts,
     host: usize,
     is_answered: bool,
 }
 
-impl Drop for Attempt<'_> {
+impl Drop for FailureReporter<'_> {
     fn drop(&mut self) {
         if !self.is_answered {
             self.hosts.suspect(self.host);
@@ -49,13 +49,13 @@ impl Drop for Attempt<'_> {
     }
 }
 
-impl Lane {
-    pub fn new(hosts: Arc<Hosts>) -> Self {
+impl PostgresSession {
+    pub fn new(hosts: Arc<PostgresHosts>) -> Self {
         Self { hosts, runtime: Some(Handle::current()), state: Mutex::default() }
     }
 
     /// For callers whose runtime has I/O, and who must not depend on any other.
-    pub fn on_callers_runtime(hosts: Arc<Hosts>) -> Self {
+    pub fn on_callers_runtime(hosts: Arc<PostgresHosts>) -> Self {
         Self { hosts, runtime: None, state: Mutex::default() }
     }
 
@@ -85,12 +85,12 @@ impl Lane {
     async fn call<T>(&self, ask: impl AsyncFnOnce(&Client) -> Result<T, Error>) -> Answered<T> {
         let mut state = self.state.lock().await;
         let host = self.hosts.primary();
-        let mut attempt = Attempt { hosts: &self.hosts, host, is_answered: false };
+        let mut reporter = FailureReporter { hosts: &self.hosts, host, is_answered: false };
         let exchange = async {
             let mut connection = self.take_connection(&mut state, host).await?;
             let answer = connection.ask(ask).await?;
-            *state = State::Idle { host, connection };
-            attempt.is_answered = true;
+            *state = SessionState::Idle { host, connection };
+            reporter.is_answered = true;
             Ok(answer)
         };
         match select(pin!(exchange), pin!(self.hosts.replaced(host))).await {
@@ -99,34 +99,34 @@ impl Lane {
         }
     }
 
-    async fn take_connection(&self, state: &mut State, primary: usize) -> Answered<Connection> {
+    async fn take_connection(&self, state: &mut SessionState, primary: usize) -> Answered<PostgresConnection> {
         *state = match std::mem::take(state) {
-            State::Idle { host, connection } if host == primary => match connection.unless_closed()
+            SessionState::Idle { host, connection } if host == primary => match connection.unless_closed()
             {
                 Some(connection) => return Ok(connection),
                 None => self.open(primary),
             },
-            opening @ State::Opening { host, deadline, .. }
+            opening @ SessionState::Opening { host, deadline, .. }
                 if host == primary && Instant::now() < deadline =>
             {
                 opening
             }
             _ => self.open(primary),
         };
-        let State::Opening { handshake, .. } = state else { unreachable!("it was just set") };
+        let SessionState::Opening { handshake, .. } = state else { unreachable!("it was just set") };
         let opened = poll_fn(|context| {
             let _runtime = self.runtime.as_ref().map(Handle::enter);
             handshake.poll_unpin(context)
         });
         let opened = opened.await;
-        *state = State::Closed;
+        *state = SessionState::Closed;
         opened
     }
 
-    fn open(&self, host: usize) -> State {
+    fn open(&self, host: usize) -> SessionState {
         let server = self.hosts.server(host);
         let deadline = Instant::now() + server.connect_timeout;
-        let handshake = async move { Connection::open(&server).await }.boxed();
-        State::Opening { host, deadline, handshake }
+        let handshake = async move { PostgresConnection::open(&server).await }.boxed();
+        SessionState::Opening { host, deadline, handshake }
     }
 }

@@ -15,10 +15,10 @@ const SCHEMA_VERSION: u32 = 4;
 /// How long to wait for another process that has the same file open.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub struct Lane(Arc<Mutex<Connection>>);
+pub struct SqliteSession(Arc<Mutex<Connection>>);
 
 #[derive(Clone, Copy)]
-pub enum Access {
+pub enum TransactionKind {
     Read,
     /// On the disk before it returns, and before any reader sees it.
     Durable,
@@ -26,7 +26,7 @@ pub enum Access {
     Unsynced,
 }
 
-impl Lane {
+impl SqliteSession {
     /// Makes the file and the schema if need be. It blocks.
     pub fn open(path: &Path) -> Result<Self, Box<dyn Error + Send + Sync>> {
         if let Some(folder) = path.parent() {
@@ -37,7 +37,7 @@ impl Lane {
         connection.set_prepared_statement_cache_capacity(32);
         switch_to_wal(&connection)?;
         connection.execute_batch("pragma fullfsync = on")?;
-        match transact(&mut connection, Access::Durable, install)? {
+        match transact(&mut connection, TransactionKind::Durable, install)? {
             SCHEMA_VERSION => Ok(Self(Arc::new(Mutex::new(connection)))),
             other => {
                 Err(format!("its schema has version {other}; this program needs {SCHEMA_VERSION}"))?
@@ -48,11 +48,11 @@ impl Lane {
     /// Once begun, the transaction runs to its end even if the call is dropped.
     pub async fn run<T: Send + 'static>(
         &self,
-        access: Access,
+        kind: TransactionKind,
         work: impl FnOnce(&Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Answered<T> {
         let mut connection = self.0.clone().lock_owned().await;
-        let done = tokio::task::spawn_blocking(move || transact(&mut connection, access, work));
+        let done = tokio::task::spawn_blocking(move || transact(&mut connection, kind, work));
         done.await.map_err(Unavailable::because)?.map_err(Unavailable::because)
     }
 }
@@ -73,13 +73,13 @@ fn switch_to_wal(connection: &Connection) -> rusqlite::Result<()> {
 
 fn transact<T>(
     connection: &mut Connection,
-    access: Access,
+    kind: TransactionKind,
     work: impl FnOnce(&Connection) -> rusqlite::Result<T>,
 ) -> rusqlite::Result<T> {
-    let (behavior, pragma) = match access {
-        Access::Read => (TransactionBehavior::Deferred, ""),
-        Access::Durable => (TransactionBehavior::Immediate, "pragma synchronous = full"),
-        Access::Unsynced => (TransactionBehavior::Immediate, "pragma synchronous = normal"),
+    let (behavior, pragma) = match kind {
+        TransactionKind::Read => (TransactionBehavior::Deferred, ""),
+        TransactionKind::Durable => (TransactionBehavior::Immediate, "pragma synchronous = full"),
+        TransactionKind::Unsynced => (TransactionBehavior::Immediate, "pragma synchronous = normal"),
     };
     connection.execute_batch(pragma)?;
     let transaction = connection.transaction_with_behavior(behavior)?;
@@ -108,7 +108,7 @@ mod tests {
         let path = folder.path().join("db");
         let other = Connection::open(&path).unwrap();
         other.execute_batch("begin immediate").unwrap();
-        let opening = thread::spawn(move || Lane::open(&path).map(drop));
+        let opening = thread::spawn(move || SqliteSession::open(&path).map(drop));
         // Nothing shows that it is waiting, so it gets the time to fail.
         thread::sleep(Duration::from_millis(200));
         other.execute_batch("commit").unwrap();
