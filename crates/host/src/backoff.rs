@@ -1,15 +1,13 @@
-//! Waiting between attempts at something that must succeed in the end.
+//! Exponential backoff with jitter.
 
 use std::fmt::Display;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 
 use crate::Host;
+use crate::timing::{BACKOFF_STEP, MAX_BACKOFF};
 
-/// Short enough that the end of an outage is noticed before anybody is suspected for it.
-const MAX_BACKOFF: Duration = Duration::from_millis(200);
-
+/// The waits between attempts at an operation that is retried until it succeeds.
 pub struct Backoff<'a> {
     host: &'a Host,
     what: &'static str,
@@ -17,6 +15,7 @@ pub struct Backoff<'a> {
 }
 
 impl<'a> Backoff<'a> {
+    /// `what` names the operation in the log.
     pub fn new(host: &'a Host, what: &'static str) -> Self {
         Self { host, what, failures: 0 }
     }
@@ -25,13 +24,14 @@ impl<'a> Backoff<'a> {
         self.failures
     }
 
-    /// A single failure is routine, and is tried again at once. Many in a row are logged.
+    /// Counts a failure, and returns the wait before the next attempt. The first failure is
+    /// routine, and is retried at once. Repeated failures are logged.
     pub fn wait<E: Display>(&mut self, error: E) -> BoxFuture<'static, ()> {
         self.failures += 1;
         if self.failures >= 4 && self.failures.is_power_of_two() {
             tracing::warn!(%error, failures = self.failures, "{} keeps failing", self.what);
         }
-        let wait = Duration::from_millis(10) * ((1 << (self.failures - 1).min(8)) - 1);
+        let wait = BACKOFF_STEP * ((1 << (self.failures - 1).min(8)) - 1);
         self.host.sleep_about(wait.min(MAX_BACKOFF))
     }
 }

@@ -1,10 +1,11 @@
-//! The paths through a node that are rare, or worth counting. Operators watch them, and the
-//! simulation fails if it never reaches one.
+//! Counters of the code paths that are rare, or worth watching. Operators see them as metrics, and
+//! the simulation uses them as coverage checks: it fails if one is never reached.
 
 use heck::ToSnakeCase;
 
 macro_rules! events {
     ($($(#[$doc:meta])* $event:ident,)*) => {
+        /// Something that happened on a node, and is counted.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Event {
             $($(#[$doc])* $event,)*
@@ -30,21 +31,23 @@ impl Event {
 }
 
 events! {
-    /// A batch became durable through an object other than its own.
+    /// A WAL batch became durable because a later slot carried it.
     BatchCarried,
-    /// A batch was cut only to carry an overdue one.
+    /// A WAL batch was cut only to carry an overdue one.
     BatchHedged,
+    /// The WAL writer had to wait, because its whole window of slots was in flight.
     WindowFull,
-    /// "Already exists" turned out to be the writer's own earlier attempt.
+    /// A write found its WAL slot taken, by the writer's own earlier attempt.
     SlotFoundOwn,
-    /// It turned out to be a torn upload, or a damaged one.
+    /// A write found its WAL slot taken, by a torn or damaged upload.
     SlotFoundSpoiled,
+    /// A write found its WAL slot taken, by a fence.
     SlotFoundFenced,
-    /// A fence lost to data that the sealer had not seen.
+    /// A recovery tried to fence a slot, and found a batch there that it had not seen.
     FenceLost,
-    /// The durable prefix moved while a sealer was fencing.
+    /// The durable prefix advanced while a recovery was fencing, so more slots had to be fenced.
     FencedAgain,
-    /// A peer was silent on its link or in the database, and so was asked whether it is alive.
+    /// A peer was probed, because it was silent on its link or in the database.
     PeerProbed,
     SealedDead,
     SealedSilent,
@@ -53,22 +56,27 @@ events! {
     RecoveryFinished,
     /// Another node finished the same recovery first.
     RecoveryOvertaken,
+    /// The node was sealed, and joined again under a new epoch.
     Rejoined,
-    /// The database is new or has restarted, or a copy of it has tried to take the bucket.
+    /// The node claimed the bucket for its database, because that is new or has restarted, or
+    /// because a copy of it tried to take the bucket.
     BucketClaimed,
     CommitSentAgain,
     Checkpointed,
     Compacted,
-    /// The shard moved or split while its runs were being merged.
+    /// A compaction was abandoned, because its shard moved or split.
     CompactionAbandoned,
     StreamObjectWritten,
+    /// A compaction combined several small stream objects.
     StreamObjectsJoined,
     ShardAdopted,
     ShardReleased,
     ShardSplit,
     SnapshotSaved,
     SnapshotLoaded,
+    /// The garbage collector deleted an object that nothing refers to.
     OrphanCollected,
+    /// A cold stream's head was read from the runs.
     StreamLoaded,
     StreamEvicted,
     StreamExpired,
@@ -76,28 +84,31 @@ events! {
     ProducerLoaded,
     /// A generation of one stream's producer rows left memory.
     ProducersEvicted,
-    /// A read began before a fork point.
+    /// A read of a fork needed records from its source.
     InheritedRead,
-    /// A source was told that a fork of it is gone, or will never be born.
+    /// A source dropped the reference of a fork that is gone, or will never be created.
     ForkRefDropped,
-    /// An object was merged away under a reader.
+    /// A read started again, because compaction had replaced an object that it needed.
     ReadReloaded,
     GetHedged,
     /// Nearly all requests of some priority class were late, so fewer go to the store at once.
     StoreCongested,
     ChecksumFailed,
+    /// An append went into the reorder buffer, to wait for its producer's previous append.
     AppendWaited,
+    /// A relay held a call back, because it could not be sent to an owner yet.
     CallHeld,
     CallSentAgain,
-    /// An append that its owner never answered was found in that owner's log.
+    /// An in-doubt append was found in its failed owner's WAL, so it had taken effect.
     AppendFoundInLog,
-    /// A change was found not to be there.
+    /// An in-doubt change was not in its failed owner's WAL, so it had not taken effect.
     ChangeAbsentFromLog,
     OutcomeUnknown,
-    /// The database was slow, so ownership was confirmed through the write-ahead log.
+    /// The database was slow, so a read barrier confirmed ownership with a WAL write instead.
     ReadBarrierPassedByBatch,
     /// The database could not be reached, so the cluster map came from a peer.
     MapFromPeer,
+    /// A live reader fell too far behind for its buffer.
     ReaderLagged,
     /// An owner had no room for a call, or a request was refused for want of processor time.
     Overloaded,

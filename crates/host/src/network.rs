@@ -11,14 +11,15 @@ use tokio::sync::OnceCell;
 
 use crate::real::is_on_control_thread;
 
+/// A byte stream in both directions.
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 pub type Connection = Box<dyn Duplex>;
 
-/// Both calls may be made on the vital lane or the live one, and a connection may then be handed
-/// from the first to the second.
+/// The network between nodes. Both methods may be called on the control thread or on the requests'
+/// threads, and a connection may then be handed from the former to the latter.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
     /// Fails with [`io::ErrorKind::ConnectionRefused`] if the machine is up and nobody listens.
@@ -26,9 +27,11 @@ pub trait Network: Send + Sync + 'static {
     async fn accept(&self) -> io::Result<Connection>;
 }
 
+/// The real network.
 pub struct Tcp {
     socket: std::net::TcpListener,
-    /// Registered with the runtime that first accepts, so that no busier one has to wake it.
+    /// The listener is registered with the runtime that first accepts, so that its wake-ups do not
+    /// wait for a busier runtime.
     listener: OnceCell<TcpListener>,
 }
 
@@ -50,8 +53,8 @@ impl Network for Tcp {
     }
 }
 
-/// A TCP stream that moves to the runtime of whoever uses it once it has left the vital lane.
-/// Otherwise the vital lane's one thread would handle the readiness events of all peer traffic.
+/// A TCP stream that re-registers with its user's runtime once it has left the control thread.
+/// Otherwise that one thread would handle the readiness events of all peer traffic.
 struct MigratingSocket {
     /// `None` if the move failed.
     stream: Option<TcpStream>,

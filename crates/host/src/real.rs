@@ -20,9 +20,11 @@ pub(crate) fn is_on_control_thread() -> bool {
     IS_CONTROL.get()
 }
 
+/// A [`Machine`] with a tokio runtime for each [`ThreadPool`].
 pub struct RealMachine {
     started: tokio::time::Instant,
-    /// Set if the time of day follows the runtime's clock, from this start.
+    /// The time of day at `started`, if the time of day is to follow the runtime's clock, as in
+    /// tests.
     wall_start: Option<Timestamp>,
     control: Handle,
     store: Handle,
@@ -32,9 +34,10 @@ pub struct RealMachine {
 }
 
 impl RealMachine {
-    /// Runs every lane on the current runtime, and follows its clock if a test has paused that.
+    /// Runs every pool on the current runtime, and follows its clock if a test has paused that.
     pub fn on_current_runtime() -> Self {
-        let (requests, started) = (Handle::current(), tokio::time::Instant::now());
+        let requests = Handle::current();
+        let started = tokio::time::Instant::now();
         Self {
             started,
             wall_start: Some(time_of_day()),
@@ -46,12 +49,13 @@ impl RealMachine {
         }
     }
 
-    /// Runs the live lane on the current runtime, and each other lane on threads of its own.
+    /// Runs requests on the current runtime, and each other pool on threads of its own.
     pub fn with_thread_pools(threads: usize) -> io::Result<Self> {
-        let (compute, background) = (pool("bulk", threads, 0)?, pool("spare", threads, 10)?);
+        let compute = pool("compute", threads, 0)?;
+        let background = pool("background", threads, 10)?;
         let control = Builder::new_multi_thread()
             .worker_threads(1)
-            .thread_name("vital")
+            .thread_name("control")
             .on_thread_start(|| IS_CONTROL.set(true))
             .enable_all()
             .build()?;
@@ -76,7 +80,7 @@ fn time_of_day() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-/// The threads last as long as the process.
+/// Leaks the runtime, so that its threads last as long as the process.
 fn leak_runtime(runtime: Runtime) -> Handle {
     Box::leak(Box::new(runtime)).handle().clone()
 }
@@ -107,7 +111,7 @@ impl Machine for RealMachine {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        // The lanes that compute would fire their timers late, and so have none of their own.
+        // The pools that compute would fire timers late, so their tasks use the requests' timers.
         let timers = match (IS_CONTROL.get(), IS_STORE.get()) {
             (true, _) => &self.control,
             (_, true) => &self.store,

@@ -1,4 +1,4 @@
-//! A task that belongs to its handle.
+//! A task that is cancelled when its handle is dropped.
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use tokio::sync::oneshot;
 
-/// Await it for the task's result, or drop it to stop the task.
+/// The handle of a spawned task. Await it for the task's result, or drop it to cancel the task.
 #[must_use = "a task stops when it is dropped"]
 pub struct Task<T> {
     result: oneshot::Receiver<T>,
@@ -28,7 +28,7 @@ impl<T> Future for Task<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
-        // The task can only vanish with the machine, and whoever waits here goes the same way.
+        // The sender is dropped only when the machine shuts down, which also ends the waiting task.
         ready!(self.result.poll_unpin(context)).map_or(Poll::Pending, Poll::Ready)
     }
 }

@@ -11,10 +11,11 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::Notify;
 
+/// The handle that changes the value.
 #[derive(Default)]
 pub struct Sender<T>(Arc<WatchState<T>>);
 
-/// Remembers which version of the value it saw last.
+/// The handle that waits for changes. It remembers which version of the value it saw last.
 #[derive(Clone)]
 pub struct Receiver<T> {
     shared: Arc<WatchState<T>>,
@@ -93,8 +94,8 @@ impl<T> Receiver<T> {
         RwLockReadGuard::map(current, |current| &current.value)
     }
 
-    /// Waits for a value that has not been seen, and counts it as seen. If every sender is gone,
-    /// that is for ever.
+    /// Waits for a value that has not been seen, and counts it as seen. If every sender is gone, it
+    /// waits for ever.
     pub async fn changed(&mut self) {
         loop {
             // This hears of every change from now on, even before it is polled.

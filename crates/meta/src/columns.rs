@@ -11,28 +11,17 @@ pub fn count(count: u64) -> i64 {
     i64::try_from(count).unwrap_or(i64::MAX)
 }
 
-impl TableKey {
-    pub(crate) fn to_columns(self) -> [i64; 3] {
-        [self.shard.0, self.object.node.0, self.object.serial].map(u64::cast_signed)
-    }
-
-    pub(crate) fn from_columns(columns: [i64; 3]) -> Self {
-        let [shard, node, serial] = columns.map(i64::cast_unsigned);
-        Self { shard: NameHash(shard), object: ObjectId { node: NodeEpoch(node), serial } }
-    }
+pub fn from_table_key(key: TableKey) -> [i64; 3] {
+    [key.shard.0, key.object.node.0, key.object.serial].map(u64::cast_signed)
 }
 
-impl EpochRow {
-    pub(crate) fn from_columns(sealed: bool, columns: [i64; 5]) -> Self {
-        let [node, commits, trim, floor, seal] = columns.map(i64::cast_unsigned);
-        let seal_fingerprint = Fingerprint(seal as u32);
-        Self {
-            node: NodeEpoch(node),
-            sealed,
-            seal_fingerprint,
-            commits,
-            trim: BatchNo(trim),
-            floor,
-        }
-    }
+pub fn to_table_key(columns: [i64; 3]) -> TableKey {
+    let [shard, node, serial] = columns.map(i64::cast_unsigned);
+    TableKey { shard: NameHash(shard), object: ObjectId { node: NodeEpoch(node), serial } }
+}
+
+pub fn to_epoch_row(sealed: bool, columns: [i64; 5]) -> EpochRow {
+    let [node, commits, trim, floor, fingerprint] = columns.map(i64::cast_unsigned);
+    let seal = sealed.then_some(Fingerprint(fingerprint as u32));
+    EpochRow { node: NodeEpoch(node), seal, commits, trim: BatchNo(trim), floor }
 }

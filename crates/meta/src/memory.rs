@@ -1,4 +1,4 @@
-//! The database as plain values: deterministic, for simulations, and the contract at its shortest.
+//! The database in memory, for the simulation. It is also the shortest statement of the contract.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,21 +9,21 @@ use freshet_core::cluster::Fingerprint;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use parking_lot::Mutex;
 
-use crate::database::*;
-use crate::{Incarnation, Pairing};
+use crate::rows::*;
+use crate::{Answered, Database, Incarnation, Pairing};
 
-/// Every call takes effect when it is first polled, and none fails.
+/// A deterministic [`Database`]. Every call takes effect when it is first polled, and none fails.
 pub struct MemoryDatabase {
     clock: Box<dyn Fn() -> Duration + Send + Sync>,
-    state: Mutex<Contents>,
+    state: Mutex<MemoryRows>,
 }
 
 /// All that a [`MemoryDatabase`] held at one moment. The default is an empty database.
 #[derive(Clone, Debug, Default)]
-pub struct Backup(Contents);
+pub struct Backup(MemoryRows);
 
 #[derive(Clone, Debug, Default)]
-struct Contents {
+struct MemoryRows {
     incarnation: Incarnation,
     identity: Option<Bytes>,
     pairing: Pairing,
@@ -57,11 +57,11 @@ impl MemoryDatabase {
 
     pub fn restore(&self, backup: Backup) {
         let mut state = self.state.lock();
-        *state = Contents { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
+        *state = MemoryRows { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
     }
 
-    /// Makes it another incarnation, as a restart does. Every new `MemoryDatabase` is the same one, so two that
-    /// may meet one bucket need this too.
+    /// Changes the database's incarnation, as a restart does. Every new `MemoryDatabase` has the
+    /// same incarnation, so two that may use one bucket need this too.
     pub fn restart_as(&self, incarnation: Incarnation) {
         self.state.lock().incarnation = incarnation;
     }
@@ -69,14 +69,14 @@ impl MemoryDatabase {
     fn write(
         &self,
         seen: LogPosition,
-        change: impl FnOnce(&mut Contents) -> WriteOutcome,
+        change: impl FnOnce(&mut MemoryRows) -> WriteOutcome,
     ) -> WriteOutcome {
         let mut state = self.state.lock();
         if state.end() < seen { WriteOutcome::Behind } else { change(&mut state) }
     }
 }
 
-impl Contents {
+impl MemoryRows {
     fn end(&self) -> LogPosition {
         self.dropped + self.commands.len() as u64
     }
@@ -160,7 +160,9 @@ impl Database for MemoryDatabase {
                 return WriteOutcome::Done(LogPosition(epoch.row.node.0));
             }
             let row = EpochRow { node: NodeEpoch(state.end().0 + 1), ..EpochRow::default() };
-            state.epochs.insert(row.node, StoredEpoch { row, nonce, heartbeat_at, report: Bytes::new() });
+            state
+                .epochs
+                .insert(row.node, StoredEpoch { row, nonce, heartbeat_at, report: Bytes::new() });
             state.append(Some(command))
         }))
     }
@@ -188,9 +190,8 @@ impl Database for MemoryDatabase {
         command: Bytes,
     ) -> Answered<WriteOutcome> {
         Ok(self.write(seen, |state| match state.epochs.get_mut(&node) {
-            Some(epoch) if !epoch.row.sealed => {
-                epoch.row.sealed = true;
-                epoch.row.seal_fingerprint = state.fingerprint.after(&command);
+            Some(epoch) if !epoch.row.is_sealed() => {
+                epoch.row.seal = Some(state.fingerprint.after(&command));
                 state.append(Some(command))
             }
             _ => WriteOutcome::Refused,
@@ -228,7 +229,7 @@ impl Database for MemoryDatabase {
             Wanted::Epochs => (all(), Vec::new()),
             Wanted::Everything => (all(), state.tables_where(|_| true)),
         };
-        let Contents { incarnation, fingerprint, .. } = *state;
+        let MemoryRows { incarnation, fingerprint, .. } = *state;
         let (pairing, end) = (state.pairing.clone(), state.end());
         Ok(MetadataSnapshot { incarnation, pairing, end, fingerprint, epochs, tables })
     }

@@ -1,4 +1,5 @@
-//! The database's record of which bucket it goes with. `freshet_storage::claim` is the other half.
+//! The database's record of which bucket it belongs with. The bucket holds the matching claims, so
+//! that a copy of either cannot be used by mistake.
 
 use freshet_core::Generation;
 use freshet_core::codec::Versioned;
@@ -6,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Answered, Unavailable};
 
-/// Names one unbroken life of one database. A restore, a failover and a copy each get a new one,
-/// and so may an ordinary restart. While it stays the same, the database has lost nothing.
+/// The identity of one uninterrupted run of one database. A restore, a failover and a copy each get
+/// a new one, and so may an ordinary restart. While it stays the same, the database has lost
+/// nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
@@ -29,9 +31,10 @@ impl Versioned for BucketClaim {
 pub struct Pairing {
     /// The database's latest claim on the bucket.
     pub claim: BucketClaim,
-    /// Where the bucket is. A copy of it has the same objects, and differs only in this.
+    /// The bucket's location. A copy of the bucket has the same objects, and differs only in this.
     pub bucket_name: String,
-    /// The key of the handshake between nodes, so whoever can read the database is a peer.
+    /// The key with which nodes authenticate each other. Anyone who can read the database can act
+    /// as a node.
     pub peer_secret: [u64; 4],
 }
 

@@ -1,10 +1,10 @@
-//! What a port does beside answering: checking signatures, and evicting clients.
+//! Counters of the HTTP listener's own work: checking tokens' signatures, and evicting clients.
 
 use std::sync::LazyLock;
 
 use prometheus::{IntCounter, register_int_counter};
 
-use crate::VALID_METRIC;
+use crate::common::VALID_METRIC;
 
 static CACHE_MISSES: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Requests whose token was in no cache, so that its signature had to be checked.";

@@ -1,6 +1,6 @@
-//! Clients' requests: how many, how slow, and how many were turned away.
+//! Metrics of clients' requests: their number, their latency, and the refusals.
 //!
-//! Each thread tallies its own, under a lock that only a scrape competes for.
+//! Each thread counts its own requests, under a lock that only a scrape competes for.
 
 use std::array::from_fn;
 use std::sync::LazyLock;
@@ -15,8 +15,9 @@ use prometheus::{
 };
 use thread_local::ThreadLocal;
 
-use crate::{LATENCY_BUCKETS, VALID_METRIC};
+use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
 
+/// The value of the `call` label.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestKind {
     Append,
@@ -35,7 +36,7 @@ const REASONS: [&str; 7] = {
     ["unavailable", "unknown", "damaged", cpu.name(), memory.name(), log.name(), link.name()]
 };
 
-/// One request, from its head's arrival to its response's.
+/// Times one request, from the arrival of its headers to the sending of the response's.
 pub struct Stopwatch {
     kind: RequestKind,
     started: Option<Instant>,
@@ -55,12 +56,13 @@ impl Stopwatch {
     }
 }
 
-/// For a request that was answered without being timed.
+/// Counts a request that was answered without being timed.
 pub fn count_response(kind: RequestKind, status: u16) {
     TOTALS.for_this_thread().responses(kind, status).inc();
 }
 
-/// Only a refusal that is the cluster's doing counts, and not one that answers the question.
+/// Counts a refusal if the cluster is its cause. One that the stream's state calls for, such as
+/// `NotFound`, is not counted.
 pub fn count_refusal(refusal: &Refusal) {
     let reason = match refusal {
         Refusal::Unavailable | Refusal::StoreFull => 0,
@@ -77,7 +79,7 @@ pub fn count_batch(outcomes: &[Outcome]) {
     outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).for_each(count_refusal);
 }
 
-/// Adds every thread's tally to the totals.
+/// Adds every thread's counts to the totals.
 pub fn flush() {
     for Padded(metrics) in &TOTALS.per_thread {
         let metrics = metrics.lock();
@@ -115,7 +117,7 @@ impl Totals {
         let totals = Self {
             seconds: register_histogram_vec!(
                 "freshet_request_duration_seconds",
-                "From a request's head to its response, for all but live reads.",
+                "The time from a request's headers to its response, for all but live reads.",
                 &["call"],
                 LATENCY_BUCKETS.to_vec()
             )?,
@@ -135,7 +137,8 @@ impl Totals {
             )?,
             per_thread: ThreadLocal::new(),
         };
-        // An alert sees a counter's first rise only if it has seen the zero.
+        // Registers the counters at zero: an alert sees a counter's first rise only if it has seen
+        // the zero.
         drop(totals.for_this_thread());
         Ok(totals)
     }

@@ -1,14 +1,15 @@
-//! What is read off the node at each scrape, and so costs nothing in between.
+//! Gauges that are read from the node at each scrape, and so cost nothing in between.
 
 use freshet_core::cluster::{ClusterMap, Ownership};
 use freshet_host::{Event, Host};
 use freshet_node::{Gauges, Node};
 use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry};
 
-use crate::VALID_METRIC;
+use crate::common::VALID_METRIC;
 
 pub fn of(node: Option<&Node>) -> Registry {
-    let registry = GaugeRegistry(Registry::new_custom(Some("freshet".into()), None).expect(VALID_METRIC));
+    let registry =
+        GaugeRegistry(Registry::new_custom(Some("freshet".into()), None).expect(VALID_METRIC));
     let version = [(env!("CARGO_PKG_VERSION"), 1)];
     registry.gauges("build_info", "Always 1, labelled with the release.", "version", &version);
     let is_ready = node.is_some_and(Node::is_ready);
@@ -29,13 +30,17 @@ impl GaugeRegistry {
     fn work(&self, now: &Gauges) {
         let count = |name, help, count: usize| self.gauge(name, help, count as f64);
         count("shards", "Shards that this node owns.", now.shards);
-        count("runs", "Runs in those shards.", now.runs);
-        count("merges_due", "Merges that are running or waiting for a turn.", now.compactions_due);
+        count("runs", "Sorted runs in the shards that this node owns.", now.runs);
+        count(
+            "merges_due",
+            "Compactions that are running or waiting for a turn.",
+            now.compactions_due,
+        );
         count("warm_streams", "Streams whose heads are in memory.", now.warm_streams);
         count("readers", "Live reads that this node serves.", now.readers);
-        let help = "The age of the oldest batch that is not durable.";
+        let help = "The age of the oldest WAL batch that is not durable.";
         self.gauge("log_lag_seconds", help, now.log_lag_s);
-        let help = "The age of the oldest durable batch that no checkpoint has taken up.";
+        let help = "The age of the oldest durable WAL batch that is in no checkpoint.";
         self.gauge("checkpoint_lag_seconds", help, now.checkpoint_lag_s);
         let help = "For how long the store has answered none of the node's requests.";
         self.gauge("store_silence_seconds", help, now.store_silence_s);
@@ -54,7 +59,12 @@ impl GaugeRegistry {
         self.gauges("memory_bytes", "Memory that the node accounts for.", "pool", &used);
         let limits =
             [("log", now.uncheckpointed_limit_bytes), ("waiting", now.waiting_limit_bytes)];
-        self.gauges("memory_limit_bytes", "Where a pool begins to refuse.", "pool", &limits);
+        self.gauges(
+            "memory_limit_bytes",
+            "The size at which a memory pool applies backpressure.",
+            "pool",
+            &limits,
+        );
     }
 
     fn cluster(&self, map: &ClusterMap) {
@@ -74,12 +84,13 @@ impl GaugeRegistry {
         let damaged = map.shards().iter().filter(|shard| shard.damage.is_some()).count();
         let help = "Shards whose compaction is working around damage, or salvaging them.";
         self.gauge("cluster_damaged_shards", help, damaged as f64);
-        let help = "Recoveries, adoptions and compactions that are held back for crashing nodes.";
+        let help = "Recoveries, adoptions and compactions that are quarantined for crashing nodes.";
         self.gauge("cluster_quarantined_jobs", help, map.jobs().quarantined().count() as f64);
     }
 
     fn events(&self, host: &Host) {
-        let options = Opts::new("events_total", "Handoffs, seals, merges and other rare paths.");
+        let options =
+            Opts::new("events_total", "Handoffs, seals, compactions and other rare paths.");
         let events = IntCounterVec::new(options, &["event"]).expect(VALID_METRIC);
         for &event in Event::ALL {
             events.with_label_values(&[event.name()]).inc_by(host.count(event));

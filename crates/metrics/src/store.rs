@@ -9,7 +9,7 @@ use bytes::Bytes;
 use freshet_storage::{ListedObject, Put, Space, Store, StoreError, keys};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
-use crate::{LATENCY_BUCKETS, VALID_METRIC};
+use crate::common::{LATENCY_BUCKETS, VALID_METRIC};
 
 const FOLDERS: [&str; 5] = [keys::LOG, keys::RUNS, keys::STREAMS, keys::MARKERS, keys::CLAIMS];
 
@@ -61,7 +61,8 @@ async fn attempt<T>(
     result
 }
 
-/// Counted when dropped, since a request that times out or loses to its hedge is paid for too.
+/// A drop guard that counts an attempt, since one that times out or loses to its hedge is billed
+/// too.
 struct AttemptCounter {
     method: &'static str,
     folder: &'static str,
@@ -96,7 +97,7 @@ impl Meters {
         let meters = Self {
             requests: register_int_counter_vec!(
                 "freshet_store_requests_total",
-                "Attempts on the store. A listing counts once, however many pages it has.",
+                "Requests to the store, including retries and hedges. A listing counts once, however many pages it has.",
                 &["method", "folder", "outcome"]
             )?,
             seconds: register_histogram_vec!(
@@ -111,7 +112,8 @@ impl Meters {
                 &["method", "folder"]
             )?,
         };
-        // A share of failures must be zero before the first, and not missing.
+        // Registers these at zero, so that a ratio of failures is 0 before the first one, and not
+        // missing.
         for outcome in ["failed", "throttled"] {
             meters.requests.with_label_values(&["put", "log", outcome]);
         }

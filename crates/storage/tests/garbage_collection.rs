@@ -18,15 +18,8 @@ use freshet_storage::lsm::{CacheSizes, Manifest, RunReader, TableSizes};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store};
 
 const NODE: NodeEpoch = NodeEpoch(7);
-const LIVE: EpochRow = EpochRow {
-    node: NODE,
-    sealed: false,
-    seal_fingerprint: Fingerprint(0),
-    commits: 1,
-    trim: BatchNo(3),
-    floor: 2,
-};
-const SEALED: EpochRow = EpochRow { sealed: true, ..LIVE };
+const LIVE: EpochRow = EpochRow { node: NODE, seal: None, commits: 1, trim: BatchNo(3), floor: 2 };
+const SEALED: EpochRow = EpochRow { seal: Some(Fingerprint(0)), ..LIVE };
 
 async fn bucket_with(keys: &[String]) -> RetryingStore {
     let store = Arc::new(ObjectStoreBackend::in_memory());

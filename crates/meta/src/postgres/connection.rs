@@ -1,4 +1,4 @@
-//! One connection to one host. Whoever uses it also does its I/O, so no task outlives it.
+//! One connection to one host. The calling task drives its I/O, so no background task outlives it.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -56,7 +56,7 @@ impl PostgresConnection {
         }
     }
 
-    /// The server may have hung up while nobody was listening.
+    /// Returns the connection, unless the server closed it while it was idle.
     pub fn unless_closed(mut self) -> Option<Self> {
         (&mut self.driver).now_or_never().is_none().then_some(self)
     }

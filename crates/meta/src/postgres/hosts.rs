@@ -5,7 +5,6 @@
 //! silent host delays no probe, and no caller's timeout cuts one short.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
@@ -14,11 +13,10 @@ use tokio::time::{sleep, timeout};
 use super::connection::PostgresConnection;
 use super::server::Server;
 use crate::Answered;
+use crate::timing::PROBE_INTERVAL;
 
-/// The least time between two probes of one host.
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Fails on a standby. Never ends on a former primary whose synchronous standby has replaced it.
+/// A transaction that only the primary can commit. It fails on a standby, and never ends on a
+/// former primary whose synchronous standby has replaced it.
 const PROBE: &str = "
     do $$ begin
         if current_setting('transaction_read_only')::boolean then raise 'read-only'; end if;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use freshet_core::cluster::Fingerprint;
 use freshet_core::{LogPosition, NodeEpoch};
 
-use crate::columns::count;
+use crate::columns::{self, count};
 use crate::{TableKey, TableRow};
 
 pub trait Literal: Sync {
@@ -61,7 +61,7 @@ impl Literal for &[TableRow] {
 }
 
 fn key(key: &TableKey) -> String {
-    key.to_columns().map(|column| column.sql()).join(",")
+    columns::from_table_key(*key).map(|column| column.sql()).join(",")
 }
 
 fn array(of: &str, rows: impl Iterator<Item = String>) -> String {

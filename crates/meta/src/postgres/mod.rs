@@ -2,9 +2,9 @@
 
 mod connection;
 mod hosts;
-mod session;
 mod literal;
 mod server;
+mod session;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,25 +18,27 @@ use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, Type};
 
 use self::hosts::PostgresHosts;
-use self::session::PostgresSession;
 use self::literal::Literal;
 use self::server::Server;
-use crate::columns::count;
-use crate::database::*;
-use crate::{Incarnation, OpenError, Pairing};
+use self::session::PostgresSession;
+use crate::columns::{self, count};
+use crate::rows::*;
+use crate::{Answered, Database, Incarnation, OpenError, Pairing, Unavailable};
 
-/// Of the tables and of the functions.
+/// The version of the tables and of the functions.
 const SCHEMA_VERSION: u32 = 6;
 
-/// Needs a tokio runtime. A call has no time limit of its own: drop it to give up.
+/// A [`Database`] on PostgreSQL. It has one session for each kind of call, so that no kind queues
+/// behind another. It needs a tokio runtime. A call has no time limit of its own: drop it to give
+/// up.
 pub struct Postgres {
-    /// For heartbeats and surveys, by which a node lives.
+    /// For heartbeats, whose delay would get the node sealed.
     control: PostgresSession,
-    /// For following the command log, which reads wait for.
+    /// For following the command log, which read barriers wait for.
     urgent: PostgresSession,
     /// For the writes that wait for the disk, and for locks.
     durable: PostgresSession,
-    /// For what may be large.
+    /// For reads and writes that may be large.
     bulk: PostgresSession,
     hosts: Arc<PostgresHosts>,
 }
@@ -157,8 +159,9 @@ impl Database for Postgres {
         tables: &[TableRow],
         command: Bytes,
     ) -> Answered<WriteOutcome> {
-        let (node, seal, commits) = (epoch.node, epoch.seal_fingerprint, count(epoch.commits));
-        self.guarded("finish", &[&seen, &node, &seal, &commits, &tables, &command]).await
+        let seal = epoch.seal.unwrap_or_default();
+        let commits = count(epoch.commits);
+        self.guarded("finish", &[&seen, &epoch.node, &seal, &commits, &tables, &command]).await
     }
 
     async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
@@ -191,10 +194,10 @@ impl Database for Postgres {
                 }
                 ("epoch", &[node, commits, trim, floor, seal]) => {
                     let numbers = [node, commits, trim, floor, seal];
-                    snapshot.epochs.push(EpochRow::from_columns(get(row, 2)?, numbers));
+                    snapshot.epochs.push(columns::to_epoch_row(get(row, 2)?, numbers));
                 }
                 ("table", &[shard, node, serial]) => snapshot.tables.push(TableRow {
-                    key: TableKey::from_columns([shard, node, serial]),
+                    key: columns::to_table_key([shard, node, serial]),
                     table: get::<Vec<u8>>(row, 3)?.into(),
                 }),
                 _ => return Err(malformed()),
@@ -216,7 +219,12 @@ impl Database for Postgres {
                 report: get::<Vec<u8>>(row, 2)?.into(),
             })
         };
-        self.control.read("select * from freshet.survey()", &[]).await?.iter().map(heartbeat).collect()
+        self.control
+            .read("select * from freshet.survey()", &[])
+            .await?
+            .iter()
+            .map(heartbeat)
+            .collect()
     }
 }
 

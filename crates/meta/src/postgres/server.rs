@@ -19,9 +19,8 @@ use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::OpenError;
+use crate::timing::CONNECT_TIMEOUT;
 
-/// For a whole handshake, unless the URL has a `connect_timeout`.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The root certificates of the operating system, as libpq names them.
 const SYSTEM: &str = "system";
 const DEFAULT_PORT: u16 = 5432;

@@ -1,4 +1,5 @@
-//! A connection to the primary, used by one call at a time and kept only if that call ends well.
+//! A connection to the primary that is reopened as needed. One call uses it at a time, and it is
+//! kept only if that call succeeds.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -18,8 +19,9 @@ use crate::{Answered, Unavailable};
 
 pub struct PostgresSession {
     hosts: Arc<PostgresHosts>,
-    /// Sockets belong to this runtime whoever opens them. A caller's own may have no I/O, or be
-    /// too busy to look after a connection that others will use.
+    /// The runtime that sockets are registered with, whichever task opens them. A caller's own
+    /// runtime may have no I/O driver, or be too busy to look after a connection that others will
+    /// use.
     runtime: Option<Handle>,
     state: Mutex<SessionState>,
 }
@@ -29,12 +31,16 @@ enum SessionState {
     #[default]
     Closed,
     /// The handshake outlives a caller that gives up, and the next caller carries it on.
-    Opening { host: usize, deadline: Instant, handshake: BoxFuture<'static, Answered<PostgresConnection>> },
+    Opening {
+        host: usize,
+        deadline: Instant,
+        handshake: BoxFuture<'static, Answered<PostgresConnection>>,
+    },
     /// A call takes the connection out. If the call fails or is dropped, so is the socket.
     Idle { host: usize, connection: PostgresConnection },
 }
 
-/// Reports its host when it is dropped, unless the call was answered.
+/// A drop guard that reports its host as suspect, unless the call was answered.
 struct FailureReporter<'a> {
     hosts: &'a PostgresHosts,
     host: usize,
@@ -54,7 +60,8 @@ impl PostgresSession {
         Self { hosts, runtime: Some(Handle::current()), state: Mutex::default() }
     }
 
-    /// For callers whose runtime has I/O, and who must not depend on any other.
+    /// A session for callers whose runtime has an I/O driver, and who must not depend on any other
+    /// runtime.
     pub fn on_callers_runtime(hosts: Arc<PostgresHosts>) -> Self {
         Self { hosts, runtime: None, state: Mutex::default() }
     }
@@ -99,13 +106,18 @@ impl PostgresSession {
         }
     }
 
-    async fn take_connection(&self, state: &mut SessionState, primary: usize) -> Answered<PostgresConnection> {
+    async fn take_connection(
+        &self,
+        state: &mut SessionState,
+        primary: usize,
+    ) -> Answered<PostgresConnection> {
         *state = match std::mem::take(state) {
-            SessionState::Idle { host, connection } if host == primary => match connection.unless_closed()
-            {
-                Some(connection) => return Ok(connection),
-                None => self.open(primary),
-            },
+            SessionState::Idle { host, connection } if host == primary => {
+                match connection.unless_closed() {
+                    Some(connection) => return Ok(connection),
+                    None => self.open(primary),
+                }
+            }
             opening @ SessionState::Opening { host, deadline, .. }
                 if host == primary && Instant::now() < deadline =>
             {
@@ -113,7 +125,9 @@ impl PostgresSession {
             }
             _ => self.open(primary),
         };
-        let SessionState::Opening { handshake, .. } = state else { unreachable!("it was just set") };
+        let SessionState::Opening { handshake, .. } = state else {
+            unreachable!("it was just set")
+        };
         let opened = poll_fn(|context| {
             let _runtime = self.runtime.as_ref().map(Handle::enter);
             handshake.poll_unpin(context)

@@ -1,7 +1,7 @@
 //! The database in one SQLite file, for a cluster that lives on one machine.
 
-mod session;
 mod rows;
+mod session;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -13,18 +13,20 @@ use freshet_core::codec::Versioned;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use rusqlite::Connection;
 
-use self::session::{TransactionKind, SqliteSession};
 use self::rows::{add_tables, append, bytes, change, epochs, log_end, now_us, position};
 use self::rows::{file_id, fingerprint, generation, incarnation, select, tables};
-use crate::columns::count;
-use crate::database::*;
-use crate::{OpenError, Pairing};
+use self::session::{SqliteSession, TransactionKind};
+use crate::columns::{self, count};
+use crate::rows::*;
+use crate::{Answered, Database, OpenError, Pairing};
 
-/// Needs a tokio runtime.
+/// A [`Database`] in a SQLite file. It needs a tokio runtime.
 pub struct Sqlite {
-    /// SQLite has one writer at a time, which its readers never wait for.
+    /// For all writes. SQLite has one writer at a time, which its readers never wait for.
     writer: SqliteSession,
+    /// For small reads.
     urgent: SqliteSession,
+    /// For reads that may be large.
     bulk: SqliteSession,
     file_id: u64,
 }
@@ -34,7 +36,8 @@ impl Sqlite {
     pub async fn open(path: impl Into<PathBuf>) -> Result<Self, OpenError> {
         let path = path.into();
         let opened = tokio::task::spawn_blocking(move || {
-            let session = || SqliteSession::open(&path).map_err(|error| OpenError::Sqlite(error.to_string()));
+            let session =
+                || SqliteSession::open(&path).map_err(|error| OpenError::Sqlite(error.to_string()));
             let (writer, urgent, bulk) = (session()?, session()?, session()?);
             let file_id = file_id(&path).map_err(|error| OpenError::Sqlite(error.to_string()))?;
             Ok(Self { writer, urgent, bulk, file_id })
@@ -144,7 +147,7 @@ impl Database for Sqlite {
             change(sql, step, [number, trim.0, floor, node.0].map(u64::cast_signed))?;
             for key in &commit.remove {
                 let remove = "delete from tables where shard = ? and node = ? and serial = ?";
-                change(sql, remove, key.to_columns())?;
+                change(sql, remove, columns::from_table_key(*key))?;
             }
             add_tables(sql, &commit.add)?;
             commit.command.map_or(Ok(end), |command| append(sql, &command)).map(WriteOutcome::Done)
@@ -240,6 +243,8 @@ impl Database for Sqlite {
                 report: bytes(row, 2)?,
             })
         };
-        self.urgent.run(TransactionKind::Read, move |sql| select(sql, query, [now_us()], heartbeat)).await
+        self.urgent
+            .run(TransactionKind::Read, move |sql| select(sql, query, [now_us()], heartbeat))
+            .await
     }
 }

@@ -11,8 +11,8 @@ use freshet_core::{Generation, LogPosition, NodeEpoch};
 use rusqlite::{Connection, Params, Result, Row};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::columns::count;
-use crate::{EpochRow, Incarnation, TableKey, TableRow};
+use crate::columns::{self, count};
+use crate::{EpochRow, Incarnation, TableRow};
 
 pub fn select<T>(
     sql: &Connection,
@@ -31,14 +31,15 @@ pub fn change(sql: &Connection, statement: &str, arguments: impl Params) -> Resu
 /// Tells a file from its copies, and stays the same when it is renamed.
 pub fn file_id(path: &Path) -> io::Result<u64> {
     let file = fs::metadata(path)?;
-    // Inodes are used again, so the time of birth counts too, where the file system keeps one.
+    // Inode numbers are reused, so the creation time counts too, where the file system keeps one.
     let created =
         file.created().ok().and_then(|created| created.duration_since(SystemTime::UNIX_EPOCH).ok());
     let parts = [file.dev(), file.ino(), created.unwrap_or_default().as_nanos() as u64];
     Ok(xxh3_64(parts.map(u64::to_le_bytes).as_flattened()))
 }
 
-/// A copy is another file, and restoring a backup into an open database raises its schema's version.
+/// The database's incarnation. A copy has a different file ID, and restoring a backup into an open
+/// database raises SQLite's `schema_version`.
 pub fn incarnation(sql: &Connection, file_id: u64) -> Result<Incarnation> {
     let version: i64 = sql.query_row("pragma schema_version", [], |row| row.get(0))?;
     Ok(Incarnation(file_id.wrapping_add_signed(version)))
@@ -79,21 +80,21 @@ pub fn epochs(sql: &Connection, only: Option<NodeEpoch>) -> Result<Vec<EpochRow>
                  where node = coalesce(?, node) order by node";
     select(sql, query, [only.map(|node| count(node.0))], |row| {
         let (sealed, node, commits, trim, floor, seal) = row.try_into()?;
-        Ok(EpochRow::from_columns(sealed, [node, commits, trim, floor, seal]))
+        Ok(columns::to_epoch_row(sealed, [node, commits, trim, floor, seal]))
     })
 }
 
 pub fn tables(sql: &Connection, filter: &str, arguments: impl Params) -> Result<Vec<TableRow>> {
     let query = format!("select shard, node, serial, body from tables where {filter}");
     select(sql, &query, arguments, |row| {
-        let key = TableKey::from_columns([row.get(0)?, row.get(1)?, row.get(2)?]);
+        let key = columns::to_table_key([row.get(0)?, row.get(1)?, row.get(2)?]);
         Ok(TableRow { key, table: bytes(row, 3)? })
     })
 }
 
 pub fn add_tables(sql: &Connection, rows: &[TableRow]) -> Result<()> {
     rows.iter().try_for_each(|row| {
-        let [shard, node, serial] = row.key.to_columns();
+        let [shard, node, serial] = columns::from_table_key(row.key);
         let values = (shard, node, serial, &row.table[..]);
         change(sql, "replace into tables values (?, ?, ?, ?)", values).map(drop)
     })

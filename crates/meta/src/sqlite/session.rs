@@ -4,16 +4,15 @@ use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rusqlite::{Connection, ErrorCode, TransactionBehavior};
 use tokio::sync::Mutex;
 
+use crate::timing::{BUSY_TIMEOUT, WAL_MODE_RETRY_INTERVAL};
 use crate::{Answered, Unavailable};
 
 const SCHEMA_VERSION: u32 = 4;
-/// How long to wait for another process that has the same file open.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct SqliteSession(Arc<Mutex<Connection>>);
 
@@ -67,7 +66,7 @@ fn switch_to_wal(connection: &Connection) -> rusqlite::Result<()> {
         if code != Some(ErrorCode::DatabaseBusy) || began.elapsed() >= BUSY_TIMEOUT {
             return switched;
         }
-        thread::sleep(Duration::from_millis(5));
+        thread::sleep(WAL_MODE_RETRY_INTERVAL);
     }
 }
 
@@ -79,7 +78,9 @@ fn transact<T>(
     let (behavior, pragma) = match kind {
         TransactionKind::Read => (TransactionBehavior::Deferred, ""),
         TransactionKind::Durable => (TransactionBehavior::Immediate, "pragma synchronous = full"),
-        TransactionKind::Unsynced => (TransactionBehavior::Immediate, "pragma synchronous = normal"),
+        TransactionKind::Unsynced => {
+            (TransactionBehavior::Immediate, "pragma synchronous = normal")
+        }
     };
     connection.execute_batch(pragma)?;
     let transaction = connection.transaction_with_behavior(behavior)?;
@@ -100,6 +101,8 @@ fn install(sql: &Connection) -> rusqlite::Result<u32> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

@@ -33,7 +33,7 @@ pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
 async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(), WalGap> {
     // The WAL's trim point and the node's set of shards are final only once the seal is committed.
     let (snapshot, map) = context.claims.trusted_snapshot(&Wanted::Objects(node, Vec::new())).await;
-    let Some(row) = snapshot.epoch(node).filter(|row| row.sealed) else { return Ok(()) };
+    let Some(row) = snapshot.epoch(node).filter(|row| row.is_sealed()) else { return Ok(()) };
     let Some(member) = map.members.get(&node) else { return Ok(()) };
     let shards: Arc<[Shard]> = map.shards_of(node).cloned().collect();
     // A node without shards has no entries to lose, so its WAL is neither fenced nor read.

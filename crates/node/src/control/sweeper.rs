@@ -54,7 +54,9 @@ impl BucketSweeper {
         context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
         let orphans = inventory.orphans(&snapshot, &map);
         // A sealed node would count its own progress marker as an orphan, and that may be the last.
-        if orphans.count() == 0 || snapshot.epoch(self.owner.epoch).is_none_or(|own| own.sealed) {
+        if orphans.count() == 0
+            || snapshot.epoch(self.owner.epoch).is_none_or(|own| own.is_sealed())
+        {
             return;
         }
         // The markers go first, so that no database that still needs the orphans can use the bucket.

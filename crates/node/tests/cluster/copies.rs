@@ -95,7 +95,7 @@ async fn deleting_streams_at_a_drill_leaves_them_in_production() {
             assert!(matches!(refusal(drill.try_start().await), Mismatch::OtherName { .. }));
             drill.adopt_with_database_of(&drill).await.unwrap();
             let epochs = drill.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().epochs;
-            assert!(epochs.iter().all(|row| row.sealed));
+            assert!(epochs.iter().all(|row| row.is_sealed()));
             assert_ne!(
                 drill.pairing().await.peer_secret,
                 production.rig.pairing().await.peer_secret

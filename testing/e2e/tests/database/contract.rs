@@ -84,22 +84,14 @@ pub async fn an_epoch_commits_in_turn_until_it_is_sealed_and_finished(rig: &Rig)
         assert_eq!(db.commit(START, &step(node, number)).await?, Refused);
     }
     let fingerprint = fingerprint(["join", "release", "seal"]);
-    let last = EpochRow {
-        node,
-        sealed: true,
-        seal_fingerprint: fingerprint,
-        commits: 2,
-        trim: BatchNo(20),
-        floor: 200,
-    };
+    let last =
+        EpochRow { node, seal: Some(fingerprint), commits: 2, trim: BatchNo(20), floor: 200 };
     let MetadataSnapshot { incarnation, pairing, .. } =
         db.metadata_snapshot(&Wanted::Epochs).await?;
     let (epochs, tables) = (vec![last], vec![row(1, 2)]);
     let sealed =
         MetadataSnapshot { incarnation, pairing, end: LogPosition(3), fingerprint, epochs, tables };
-    for lost in
-        [EpochRow { commits: 3, ..last }, EpochRow { seal_fingerprint: Fingerprint(7), ..last }]
-    {
+    for lost in [EpochRow { commits: 3, ..last }, EpochRow { seal: Some(Fingerprint(7)), ..last }] {
         assert_eq!(db.finish(START, lost, &[row(9, 9)], bytes("of another log")).await?, Behind);
     }
     assert_eq!(db.metadata_snapshot(&Wanted::Everything).await?, sealed);

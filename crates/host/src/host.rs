@@ -1,0 +1,90 @@
+//! The handle through which a node uses its machine.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_core::Timestamp;
+use futures::future::{BoxFuture, Either, select};
+
+use crate::{Event, Instant, Machine, Task, ThreadPool};
+
+/// One node's handle on its [`Machine`], with the node's [`Event`] counters. Cheap to clone.
+#[derive(Clone)]
+pub struct Host {
+    machine: Arc<dyn Machine>,
+    counts: Arc<[AtomicU64; Event::ALL.len()]>,
+}
+
+impl Host {
+    pub fn new(machine: impl Machine) -> Self {
+        let counts = Arc::new([const { AtomicU64::new(0) }; _]);
+        Self { machine: Arc::new(machine), counts }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.machine.now()
+    }
+
+    pub fn wall(&self) -> Timestamp {
+        self.machine.wall()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.machine.random()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.machine.sleep(duration)
+    }
+
+    /// A random time from zero up to `whole`, for jitter.
+    pub fn part_of(&self, whole: Duration) -> Duration {
+        whole / 1024 * (self.random() % 1024) as u32
+    }
+
+    /// Sleeps for between half and one and a half times `duration`. The jitter keeps nodes from
+    /// acting in step.
+    pub fn sleep_about(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(duration / 2 + self.part_of(duration))
+    }
+
+    /// Runs `work` for at most `limit`. Returns `None` if it timed out.
+    pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), self.sleep(limit)).await {
+            Either::Left((done, _)) => Some(done),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Runs `work` to its end in the background, on the requests' threads.
+    pub fn detach(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.detach_on(ThreadPool::Requests, work);
+    }
+
+    pub fn detach_on(&self, pool: ThreadPool, work: impl Future<Output = ()> + Send + 'static) {
+        self.machine.spawn(pool, Box::pin(work));
+    }
+
+    /// Runs `work` until it ends or the task is dropped.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        pool: ThreadPool,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (task, runner) = Task::new(work);
+        self.machine.spawn(pool, runner);
+        task
+    }
+
+    /// Counts one occurrence of `event`.
+    pub fn note(&self, event: Event) {
+        self.counts[event as usize].fetch_add(1, Relaxed);
+    }
+
+    /// How often `event` has been noted.
+    pub fn count(&self, event: Event) -> u64 {
+        self.counts[event as usize].load(Relaxed)
+    }
+}

@@ -1,0 +1,55 @@
+//! The interface that the real machine and the simulated one both implement.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use freshet_core::Timestamp;
+use futures::future::BoxFuture;
+
+/// A source of time, threads and randomness.
+pub trait Machine: Send + Sync + 'static {
+    fn now(&self) -> Instant;
+    /// The time of day. It may jump either way.
+    fn wall(&self) -> Timestamp;
+    /// The wait begins with this call, not with the first poll.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    fn spawn(&self, pool: ThreadPool, task: BoxFuture<'static, ()>);
+    /// Unpredictable enough for secrets.
+    fn random(&self) -> u64;
+}
+
+/// The threads on which a task runs. The pools are bulkheads: load on one does not delay the
+/// others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ThreadPool {
+    /// Heartbeats and probes. They have a thread to themselves, so that a node that is merely busy
+    /// is not taken for dead.
+    Control,
+    /// Requests to the store, with their TLS and checksums. They have threads of their own, so that
+    /// a node that is short of CPU does not mistake its own queues for a congested store.
+    Store,
+    /// Clients' requests, and tasks that share their threads and so must not compute for long.
+    Requests,
+    /// Long computations that something is waiting for, such as checkpoints and recoveries.
+    Compute,
+    /// Long computations at low priority, such as compactions.
+    Background,
+}
+
+/// A reading of a monotonic clock: the time since an arbitrary start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Instant(pub Duration);
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+    fn add(self, wait: Duration) -> Self {
+        Self(self.0.saturating_add(wait))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}

@@ -1,0 +1,16 @@
+//! Every timer of this crate.
+
+use std::time::Duration;
+
+/// The unit of [`Backoff`](crate::Backoff)'s waits, which are 0, 1, 3, 7, ... times this. It is about
+/// the time of a fast request, so that a brief failure costs little.
+pub const BACKOFF_STEP: Duration = Duration::from_millis(10);
+
+/// The longest wait between two attempts, before jitter. It is short, so that a node notices the end
+/// of an outage before the failure detector suspects the node of a stall.
+pub const MAX_BACKOFF: Duration = Duration::from_millis(200);
+
+// Jitter adds up to a half.
+const _: () = assert!(
+    MAX_BACKOFF.as_millis() * 3 / 2 < freshet_core::timing::STORE_STALL_TIMEOUT.as_millis()
+);

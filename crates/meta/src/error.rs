@@ -1,0 +1,36 @@
+//! The errors of this crate.
+
+use std::error::Error;
+use std::iter::successors;
+
+/// The error of a call that got no answer. The call may have taken effect, or may take effect
+/// later.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the database did not answer: {0}")]
+pub struct Unavailable(pub String);
+
+impl Unavailable {
+    /// Joins the messages of the error and all its sources, since drivers put the cause in the
+    /// sources.
+    pub(crate) fn because(error: impl Error) -> Self {
+        let causes = successors(Some(&error as &dyn Error), |&cause| cause.source());
+        Self(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+    }
+}
+
+/// The result of a call to the database.
+pub type Answered<T> = Result<T, Unavailable>;
+
+/// Why a database cannot be opened. Retrying will not help. No message repeats the URL, since that
+/// may hold a password.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the database's URL must start with postgres://, postgresql:// or sqlite:")]
+    Scheme,
+    #[error("the PostgreSQL URL is malformed, or has an option that is not supported")]
+    Url,
+    #[error("cannot set up TLS for PostgreSQL: {0}")]
+    Tls(String),
+    #[error("cannot open the SQLite database: {0}")]
+    Sqlite(String),
+}
