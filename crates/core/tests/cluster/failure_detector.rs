@@ -49,12 +49,12 @@ impl Scene {
 fn silence_is_suspected_in_time_for_a_handoff_and_a_refusal_shortens_the_wait() {
     for nodes in [3, 1000] {
         let mut scene = Scene::of(&vec![1; nodes]);
-        let beat = heartbeat_interval(&scene.map);
-        assert!(nodes as f64 / beat.as_secs_f64() <= 2000.0);
+        let interval = heartbeat_interval(&scene.map);
+        assert!(nodes as f64 / interval.as_secs_f64() <= 2000.0);
         scene.observer.refused.insert(NodeEpoch(3));
         for (age, expected) in [
-            (beat, &[][..]),
-            (beat * 2, &[(3, SealCause::Dead)]),
+            (interval, &[][..]),
+            (interval * 2, &[(3, SealCause::Dead)]),
             (Duration::from_secs(4), &[(2, SealCause::Silent), (3, SealCause::Dead)]),
         ] {
             (scene.node(2).age, scene.node(3).age) = (age, age);

@@ -33,12 +33,13 @@ enum Action {
 }
 
 fn action() -> impl Strategy<Value = Action> {
-    let marked = |mark: u8| Append { writer_seq: Some(vec![mark].into()), ..records(1) };
+    let with_writer_seq =
+        |writer_seq: u8| Append { writer_seq: Some(vec![writer_seq].into()), ..records(1) };
     prop_oneof![
         12 => (0usize..3, 0usize..3, prop_oneof![1usize..3, 1usize..40])
             .prop_map(|(producer, size, appends)| Action::Burst { producer, size, appends }),
         2 => (0usize..3).prop_map(|producer| Action::Restart { producer }),
-        3 => any::<u8>().prop_map(move |mark| Action::Ask(Op::Append(marked(mark)))),
+        3 => any::<u8>().prop_map(move |writer_seq| Action::Ask(Op::Append(with_writer_seq(writer_seq)))),
         3 => (0u64..60).prop_map(|before| Action::Ask(Op::Trim { before: Seq(before) })),
         3 => Just(Action::Ask(Op::read(Start::Oldest))),
         1 => Just(Action::Ask(Op::Append(Append { close: true, ..records(0) }))),
@@ -99,22 +100,22 @@ proptest! {
     ) {
         let Owner { head, rows, log, .. } = history(actions);
         let cuts: Vec<_> = cuts_and_joins.iter().map(|(cut, _)| cut.index(log.len())).collect();
-        let mut stretches = Vec::new();
+        let mut deltas = Vec::new();
         for (at, entry) in log.iter().enumerate() {
             if at == 0 || cuts.contains(&at) {
-                stretches.push((StreamHead::default(), Rows::default()));
+                deltas.push((StreamHead::default(), Rows::default()));
             }
-            let (head, rows) = stretches.last_mut().unwrap();
+            let (head, rows) = deltas.last_mut().unwrap();
             head.apply(entry);
             rows.apply(entry);
         }
-        for (_, join) in cuts_and_joins.iter().take(stretches.len() - 1) {
-            let older = join.index(stretches.len() - 1);
-            let (head, rows) = stretches.remove(older + 1);
-            stretches[older].1.absorb(rows, head.is_fresh_start());
-            stretches[older].0.absorb(stored_and_loaded(&head));
+        for (_, join) in cuts_and_joins.iter().take(deltas.len() - 1) {
+            let older = join.index(deltas.len() - 1);
+            let (head, rows) = deltas.remove(older + 1);
+            deltas[older].1.absorb(rows, head.is_fresh_start());
+            deltas[older].0.absorb(stored_and_loaded(&head));
         }
-        prop_assert_eq!(stretches, [(head, rows)]);
+        prop_assert_eq!(deltas, [(head, rows)]);
     }
 
     #[test]

@@ -65,8 +65,8 @@ fn a_new_epoch_starts_at_zero_and_fences_only_its_own_producer() {
 #[test]
 fn a_refused_append_uses_up_no_counter_and_a_stored_one_is_never_refused() {
     let mut owner = Owner::with_stream(Expiry::Never);
-    let guarded = |counter, mark: &'static str, if_next| Append {
-        writer_seq: Some(mark.into()),
+    let guarded = |counter, writer_seq: &'static str, if_next| Append {
+        writer_seq: Some(writer_seq.into()),
         if_next: Some(Seq(if_next)),
         ..stamped(0, 0, counter, 1)
     };
