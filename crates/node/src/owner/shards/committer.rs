@@ -59,7 +59,7 @@ impl Committer {
                     .stop_node(Fatal::behind("it has lost commits of this node"))
                     .await
             }
-            Some(row) if !row.sealed => snapshot,
+            Some(row) if !row.is_sealed() => snapshot,
             _ => self.end_epoch_and_hang().await,
         }
     }
