@@ -23,13 +23,13 @@ pub(crate) struct Supervisor {
     pub context: Arc<NodeContext>,
     pub relay: Arc<Relay>,
     network: Arc<dyn Network>,
-    pub status: watch::Sender<NodeStatus>,
+    pub status: watch::Sender<SupervisorState>,
     /// Notified to make the node end its epoch and stop.
     pub leave: Notify,
 }
 
 #[derive(Default)]
-pub(crate) struct NodeStatus {
+pub(crate) struct SupervisorState {
     /// `None` between epochs.
     pub epoch: Option<ServingEpoch>,
     pub is_draining: bool,

@@ -16,7 +16,7 @@ use crate::context::NodeContext;
 
 /// Which of a WAL's entries go into checkpoints.
 #[derive(Clone)]
-pub(crate) enum Scope {
+pub(crate) enum ReplayScope {
     /// Every entry. These must be all the shards that the sealed node had.
     All(Arc<[Shard]>),
     /// The entries of one shard, for a new owner that replays a deferred WAL.
@@ -43,11 +43,11 @@ impl WalReplay {
     pub async fn checkpoint(
         &self,
         context: &Arc<NodeContext>,
-        scope: Scope,
+        scope: ReplayScope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
         // Look for the gap first, or each retry would upload checkpoints that nothing will commit.
-        if self.had_gap && !matches!(scope, Scope::Nothing) {
-            self.read_through(context, Scope::Nothing).await?;
+        if self.had_gap && !matches!(scope, ReplayScope::Nothing) {
+            self.read_through(context, ReplayScope::Nothing).await?;
         }
         self.read_through(context, scope).await
     }
@@ -55,7 +55,7 @@ impl WalReplay {
     async fn read_through(
         &self,
         context: &Arc<NodeContext>,
-        scope: Scope,
+        scope: ReplayScope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
         let replay = checkpoint_in_ranges(context, self.sealed, self.lease.clone(), scope);
         match context.bucket_check.check_during(replay).await {
@@ -82,7 +82,7 @@ async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
     sealed: SealedLog,
     lease: Arc<ObjectIdLease>,
-    scope: Scope,
+    scope: ReplayScope,
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
     let mut recovery = WalRecovery::open(&context.bucket, &context.recovery_budget, sealed).await;
     let mut tables = Vec::new();
@@ -102,18 +102,18 @@ async fn checkpoint_in_ranges(
 async fn write_checkpoint(
     context: Arc<NodeContext>,
     lease: Arc<ObjectIdLease>,
-    scope: Scope,
+    scope: ReplayScope,
     BatchRange { mut batches, end }: BatchRange,
 ) -> Vec<TableRow> {
     let shards = match scope {
-        Scope::All(shards) => shards,
-        Scope::Only(shard) => {
+        ReplayScope::All(shards) => shards,
+        ReplayScope::Only(shard) => {
             for batch in &mut batches {
                 batch.retain(|entry| shard.range.contains(context.hash(&entry.name)));
             }
             [shard].into()
         }
-        Scope::Nothing => return Vec::new(),
+        ReplayScope::Nothing => return Vec::new(),
     };
     let (seed, sizes) = (context.identity.seed, context.config.sizes());
     let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };

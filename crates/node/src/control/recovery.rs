@@ -19,7 +19,7 @@ use futures::future::join;
 use crate::context::NodeContext;
 use crate::metadata::retry_until_answered;
 use crate::new_owners;
-use crate::wal_replay::{Scope, WalReplay};
+use crate::wal_replay::{ReplayScope, WalReplay};
 
 /// Returns once the recovery of `node` has been committed, by this node or by another.
 pub(crate) async fn recover(context: Arc<NodeContext>, node: NodeEpoch) {
@@ -93,7 +93,7 @@ async fn replay_wal(
     };
     // Earlier attempts have crashed or hung, so each new owner will replay its own shard instead.
     if map.jobs().must_defer(node) {
-        let (_, end) = replay.checkpoint(context, Scope::Nothing).await?;
+        let (_, end) = replay.checkpoint(context, ReplayScope::Nothing).await?;
         return Ok((Vec::new(), RecoveryOutcome::Deferred { trim: row.trim, end }));
     }
     let announce_new_owners = async {
@@ -101,7 +101,7 @@ async fn replay_wal(
             new_owners::announce(context, node, &heartbeats).await;
         }
     };
-    let checkpoint = replay.checkpoint(context, Scope::All(shards));
+    let checkpoint = replay.checkpoint(context, ReplayScope::All(shards));
     let (tables, end) = join(checkpoint, announce_new_owners).await.0?;
     Ok((tables, RecoveryOutcome::Ends(end)))
 }

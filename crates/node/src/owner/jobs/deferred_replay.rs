@@ -16,7 +16,7 @@ use freshet_storage::wal::SealedLog;
 
 use crate::context::NodeContext;
 use crate::owner::shards::Committer;
-use crate::wal_replay::{Scope, WalReplay};
+use crate::wal_replay::{ReplayScope, WalReplay};
 
 /// Commits the shard's entries to its runs. Returns `false` if the WAL has turned out to have a
 /// gap, in which case the shard is stopped and no longer this owner's.
@@ -42,7 +42,7 @@ pub(super) async fn replay_deferred(
         may_end_at: map.jobs().accepted_end(job).or(Some(wal.end)),
         had_gap: map.jobs().unaccepted_gap(job).is_some(),
     };
-    let scope = Scope::Only(Shard { epoch: wal.epoch, ..shard.clone() });
+    let scope = ReplayScope::Only(Shard { epoch: wal.epoch, ..shard.clone() });
     let task_context = context.clone();
     let replay = async move { replay.checkpoint(&task_context, scope).await };
     let (add, gap) = match context.host.spawn(ThreadPool::Compute, replay).await {
