@@ -57,7 +57,7 @@ After `2616401`, each fix was taken out in turn, and its regression run in a dev
 | a command that a restore has undone | stopping at a log shorter than was heard | 23 of 300 | 4 s |
 
 The log that grows back is the thinnest, so each half of its fix has a test in
-`crates/node/tests/cluster/marks.rs` that fails without it. With the reserve open to all, only 1 of the
+`crates/node/tests/cluster/rollbacks.rs` that fails without it. With the reserve open to all, only 1 of the
 overloaded node's 100 seeds fails, but so do 4 of the 400 for a tail that is behind.
 
 ## It bites

@@ -104,10 +104,12 @@ const _: () = assert!(2 * STORE_STALL_TIMEOUT.as_millis() < WAL_STUCK_TIMEOUT.as
 const _: () = assert!(silent_after(1000).as_millis() < WIDESPREAD_TROUBLE_TIMEOUT.as_millis());
 const _: () = assert!(STORE_STALL_TIMEOUT.as_millis() < WIDESPREAD_TROUBLE_TIMEOUT.as_millis());
 
-const fn longer(a: Duration, b: Duration) -> Duration {
+/// `Duration::max`, for constants.
+pub const fn longer(a: Duration, b: Duration) -> Duration {
     if a.as_nanos() > b.as_nanos() { a } else { b }
 }
 
-const fn scaled(duration: Duration, times: u32, over: u32) -> Duration {
+/// `duration * times / over`, for constants.
+pub const fn scaled(duration: Duration, times: u32, over: u32) -> Duration {
     duration.saturating_mul(times).checked_div(over).expect("the divisor is not zero")
 }

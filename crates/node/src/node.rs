@@ -200,8 +200,8 @@ impl Node {
         if let Some(owner) = self.supervisor.owner() {
             (gauges.shards, gauges.runs) = owner.shards.count_shards_and_runs();
             (gauges.warm_streams, gauges.head_bytes) = owner.server.streams.count_and_bytes();
-            (gauges.compactions_due, gauges.uncheckpointed_bytes) =
-                (owner.compactor.compactions_due(), owner.wal.uncheckpointed_bytes());
+            gauges.compactions_due = owner.compactor.compactions_due();
+            gauges.uncheckpointed_bytes = owner.wal.uncheckpointed_bytes();
             gauges.log_lag_s = owner.wal.lag().as_secs_f64();
             gauges.checkpoint_lag_s = owner.wal.checkpoint_lag().as_secs_f64();
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_core::cluster::RETRIES_BEFORE_QUARANTINE;
-use freshet_core::timing::{STORE_STALL_TIMEOUT, heartbeat_interval, late_after};
+use freshet_core::timing::{STORE_STALL_TIMEOUT, heartbeat_interval, late_after, longer, scaled};
 
 // Calls to the database.
 
@@ -25,14 +25,14 @@ pub const SLOW_MAP_QUERY: Duration = Duration::from_millis(100);
 
 /// The least time between one node's queries of the command log. It holds the whole cluster to
 /// 10,000 queries a second, and one node to 250.
-pub fn map_query_interval(nodes: usize) -> Duration {
-    (Duration::from_micros(100) * nodes as u32).max(Duration::from_millis(4))
+pub const fn map_query_interval(nodes: usize) -> Duration {
+    longer(Duration::from_micros(100).saturating_mul(nodes as u32), Duration::from_millis(4))
 }
 
 /// The time between queries of the command log when nothing asks for one. It bounds how long a
 /// change of the map goes unnoticed on an idle node.
-pub fn idle_map_query_interval(query_interval: Duration) -> Duration {
-    (query_interval * 10).max(Duration::from_millis(250))
+pub const fn idle_map_query_interval(query_interval: Duration) -> Duration {
+    longer(query_interval.saturating_mul(10), Duration::from_millis(250))
 }
 
 // Checks that the database and the bucket belong together.
@@ -111,13 +111,13 @@ pub const HEARTBEAT_READ_INTERVAL_PER_NODE: Duration = Duration::from_millis(20)
 
 /// The least that the failure detector sleeps between rounds, so that it never spins.
 pub const fn shortest_detector_sleep(heartbeat_interval: Duration) -> Duration {
-    divided(heartbeat_interval, 10)
+    scaled(heartbeat_interval, 1, 10)
 }
 
 /// The most that the failure detector sleeps between rounds. It bounds how late a refused
 /// connection, or another node's seal, is acted on.
 pub const fn longest_detector_sleep(heartbeat_interval: Duration) -> Duration {
-    divided(heartbeat_interval, 3)
+    scaled(heartbeat_interval, 1, 3)
 }
 
 /// For how long a running recovery counts against the node's share of recoveries. One that takes
@@ -127,14 +127,14 @@ pub const RECOVERY_COUNTS_FOR: Duration = Duration::from_secs(3);
 // The store probe.
 
 /// How long the store must have answered none of a node's requests before the node probes it.
-pub const PROBE_STORE_AFTER_OWN_SILENCE: Duration = divided(STORE_STALL_TIMEOUT, 4);
+pub const PROBE_STORE_AFTER_OWN_SILENCE: Duration = scaled(STORE_STALL_TIMEOUT, 1, 4);
 /// For how long a node probes the store after the heartbeats have shown a stalled node. The limit
 /// matters only if the heartbeats can then no longer be read.
 pub const PROBE_STORE_AFTER_PEER_STALL_FOR: Duration = Duration::from_secs(3);
 /// The pause between probes, and between looks at whether there is a reason to probe.
-pub const STORE_PROBE_INTERVAL: Duration = divided(STORE_STALL_TIMEOUT, 8);
+pub const STORE_PROBE_INTERVAL: Duration = scaled(STORE_STALL_TIMEOUT, 1, 8);
 /// How long a probe, or a write to the node's own WAL, may take for the store to count as healthy.
-pub const STORE_PROBE_TIMEOUT: Duration = divided(STORE_STALL_TIMEOUT, 2);
+pub const STORE_PROBE_TIMEOUT: Duration = scaled(STORE_STALL_TIMEOUT, 1, 2);
 // A node's first probe has its answer before the node would report itself as stalled.
 const _: () = assert!(
     PROBE_STORE_AFTER_OWN_SILENCE.as_millis()
@@ -162,7 +162,7 @@ pub const LONGEST_SWEEP_TICK: Duration = Duration::from_secs(60);
 /// The period of the timer on each watched thread pool. It is long, so that an idle node stays idle.
 pub const PAUSE_DETECTOR_TICK: Duration = Duration::from_millis(500);
 /// A gap between ticks on the control pool that shows that the whole process was paused. By then the
-/// node has probably been sealed.
+/// node has been sealed, or is about to be.
 pub const PAUSED_TICK_GAP: Duration = Duration::from_millis(1500);
 /// A delay of a tick on the request pool that shows that the node is busy.
 pub const BUSY_TICK_DELAY: Duration = Duration::from_millis(200);
@@ -196,7 +196,3 @@ pub const DEFAULT_RECLAIM_WITHIN: Duration = Duration::from_secs(24 * 3600);
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The default time after which an unused stream is evicted from memory.
 pub const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(3600);
-
-const fn divided(duration: Duration, by: u32) -> Duration {
-    duration.checked_div(by).expect("the divisor is not zero")
-}
