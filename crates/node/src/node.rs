@@ -36,7 +36,7 @@ pub struct Environment {
     pub database: Arc<dyn Database>,
 }
 
-/// A running node. Cheap to clone. The node stops, as if it had crashed, when the last clone is dropped.
+/// A running node, cheap to clone. It stops, as if it had crashed, when the last clone is dropped.
 #[derive(Clone)]
 pub struct Node {
     supervisor: Arc<Supervisor>,

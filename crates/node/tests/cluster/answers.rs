@@ -1,4 +1,5 @@
-//! What an answer waits for: the changes that it rests on, and proof that the node is the owner.
+//! When an owner may answer: once the writes that the answer reflects are durable, and the read
+//! barrier has shown that the node is still the owner.
 
 use std::time::Duration;
 

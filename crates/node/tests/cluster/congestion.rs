@@ -27,9 +27,9 @@ struct Cluster {
     nodes: Vec<Node>,
 }
 
-/// What became of the appends of some seconds.
+/// The outcomes of the appends that were sent during one period.
 struct Outcome {
-    /// Of those that were accepted, in rising order.
+    /// The latencies of the accepted appends, in rising order.
     latencies: Vec<Duration>,
     refused: usize,
     log_puts: u32,

@@ -294,7 +294,7 @@ async fn a_slow_node_does_not_outbid_a_later_incarnation_of_its_own_database() {
     assert_eq!((slow.err(), quick.err()), (None, None));
 }
 
-/// The owner does not watch for claims, so only its look after the marker can stop it.
+/// The owner does not poll for claims, so only its check after saving the marker can stop it.
 #[tokio::test(start_paused = true)]
 async fn nothing_is_deleted_on_a_marker_that_lands_after_a_copy_has_claimed_the_bucket() {
     let (mut rig, mut watchers) = (Rig::new(), Vec::new());

@@ -1,6 +1,7 @@
-//! One node's way to the store and the database, on which a test can see calls and hold them up.
+//! Fault injection between one node and its store and database. A test can see calls and hold them up.
 //!
-//! A call is known by a line of text, such as `put log/1-32/000000000007` or `sql commit compaction`.
+//! A call is identified by a line of text, such as `put log/1-32/000000000007` or
+//! `sql commit compaction`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ pub struct Faults {
     store: parking_lot::Mutex<Arc<dyn Store>>,
     database: Arc<MemoryDatabase>,
     state: watch::Sender<State>,
-    /// For a test to deliver late.
+    /// Kept so that a test can deliver them late.
     pub last_finish: parking_lot::Mutex<Option<Finish>>,
 }
 
@@ -40,7 +41,7 @@ enum Stage {
     Answer,
 }
 
-/// Lets the calls go on when it is dropped.
+/// Holds up some calls, until it is dropped.
 #[must_use]
 pub struct Hold {
     state: watch::Sender<State>,
@@ -58,12 +59,12 @@ impl Faults {
         })
     }
 
-    /// Keeps the calls that begin so from taking effect.
+    /// Holds up the calls whose text has this prefix, before they take effect.
     pub fn hold(&self, calls: &'static str) -> Hold {
         self.hold_at((Stage::Request, calls))
     }
 
-    /// Lets them take effect, and keeps the node from hearing of it.
+    /// Lets such calls take effect, and holds up their answers.
     pub fn hold_answers(&self, calls: &'static str) -> Hold {
         self.hold_at((Stage::Answer, calls))
     }
@@ -82,7 +83,7 @@ impl Faults {
         self.store.lock().clone()
     }
 
-    /// Fails the reads of keys that begin so, until [`mend_reads`](Self::mend_reads).
+    /// Fails the reads of keys that have this prefix, until [`mend_reads`](Self::mend_reads).
     pub fn fail_reads(&self, prefix: &str, error: StoreError) {
         self.state.send_modify(|state| state.failing_reads = Some((prefix.to_owned(), error)));
     }
@@ -95,7 +96,7 @@ impl Faults {
         self.state.send_modify(|state| state.unconditional = true);
     }
 
-    /// The calls so far that begin so.
+    /// The calls so far whose text has this prefix.
     pub fn calls(&self, beginning: &str) -> Vec<String> {
         self.state.borrow().calls((Stage::Request, beginning), 0).cloned().collect()
     }
@@ -122,7 +123,7 @@ impl State {
 }
 
 impl Hold {
-    /// Waits until so many calls have been held. One that the node sends again counts again.
+    /// Waits until this many calls have been held. A call that the node sends again counts again.
     pub async fn caught(&self, count: usize) {
         let has_caught = |state: &State| state.calls(self.on, self.since).count() >= count;
         crate::rig::soon(self.state.subscribe().wait_for(has_caught)).await.unwrap();

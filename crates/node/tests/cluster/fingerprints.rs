@@ -1,5 +1,7 @@
-//! A log that was restored and has grown back, and each moment at which a running node must tell it
-//! from the one that it read. Any one check would stop the node in the end, so the others are held up.
+//! A database that was restored, and whose command log has since grown back with other commands.
+//!
+//! A running node compares fingerprints at several points. Any one comparison would stop the node in
+//! the end, so each test holds up the others.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -73,15 +75,16 @@ struct LostHandoff {
     peer: Node,
     /// A stream of the shard, with one record that is in none of the restored manifests.
     name: StreamName,
-    /// The new owner's reading of the manifests, and of the log.
+    /// Holds up the new owner's read of the manifests.
     manifests: Hold,
+    /// Holds up its reads of the command log.
     news: Hold,
-    /// Keeps the owner from noticing, and everybody from recovering anybody.
+    /// Keeps the old owner from noticing the restore, and every node from committing a recovery.
     stillness: Vec<Hold>,
 }
 
 impl LostHandoff {
-    /// The log has grown back by `count` commands, which the peer has read.
+    /// After the restore, the command log grows by `count` commands, which the peer can read.
     async fn new(count: usize) -> Self {
         let mut rig = Rig::new();
         rig.config.checkpoint_every = Duration::from_secs(3600);
@@ -112,6 +115,14 @@ impl LostHandoff {
         stillness.extend([faults, peer_faults, owner_faults].map(|it| it.hold("sql finish")));
         Self { rig, owner, new_owner, peer, name, manifests, news, stillness }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as_long() {
+    let lost = LostHandoff::new(1).await;
+    drop((lost.manifests, lost.news));
+    assert_eq!(lost.new_owner.call(lost.name, Op::Inspect).await, Err(Refusal::Unavailable));
+    assert!(stops(&lost.new_owner).await);
 }
 
 #[tokio::test(start_paused = true)]

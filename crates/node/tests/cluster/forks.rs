@@ -1,4 +1,4 @@
-//! What a source stores for its forks, and for how long.
+//! Which records a source stream keeps for its forks, and for how long.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! What a new owner gets done before its shards are its own.
+//! What a new owner prefetches before a handoff or a failover gives it its shards.
 
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ async fn new_owners_read_filters_while_the_log_of_a_dead_node_is_being_fenced() 
 #[tokio::test(start_paused = true)]
 async fn a_head_is_fetched_while_the_marker_is_saved_and_is_not_used_until_then() {
     let mut rig = Rig::new();
-    // So that the head is in a compacted run of an idle shard, whose directory is read only on demand.
+    // Put the head in a compacted run of an idle shard, whose directory is read only on demand.
     rig.config.reclaim_within = Duration::from_secs(1);
     let (owner, (new_owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     let name = name_at(&owner);
@@ -142,7 +142,7 @@ async fn a_shard_that_is_being_released_serves_no_read_that_would_be_logged_or_s
     upload.caught(1).await;
     let mut tail = owner.tail(expiring, Start::Oldest);
     assert!(rig.host.timeout(Duration::from_secs(1), tail.next()).await.is_none());
-    // So that the old owner's relay does not hear of the release either.
+    // The old owner's relay must not hear of the release either.
     let news = faults.hold("sql catch up");
     drop(upload);
     release.caught(1).await;
@@ -212,7 +212,7 @@ async fn the_requests_that_piled_up_in_a_handoff_do_not_make_a_shard_look_hot() 
 async fn a_shards_filters_do_not_queue_behind_the_cold_streams_of_one_that_came_before() {
     let mut rig = Rig::new();
     rig.config.tuning.sizes.directory_block_bytes = 64;
-    // So that the heads are in compacted runs of idle shards, whose directories are read only on demand.
+    // Put the heads in compacted runs of idle shards, whose directories are read only on demand.
     rig.config.reclaim_within = Duration::from_secs(1);
     let (owner, (new_owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
     let (map, first) = (owner.map(), name_at(&owner));

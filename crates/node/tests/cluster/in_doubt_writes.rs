@@ -1,4 +1,4 @@
-//! Changes whose answer a relay never got. None is ever stored twice, or out of order.
+//! Writes whose answer a relay never got. None is ever stored twice, or out of order.
 
 use freshet_core::stream::{Answer, Append, Create, Expiry, Op, Outcome, Refusal};
 use freshet_core::{Bodies, Seq};

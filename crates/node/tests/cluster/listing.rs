@@ -1,4 +1,4 @@
-//! Listing by prefix, wherever the streams happen to be: in the log, in runs, or between owners.
+//! Listing by prefix, wherever the streams happen to be: in the WAL, in runs, or between owners.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

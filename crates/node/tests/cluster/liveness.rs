@@ -59,7 +59,7 @@ impl Machine for Starvable {
     }
 }
 
-/// Two ordinary nodes, one that can be starved, and the switch for that.
+/// Two ordinary nodes, one that can be starved, and the switch that starves it.
 async fn cluster(rig: &mut Rig) -> (Vec<Node>, Node, watch::Sender<bool>) {
     let others = rig.start(2).await;
     let (machine, is_starved) = (RealMachine::on_current_runtime(), watch::Sender::new(false));

@@ -1,4 +1,4 @@
-//! Whole nodes, one situation at a time. The simulation mixes them all.
+//! Tests of whole nodes on a paused clock, one situation at a time. The simulation mixes them all.
 #![allow(clippy::disallowed_types, reason = "the rig may use tokio's watch: no test is replayed")]
 
 mod answers;

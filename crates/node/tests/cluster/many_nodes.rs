@@ -199,7 +199,7 @@ async fn a_node_that_becomes_the_coordinator_of_a_large_cluster_sees_newcomers_a
     let rig = Rig::new();
     drop(rig.start(60).await);
     let first = rig.try_start().await.unwrap();
-    // These calls link it to every former owner, so that it seals them all after one read of the heartbeats.
+    // These calls link it to every former owner, so that it seals them all in one round.
     let _calls = Vec::from_iter((0..1000).map(|stream| first.call(name(stream), Op::Inspect)));
     rig.until("the seals", async || first.map().coordinator() == first.epoch()).await;
 

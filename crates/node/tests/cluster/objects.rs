@@ -1,4 +1,4 @@
-//! Objects in the bucket: how they get there, and what has to be true before they go.
+//! How objects get into the bucket, and what must be true before they are garbage collected.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

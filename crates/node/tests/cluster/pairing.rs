@@ -115,7 +115,7 @@ async fn of_two_new_databases_only_one_gets_the_bucket() {
     rig.try_start().await.unwrap();
 }
 
-/// It would hash names with another seed than its peers.
+/// The node would otherwise hash names with another seed than its peers.
 #[tokio::test(start_paused = true)]
 async fn a_first_node_does_not_join_a_cluster_that_was_created_anew_while_it_started() {
     let rig = Rig::new();
@@ -217,7 +217,7 @@ async fn a_node_stops_acknowledging_appends_from_a_swapped_bucket() {
 async fn no_sweep_deletes_from_the_bucket_of_another_cluster() {
     let (mut rig, other) = (Rig::new(), Rig::new());
     write_a_record(&other.start(2).await[1]).await;
-    // Without its markers, only its claim shows whose it is.
+    // Without its markers, only the bucket's claim shows which cluster it belongs to.
     other.store.delete(&other.keys("marks/").await).await.unwrap();
     let before = all_keys(&*other.store).await;
 

@@ -1,4 +1,4 @@
-//! Streams with more producers than a head takes.
+//! Streams with more producers than fit in a stream's head.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -1,5 +1,5 @@
-//! Data that crashes every node that handles it. A node dies without a word, as of an abort or an
-//! out-of-memory kill, and is started again as a supervisor would.
+//! Poison data, which crashes every node that handles it. A node dies abruptly, as from an abort or
+//! an out-of-memory kill, and is restarted as a process supervisor would restart it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::faults::{Faults, Hold};
 use crate::rig::{Rig, append, create, name, read_all, soon};
 use crate::short_store::ShortStore;
 
-/// It does not compress, so it can be seen in the objects that hold it.
+/// The poison does not compress, so it can be seen in the objects that hold it.
 const POISON: &str = "kQ7#xZ2!mW9@";
 
 /// What crashes a node.
@@ -31,11 +31,11 @@ enum Trigger {
     Nothing,
     WritingPoisonToARun,
     Reading(String),
-    /// Nothing does, but each read and write takes this long.
+    /// Nothing crashes a node, but each read and write takes this long.
     Latency(Duration),
 }
 
-/// One node's way to the store.
+/// One node's view of the store, which crashes the node when it meets the poison.
 struct Tripwire {
     store: Arc<dyn Store>,
     trigger: Arc<Mutex<Trigger>>,
@@ -84,7 +84,7 @@ struct Supervisor {
     trigger: Arc<Mutex<Trigger>>,
     nodes: Vec<(Node, Arc<Tripwire>)>,
     crashes: usize,
-    /// The first is the one to be poisoned. No other is in its shard.
+    /// The first stream is the one to be poisoned. No other stream is in its shard.
     names: Vec<StreamName>,
 }
 

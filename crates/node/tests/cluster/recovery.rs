@@ -1,4 +1,4 @@
-//! An owner dies or is cut off: who finishes its seal, and what they may conclude.
+//! An owner dies or is cut off: which node recovers it, and what that node may conclude from its WAL.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Changes whose answer a relay never got, and which of them it may send again.
+//! Writes whose answer a relay never got, and which of them it may send again.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Nodes in one process, on a clock that moves only when they all wait.
+//! The test rig: nodes in one process, on a clock that moves only when they all wait.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -118,12 +118,12 @@ impl Rig {
         Pipes { listeners: self.listeners.clone(), incoming: incoming.into() }
     }
 
-    /// As a node would that did nothing more about it.
+    /// Seals the epoch in the database, and starts no recovery.
     pub async fn seal(&self, node: NodeEpoch) {
         self.database.seal(LogPosition(0), node, Command::Seal(node).to_bytes()).await.unwrap();
     }
 
-    /// Until all that was logged is in committed checkpoints, and has left the log.
+    /// Waits until every WAL entry is in a committed checkpoint, and has been trimmed from the WAL.
     pub async fn until_trimmed(&self) {
         self.until("a trimmed log", async || self.keys("log/").await.is_empty()).await;
     }
@@ -179,7 +179,7 @@ pub async fn soon<T>(work: impl Future<Output = T>) -> T {
     host.timeout(PATIENCE, work).await.expect("gave up waiting")
 }
 
-/// A name whose shard the node has.
+/// A stream name whose shard the node owns.
 pub fn name_at(node: &Node) -> StreamName {
     let is_own = |name: &_| owns(node, name);
     (0..1000).map(name).find(is_own).expect("the node has no shard")
@@ -212,7 +212,7 @@ pub async fn append(node: &Node, name: &StreamName, counter: u64, body: &str) ->
     }
 }
 
-/// By its own map.
+/// Whether the node owns the stream's shard, according to its own map.
 pub fn owns(node: &Node, name: &StreamName) -> bool {
     node.map().shard_of(node.seed().hash(name)).owner() == node.epoch()
 }

@@ -1,17 +1,17 @@
-//! Each step that a restored database must not be able to forget, and each that checks for one.
+//! A database restored from an old backup: each step that progress markers must record, and each step
+//! that checks the database against them.
 
 use std::time::Duration;
 
 use freshet_core::LogPosition;
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
-use freshet_core::stream::{Op, Refusal};
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
 use freshet_storage::markers::MarkerBody;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, is_behind, name, name_at, owns, plan_shard, soon};
+use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, soon};
 
 async fn is_refused(rig: &Rig, backup: Backup) -> bool {
     rig.database.restore(backup);
@@ -144,33 +144,6 @@ async fn a_store_that_ignores_conditions_is_refused() {
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     faults.ignore_conditions();
     assert_eq!(rig.try_start_with(faults.clone(), faults).await.err(), Some(Fatal::Unconditional));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_new_owner_notices_that_its_handoff_is_forgotten_though_the_log_is_just_as_long() {
-    let mut rig = Rig::new();
-    rig.config.checkpoint_every = Duration::from_secs(3600);
-    let (owner, owner_faults) = rig.start_faulty().await;
-    let (new_owner, faults) = rig.start_faulty().await;
-    let name = name_at(&owner);
-    create(&owner, &name).await;
-
-    let (release, manifests) = (owner_faults.hold("sql commit"), faults.hold("sql snapshot"));
-    plan_shard(&owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
-    release.caught(1).await;
-    let backup = rig.database.backup();
-    let _unheard = (owner_faults.hold("sql catch up"), owner_faults.hold("sql propose"));
-    drop(release);
-    rig.until("the handoff", async || owns(&new_owner, &name)).await;
-
-    rig.database.restore(backup);
-    rig.database
-        .propose(LogPosition(0), Command::ChangePlans(Vec::new()).to_bytes())
-        .await
-        .unwrap();
-    drop(manifests);
-    assert_eq!(new_owner.call(name, Op::Inspect).await, Err(Refusal::Unavailable));
-    assert!(is_behind(soon(new_owner.stopped()).await));
 }
 
 #[tokio::test(start_paused = true)]

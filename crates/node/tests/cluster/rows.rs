@@ -9,7 +9,7 @@ use futures::future::join_all;
 use crate::producers::create_with_producers;
 use crate::rig::{Rig, append, create, name, read_all, stamped};
 
-/// Its directory blocks are of 1 KiB, and each record has an extent of its own. Any two runs are
+/// Directory blocks are of 1 KiB, and each record has an extent of its own. Any two runs are
 /// compacted, so a shard comes to rest with one, which a new owner does not read ahead.
 fn with_small_blocks() -> Rig {
     let mut rig = Rig::new();
@@ -106,7 +106,7 @@ async fn a_read_of_a_long_stream_fetches_only_the_extents_near_its_start() {
     for first in (0..RECORDS).step_by(1000) {
         let appends = (first..first + 1000).map(|n| node.call(name(0), stamped(n, &n.to_string())));
         assert!(join_all(appends).await.iter().all(Result::is_ok));
-        // So that each thousand has a timestamp of its own.
+        // The pause gives each thousand a timestamp of its own.
         let acknowledged = rig.host.wall();
         rig.until("the clock to tick", async || rig.host.wall() > acknowledged).await;
     }

@@ -21,7 +21,7 @@ pub struct ShortStore {
 
 #[derive(Clone, Copy, Default)]
 pub struct Limits {
-    /// Shared equally by all transfers, abandoned ones too.
+    /// The bandwidth, shared equally by all transfers, abandoned ones too.
     pub bytes_per_s: Option<f64>,
     pub log_puts_per_s: Option<u32>,
 }

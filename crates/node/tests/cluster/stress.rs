@@ -1,4 +1,4 @@
-//! Everything at once, on real threads: the races that no single-threaded simulation can have.
+//! A stress test on real threads, for the races that the single-threaded simulation cannot have.
 #![allow(clippy::disallowed_methods, reason = "a client that panics must fail the test")]
 
 use std::ops::Range;
@@ -137,7 +137,7 @@ async fn follow(node: &Node, name: &StreamName) -> u64 {
     }
 }
 
-/// Creates, trims and deletes one name over and over. No life may show through in the next.
+/// Creates, trims and deletes one name over and over. No stream may show its predecessor's records.
 async fn churn(nodes: &[Node], name: &StreamName, done: &AtomicBool) {
     let host = nodes[0].host();
     let call = async |op| insist(&nodes[host.random() as usize % nodes.len()], name, op).await;
@@ -192,7 +192,7 @@ async fn every_record_is_seen_once_and_in_order_while_all_else_happens_on_many_t
                 return churn(&nodes, &name, &done).await;
             }
             insist(&nodes[0], &name, Op::Create(Default::default())).await.unwrap();
-            // A stream that is tailed is never evicted, so some are not.
+            // A stream that is tailed is never evicted, so only some streams get a tail.
             let tails = nodes.iter().take(number % 3).map(|node| {
                 let (node, name) = (node.clone(), name.clone());
                 tokio::spawn(async move { follow(&node, &name).await })

@@ -1,4 +1,4 @@
-//! One tenant's flood, and what is left of an owner for another tenant.
+//! One tenant floods an owner, which must go on serving another tenant.
 
 use std::time::Duration;
 

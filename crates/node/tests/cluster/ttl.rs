@@ -12,7 +12,7 @@ use crate::rig::{Rig, append, name, name_at, owns, plan_shard, soon};
 use crate::wiretap::Wiretap;
 
 const TTL: Duration = Duration::from_secs(4);
-/// For readers that were cut off.
+/// The time that readers who were cut off have to reconnect.
 const GRACE: Duration = Duration::from_secs(10);
 /// Longer than the TTL and every grace together.
 const LONG: Duration = Duration::from_secs(40);
@@ -31,7 +31,7 @@ async fn tail(node: &Node, name: &StreamName) -> Tail {
     tail
 }
 
-/// Inspecting is no use of the stream, and has it deleted if it is due.
+/// An inspection does not count as a use of the stream, and deletes the stream if it has expired.
 async fn exists(node: &Node, name: &StreamName) -> bool {
     match node.call(name.clone(), Op::Inspect).await {
         Ok(Answer::Found(_)) => true,

@@ -1,4 +1,4 @@
-//! A dead node's log has lost objects, for a while or for good, and nothing may destroy what is left.
+//! A dead node's WAL has lost objects, for a while or for good. Nothing may destroy what is left.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,7 +32,7 @@ impl DeadLog {
         let mut rig = Rig::new();
         rig.config.checkpoint_every = Duration::from_secs(3600);
         rig.config.sweep_every = Duration::from_secs(30);
-        // So that the node is done before it would be missed.
+        // The node must be done before it would be missed.
         rig.config.log_puts_per_s = 1000;
         let (node, faults) = rig.start_faulty().await;
         let _silence = (!heartbeats).then(|| faults.hold("sql heartbeat"));

@@ -1,4 +1,4 @@
-//! A relay whose link to the only owner goes through the test's hands.
+//! A test helper that intercepts the link between a relay and the only owner.
 
 use freshet_core::stream::{Op, Outcome};
 use freshet_host::{Connection, Network};

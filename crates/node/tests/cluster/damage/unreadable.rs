@@ -1,4 +1,4 @@
-//! A run object that the store will not give, as when it has been archived, or has not got.
+//! A run object that the store has lost, or refuses to read, as when it has been archived.
 
 use std::sync::Arc;
 use std::time::Duration;
