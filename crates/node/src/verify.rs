@@ -23,7 +23,7 @@ use crate::metadata::IfEmpty;
 
 const PARALLEL_SHARDS: usize = 8;
 
-/// The result of [`verify`]. The counts are of the runs, so records that no checkpoint has
+/// The result of [`verify()`]. The counts are of the runs, so records that no checkpoint has
 /// reached yet are left out.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Verification {

@@ -1,4 +1,4 @@
-//! The coordinator's [audit](freshet_storage::wal::audit) of each recovered WAL.
+//! The coordinator's [audit] of each recovered WAL.
 //!
 //! An audit lists the WAL, to find objects beyond the end that the recovery found. It runs after the
 //! failover, so no client waits for the listing, and before the sweep, which would delete them.

@@ -68,7 +68,7 @@ impl Quarantine {
         self.map_watcher.map()
     }
 
-    /// Declares an attempt at any number of ordinary jobs, or at one [suspect](ClusterMap::is_suspect).
+    /// Declares an attempt at any number of ordinary jobs, or at one that is suspected of a crash.
     ///
     /// Ordinary jobs cost one write to the database, and go ahead even if that fails. A suspect waits
     /// for its [`Isolation`], and until the map grants the attempt. `None` means that the suspect is
