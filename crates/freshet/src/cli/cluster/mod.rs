@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use self::admin::{AdminClient, AdminFlags};
-use self::view::{ClusterStatus, NodeStatus, ShardStatus};
+use self::view::{ClusterStatus, MemberStatus, ShardStatus};
 use super::failure::FailureCode;
 use super::output::{OutputFormat, count};
 
@@ -117,7 +117,7 @@ pub async fn run(ClusterFlags { command, format, admin }: ClusterFlags) -> Resul
 
 async fn weigh(admin: &AdminClient, format: OutputFormat, node: &str, weight: u16) -> Result<()> {
     let view = admin.view().await?;
-    let NodeStatus { epoch, url, .. } = view.node(node)?;
+    let MemberStatus { epoch, url, .. } = view.node(node)?;
     let number = epoch.to_string();
     admin.post(&["weigh", &number, &weight.to_string()]).await?;
     let left = |view: &ClusterStatus| {
@@ -136,7 +136,7 @@ async fn weigh(admin: &AdminClient, format: OutputFormat, node: &str, weight: u1
 
 async fn pin(admin: &AdminClient, format: OutputFormat, hash: &str, node: &str) -> Result<()> {
     let view = admin.view().await?;
-    let &NodeStatus { epoch, ref url, .. } = view.node(node)?;
+    let &MemberStatus { epoch, ref url, .. } = view.node(node)?;
     let number = epoch.to_string();
     admin.post(&["pin", hash, &number]).await?;
     let left = |view: &ClusterStatus| {

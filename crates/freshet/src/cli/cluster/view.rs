@@ -11,7 +11,7 @@ use crate::cli::output::{count, table};
 #[derive(Deserialize)]
 pub struct ClusterStatus {
     balanced: bool,
-    pub nodes: Vec<NodeStatus>,
+    pub nodes: Vec<MemberStatus>,
     /// In the order of their hashes.
     pub shards: Vec<ShardStatus>,
     quarantined: Vec<QuarantineStatus>,
@@ -32,7 +32,7 @@ struct QuarantineStatus {
 }
 
 #[derive(Deserialize)]
-pub struct NodeStatus {
+pub struct MemberStatus {
     pub epoch: u64,
     pub url: String,
     pub weight: u16,
@@ -78,8 +78,8 @@ impl ShardStatus {
 
 impl ClusterStatus {
     /// The live node that has this epoch, URL, `host:port` or host.
-    pub fn node(&self, name: &str) -> Result<&NodeStatus, CommandFailure> {
-        let is_meant = |node: &&NodeStatus| {
+    pub fn node(&self, name: &str) -> Result<&MemberStatus, CommandFailure> {
+        let is_meant = |node: &&MemberStatus| {
             let address = node.url.split_once("://").map_or("", |(_, address)| address);
             let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
             [&node.epoch.to_string(), &node.url, address, host].contains(&name)
@@ -107,16 +107,16 @@ impl ClusterStatus {
         stopped.chain(self.quarantined.iter().map(|it| it.job.clone())).collect()
     }
 
-    fn row(&self, node: &NodeStatus) -> [String; 6] {
+    fn row(&self, node: &MemberStatus) -> [String; 6] {
         let pinned = self.shards.iter().filter(|shard| shard.pin == Some(node.epoch)).count();
         let state = match node {
             _ if self.stops().any(|stop| stop.node_epoch == node.epoch) => "stopped",
-            NodeStatus { sealed: true, .. } => "being recovered",
-            NodeStatus { weight: 0, shards: 0, .. } => "drained",
-            NodeStatus { weight: 0, .. } => "draining",
+            MemberStatus { sealed: true, .. } => "being recovered",
+            MemberStatus { weight: 0, shards: 0, .. } => "drained",
+            MemberStatus { weight: 0, .. } => "draining",
             _ => "serving",
         };
-        let NodeStatus { epoch, url, weight, shards, .. } = node;
+        let MemberStatus { epoch, url, weight, shards, .. } = node;
         [epoch as &dyn ToString, url, weight, shards, &pinned, &state].map(ToString::to_string)
     }
 }
@@ -147,7 +147,7 @@ impl fmt::Display for ClusterStatus {
             write!(f, "\n  {advice}")?;
             write!(f, "\n  `freshet cluster resume {node_epoch}` accepts the loss")?;
         }
-        for NodeStatus { epoch, failing_requests, .. } in &self.nodes {
+        for MemberStatus { epoch, failing_requests, .. } in &self.nodes {
             for FailingRequestStatus { key, error, seconds } in failing_requests {
                 write!(f, "\nnode {epoch} has been trying {key} for {seconds} s: {error}")?;
             }
