@@ -7,7 +7,7 @@ groups:
         expr: max(freshet_cluster_shards{state="stopped"}) > 0
         labels: {severity: page}
         annotations:
-          summary: A dead node's log has lost a batch, and its shards are stopped until it is restored or an operator resumes them.
+          summary: A dead node's WAL has lost a batch, and its shards are stopped until it is restored or an operator resumes them.
       - alert: FreshetWorkQuarantined
         expr: max(freshet_cluster_quarantined_jobs) > 0
         labels: {severity: page}
@@ -107,7 +107,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: Shards on {{ $labels.instance }} have {{ $value | humanize }} runs each, so cold reads slow down. Merges need spare CPU.
+          summary: Shards on {{ $labels.instance }} have {{ $value | humanize }} runs each, so cold reads slow down. Compaction needs spare CPU.
       - alert: FreshetFilesRunningOut
         expr: process_open_fds{job="freshet"} / process_max_fds{job="freshet"} > 0.8
         for: 5m

@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records a problem, the options with their numbers, and what failed. Its line here states what was
-decided. Entries keep the names and paths of the day on which they were written. Their figures name the build
+decided. Older entries use [former names](../docs/glossary.md#former-names), such as steward and merge. Their figures name the build
 where it matters: "with LTO" is today's `dist` profile, and "without LTO" is today's `release`.
 
 ## The write-ahead log and failover
