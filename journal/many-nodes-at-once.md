@@ -117,7 +117,7 @@ The machines were 89 to 94% busy before any fault: the host withheld a fifth, th
 cannot tell how much is a regression.** The next run needs larger machines, and both builds.
 
 - **The heal seals healthy nodes as `Isolated`,** about a second after it, each by a different sealer. A node's count of its peers'
-  silence outlives its epoch (`peer/links.rs`). So we believe that the 27 rejoin with complaints that are 20 s old, until their probes
+  silence outlives its epoch (`relay/peers/`). So we believe that the 27 rejoin with complaints that are 20 s old, until their probes
   have reconnected, and that whoever gets the most of them is blamed. Pausing nodes, as `many-nodes` does, cannot show this, since
   a paused node counts no silence.
 - **The failover itself was quick.** All 27 were sealed within 2.4 s and recovered within 5.1 s, and their shards were adopted

@@ -32,7 +32,7 @@ Under the storm no function but `memmove` had over 3.1% of the node. It showed t
 
 1. **The storm made everybody's streams cold.** Heads were evicted by LRU, and a node took some 50,000 creates a second. Within three
    seconds, over a third of the others' appends waited for a GET. Eviction now takes stale streams first, and then those of
-   the tenants that hold the most (`owner/eviction.rs`). Weighting a stream's age by its tenant's share, by up to 16 times,
+   the tenants that hold the most (`owner/serve/eviction.rs`). Weighting a stream's age by its tenant's share, by up to 16 times,
    was tried first, and left a seventh of the appends cold.
 2. **A checkpoint takes half of the core.** Either flood makes one due every second or less. For the 0.15 to 0.4 s that it lasts, the
    live thread gets about 42% of the core, which is hardly more than the ordinary clients need.
@@ -56,7 +56,7 @@ cores, so a starved thread that held a lock is one guess. And the second failed 
 ### Pacing the flood at the log
 
 The flood gets every cycle that others leave idle, and then its checkpoints take theirs. So the log now turns back the changes of a
-tenant that crowds it (`owner/log.rs`), and the relay makes its clients wait. These runs are at full size on quiet machines, and each figure is one run.
+tenant that crowds it (`owner/wal/buffer.rs`), and the relay makes its clients wait. These runs are at full size on quiet machines, and each figure is one run.
 In the trials the limits applied to a tenant with over half of the log, and counted entries as they lie in memory.
 
 | Not durable, at most | Awaiting a checkpoint, at most | Large appends | Creates |

@@ -42,6 +42,6 @@ is 0.5 to 2 s. They are not traced, and may be a cheap way to study
   at 1.5. The doubled bandwidth and the comparison of medians, from the turn above, remain.
 
 **What it cannot see.** The HTTP server does not run here, so its admission is a cruder model
-(`world/gate.rs`). The costs are guesses, and calls to the database cost only their polls. The cluster is
+(`world/gate.rs`, since removed). The costs are guesses, and calls to the database cost only their polls. The cluster is
 young and small: 200 streams, and a minute of data. The congestion controller's sizes in bytes are not scaled
 down with the store. [The lab's scenarios](../docs/peak-load.md) cover those.

@@ -17,7 +17,7 @@ added for one symptom ([overload.md](overload.md)), and none knew of the others.
 
 ## What there is now
 
-`storage/src/bucket/congestion`. Each priority class has a window of bytes in flight and a rate.
+`storage/src/store/retrying/congestion`. Each priority class has a window of bytes in flight and a rate.
 
 - **The delay signal.** A request is late after twice a baseline, plus 30 ms, plus its bytes at 10 MB/s. A class is
   congested when 80% of at least 16 samples are late. Hangs and a long tail delay some requests; only a queue delays
@@ -81,7 +81,7 @@ then got six healthy nodes sealed as stalled in 90 s. The cause was not found, a
 
 ## A log that lags
 
-`owner/lag_limit.rs`. When the store narrowed to 0.8 of the records' rate, the log accepted nothing for 4 s. A trace of every
+`owner/wal/lag_limit.rs`. When the store narrowed to 0.8 of the records' rate, the log accepted nothing for 4 s. A trace of every
 cut on the simulated clock showed why, and three more faults besides.
 
 | Fault | Now |
@@ -111,7 +111,7 @@ We first blamed appends that wait 2 s for a refused predecessor. Refusing those 
 
 ## A burst on a quiet node
 
-`owner/carry_budget.rs`. At 1 MB/s, one burst of 1 MB beside 20 small appends a second was an outage (finding 18 of
+`owner/wal/carry_budget.rs`. At 1 MB/s, one burst of 1 MB beside 20 small appends a second was an outage (finding 18 of
 [the promise check](promise-check.md)). Every limit on carry counted batches or waited for lateness. So each small append's
 object took a copy of the burst until two PUTs were late, and each of those was sent again when it timed out.
 
