@@ -163,12 +163,17 @@ fn a_path_that_does_not_exist_is_found_except_in_the_journal() {
 #[test]
 fn a_mutation_whose_snippet_or_test_is_gone_is_found() {
     let mutations = r#"mutation = [
-        { rule = "fits", file = "a.rs", old = "once", test = "memory::it_holds" },
-        { rule = "gone", file = "a.rs", old = "never", test = "it_holds" },
-        { rule = "ambiguous", file = "a.rs", old = "twice", test = "it_holds" },
-        { rule = "renamed test", file = "a.rs", old = "once", test = "it" },
+        { rule = "fits", file = "a.rs", old = "once", suite = "x/gc", test = "memory::it_holds" },
+        { rule = "gone", file = "a.rs", old = "never", suite = "x/gc", test = "it_holds" },
+        { rule = "ambiguous", file = "a.rs", old = "twice", suite = "x/gc", test = "it_holds" },
+        { rule = "renamed test", file = "a.rs", old = "once", suite = "x/gc", test = "it" },
+        { rule = "renamed suite", file = "a.rs", old = "once", suite = "x/g", test = "it_holds" },
     ]"#;
-    let files = [("testing/mutations.toml", mutations), ("a.rs", "once twice twice fn it_holds()")];
-    let expected = [3, 4, 5].map(|line| format!("testing/mutations.toml:{line}"));
+    let files = [
+        ("testing/mutations.toml", mutations),
+        ("a.rs", "once twice twice"),
+        ("crates/x/tests/gc.rs", "fn it_holds() {}"),
+    ];
+    let expected = [3, 4, 5, 6].map(|line| format!("testing/mutations.toml:{line}"));
     assert_eq!(places(checks::stale_mutations, &files), expected);
 }

@@ -19,6 +19,7 @@ struct Mutation {
     rule: String,
     file: String,
     old: String,
+    suite: String,
     test: String,
 }
 
@@ -28,7 +29,7 @@ pub fn stale_mutations(repository: &Repository) -> Result<Vec<Violation>> {
     let mut violations = Vec::new();
     for entry in toml::from_str::<MutationFile>(text)?.mutation {
         let line = text[..entry.span().start].matches('\n').count() + 1;
-        let Mutation { rule, file, old, test } = entry.into_inner();
+        let Mutation { rule, file, old, suite, test } = entry.into_inner();
         let mut report = |problem: String| {
             let message =
                 format!("{problem}. Update this entry, and run `scripts/mutate \"{rule}\"`.");
@@ -39,8 +40,12 @@ pub fn stale_mutations(repository: &Repository) -> Result<Vec<Violation>> {
             report(format!("`{old}` occurs {occurrences} times in {file}, and must occur once"));
         }
         let declaration = format!("fn {}(", test.rsplit("::").next().unwrap_or_default());
-        if !repository.files().any(|(_, source)| source.contains(&declaration)) {
-            report(format!("There is no test `{test}`"));
+        let suite_path = format!("/{}", suite.replace('/', "/tests/"));
+        let mut sources = repository.files().filter(|(path, _)| {
+            path.split_once(&suite_path).is_some_and(|(_, rest)| rest.starts_with(['.', '/']))
+        });
+        if !sources.any(|(_, source)| source.contains(&declaration)) {
+            report(format!("There is no test `{test}` in the suite {suite}"));
         }
     }
     Ok(violations)
