@@ -13,55 +13,46 @@ fn assert_passes(check: Check) {
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn no_modules_import_each_other() {
     assert_passes(checks::import_cycles);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn methods_are_in_the_file_of_their_type() {
     assert_passes(checks::stray_methods);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn no_two_types_have_one_name() {
     assert_passes(checks::duplicate_type_names);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn no_retired_word_is_used() {
     assert_passes(checks::retired_words);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn durations_are_in_the_timing_modules() {
     assert_passes(checks::stray_durations);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn every_journal_entry_is_in_the_index() {
     assert_passes(checks::unindexed_journal_entries);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn every_link_resolves() {
     assert_passes(checks::broken_links);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn every_path_in_a_document_exists() {
     assert_passes(checks::missing_paths);
 }
 
 #[test]
-#[ignore = "the repository does not pass yet"]
 fn every_mutation_fits_the_code() {
     assert_passes(checks::stale_mutations);
 }
