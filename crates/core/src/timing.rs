@@ -84,6 +84,24 @@ pub const fn recovery_claim_turn(nodes: usize) -> Duration {
 /// How long a recovery runs before a second node hedges it. A healthy recovery is over by then.
 pub const RECOVERY_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 
+// The number of writers.
+
+/// How long the load must be above what the writers should take before more are added. The burst
+/// that follows a failover or a move is over by then.
+pub const ADD_WRITERS_AFTER: Duration = Duration::from_secs(3);
+
+/// How long the writers must have had a backlog before more are added, whatever their load. It is
+/// longer than new owners take to catch up after a failover.
+pub const ADD_WRITERS_AFTER_LAG: Duration = Duration::from_secs(10);
+
+/// How long fewer writers must have been enough before any is removed. One too many costs three cents
+/// for this time, and a move delays its streams.
+pub const REMOVE_WRITERS_AFTER: Duration = Duration::from_secs(120);
+
+/// How long writers that were added for a backlog are kept. Removing them may bring the backlog back,
+/// so that is tried rarely.
+pub const KEEP_WRITERS_AFTER_LAG: Duration = Duration::from_secs(3600);
+
 // Streams with a TTL.
 
 /// The least time that a stream must have had no readers before their departure is logged. It spans

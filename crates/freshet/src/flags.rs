@@ -95,6 +95,15 @@ pub struct ServeFlags {
     /// This node's share of the load, against the others'. With 0 it only relays
     #[arg(long, env = "FRESHET_WEIGHT", value_name = "N", default_value = "1")]
     weight: u16,
+    /// This node's availability zone, or any other set of machines that may fail together. The nodes
+    /// that own shards are spread over the zones
+    #[arg(long, env = "FRESHET_ZONE", value_name = "NAME")]
+    zone: Option<String>,
+    /// The requests a second that a node should own before another is given shards. Only nodes with
+    /// shards write a log, which is most of the bill. With 0 all have shards. Give every node the
+    /// same [default: 16000 with one thread, and 32000 with more]
+    #[arg(long, env = "FRESHET_WRITER_LOAD", value_name = "N")]
+    writer_load: Option<u32>,
     /// The largest record, from 1KiB to 8MiB. A larger JSON value is refused, and a larger body of
     /// text or bytes becomes several records. Give every node the same
     #[arg(long, env = "FRESHET_MAX_RECORD_SIZE", value_name = "SIZE", default_value = "8MiB")]
@@ -157,7 +166,11 @@ impl ServeFlags {
         Ok(NodeConfig {
             url,
             peer_address,
+            zone: self.zone.clone().unwrap_or_default(),
             weight: self.weight,
+            writer_load: NonZeroU32::new(
+                self.writer_load.unwrap_or(default_writer_load(self.threads())),
+            ),
             threads: self.threads(),
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,
@@ -171,6 +184,12 @@ impl ServeFlags {
             ..NodeConfig::default()
         })
     }
+}
+
+/// Owning 16,000 requests a second takes about a quarter of a thread, which leaves room for the load to
+/// triple. Further threads do not raise it, since the time of a failover grows with a writer's load.
+fn default_writer_load(threads: usize) -> u32 {
+    16_000 * threads.min(2) as u32
 }
 
 fn memory_limit_bytes() -> u64 {

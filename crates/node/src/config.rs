@@ -1,9 +1,11 @@
 //! A node's settings, and the limits that follow from them.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
+use freshet_core::cluster::writers::FEWEST_WRITERS;
 use freshet_storage::lsm::compaction::Tiers;
 use freshet_storage::lsm::{CacheSizes, TableSizes};
 
@@ -21,8 +23,13 @@ pub struct NodeConfig {
     pub peer_address: String,
     /// The name by which the database knows the bucket. All nodes share it; a copy has another.
     pub bucket_name: String,
+    /// This node's failure domain. Writers are spread over the zones.
+    pub zone: String,
     /// This node's share of the cluster's load, relative to other nodes'. With 0 it owns no shards.
     pub weight: u16,
+    /// The requests a second that a writer should take before another is added. With `None`, every
+    /// node that has weight is a writer.
+    pub writer_load: Option<NonZero<u32>>,
     /// The number of threads that serve requests.
     pub threads: usize,
     /// The memory that the node's pools and caches share: `--memory`, less the process's fixed needs.
@@ -31,7 +38,7 @@ pub struct NodeConfig {
     pub max_record_bytes: usize,
     /// The most PUTs a second to this node's WAL.
     pub log_puts_per_s: u32,
-    /// The most PUTs a second to all nodes' WALs, shared evenly among the nodes that have weight.
+    /// The most PUTs a second to all nodes' WALs, shared evenly among the writers.
     pub cluster_log_puts_per_s: Option<u32>,
     /// The interval between checkpoints.
     pub checkpoint_every: Duration,
@@ -76,7 +83,9 @@ impl Default for NodeConfig {
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
             bucket_name: "bucket".to_owned(),
+            zone: String::new(),
             weight: 1,
+            writer_load: None,
             threads: 1,
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
@@ -110,6 +119,11 @@ impl Default for Tuning {
 }
 
 impl NodeConfig {
+    /// The number of writers to place shards on, where the load calls for `wanted`.
+    pub(crate) fn writers(&self, wanted: usize) -> usize {
+        if self.writer_load.is_some() { wanted.max(FEWEST_WRITERS) } else { usize::MAX }
+    }
+
     pub(crate) fn tiers(&self) -> Tiers {
         Tiers {
             fan_in: self.tuning.compaction_fan_in,

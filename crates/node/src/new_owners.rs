@@ -2,14 +2,19 @@
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::{
-    ClusterMap, Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement,
+    Command, Heartbeats, Job, NewOwner, Plan, failover, failure_detector, placement, writers,
 };
 
 use crate::context::NodeContext;
 
 /// Chooses a new owner for the shards of `node`. A new owner that has been announced is kept while
 /// it is fit. In a mass failure no others are chosen here, since the coordinator chooses them all.
-pub(crate) fn choose(map: &ClusterMap, node: NodeEpoch, heartbeats: &Heartbeats) -> Vec<NewOwner> {
+pub(crate) fn choose(
+    context: &NodeContext,
+    node: NodeEpoch,
+    heartbeats: &Heartbeats,
+) -> Vec<NewOwner> {
+    let map = &context.map();
     let mut fit = failure_detector::fit_nodes(map, heartbeats);
     fit.remove(&node);
     // If the replay of the WAL is deferred, the new owners must read it. So avoid the nodes that
@@ -23,7 +28,8 @@ pub(crate) fn choose(map: &ClusterMap, node: NodeEpoch, heartbeats: &Heartbeats)
     }
     let may_choose = map.is_live(node) || !failover::is_mass_failure(map);
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
-    placement::choose_owners(map, heartbeats, &fit, 1, shards)
+    let successors = writers::successors(map, &fit, context.config.writers(map.owners().len()));
+    placement::choose_owners(map, heartbeats, &successors, 1, shards)
 }
 
 /// Records the [choice](choose) in the map as planned moves, so that the new owners can warm their
@@ -35,7 +41,8 @@ pub(crate) async fn announce(context: &NodeContext, node: NodeEpoch, heartbeats:
         let plan = Some(Plan::Move(new_owner.node));
         (shard.owner() == Some(node) && shard.plan != plan).then(|| shard.plan_change(plan))
     };
-    let changes: Vec<_> = choose(&map, node, heartbeats).into_iter().filter_map(change).collect();
+    let changes: Vec<_> =
+        choose(context, node, heartbeats).into_iter().filter_map(change).collect();
     if !changes.is_empty() {
         context.metadata.propose_and_wait(&Command::ChangePlans(changes)).await;
     }

@@ -177,6 +177,7 @@ impl Supervisor {
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
+            zone: config.zone.clone(),
             weight: if self.status.borrow().is_draining { 0 } else { config.weight },
             window: config.tuning.window,
             sealed: false,

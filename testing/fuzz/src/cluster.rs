@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_core::batch::Routes;
 use freshet_core::cluster::failure_detector::{self, Observer};
 use freshet_core::cluster::{
-    ClusterMap, Command, Heartbeat, Heartbeats, NodeReport, Ownership, placement,
+    ClusterMap, Command, Heartbeat, Heartbeats, NodeReport, Ownership, placement, writers,
 };
 use freshet_core::codec::Versioned;
 use freshet_core::{HashSeed, NameHash, NodeEpoch};
@@ -50,7 +50,12 @@ fn plan(map: &mut ClusterMap, survey: &Heartbeats) {
     let fit = failure_detector::fit_nodes(map, survey);
     let free = map.shards().iter().filter(|shard| shard.ownership == Ownership::Free);
     map.apply(Command::Assign(placement::choose_owners(map, survey, &fit, 1, free)));
-    map.apply(Command::ChangePlans(placement::plan_changes(map, survey, &fit)));
+    map.apply(Command::ChangePlans(placement::plan_changes(
+        map,
+        survey,
+        &fit,
+        &writers::choose(map, &fit, 2),
+    )));
 }
 
 pub(crate) fn use_map(map: &ClusterMap) {

@@ -59,7 +59,7 @@ pub enum Command {
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// The result of recovering a sealed node's WAL.

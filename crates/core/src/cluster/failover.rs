@@ -25,12 +25,12 @@ pub const MAX_CONCURRENT_RECOVERIES: usize = 8;
 /// many recoveries are slow the store is the likely cause, and hedges would only double its load.
 const SEALED_PER_EXTRA_DELAY: usize = 8;
 
-/// How many nodes to share the work among, `since_failure` after a failure in a cluster in which
-/// `owners` nodes had shards. For up to four owners it is always 1, so a small cluster never waits.
-pub fn expected_nodes(owners: usize, since_failure: Duration) -> usize {
+/// How many nodes to share the work among, `since_failure` after a failure in a cluster of so many
+/// `nodes`. For up to four it is always 1, so a small cluster never waits.
+pub fn expected_nodes(nodes: usize, since_failure: Duration) -> usize {
     // The number falls slowly at first, while most nodes may still be booting.
     let left = 1.0 - since_failure.div_duration_f64(RESTARTS_EXPECTED_WITHIN).min(1.0).powi(2);
-    ((owners as f64 * EXPECTED_FRACTION * left) as usize).saturating_sub(1).max(1)
+    ((nodes as f64 * EXPECTED_FRACTION * left) as usize).saturating_sub(1).max(1)
 }
 
 /// Whether so many shards need an owner that the coordinator must place them all. If many nodes

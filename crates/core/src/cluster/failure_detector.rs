@@ -88,6 +88,13 @@ pub fn count_heartbeating(map: &ClusterMap, heartbeats: &Heartbeats) -> usize {
     map.live().filter(|&(node, _)| node > *newest || is_heartbeating(node)).count()
 }
 
+/// The size of the cluster. After a restart of all, the map has each node twice, as its old epoch
+/// and its new one, so this counts the members that heartbeat or the rest, whichever are more.
+pub fn cluster_size(map: &ClusterMap, heartbeats: &Heartbeats) -> usize {
+    let heartbeating = count_heartbeating(map, heartbeats);
+    heartbeating.max(map.members.len() - heartbeating)
+}
+
 /// The nodes to seal now: all that are gone, and as many impaired ones as the rate limit allows.
 pub fn suspects(
     map: &ClusterMap,
@@ -245,13 +252,24 @@ fn complaining_pairs(
 /// as the youngest, and so cannot go on to get the others sealed. Pairs that are only in doubt
 /// count towards "more pairs", since the pairs of one partition are reported one by one, and the
 /// first would otherwise be blamed on the wrong node.
+///
+/// Every node links to the writers, and few to a standby, so a writer is in more pairs whichever side
+/// of a partition it is on. Against a standby it is therefore blamed only if it has lost a majority.
 fn partition_blame(map: &ClusterMap, heartbeats: &Heartbeats) -> BTreeMap<NodeEpoch, usize> {
     let broken = complaining_pairs(map, heartbeats, |report| &report.unreachable);
     let doubted = complaining_pairs(map, heartbeats, |report| &report.doubted);
     let counts =
         count_occurrences(broken.union(&doubted).flat_map(|&(older, younger)| [older, younger]));
+    let owners = if broken.is_empty() { BTreeSet::new() } else { map.owners() };
+    let live = map.live().count();
+    let is_worse_off = |writer, standby| counts[&writer] > counts[&standby].max(live / 2);
     let blame = |&(older, younger): &Pair| {
-        if counts[&older] > counts[&younger] { older } else { younger }
+        let blames_older = match (owners.contains(&older), owners.contains(&younger)) {
+            (true, false) => is_worse_off(older, younger),
+            (false, true) => !is_worse_off(younger, older),
+            _ => counts[&older] > counts[&younger],
+        };
+        if blames_older { older } else { younger }
     };
     count_occurrences(broken.iter().map(blame))
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, Heartbeats, Plan, Shard, ShardLoad};
+use super::{ClusterMap, Heartbeats, Shard, ShardLoad};
 use crate::{NameHash, NodeEpoch};
 
 /// The base load of one node's fair share of the hashes. Traffic far below this moves no shard,
@@ -51,7 +51,7 @@ impl<'a> LoadModel<'a> {
         for shard in map.shards() {
             let load = load_model.load_of(shard);
             if let Some(node_load) =
-                destination(shard).and_then(|node| load_model.nodes.get_mut(&node))
+                shard.destination().and_then(|node| load_model.nodes.get_mut(&node))
             {
                 node_load.load += load;
             }
@@ -131,12 +131,5 @@ impl<'a> LoadModel<'a> {
         let (node, _) = self.lightest(load)?;
         self.add(node, load);
         Some(node)
-    }
-}
-
-fn destination(shard: &Shard) -> Option<NodeEpoch> {
-    match shard.plan {
-        Some(Plan::Move(to)) => Some(to),
-        _ => shard.owner(),
     }
 }

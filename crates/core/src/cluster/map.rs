@@ -35,7 +35,7 @@ pub struct ClusterMap {
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 /// The damage to a WAL for which a shard is *stopped*: not served, because records may be missing.
@@ -86,9 +86,9 @@ impl ClusterMap {
             .map(|(&node, member)| (node, &**member))
     }
 
-    /// The number of nodes, live or sealed, that own shards.
-    pub fn count_owners(&self) -> usize {
-        BTreeSet::from_iter(self.shards.iter().filter_map(Shard::owner)).len()
+    /// The nodes, live or sealed, that own shards.
+    pub fn owners(&self) -> BTreeSet<NodeEpoch> {
+        self.shards.iter().filter_map(Shard::owner).collect()
     }
 
     /// The oldest live node, which runs the cluster-wide tasks, such as balancing. There is no

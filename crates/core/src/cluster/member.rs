@@ -21,6 +21,8 @@ pub struct Member {
     pub url: String,
     /// The address at which other nodes reach it.
     pub peer_address: String,
+    /// The node's failure domain, such as an availability zone. It is empty if none was named.
+    pub zone: String,
     /// The node's share of the load, relative to the other nodes'. At weight 0 it only relays.
     pub weight: u16,
     /// How many WAL slots past its durable prefix the node may write, and so how many slots a

@@ -6,6 +6,7 @@
 //!
 //! - [`failure_detector`] decides which nodes to seal;
 //! - [`failover`] decides which node recovers a sealed node's WAL;
+//! - [`writers`] decides how many nodes own shards, and which;
 //! - [`placement`] decides where shards go, and which are split.
 
 mod command;
@@ -22,6 +23,7 @@ mod report;
 mod shard;
 mod shard_table;
 mod wal_audit;
+pub mod writers;
 
 pub use command::{Command, RecoveryOutcome};
 pub use fingerprint::Fingerprint;

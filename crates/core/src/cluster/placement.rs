@@ -60,14 +60,15 @@ pub fn choose_owners<'a>(
 }
 
 /// The balancer's next step: the moves that pins ask for, or else the splits that are due, or else
-/// the moves that drain nodes and restore balance. Moves to nodes that are unfit are always
-/// withdrawn.
+/// the moves that bring all shards to the `writers` and balance them there. Moves to nodes that are
+/// unfit are always withdrawn.
 pub fn plan_changes(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
     fit: &BTreeSet<NodeEpoch>,
+    writers: &BTreeSet<NodeEpoch>,
 ) -> Vec<PlanChange> {
-    let mut load_model = LoadModel::new(map, heartbeats, fit);
+    let mut load_model = LoadModel::new(map, heartbeats, writers);
     if load_model.nodes.is_empty() {
         return Vec::new();
     }
@@ -99,9 +100,9 @@ pub fn plan_changes(
         changes.extend(splits);
         return changes;
     }
-    for shard in
-        unplanned.iter().filter(|(node, _)| map.members[node].weight == 0).flat_map(|(_, s)| s)
-    {
+    let former_writers = unplanned.iter().filter(|(node, _)| !load_model.nodes.contains_key(node));
+    let leaving = former_writers.flat_map(|(_, shards)| shards).filter(|it| !it.is_at_its_pin());
+    for shard in Vec::from_iter(leaving) {
         changes.extend(load_model.place(shard).map(|to| shard.plan_change(Some(Plan::Move(to)))));
     }
     changes.extend(moves(&mut load_model, unplanned));
@@ -135,8 +136,8 @@ pub fn pace(map: &ClusterMap, heartbeats: &Heartbeats, changes: &mut Vec<PlanCha
         Some(Plan::Move(_)) => loads.get(&shard).copied().unwrap_or_default(),
         _ => 0,
     };
-    // Each round costs extra checkpoints, so in a small cluster half of a node's load moves at once.
-    let part = MOVING_TRAFFIC_DIVISOR.min(2 * map.live().count().max(1) as u64);
+    // Each round costs extra checkpoints, so among few writers half of one's load moves at once.
+    let part = MOVING_TRAFFIC_DIVISOR.min(2 * (map.owners().len() as u64 + 1));
     let limit = (loads.values().sum::<u64>() / part).max(MIN_MOVING_OPS_PER_S);
     let mut moving: u64 = map.shards().iter().map(|shard| traffic(shard.id(), shard.plan)).sum();
     changes.retain(|change| {

@@ -46,7 +46,7 @@ impl NodeReport {
 }
 
 impl Versioned for NodeReport {
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// The traffic and the size of one shard, as its owner measures them.
@@ -55,6 +55,8 @@ pub struct ShardLoad {
     pub shard: NameHash,
     /// Requests a second, averaged over some seconds. Large ones count as several.
     pub ops_per_s: u32,
+    /// The same in the latest sample alone. It is too noisy to balance by, but shows a surge at once.
+    pub latest_ops_per_s: u32,
     /// The bytes that a full compaction of the shard would read.
     pub run_bytes: u64,
 }

@@ -109,6 +109,14 @@ impl Shard {
         }
     }
 
+    /// The node that will own the shard once its planned move, if it has one, is done.
+    pub fn destination(&self) -> Option<NodeEpoch> {
+        match self.plan {
+            Some(Plan::Move(to)) => Some(to),
+            _ => self.owner(),
+        }
+    }
+
     /// The epoch in which an operator accepted a loss that has yet to be salvaged.
     pub fn loss_accepted_in(&self) -> Option<StreamEpoch> {
         match self.damage.as_deref()? {

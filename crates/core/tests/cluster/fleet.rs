@@ -17,10 +17,19 @@ pub struct Fleet {
     pub even_ops_per_s: f64,
     /// Streams that are busy by themselves, and their requests a second.
     pub hot: Vec<(NameHash, u32)>,
+    /// How many nodes should own shards, if not all.
+    pub writers: Option<usize>,
 }
 
 pub fn member(weight: u16) -> Member {
-    Member { url: String::new(), peer_address: String::new(), weight, window: 32, sealed: false }
+    Member {
+        url: String::new(),
+        peer_address: String::new(),
+        zone: String::new(),
+        weight,
+        window: 32,
+        sealed: false,
+    }
 }
 
 impl Fleet {
@@ -49,6 +58,7 @@ impl Fleet {
                 heartbeat.report.loads.push(ShardLoad {
                     shard: shard.id(),
                     ops_per_s,
+                    latest_ops_per_s: ops_per_s,
                     run_bytes: 0,
                 });
             }
@@ -61,7 +71,8 @@ impl Fleet {
     }
 
     pub fn plan_changes(&self) -> Vec<PlanChange> {
-        plan_changes(&self.map, &self.heartbeats(), &self.fit())
+        let writers = writers::choose(&self.map, &self.fit(), self.writers.unwrap_or(usize::MAX));
+        plan_changes(&self.map, &self.heartbeats(), &self.fit(), &writers)
     }
 
     /// Carries out plans until there are none, and returns the fraction of all hashes that was

@@ -122,7 +122,12 @@ fn a_move_to_a_node_that_has_become_unfit_is_withdrawn() {
     fleet.join([1]);
     fleet.map.apply(Command::ChangePlans(fleet.plan_changes()));
     assert!(fleet.map.shards().iter().any(|shard| shard.plan.is_some()));
-    fleet.map.apply(Command::ChangePlans(plan_changes(&fleet.map, &fleet.heartbeats(), &fit)));
+    fleet.map.apply(Command::ChangePlans(plan_changes(
+        &fleet.map,
+        &fleet.heartbeats(),
+        &fit,
+        &fit,
+    )));
     assert!(fleet.map.shards().iter().all(|shard| shard.plan.is_none()));
 }
 
@@ -134,7 +139,7 @@ fn a_split_that_an_unfit_node_owes_holds_up_no_move() {
     fleet.join([1; 2]);
     let mut fit = fleet.fit();
     fit.remove(&stuck.owner().unwrap());
-    assert_ne!(plan_changes(&fleet.map, &fleet.heartbeats(), &fit), []);
+    assert_ne!(plan_changes(&fleet.map, &fleet.heartbeats(), &fit, &fit), []);
 }
 
 #[test]

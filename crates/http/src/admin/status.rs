@@ -64,6 +64,7 @@ pub async fn cluster(State(admin): State<AdminState>) -> Result<Json<Value>, Api
             "epoch": epoch,
             "url": member.url,
             "peer_address": member.peer_address,
+            "zone": member.zone,
             "weight": member.weight,
             "sealed": member.sealed,
             "shards": shares.get(&Some(epoch)).unwrap_or(&0),

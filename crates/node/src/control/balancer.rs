@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use freshet_core::cluster::failure_detector::fit_nodes;
 use freshet_core::cluster::{
-    ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, failover, placement,
+    ClusterMap, Command, Heartbeats, NewOwner, Plan, PlanChange, failover, placement, writers,
 };
 use freshet_host::Instant;
 
@@ -17,19 +17,27 @@ use crate::timing::control::{BALANCE_PAUSE_AFTER_FAILOVER, LONGEST_BALANCE_PAUSE
 const MAX_PLANS: usize = 2048;
 
 /// In a mass failure, the command that gives owners to the free shards. If there are none yet, the
-/// command that announces new owners for the shards of the sealed nodes.
+/// command that announces new owners for the shards of the sealed nodes. Standbys take the place of
+/// lost writers at once, until there are `writers` again.
 pub(super) fn place_after_mass_failure(
     map: &ClusterMap,
     heartbeats: &Heartbeats,
-    expected_nodes: usize,
+    writers: usize,
+    expected_writers: usize,
 ) -> Option<Command> {
     if !failover::is_mass_failure(map) {
         return None;
     }
     let fit = fit_nodes(map, heartbeats);
+    let writers = writers::spread_over_zones(map, &fit, writers);
     if map.free_shards().next().is_some() {
-        let new_owners =
-            placement::choose_owners(map, heartbeats, &fit, expected_nodes, map.free_shards());
+        let new_owners = placement::choose_owners(
+            map,
+            heartbeats,
+            &writers,
+            expected_writers,
+            map.free_shards(),
+        );
         return (!new_owners.is_empty()).then_some(Command::Assign(new_owners));
     }
     let sealed = BTreeSet::from_iter(map.to_recover());
@@ -37,15 +45,24 @@ pub(super) fn place_after_mass_failure(
         shard.owner().is_some_and(|owner| sealed.contains(&owner))
             && !shard.is_moving_to_one_of(&fit)
     });
-    let new_owners =
-        placement::choose_owners(map, heartbeats, &fit, expected_nodes, unplaced.take(MAX_PLANS));
+    let new_owners = placement::choose_owners(
+        map,
+        heartbeats,
+        &writers,
+        expected_writers,
+        unplaced.take(MAX_PLANS),
+    );
     let change = |new: &NewOwner| map.shard_of(new.shard).plan_change(Some(Plan::Move(new.node)));
     (!new_owners.is_empty()).then(|| Command::ChangePlans(new_owners.iter().map(change).collect()))
 }
 
-/// The changes of plan that bring the cluster closest to balance. `None` means that it is too soon
+/// The changes of plan that bring the cluster closest to balance on so many `writers`. `None` means that it is too soon
 /// to tell, because some shard has no owner or no measured load.
-pub(super) fn rebalance(map: &ClusterMap, heartbeats: &Heartbeats) -> Option<Vec<PlanChange>> {
+pub(super) fn rebalance(
+    map: &ClusterMap,
+    heartbeats: &Heartbeats,
+    writers: usize,
+) -> Option<Vec<PlanChange>> {
     if map.free_shards().next().is_some() {
         return None;
     }
@@ -58,13 +75,13 @@ pub(super) fn rebalance(map: &ClusterMap, heartbeats: &Heartbeats) -> Option<Vec
     if owned.any(|(node, shard)| fit.contains(&node) && !measured.contains(&(node, shard))) {
         return None;
     }
-    Some(placement::plan_changes(map, heartbeats, &fit))
+    Some(placement::plan_changes(map, heartbeats, &fit, &writers::choose(map, &fit, writers)))
 }
 
-pub(super) fn is_balanced(map: &ClusterMap, heartbeats: &Heartbeats) -> bool {
+pub(super) fn is_balanced(map: &ClusterMap, heartbeats: &Heartbeats, writers: usize) -> bool {
     fit_nodes(map, heartbeats).len() == map.members.len()
         && map.shards().iter().all(|shard| shard.plan.is_none())
-        && rebalance(map, heartbeats).is_some_and(|changes| changes.is_empty())
+        && rebalance(map, heartbeats, writers).is_some_and(|changes| changes.is_empty())
 }
 
 /// Removes the changes that would start more moves than the nodes or the database can take at once.
@@ -86,6 +103,8 @@ pub(super) struct BalancePause {
     last_failover: Option<Instant>,
     /// Since when there has always been some move to postpone.
     paused_since: Option<Instant>,
+    /// When writers were last added.
+    last_growth: Option<Instant>,
 }
 
 impl BalancePause {
@@ -93,6 +112,12 @@ impl BalancePause {
         if map.to_recover().any(|node| map.shards_of(node).next().is_some()) {
             self.last_failover = Some(now);
         }
+    }
+
+    /// Lets moves go ahead for a while. The writers' backlog is the reason for them, and would only
+    /// grow while they waited.
+    pub fn lift_for_new_writers(&mut self, now: Instant) {
+        self.last_growth = Some(now);
     }
 
     /// Removes the changes that are postponed.
@@ -105,6 +130,9 @@ impl BalancePause {
     ) {
         let is_failing_over =
             self.last_failover.is_some_and(|at| now - at < BALANCE_PAUSE_AFTER_FAILOVER);
+        if !is_failing_over && self.last_growth.is_some_and(|at| now - at < LONGEST_BALANCE_PAUSE) {
+            return;
+        }
         let can_wait =
             |change: &PlanChange| placement::can_wait(map, heartbeats, change, is_failing_over);
         self.paused_since = changes.iter().any(can_wait).then(|| self.paused_since.unwrap_or(now));

@@ -1,4 +1,4 @@
-//! The coordinator, which places shards and keeps the command log short.
+//! The coordinator, which chooses the writers, places shards and keeps the command log short.
 //!
 //! The oldest live node is the coordinator, so that plans do not collide. There is no election and
 //! no lease: if two nodes both take themselves for it, they only waste effort.
@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use freshet_core::cluster::failure_detector::heartbeat_interval;
+use freshet_core::cluster::writers::{Demand, WriterCount};
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::Event;
@@ -34,10 +35,14 @@ impl Coordinator {
         let context = &self.context;
         let mut last_saved = LogPosition(0);
         let mut pause = BalancePause::default();
+        let mut writers = None;
         loop {
             let map = context.map_watcher.wait_for(|map| map.coordinator() == Some(self.own)).await;
             self.save_map_if_due(&map, &mut last_saved).await;
-            if let Some(command) = self.next_placement(&map, &mut pause) {
+            let writers =
+                writers.get_or_insert_with(|| WriterCount::new(self.writers_before(&map)));
+            self.follow_load(&map, writers, &mut pause);
+            if let Some(command) = self.next_placement(&map, writers.wanted(), &mut pause) {
                 context.metadata.propose_and_wait(&command).await;
             }
             context.host.sleep(heartbeat_interval(&map)).await;
@@ -58,22 +63,53 @@ impl Coordinator {
         }
     }
 
-    fn next_placement(&self, map: &ClusterMap, pause: &mut BalancePause) -> Option<Command> {
+    /// The number of writers that the cluster has, or had before the failover that is under way.
+    fn writers_before(&self, map: &ClusterMap) -> usize {
+        self.expected_nodes.writers().max(map.owners().len())
+    }
+
+    /// Adjusts the number of writers to the load.
+    fn follow_load(&self, map: &ClusterMap, writers: &mut WriterCount, pause: &mut BalancePause) {
+        let Some(writer_load) = self.context.config.writer_load else { return };
+        let now = self.context.host.now();
+        let demand = Demand::measure(map, &self.failure_detector.heartbeats(), writer_load);
+        let nodes = map.live().filter(|(_, member)| member.weight > 0).count();
+        let from = writers.wanted();
+        writers.update(now.0, demand, nodes);
+        let to = writers.wanted();
+        if to != from {
+            tracing::info!(from, to, ?demand, "changing the number of writers");
+        }
+        if to > from {
+            pause.lift_for_new_writers(now);
+        }
+    }
+
+    fn next_placement(
+        &self,
+        map: &ClusterMap,
+        wanted: usize,
+        pause: &mut BalancePause,
+    ) -> Option<Command> {
         let now = self.context.host.now();
         pause.observe(map, now);
         if let Some(command) = self.place_after_mass_failure(map) {
             return Some(command);
         }
         let heartbeats = self.failure_detector.heartbeats();
-        let mut changes = balancer::rebalance(map, &heartbeats)?;
+        let mut changes =
+            balancer::rebalance(map, &heartbeats, self.context.config.writers(wanted))?;
         pause.apply(map, &heartbeats, now, &mut changes);
         balancer::limit_rate(map, &heartbeats, &mut changes);
         (!changes.is_empty()).then_some(Command::ChangePlans(changes))
     }
 
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
-        let expected_nodes = self.expected_nodes.at(self.context.host.now());
-        balancer::place_after_mass_failure(map, &self.failure_detector.heartbeats(), expected_nodes)
+        let heartbeats = self.failure_detector.heartbeats();
+        let before = self.expected_nodes.writers();
+        let expected = self.expected_nodes.at(self.context.host.now()).min(before);
+        let writers = self.context.config.writers(before);
+        balancer::place_after_mass_failure(map, &heartbeats, writers, expected)
     }
 
     /// On the next oldest nodes, assigns the shards that the coordinator has left free, since the

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use freshet_core::cluster::failover::{
     MAX_CONCURRENT_RECOVERIES, is_turn_to_recover, share_of_recoveries,
 };
-use freshet_core::cluster::{ClusterMap, Job};
+use freshet_core::cluster::{ClusterMap, Heartbeats, Job};
 use freshet_core::timing::SEAL_RATE_WINDOW;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Instant, Task, ThreadPool};
@@ -78,9 +78,9 @@ impl Failover {
     }
 
     /// Learns of other nodes' seals from `map`, and starts the recoveries that are due.
-    pub fn advance(&mut self, map: &ClusterMap) {
+    pub fn advance(&mut self, map: &ClusterMap, heartbeats: &Heartbeats) {
         if std::mem::replace(&mut self.searched, map.position) != map.position {
-            self.expected_nodes.observe(map, self.context.host.now());
+            self.expected_nodes.observe(map, heartbeats, self.context.host.now());
             for (&node, _) in map.members.iter().filter(|(_, member)| member.sealed) {
                 self.note_seal(node, false);
             }
@@ -111,7 +111,12 @@ impl Failover {
         let share = share_of_recoveries(map, self.expected_nodes.at(now));
         let mut room = share.saturating_sub(recent).min(MAX_CONCURRENT_RECOVERIES - begun.count());
 
-        for (&node, sealed) in self.sealed.iter_mut().filter(|(_, it)| it.running.is_none()) {
+        // Writers go first, since no stream waits for a standby.
+        let owners = map.owners();
+        let mut waiting =
+            Vec::from_iter(self.sealed.iter_mut().filter(|(_, it)| it.running.is_none()));
+        waiting.sort_by_key(|(node, _)| !owners.contains(node));
+        for (&node, sealed) in waiting {
             let attempts = map.jobs().live_attempts(Job::Recovery(node));
             if attempts != sealed.attempts || !map.jobs().allows_attempt(Job::Recovery(node)) {
                 sealed.attempts = attempts;

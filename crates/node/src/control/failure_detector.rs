@@ -76,7 +76,7 @@ impl FailureDetector {
                 self.seal_suspects(&mut failover).await;
                 next_urgent_read = self.urgent_read_after(now, &map, &refusing);
             }
-            failover.advance(&self.context.map());
+            failover.advance(&self.context.map(), &self.heartbeats());
 
             let wait = if refusing.is_empty() { interval } else { next_urgent_read - host.now() };
             let wait =

@@ -6,7 +6,7 @@
 //! | [`StoreProbe`] | every node | tests whether this node can reach the store |
 //! | [`FailureDetector`] | every node | reads all heartbeats, and seals the nodes that have failed |
 //! | [`Failover`] | every node | starts this node's share of the [recoveries](recover) of sealed nodes |
-//! | [`Coordinator`] | the oldest node | places shards, and truncates the command log |
+//! | [`Coordinator`] | the oldest node | chooses the writers, places shards, and truncates the command log |
 //! | [`WalAuditor`] | the oldest node | checks that recovered WALs had no gap |
 //! | [`BucketSweeper`] | the oldest node | deletes the objects that crashes have left behind |
 
@@ -23,9 +23,9 @@ mod sweeper;
 
 use std::sync::Arc;
 
-use freshet_core::cluster::Heartbeats;
 use freshet_core::cluster::failover::expected_nodes;
-use freshet_core::cluster::failure_detector::count_heartbeating;
+use freshet_core::cluster::failure_detector::{cluster_size, count_heartbeating};
+use freshet_core::cluster::{Heartbeats, writers};
 use freshet_host::{Instant, ThreadPool};
 
 use self::auditor::WalAuditor;
@@ -51,8 +51,6 @@ pub(crate) struct Controller {
     failure_detector: Arc<FailureDetector>,
     expected_nodes: Arc<ExpectedNodes>,
     started_at: Instant,
-    /// How many nodes owned shards when this epoch began.
-    owners_at_start: usize,
 }
 
 impl Controller {
@@ -68,7 +66,6 @@ impl Controller {
         ));
         Arc::new(Self {
             started_at: context.host.now(),
-            owners_at_start: context.map().count_owners(),
             context,
             owner,
             heartbeater,
@@ -111,12 +108,16 @@ impl Controller {
     /// would send such a node all of the cluster's clients, and their connections would stay there.
     pub fn has_started_before_cluster(&self) -> bool {
         let uptime = self.context.host.now() - self.started_at;
-        let expected = expected_nodes(self.owners_at_start, uptime);
-        expected > 1 && count_heartbeating(&self.context.map(), &self.heartbeats()) < expected
+        let map = self.context.map();
+        let heartbeats = self.heartbeats();
+        let expected = expected_nodes(cluster_size(&map, &heartbeats), uptime);
+        expected > 1 && count_heartbeating(&map, &heartbeats) < expected
     }
 
     /// Whether every node is fit, and no shard is waiting to be placed, moved or split.
     pub fn is_balanced(&self) -> bool {
-        balancer::is_balanced(&self.context.map(), &self.heartbeats())
+        let map = self.context.map();
+        let writers = self.context.config.writers(writers::count(&map));
+        balancer::is_balanced(&map, &self.heartbeats(), writers)
     }
 }

@@ -47,7 +47,7 @@ async fn try_to_recover(context: &Arc<NodeContext>, node: NodeEpoch) -> Result<(
     let heartbeats = context.metadata.read_heartbeats().await.unwrap_or_default();
     let command = Command::Finish {
         node,
-        new_owners: new_owners::choose(&context.map(), node, &heartbeats),
+        new_owners: new_owners::choose(context, node, &heartbeats),
         outcome: outcome.clone(),
         nonce: context.host.random(),
     };

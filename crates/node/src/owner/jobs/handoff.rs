@@ -130,7 +130,7 @@ impl Handoff {
         if is_draining {
             let Ok(heartbeats) = context.metadata.read_heartbeats().await else { return };
             new_owners::announce(context, own_epoch, &heartbeats).await;
-            new_owners = new_owners::choose(&context.map(), own_epoch, &heartbeats);
+            new_owners = new_owners::choose(context, own_epoch, &heartbeats);
             new_owners.retain(|to| shards.iter().any(|shard| shard.id() == to.shard));
         }
         if !wait.may_release(context, &new_owners, &self.shards.loads()).await {

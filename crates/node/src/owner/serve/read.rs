@@ -126,6 +126,7 @@ impl StreamReader {
         shard.recent_reads.note(&reader, self.context.host.now());
         match reader.read(&self.context.run_reader).await {
             Ok(mut spans) => {
+                shard.meter.count_replay(spans.iter().map(Span::bytes).sum());
                 if spans.last().is_none_or(|last| last.end() == first_in_memory) {
                     spans.extend(top_up);
                 }

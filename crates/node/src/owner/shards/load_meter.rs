@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::timing::owner::{SHARD_LOAD_AVERAGE_WINDOW, SHARD_LOAD_MIN_SAMPLE};
 
-/// A call counts as one more operation for each this many bytes of its records.
+/// A call counts as one more operation for each this many bytes that it appends, or reads from runs.
 const BYTES_PER_OP: u64 = 4096;
 
 pub(crate) struct LoadMeter {
@@ -24,6 +24,7 @@ struct MovingAverage {
     inherited_age: Duration,
     sampled_at: Instant,
     ops_per_s: f64,
+    latest_sample: f64,
 }
 
 impl LoadMeter {
@@ -33,6 +34,7 @@ impl LoadMeter {
             inherited_age: Duration::ZERO,
             sampled_at: now,
             ops_per_s: 0.0,
+            latest_sample: 0.0,
         };
         Self { ops: AtomicU64::new(0), average: Mutex::new(average) }
     }
@@ -41,15 +43,21 @@ impl LoadMeter {
         self.ops.fetch_add(1 + record_bytes as u64 / BYTES_PER_OP, Relaxed);
     }
 
+    pub fn count_replay(&self, record_bytes: usize) {
+        self.ops.fetch_add(record_bytes as u64 / BYTES_PER_OP, Relaxed);
+    }
+
     /// Continues from the previous owner's average, as if it had been measured here.
     pub fn start_from(&self, ops_per_s: u32) {
         let mut average = self.average.lock();
         average.ops_per_s = ops_per_s.into();
+        average.latest_sample = ops_per_s.into();
         average.inherited_age = SHARD_LOAD_AVERAGE_WINDOW;
     }
 
-    /// Takes a sample if one is due, and returns the average. `None` until there is one.
-    pub fn ops_per_s(&self, now: Instant) -> Option<u32> {
+    /// Takes a sample if one is due, and returns the average and the latest sample, in operations a
+    /// second. `None` until there is a sample.
+    pub fn ops_per_s(&self, now: Instant) -> Option<(u32, u32)> {
         let average = &mut *self.average.lock();
         let age = now - average.begun_at + average.inherited_age;
         let elapsed = now - average.sampled_at;
@@ -57,8 +65,10 @@ impl LoadMeter {
             let rate = self.ops.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
             let weight = elapsed.div_duration_f64(age.min(SHARD_LOAD_AVERAGE_WINDOW)).min(1.0);
             average.ops_per_s += (rate - average.ops_per_s) * weight;
+            average.latest_sample = rate;
             average.sampled_at = now;
         }
-        (age >= SHARD_LOAD_MIN_SAMPLE).then_some(average.ops_per_s as u32)
+        (age >= SHARD_LOAD_MIN_SAMPLE)
+            .then_some((average.ops_per_s as u32, average.latest_sample as u32))
     }
 }

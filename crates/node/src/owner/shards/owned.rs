@@ -52,8 +52,13 @@ impl OwnedShards {
     pub fn loads(&self) -> Vec<ShardLoad> {
         let now = self.context.host.now();
         let load = |shard: &OwnedShard| {
-            let ops_per_s = shard.meter.ops_per_s(now)?;
-            Some(ShardLoad { shard: shard.id(), ops_per_s, run_bytes: shard.manifest.bytes() })
+            let (ops_per_s, latest_ops_per_s) = shard.meter.ops_per_s(now)?;
+            Some(ShardLoad {
+                shard: shard.id(),
+                ops_per_s,
+                latest_ops_per_s,
+                run_bytes: shard.manifest.bytes(),
+            })
         };
         self.current().shards.iter().filter_map(load).collect()
     }

@@ -189,8 +189,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let config = &self.context.config;
         let own = WAL_PUT_RATE_PERIOD / config.log_puts_per_s.max(1);
         let Some(cap) = config.cluster_log_puts_per_s else { return own };
-        let writers =
-            self.context.map_watcher.peek(|map| map.live().filter(|(_, m)| m.weight > 0).count());
+        let writers = self.context.map_watcher.peek(|map| map.owners().len());
         own.max((WAL_PUT_RATE_PERIOD * writers as u32 / cap.max(1)).min(WAL_MAX_INTERVAL))
     }
 

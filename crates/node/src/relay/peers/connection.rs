@@ -167,7 +167,7 @@ impl PeerConnection {
             }
             host.sleep(pause).await;
             unused_ticks = if remote.was_used.swap(false, Relaxed) { 0 } else { unused_ticks + 1 };
-            if unused_ticks > LINK_UNUSED_AFTER_TICKS && !self.is_neighbour() {
+            if unused_ticks > LINK_UNUSED_AFTER_TICKS && !self.is_standing_peer() {
                 return Ok(());
             }
         }
@@ -181,7 +181,7 @@ impl PeerConnection {
         ((nodes / NODES_PER_PING_TICK) as u32).clamp(1, MAX_PING_INTERVAL_TICKS)
     }
 
-    fn is_neighbour(&self) -> bool {
-        self.table.neighbours(&self.context.map()).any(|neighbour| neighbour == self.node)
+    fn is_standing_peer(&self) -> bool {
+        self.table.standing_peers(&self.context.map()).contains(&self.node)
     }
 }

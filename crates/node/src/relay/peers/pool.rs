@@ -50,14 +50,14 @@ impl PeerPool {
         self.link_or_dial(node).filter(|link| link.is_ready())
     }
 
-    /// Closes the links to nodes that are no longer live, and dials new neighbours.
+    /// Closes the links to nodes that are no longer live, and dials new neighbours and writers.
     pub fn apply_map(&self, map: &ClusterMap) {
         let own_epoch = self.table.own_epoch();
         // An epoch beyond the map's position has joined since this map was made.
         self.table
             .remove(|node| !map.is_live(node) && node.0 <= map.position.0 && node != own_epoch);
-        for neighbour in self.table.neighbours(map) {
-            self.link_or_dial(neighbour);
+        for peer in self.table.standing_peers(map) {
+            self.link_or_dial(peer);
         }
     }
 

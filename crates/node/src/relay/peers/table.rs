@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use freshet_core::NodeEpoch;
-use freshet_core::cluster::{ClusterMap, failure_detector};
+use freshet_core::cluster::{ClusterMap, Shard, failure_detector};
 use freshet_host::Task;
 use parking_lot::RwLock;
 
@@ -22,6 +22,9 @@ const NEIGHBOURS: usize = 4;
 /// A refused connection makes a node investigate at once only for this many of its nearest
 /// neighbours, because an investigation reads the heartbeat of every node.
 const NEAREST_NEIGHBOURS: usize = 2;
+/// While there are at most this many writers, a node keeps links to all of them too. A writer that is
+/// cut off is then reported by a majority, however idle the cluster is. More writers have busy links.
+const MOST_LINKED_WRITERS: usize = 32;
 
 pub(crate) struct PeerTable {
     pub(super) dialer: Arc<Dialer>,
@@ -208,8 +211,23 @@ impl PeerTable {
         self.neighbours(map).all(|node| peers.get(&node).is_some_and(was_tried))
     }
 
+    /// The peers to which this node keeps links even when it has no calls for them.
+    pub(super) fn standing_peers(&self, map: &ClusterMap) -> BTreeSet<NodeEpoch> {
+        let mut peers = BTreeSet::new();
+        for writer in map.shards().iter().filter_map(Shard::destination) {
+            peers.insert(writer);
+            if peers.len() > MOST_LINKED_WRITERS {
+                peers.clear();
+                break;
+            }
+        }
+        peers.retain(|&writer| map.is_live(writer));
+        peers.extend(self.neighbours(map));
+        peers
+    }
+
     /// This node's neighbours, the nearest first.
-    pub(super) fn neighbours(&self, map: &ClusterMap) -> impl Iterator<Item = NodeEpoch> {
+    fn neighbours(&self, map: &ClusterMap) -> impl Iterator<Item = NodeEpoch> {
         let own = self.own_epoch();
         let ring = map.members.range(NodeEpoch(own.0 + 1)..).chain(map.members.range(..own));
         ring.filter(|(_, member)| !member.sealed).map(|(&node, _)| node).take(NEIGHBOURS)

@@ -1,0 +1,169 @@
+//! Writers: the nodes that own shards, and so write a log. The others are standbys, which only relay.
+//!
+//! A log costs the same number of PUTs however little it holds, so the bill follows the number of
+//! writers. The coordinator therefore keeps only as many as the load needs, much as an autoscaler
+//! would. Nothing marks a writer but its shards: a standby becomes one by being given some.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
+use std::time::Duration;
+
+use super::rendezvous::rendezvous_score;
+use super::{ClusterMap, Heartbeats};
+use crate::NodeEpoch;
+use crate::timing::{
+    ADD_WRITERS_AFTER, ADD_WRITERS_AFTER_LAG, KEEP_WRITERS_AFTER_LAG, REMOVE_WRITERS_AFTER,
+};
+
+/// One for each of three zones. Whichever fails, two others share its shards.
+pub const FEWEST_WRITERS: usize = 3;
+/// A new number of writers leaves room for the load to grow by this factor. It is also the
+/// hysteresis between adding a writer and removing it again.
+const HEADROOM: f64 = 1.1;
+
+/// What the writers report of their load, at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    /// The requests that all of them take, in units of what one should.
+    pub writers: f64,
+    /// Over a third of them have a backlog, and no failover explains it. So they cannot take what
+    /// they should: the requests are costly, or the machines are slow.
+    pub is_lagging: bool,
+}
+
+impl Demand {
+    pub fn measure(map: &ClusterMap, heartbeats: &Heartbeats, writer_load: NonZero<u32>) -> Self {
+        let owners = map.owners();
+        let reports = owners.iter().filter_map(|node| Some(&heartbeats.get(node)?.report));
+        let loads = reports.clone().flat_map(|report| &report.loads);
+        let ops_per_s: f64 = loads.map(|load| f64::from(load.latest_ops_per_s)).sum();
+        let behind = reports.filter(|report| report.behind).count();
+        Self {
+            writers: ops_per_s / f64::from(writer_load.get()),
+            is_lagging: behind * 3 > owners.len() && !map.is_failing_over(),
+        }
+    }
+}
+
+/// How many writers the cluster should have. It rises within seconds, and falls within minutes.
+///
+/// Times are readings of the coordinator's own clock. A new coordinator starts from the number of
+/// writers that it finds.
+#[derive(Clone, Debug)]
+pub struct WriterCount {
+    wanted: usize,
+    /// Since when the demand has been above `wanted`, and the lowest that it has been since.
+    above: Option<(Duration, f64)>,
+    /// Since when fewer writers would have done, and the highest that the demand has been since.
+    below: Option<(Duration, f64)>,
+    lagging_since: Option<Duration>,
+    /// The demand has proved to understate the work, so no writer is removed before this.
+    keep_until: Duration,
+}
+
+impl WriterCount {
+    pub fn new(writers: usize) -> Self {
+        let wanted = writers.max(FEWEST_WRITERS);
+        Self { wanted, above: None, below: None, lagging_since: None, keep_until: Duration::ZERO }
+    }
+
+    pub fn wanted(&self) -> usize {
+        self.wanted
+    }
+
+    /// Takes in one measurement. The count is never raised above the number of `nodes`.
+    pub fn update(&mut self, now: Duration, demand: Demand, nodes: usize) {
+        let load = demand.writers;
+        let (since, lowest) = self.above.unwrap_or((now, load));
+        self.above = (load > self.wanted as f64).then_some((since, lowest.min(load)));
+        let (since, highest) = self.below.unwrap_or((now, load));
+        let has_spare = writers_for(load) < self.wanted && !demand.is_lagging;
+        self.below = has_spare.then_some((since, highest.max(load)));
+        self.lagging_since = demand.is_lagging.then(|| self.lagging_since.unwrap_or(now));
+
+        let most = nodes.max(self.wanted);
+        if let Some((_, lowest)) = self.above.filter(|&(since, _)| now - since >= ADD_WRITERS_AFTER)
+        {
+            self.set(writers_for(lowest).min(most));
+        } else if self.lagging_since.is_some_and(|since| now - since >= ADD_WRITERS_AFTER_LAG) {
+            self.keep_until = now + KEEP_WRITERS_AFTER_LAG;
+            self.set((self.wanted * 3).div_ceil(2).min(most));
+        } else if let Some((since, highest)) = self.below
+            && now - since >= REMOVE_WRITERS_AFTER
+            && now >= self.keep_until
+        {
+            // At most half go at once, in case the demand understates the work.
+            self.set(writers_for(highest).max(self.wanted.div_ceil(2)));
+        }
+    }
+
+    fn set(&mut self, wanted: usize) {
+        *self = Self { keep_until: self.keep_until, ..Self::new(wanted) };
+    }
+}
+
+fn writers_for(load: f64) -> usize {
+    ((load * HEADROOM).ceil() as usize).max(FEWEST_WRITERS)
+}
+
+/// How many writers there will be once the planned moves are done.
+pub fn count(map: &ClusterMap) -> usize {
+    hashes_held(map).len()
+}
+
+/// The `fit` nodes that should own shards, if there are to be `count` writers.
+///
+/// A writer that is unfit keeps its place until it is sealed and recovered. Otherwise one late
+/// heartbeat would move shards to a standby, and the next would move them back.
+pub fn choose(map: &ClusterMap, fit: &BTreeSet<NodeEpoch>, count: usize) -> BTreeSet<NodeEpoch> {
+    &spread_over_zones(map, &(fit | &map.owners()), count) & fit
+}
+
+/// The `fit` nodes that should take the shards of a writer that fails or leaves.
+///
+/// The other writers do, if two thirds of the `count` are left: relays have links to them already,
+/// and each has only a few streams to load. A standby gets its part later, by planned moves.
+pub fn successors(
+    map: &ClusterMap,
+    fit: &BTreeSet<NodeEpoch>,
+    count: usize,
+) -> BTreeSet<NodeEpoch> {
+    let writers = hashes_held(map).into_keys();
+    let left = BTreeSet::from_iter(writers.filter(|&it| fit.contains(&it) && map.takes_shards(it)));
+    if left.len() >= count - count / 3 { left } else { spread_over_zones(map, fit, count) }
+}
+
+/// Takes `count` of the `candidates`, from each zone in turn, and within a zone those with the most
+/// shards first. So the choice stays the same while shards move to carry it out.
+pub fn spread_over_zones(
+    map: &ClusterMap,
+    candidates: &BTreeSet<NodeEpoch>,
+    count: usize,
+) -> BTreeSet<NodeEpoch> {
+    let held = hashes_held(map);
+    let has_weight = |node: &&NodeEpoch| map.members.get(node).is_some_and(|it| it.weight > 0);
+    let mut ranked = Vec::from_iter(candidates.iter().filter(has_weight).copied());
+    ranked.sort_by_cached_key(|&node| (Reverse(held.get(&node)), rendezvous_score(node, 0)));
+    let mut taken_from = BTreeMap::<&str, usize>::new();
+    let mut by_round = Vec::from_iter(ranked.into_iter().map(|node| {
+        let round = taken_from.entry(&map.members[&node].zone).or_default();
+        *round += 1;
+        (*round, node)
+    }));
+    by_round.sort_by_key(|&(round, _)| round);
+    by_round.into_iter().take(count).map(|(_, node)| node).collect()
+}
+
+/// How many hashes each writer will own once the planned moves are done. Pinned shards are left out,
+/// so that pinning one to a standby does not draw others there.
+fn hashes_held(map: &ClusterMap) -> BTreeMap<NodeEpoch, u128> {
+    let mut held = BTreeMap::new();
+    for shard in map.shards().iter().filter(|shard| shard.pin.is_none()) {
+        if let Some(node) = shard.destination() {
+            let hashes = u128::from(shard.range.last.0 - shard.range.start.0) + 1;
+            *held.entry(node).or_default() += hashes;
+        }
+    }
+    held
+}
