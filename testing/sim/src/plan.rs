@@ -1,6 +1,7 @@
 //! What a seed decides before it begins. Each turns some faults off and others far up, since a mix
 //! of everything at once lets no single one go deep.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use freshet_node::{NodeConfig, Tuning};
@@ -208,6 +209,7 @@ impl Plan {
 
     pub fn config(&self, machine: usize) -> NodeConfig {
         let mut config = self.config.clone();
+        config.zone = format!("zone {}", machine % 3);
         if machine == self.joiner() {
             // The late joiner is a stranger: it may only relay, and its log has a window of its own.
             config.weight = dice::pick(&[0, 1, 3]);
@@ -264,6 +266,7 @@ fn config() -> NodeConfig {
             lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),
             snapshot_every: dice::scale(2..100),
         },
+        writer_load: NonZero::new(dice::pick(&[0, 2, 20, 32_000])),
         ..NodeConfig::default()
     }
 }

@@ -21,7 +21,20 @@ struct Scene {
 
 impl Scene {
     fn of(weights: &[u16]) -> Self {
-        let fleet = Fleet::of(weights.iter().copied());
+        Self::from(Fleet::of(weights.iter().copied()))
+    }
+
+    /// Of 24 nodes, of which three are writers. Returns the writers and the standbys too.
+    fn with_standbys() -> (Self, Vec<u64>, Vec<u64>) {
+        let mut fleet = Fleet { writers: Some(3), ..Fleet::default() };
+        fleet.join([1; 24]);
+        fleet.settle();
+        let (writers, standbys) =
+            (1..=24).partition(|&it| fleet.map.owners().contains(&NodeEpoch(it)));
+        (Self::from(fleet), writers, standbys)
+    }
+
+    fn from(fleet: Fleet) -> Self {
         let observer = Observer { node: NodeEpoch(1), in_contact: LONG, ..Observer::default() };
         Self { heartbeats: fleet.heartbeats(), map: fleet.map, observer }
     }
@@ -235,4 +248,22 @@ fn a_stuck_log_is_a_cause_only_while_the_others_move() {
     assert_eq!(scene.suspects(), [(2, SealCause::Stalled)]);
     scene.node(3).report.log_lag = Duration::from_secs(2);
     assert_eq!((scene.suspects(), scene.unfit()), (vec![], vec![]));
+}
+
+#[test]
+fn standbys_that_are_cut_off_get_no_writer_sealed() {
+    let (mut scene, writers, standbys) = Scene::with_standbys();
+    let zone = &standbys[..8];
+    zone.iter().for_each(|&standby| scene.cannot_reach(standby, writers[0]));
+    assert_eq!((scene.suspects(), scene.unfit()), (vec![], zone.to_vec()));
+}
+
+#[test]
+fn writers_that_most_nodes_cannot_reach_are_sealed_even_if_they_reach_each_other() {
+    let (mut scene, writers, standbys) = Scene::with_standbys();
+    for &standby in &standbys[..16] {
+        writers.iter().for_each(|&writer| scene.cannot_reach(standby, writer));
+    }
+    assert_eq!(scene.unfit(), writers);
+    assert!(matches!(scene.suspects()[..], [(_, SealCause::Isolated)]));
 }

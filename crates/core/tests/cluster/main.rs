@@ -5,3 +5,4 @@ mod failure_detector;
 mod fleet;
 mod placement;
 mod quarantine;
+mod writers;

@@ -31,6 +31,7 @@ mod tenants;
 mod ttl;
 mod wal_damage;
 mod wiretap;
+mod writers;
 
 use std::time::Duration;
 

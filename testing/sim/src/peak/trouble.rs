@@ -5,6 +5,7 @@
 //! healthy node may have been sealed.
 
 use std::collections::VecDeque;
+use std::num::NonZero;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use crate::{demands, nemesis};
 /// The load for each machine, and the store's bandwidth for each.
 const REQUESTS_PER_S: u64 = 120;
 pub(super) const STORE_BYTES_PER_S: u64 = 400_000;
+/// The default of `--writer-load` for one thread, scaled down as the cores are.
+const WRITER_LOAD: u32 = 160;
 /// The share of the cores' time that the load must take, or the seed would prove little.
 const UTILISATION: Range<f64> = 0.5..0.8;
 
@@ -42,6 +45,7 @@ const HIGHEST_P99: Duration = Duration::from_secs(1);
 /// The server's default settings, with sizes scaled down as far as the cores are.
 pub fn plan(trouble: Trouble) -> Plan {
     let mut config = NodeConfig { memory_bytes: 64 << 20, ..NodeConfig::default() };
+    config.writer_load = NonZero::new(WRITER_LOAD);
     config.tuning.carry_bytes /= 100;
     config.tuning.checkpoint_bytes /= 100;
     config.tuning.lowest_tier_bytes /= 100;

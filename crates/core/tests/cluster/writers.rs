@@ -1,0 +1,132 @@
+//! How many nodes own shards, and which.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::writers::{self, Demand, WriterCount};
+use freshet_core::cluster::{Command, Member};
+
+use crate::fleet::{Fleet, member};
+
+/// A [`WriterCount`] in a cluster of 80 nodes, which is told the demand once a second.
+struct Scaler {
+    count: WriterCount,
+    now: Duration,
+}
+
+impl Scaler {
+    fn new(writers: usize) -> Self {
+        Self { count: WriterCount::new(writers), now: Duration::ZERO }
+    }
+
+    /// Keeps up the demand for so many seconds, and returns the count after that.
+    fn run(&mut self, seconds: u64, writers: f64, is_lagging: bool) -> usize {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            self.count.update(self.now, Demand { writers, is_lagging }, 80);
+        }
+        self.count.wanted()
+    }
+}
+
+#[test]
+fn a_load_that_triples_is_followed_in_seconds_and_a_burst_is_not() {
+    let mut scaler = Scaler::new(3);
+    assert_eq!(scaler.run(2, 30.0, false), 3);
+    assert_eq!(scaler.run(10, 2.7, false), 3);
+    assert_eq!(scaler.run(4, 8.0, false), 9);
+    assert_eq!(scaler.run(4, 500.0, false), 80);
+}
+
+#[test]
+fn a_load_that_wavers_around_a_threshold_changes_the_count_once() {
+    let mut scaler = Scaler::new(8);
+    for seconds in [5, 50, 500, 5000] {
+        assert_eq!(scaler.run(seconds, 8.1, false), 9);
+        assert_eq!(scaler.run(seconds, 7.6, false), 9);
+    }
+}
+
+#[test]
+fn writers_are_removed_after_minutes_and_by_halves() {
+    let mut scaler = Scaler::new(20);
+    assert_eq!(scaler.run(100, 0.0, false), 20);
+    assert_eq!(scaler.run(30, 0.0, false), 10);
+    assert_eq!(scaler.run(1000, 0.0, false), 3);
+}
+
+#[test]
+fn writers_that_lag_get_help_whatever_their_load_and_keep_it_for_an_hour() {
+    let mut scaler = Scaler::new(4);
+    assert_eq!(scaler.run(9, 1.0, true), 4);
+    assert_eq!(scaler.run(2, 1.0, true), 6);
+    assert_eq!(scaler.run(3500, 1.0, false), 6);
+    assert_eq!(scaler.run(200, 1.0, false), 3);
+}
+
+/// Twelve nodes at rest, of which 1 to 4 are in zone `a`, 5 to 8 in `b`, and 9 to 12 in `c`.
+fn three_zones(writers: usize) -> Fleet {
+    let mut fleet = Fleet { writers: Some(writers), ..Fleet::default() };
+    for zone in ["a", "b", "c"].into_iter().flat_map(|zone| [zone; 4]) {
+        fleet.map.apply(Command::Join(Member { zone: zone.into(), ..member(1) }));
+    }
+    fleet.settle();
+    fleet
+}
+
+fn zones(fleet: &Fleet, nodes: &BTreeSet<NodeEpoch>) -> String {
+    nodes.iter().map(|node| fleet.map.members[node].zone.as_str()).collect()
+}
+
+#[test]
+fn writers_are_spread_over_the_zones_and_stay_as_their_number_changes() {
+    let mut fleet = three_zones(3);
+    let first = fleet.map.owners();
+    assert_eq!(zones(&fleet, &first), "abc");
+
+    fleet.writers = Some(6);
+    let moved = fleet.settle();
+    let more = fleet.map.owners();
+    assert_eq!(zones(&fleet, &more), "aabbcc");
+    assert!(first.is_subset(&more) && moved < 0.55, "{moved} of the hashes moved");
+
+    fleet.writers = Some(3);
+    let moved = fleet.settle();
+    assert_eq!(zones(&fleet, &fleet.map.owners()), "abc");
+    assert!(fleet.map.owners().is_subset(&more) && moved < 0.55, "{moved} of the hashes moved");
+}
+
+#[test]
+fn a_writer_that_is_unfit_for_a_moment_is_not_replaced() {
+    let fleet = three_zones(3);
+    let mut others = fleet.map.owners();
+    let mut fit = fleet.fit();
+    fit.remove(&others.pop_first().unwrap());
+    assert_eq!(writers::choose(&fleet.map, &fit, 3), others);
+}
+
+#[test]
+fn a_failed_writers_shards_go_to_the_other_writers_unless_too_few_are_left() {
+    let fleet = three_zones(6);
+    let mut left = fleet.map.owners();
+    let mut fit = fleet.fit();
+    for _ in 0..2 {
+        fit.remove(&left.pop_first().unwrap());
+        assert_eq!(writers::successors(&fleet.map, &fit, 6), left);
+    }
+    fit.remove(&left.pop_first().unwrap());
+    let successors = writers::successors(&fleet.map, &fit, 6);
+    assert!(left.is_subset(&successors));
+    assert_eq!(zones(&fleet, &successors), "aabbcc");
+}
+
+#[test]
+fn a_writer_that_drains_is_replaced_from_its_zone() {
+    let mut fleet = three_zones(3);
+    let node = *fleet.map.owners().first().unwrap();
+    fleet.map.apply(Command::SetWeight { node, weight: 0 });
+    let moved = fleet.settle();
+    assert!(!fleet.map.owners().contains(&node) && moved < 0.45);
+    assert_eq!(zones(&fleet, &fleet.map.owners()), "abc");
+}

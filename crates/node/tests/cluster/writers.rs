@@ -1,0 +1,78 @@
+//! Only as many nodes own shards as the load needs.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use freshet_core::Bodies;
+use freshet_core::stream::{Append, Op};
+use freshet_host::Event;
+use freshet_node::Node;
+use futures::future::join_all;
+
+use crate::rig::{Rig, create, name};
+
+const STREAMS: usize = 200;
+
+/// A rig whose writers should each take ten requests a second.
+fn rig() -> Rig {
+    let mut rig = Rig::new();
+    rig.config.writer_load = NonZero::new(10);
+    rig
+}
+
+fn count_writers(node: &Node) -> usize {
+    node.map().owners().len()
+}
+
+/// Appends to one stream after another, at a steady rate. Returns the longest that any took.
+async fn load(rig: &Rig, node: &Node, per_s: u32, seconds: u32) -> Duration {
+    let appends = (0..per_s * seconds).map(async |nth| {
+        rig.host.sleep(Duration::from_secs(1) * nth / per_s).await;
+        let sent = rig.host.now();
+        let append = Append { bodies: Bodies::one(b"x").unwrap(), ..Append::default() };
+        node.call(name(nth as usize % STREAMS), Op::Append(append)).await.unwrap();
+        rig.host.now() - sent
+    });
+    join_all(appends).await.into_iter().max().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
+    let rig = rig();
+    let nodes = rig.start(12).await;
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    load(&rig, &nodes[11], 20, 10).await;
+    assert_eq!(count_writers(&nodes[0]), 3);
+
+    let longest = load(&rig, &nodes[11], 60, 15).await;
+    assert!(longest < Duration::from_secs(2), "an append took {longest:?}");
+    let writers = nodes[0].map().owners();
+    assert!((6..=8).contains(&writers.len()), "{writers:?}");
+    load(&rig, &nodes[11], 60, 30).await;
+    assert_eq!(nodes[0].map().owners(), writers);
+
+    rig.host.sleep(Duration::from_secs(260)).await;
+    assert_eq!(count_writers(&nodes[0]), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_replaces_a_writer_that_dies() {
+    let rig = rig();
+    let mut nodes = rig.start(6).await;
+    let writer = *nodes[0].map().owners().first().unwrap();
+    nodes.retain(|node| node.epoch() != Some(writer));
+    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
+    rig.until("balance", async || nodes.iter().all(Node::is_balanced)).await;
+    assert_eq!(count_writers(&nodes[0]), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_all_comes_back_with_the_writers_that_it_had() {
+    let mut rig = Rig::new();
+    drop(rig.start(9).await);
+    rig.config.writer_load = NonZero::new(10);
+    let released = rig.host.count(Event::ShardReleased);
+    let nodes = rig.start(20).await;
+    assert_eq!(count_writers(&nodes[0]), 9);
+    assert_eq!(rig.host.count(Event::ShardReleased), released, "shards moved twice");
+}
