@@ -33,16 +33,22 @@ pub struct Demand {
 }
 
 impl Demand {
-    pub fn measure(map: &ClusterMap, heartbeats: &Heartbeats, writer_load: NonZero<u32>) -> Self {
+    /// `None` while some shard has no measured load, as just after a split or a move.
+    pub fn measure(
+        map: &ClusterMap,
+        heartbeats: &Heartbeats,
+        writer_load: NonZero<u32>,
+    ) -> Option<Self> {
         let owners = map.owners();
         let reports = owners.iter().filter_map(|node| Some(&heartbeats.get(node)?.report));
         let loads = reports.clone().flat_map(|report| &report.loads);
-        let ops_per_s: f64 = loads.map(|load| f64::from(load.latest_ops_per_s)).sum();
+        let ops_per_s: f64 = loads.clone().map(|load| f64::from(load.latest_ops_per_s)).sum();
         let behind = reports.filter(|report| report.behind).count();
-        Self {
+        let owned = map.shards().iter().filter(|shard| shard.owner().is_some());
+        (loads.count() == owned.count()).then(|| Self {
             writers: ops_per_s / f64::from(writer_load.get()),
             is_lagging: behind * 3 > owners.len() && !map.is_failing_over(),
-        }
+        })
     }
 }
 

@@ -72,7 +72,8 @@ impl Coordinator {
     fn follow_load(&self, map: &ClusterMap, writers: &mut WriterCount, pause: &mut BalancePause) {
         let Some(writer_load) = self.context.config.writer_load else { return };
         let now = self.context.host.now();
-        let demand = Demand::measure(map, &self.failure_detector.heartbeats(), writer_load);
+        let heartbeats = self.failure_detector.heartbeats();
+        let Some(demand) = Demand::measure(map, &heartbeats, writer_load) else { return };
         let nodes = map.live().filter(|(_, member)| member.weight > 0).count();
         let from = writers.wanted();
         writers.update(now.0, demand, nodes);

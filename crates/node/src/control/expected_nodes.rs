@@ -40,6 +40,11 @@ impl ExpectedNodes {
         expected_nodes(size.nodes, now - size.failing_over_since.unwrap_or(now))
     }
 
+    /// The size of the cluster before the failover, or now if there is none.
+    pub fn nodes(&self) -> usize {
+        self.0.lock().nodes
+    }
+
     /// The number of writers before the failover, or now if there is none.
     pub fn writers(&self) -> usize {
         self.0.lock().writers

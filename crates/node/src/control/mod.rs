@@ -110,7 +110,8 @@ impl Controller {
         let uptime = self.context.host.now() - self.started_at;
         let map = self.context.map();
         let heartbeats = self.heartbeats();
-        let expected = expected_nodes(cluster_size(&map, &heartbeats), uptime);
+        let size = cluster_size(&map, &heartbeats).max(self.expected_nodes.nodes());
+        let expected = expected_nodes(size, uptime);
         expected > 1 && count_heartbeating(&map, &heartbeats) < expected
     }
 

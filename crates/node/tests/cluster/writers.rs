@@ -13,10 +13,10 @@ use crate::rig::{Rig, create, name};
 
 const STREAMS: usize = 200;
 
-/// A rig whose writers should each take ten requests a second.
+/// A rig whose writers should each take a hundred requests a second.
 fn rig() -> Rig {
     let mut rig = Rig::new();
-    rig.config.writer_load = NonZero::new(10);
+    rig.config.writer_load = NonZero::new(100);
     rig
 }
 
@@ -41,14 +41,14 @@ async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
     let rig = rig();
     let nodes = rig.start(12).await;
     join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
-    load(&rig, &nodes[11], 20, 10).await;
+    load(&rig, &nodes[11], 200, 10).await;
     assert_eq!(count_writers(&nodes[0]), 3);
 
-    let longest = load(&rig, &nodes[11], 60, 15).await;
+    let longest = load(&rig, &nodes[11], 600, 15).await;
     assert!(longest < Duration::from_secs(2), "an append took {longest:?}");
     let writers = nodes[0].map().owners();
     assert!((6..=8).contains(&writers.len()), "{writers:?}");
-    load(&rig, &nodes[11], 60, 30).await;
+    load(&rig, &nodes[11], 600, 30).await;
     assert_eq!(nodes[0].map().owners(), writers);
 
     rig.host.sleep(Duration::from_secs(260)).await;
@@ -70,7 +70,7 @@ async fn a_standby_replaces_a_writer_that_dies() {
 async fn a_restart_of_all_comes_back_with_the_writers_that_it_had() {
     let mut rig = Rig::new();
     drop(rig.start(9).await);
-    rig.config.writer_load = NonZero::new(10);
+    rig.config.writer_load = NonZero::new(100);
     let released = rig.host.count(Event::ShardReleased);
     let nodes = rig.start(20).await;
     assert_eq!(count_writers(&nodes[0]), 9);
