@@ -82,25 +82,24 @@ impl WriterCount {
     pub fn update(&mut self, now: Duration, demand: Demand, nodes: usize) {
         let load = demand.writers;
         let (since, lowest) = self.above.unwrap_or((now, load));
-        self.above = (load > self.wanted as f64).then_some((since, lowest.min(load)));
+        self.above = (writers_for(load, nodes) > self.wanted).then_some((since, lowest.min(load)));
         let (since, highest) = self.below.unwrap_or((now, load));
-        let has_spare = writers_for(load) < self.wanted && !demand.is_lagging;
+        let has_spare = writers_for(load * HEADROOM, nodes) < self.wanted && !demand.is_lagging;
         self.below = has_spare.then_some((since, highest.max(load)));
         self.lagging_since = demand.is_lagging.then(|| self.lagging_since.unwrap_or(now));
 
-        let most = nodes.max(self.wanted);
         if let Some((_, lowest)) = self.above.filter(|&(since, _)| now - since >= ADD_WRITERS_AFTER)
         {
-            self.set(writers_for(lowest).min(most));
+            self.set(writers_for(lowest * HEADROOM, nodes).max(self.wanted));
         } else if self.lagging_since.is_some_and(|since| now - since >= ADD_WRITERS_AFTER_LAG) {
             self.keep_until = now + KEEP_WRITERS_AFTER_LAG;
-            self.set((self.wanted * 3).div_ceil(2).min(most));
+            self.set((self.wanted * 3).div_ceil(2).min(nodes).max(self.wanted));
         } else if let Some((since, highest)) = self.below
             && now - since >= REMOVE_WRITERS_AFTER
             && now >= self.keep_until
         {
             // At most half go at once, in case the demand understates the work.
-            self.set(writers_for(highest).max(self.wanted.div_ceil(2)));
+            self.set(writers_for(highest * HEADROOM, nodes).max(self.wanted.div_ceil(2)));
         }
     }
 
@@ -109,8 +108,11 @@ impl WriterCount {
     }
 }
 
-fn writers_for(load: f64) -> usize {
-    ((load * HEADROOM).ceil() as usize).max(FEWEST_WRITERS)
+/// The writers that `load` needs, of so many `nodes`. If that is over half of them the cluster is busy,
+/// and all are used: a standby would save little, and leave the load uneven.
+fn writers_for(load: f64, nodes: usize) -> usize {
+    let needed = if load * 2.0 > nodes as f64 { nodes } else { load.ceil() as usize };
+    needed.max(FEWEST_WRITERS)
 }
 
 /// How many writers there will be once the planned moves are done.

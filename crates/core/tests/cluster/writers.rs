@@ -36,7 +36,7 @@ fn a_load_that_triples_is_followed_in_seconds_and_a_burst_is_not() {
     assert_eq!(scaler.run(2, 30.0, false), 3);
     assert_eq!(scaler.run(10, 2.7, false), 3);
     assert_eq!(scaler.run(4, 8.0, false), 9);
-    assert_eq!(scaler.run(4, 500.0, false), 80);
+    assert_eq!(scaler.run(4, 41.0, false), 80);
 }
 
 #[test]

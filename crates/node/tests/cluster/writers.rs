@@ -39,7 +39,7 @@ async fn load(rig: &Rig, node: &Node, per_s: u32, seconds: u32) -> Duration {
 #[tokio::test(start_paused = true)]
 async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
     let rig = rig();
-    let nodes = rig.start(12).await;
+    let nodes = rig.start(16).await;
     join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
     load(&rig, &nodes[11], 200, 10).await;
     assert_eq!(count_writers(&nodes[0]), 3);
