@@ -76,6 +76,10 @@ pub const SEAL_RATE_WINDOW: Duration = Duration::from_secs(5);
 /// present take all shards, so that appends resume even if the others never return.
 pub const RESTARTS_EXPECTED_WITHIN: Duration = Duration::from_secs(5);
 
+/// That wait ends early when no node has joined for this long. Machines that restart together join
+/// close together, so the others are probably not coming.
+pub const NEXT_RESTART_EXPECTED_WITHIN: Duration = Duration::from_secs(3);
+
 /// How long each node in turn has to claim a recovery: just enough for the others to hear of a claim.
 pub const fn recovery_claim_turn(nodes: usize) -> Duration {
     heartbeat_interval(nodes).saturating_mul(3)

@@ -18,7 +18,7 @@ const MAX_PLANS: usize = 2048;
 
 /// In a mass failure, the command that gives owners to the free shards. If there are none yet, the
 /// command that announces new owners for the shards of the sealed nodes. Standbys take the place of
-/// lost writers at once, until there are `writers` again.
+/// lost writers at once, up to so many `writers` in all.
 pub(super) fn place_after_mass_failure(
     map: &ClusterMap,
     heartbeats: &Heartbeats,

@@ -18,6 +18,10 @@ use super::failure_detector::{COORDINATOR_CANDIDATES, FailureDetector};
 use crate::context::NodeContext;
 use crate::timing::control::BACKUP_COORDINATOR_DELAY;
 
+/// A mass failure's shards are spread over this many times the usual number of writers, since their
+/// new owners have cold caches and a backlog. The balancer gathers them again once that is over.
+const MASS_FAILURE_SPREAD: usize = 2;
+
 /// Every node has one, which is idle unless the node is the coordinator or one of its backups.
 pub(super) struct Coordinator {
     pub context: Arc<NodeContext>,
@@ -40,7 +44,7 @@ impl Coordinator {
             let map = context.map_watcher.wait_for(|map| map.coordinator() == Some(self.own)).await;
             self.save_map_if_due(&map, &mut last_saved).await;
             let writers =
-                writers.get_or_insert_with(|| WriterCount::new(self.writers_before(&map)));
+                writers.get_or_insert_with(|| WriterCount::new(self.expected_nodes.writers()));
             self.follow_load(&map, writers, &mut pause);
             if let Some(command) = self.next_placement(&map, writers.wanted(), &mut pause) {
                 context.metadata.propose_and_wait(&command).await;
@@ -61,11 +65,6 @@ impl Coordinator {
             self.context.host.note(Event::SnapshotSaved);
             *last_saved = map.position;
         }
-    }
-
-    /// The number of writers that the cluster has, or had before the failover that is under way.
-    fn writers_before(&self, map: &ClusterMap) -> usize {
-        self.expected_nodes.writers().max(map.owners().len())
     }
 
     /// Adjusts the number of writers to the load.
@@ -107,9 +106,9 @@ impl Coordinator {
 
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
-        let before = self.expected_nodes.writers();
-        let expected = self.expected_nodes.at(self.context.host.now()).min(before);
-        let writers = self.context.config.writers(before);
+        let wanted = self.expected_nodes.writers() * MASS_FAILURE_SPREAD;
+        let expected = self.expected_nodes.at(self.context.host.now()).min(wanted);
+        let writers = self.context.config.writers(wanted);
         balancer::place_after_mass_failure(map, &heartbeats, writers, expected)
     }
 

@@ -3,41 +3,50 @@
 //! After a mass failure that includes nodes that are still restarting. The estimate starts from the
 //! cluster's size before the failure, and [falls with time](expected_nodes).
 
+use freshet_core::NodeEpoch;
 use freshet_core::cluster::failover::expected_nodes;
 use freshet_core::cluster::failure_detector::cluster_size;
 use freshet_core::cluster::{ClusterMap, Heartbeats};
+use freshet_core::timing::NEXT_RESTART_EXPECTED_WITHIN;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
 #[derive(Default)]
 pub(super) struct ExpectedNodes(Mutex<ClusterSize>);
 
-/// During a failover, each count is the highest since it began.
+/// During a failover, these stay as they were before it, or as they were first seen.
 #[derive(Default)]
 struct ClusterSize {
     nodes: usize,
     /// How many of the nodes own shards.
     writers: usize,
     failing_over_since: Option<Instant>,
+    /// The youngest member, and when it was first seen.
+    last_join: (NodeEpoch, Instant),
 }
 
 impl ExpectedNodes {
     pub fn observe(&self, map: &ClusterMap, heartbeats: &Heartbeats, now: Instant) {
-        let nodes = cluster_size(map, heartbeats);
-        let writers = map.owners().len();
         let mut size = self.0.lock();
-        if map.is_failing_over() {
-            size.nodes = size.nodes.max(nodes);
-            size.writers = size.writers.max(writers);
-            size.failing_over_since.get_or_insert(now);
-        } else {
-            *size = ClusterSize { nodes, writers, failing_over_since: None };
+        let is_failing_over = map.is_failing_over();
+        if !is_failing_over || size.nodes == 0 {
+            size.nodes = cluster_size(map, heartbeats);
+            size.writers = map.owners().len();
         }
+        if let Some(&youngest) = map.members.keys().next_back().filter(|&&it| it > size.last_join.0)
+        {
+            size.last_join = (youngest, now);
+        }
+        size.failing_over_since = is_failing_over.then(|| size.failing_over_since.unwrap_or(now));
     }
 
     pub fn at(&self, now: Instant) -> usize {
         let size = self.0.lock();
-        expected_nodes(size.nodes, now - size.failing_over_since.unwrap_or(now))
+        let failure = size.failing_over_since.unwrap_or(now);
+        if now - failure.max(size.last_join.1) >= NEXT_RESTART_EXPECTED_WITHIN {
+            return 1;
+        }
+        expected_nodes(size.nodes, now - failure)
     }
 
     /// The size of the cluster before the failover, or now if there is none.
