@@ -10,13 +10,17 @@ import { openPage, photograph, program, scratch, start, until } from "./rig.js";
 
 const ATTACK = `<img src=x onerror="alert(1)"><script>alert(2)</script>`;
 
+// Four nodes: a standby, and then three writers.
 async function startCluster(t) {
   const state = `${scratch()}/state.json`;
   const flags = ["--nodes=4", `--state=${state}`, `--logs=${dirname(state)}`, "--", "--threads=2"];
   // Once a node has been killed, the lab ends by printing every log.
   start(t, program("freshet-lab"), ["up", ...flags], { stdio: "ignore" });
   await until(() => existsSync(state));
-  return JSON.parse(readFileSync(state)).nodes;
+  const { nodes } = JSON.parse(readFileSync(state));
+  const members = (await (await fetch(`${nodes[0].admin_url}/cluster`)).json()).nodes;
+  const shardsOf = (node) => members.find((member) => member.url === node.url).shards;
+  return nodes.toSorted((one, other) => shardsOf(one) - shardsOf(other));
 }
 
 async function send(node, method, name, type, body) {
@@ -55,8 +59,8 @@ test("the console", async (t) => {
     // A third of the load comes to this node, and the store takes 30 ms at least.
     await until(async () => Math.abs((await legend("Appends")) - 1000) < 200);
     await until(async () => (await legend("p50")) >= 30 && (await legend("WAL PUT p99")) >= 100);
-    // Fifty PUTs a second cost $650 a month.
-    await until(async () => Math.abs((await legend("The cluster's WALs")) - 4 * 650) < 400);
+    // Fifty PUTs a second cost $650 a month, and the standby makes none.
+    await until(async () => Math.abs((await legend("The cluster's WALs")) - 3 * 650) < 300);
     await until(async () => Math.abs((await legend("This node in all")) - 650) < 150);
     await until(async () => (await page.locator("figure path[d*=L]").count()) === 9);
   });

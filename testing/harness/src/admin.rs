@@ -89,7 +89,7 @@ impl Admin {
     }
 }
 
-/// Checks that the nodes who gave `views` agree that they, and no others, share all shards fairly.
+/// Checks that the nodes who gave `views` agree that only they are live, and that no shard will move.
 pub fn ensure_balanced(views: &[ClusterView]) -> Result<()> {
     let serving: BTreeSet<_> = views.iter().map(|view| view.node_epoch).collect();
     for view in views {

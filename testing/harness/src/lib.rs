@@ -23,7 +23,7 @@ pub mod wait;
 
 pub use admin::{Admin, ClusterView, NodeView, ShardView};
 pub use cluster::inspect::{Gauges, Verification};
-pub use cluster::{Cluster, ClusterOptions};
+pub use cluster::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER};
 pub use cores::{Cores, Pinning};
 pub use network::{Direction, Link};
 pub use silence::{Silence, SilentHost};

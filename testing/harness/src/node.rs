@@ -27,6 +27,7 @@ pub struct Node {
     proxies: Option<Proxies>,
     sql: SocketAddr,
     store: SocketAddr,
+    zone: usize,
     log: PathBuf,
 }
 
@@ -51,6 +52,7 @@ impl Node {
         sql: SocketAddr,
         store: SocketAddr,
         network: Option<&Network>,
+        zone: usize,
         log: PathBuf,
     ) -> Result<Self> {
         let (client_port, admin_port, peer_port) = (Port::claim()?, Port::claim()?, Port::claim()?);
@@ -66,6 +68,7 @@ impl Node {
             proxies,
             sql,
             store,
+            zone,
             log,
         })
     }
@@ -76,6 +79,10 @@ impl Node {
 
     pub fn address(&self) -> SocketAddr {
         self.client_port.address()
+    }
+
+    pub fn zone(&self) -> usize {
+        self.zone
     }
 
     /// Started, and not ended by the lab.
@@ -107,6 +114,8 @@ impl Node {
             .args(&recipe.flags)
             .without_env("AWS_")
             .envs(fake_s3::client_env(self.store))
+            // Not a flag, so that a `--zone` in the recipe overrides it, and older servers still start.
+            .envs([("FRESHET_ZONE", format!("zone-{}", self.zone))])
             .spawn(dir.path(), &self.log)?;
         self.pid = process.pid();
         self.life = Some(Life { process, paused: false, peer_proxy, _dir: dir });

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use freshet_harness::procfs::peak_resident_bytes;
-use freshet_harness::{Cluster, ClusterOptions, Postgres, Silence, SilentHost};
+use freshet_harness::{
+    Cluster, ClusterOptions, EVERY_NODE_A_WRITER, Postgres, Silence, SilentHost,
+};
 use futures::future::try_join_all;
 use reqwest::{Client, Method, StatusCode};
 use tempfile::TempDir;
@@ -73,7 +75,8 @@ async fn a_killed_nodes_streams_come_back_after_a_failover_from_a_silent_primary
 async fn one_node_recovers_every_log_of_an_outage_within_its_memory() -> Result<()> {
     const NODES: usize = 7;
     const MEMORY_BYTES: u64 = 256 << 20;
-    let node_flags = vec![format!("--memory={MEMORY_BYTES}"), "--threads=2".to_owned()];
+    let node_flags = [&format!("--memory={MEMORY_BYTES}"), "--threads=2", EVERY_NODE_A_WRITER];
+    let node_flags = node_flags.map(str::to_owned).to_vec();
     let options = ClusterOptions { nodes: NODES, node_flags, ..ClusterOptions::default() };
     let mut cluster = Cluster::start(options).await?;
     cluster.wait_balanced().await?;

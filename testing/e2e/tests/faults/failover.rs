@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use freshet_harness::{Cluster, ClusterOptions, StoreChoice};
+use freshet_harness::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER, StoreChoice};
 use freshet_load::{Load, Plan, Setback, Tally};
 
 const HANDOFF_LIMIT: Duration = Duration::from_secs(10);
@@ -21,7 +21,11 @@ struct Scene {
 
 impl Scene {
     async fn start(store: StoreChoice) -> Result<Self> {
-        let mut cluster = Cluster::start(ClusterOptions { store, ..Default::default() }).await?;
+        Self::start_with(ClusterOptions { store, ..Default::default() }).await
+    }
+
+    async fn start_with(options: ClusterOptions) -> Result<Self> {
+        let mut cluster = Cluster::start(options).await?;
         cluster.wait_balanced().await?;
         let appends_per_s = APPENDS_PER_S as f64;
         let plan =
@@ -96,7 +100,10 @@ async fn killing_every_node_loses_nothing(store: StoreChoice) -> Result<()> {
 }
 
 async fn clients_see_no_error_when_a_node_joins(store: StoreChoice) -> Result<()> {
-    let mut scene = Scene::start(store).await?;
+    // Otherwise the newcomer would be a standby, and no shard would move.
+    let node_flags = vec![EVERY_NODE_A_WRITER.to_owned()];
+    let mut scene =
+        Scene::start_with(ClusterOptions { store, node_flags, ..Default::default() }).await?;
     let newcomer = scene.cluster.add_nodes(1).await?.start;
     scene.load.route_to(&scene.cluster.state().urls())?;
     scene.cluster.wait_balanced().await?;

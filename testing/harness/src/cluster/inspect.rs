@@ -5,6 +5,7 @@ use freshet_fake_s3 as fake_s3;
 use serde::Deserialize;
 
 use super::Cluster;
+use crate::admin::NodeView;
 
 /// A part of a node's answer to `/stats`.
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -48,6 +49,35 @@ impl Cluster {
     pub fn log_of(&self, node: usize) -> Result<String> {
         let log = std::fs::read(self.logs.file(&format!("node-{node}")))?;
         Ok(String::from_utf8_lossy(&log).into_owned())
+    }
+
+    pub fn nodes_in_zone(&self, zone: usize) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| self.nodes[node].zone() == zone).collect()
+    }
+
+    /// The nodes that own shards, oldest first.
+    pub async fn writers(&self) -> Result<Vec<usize>> {
+        self.live_members(|member| member.shards > 0).await
+    }
+
+    /// `preferred` if it owns shards, or else the next node that does.
+    pub async fn writer_from(&self, preferred: usize) -> Result<usize> {
+        let writers = self.writers().await?.into_iter();
+        writers.min_by_key(|&node| (node < preferred, node)).context("no node owns shards")
+    }
+
+    /// The oldest live node.
+    pub async fn coordinator(&self) -> Result<usize> {
+        self.live_members(|_| true).await?.first().copied().context("no node is live")
+    }
+
+    /// The nodes that are live and `is_wanted`, oldest first, as a node that is well sees them.
+    async fn live_members(&self, is_wanted: fn(&NodeView) -> bool) -> Result<Vec<usize>> {
+        let view = self.view(self.well_nodes().next().context("no node is well")?).await?;
+        let urls = self.state().urls();
+        let members = view.nodes.iter().filter(|member| !member.sealed && is_wanted(member));
+        let number = |member: &NodeView| urls.iter().position(|url| *url == member.url);
+        members.map(|member| number(member).context("a member is not of this cluster")).collect()
     }
 
     /// The node that owns a stream, as the first node that is awake sees it.

@@ -25,6 +25,11 @@ use crate::state::State;
 use crate::store_server::{StoreChoice, StoreServer};
 use crate::wait::Patience;
 
+/// The nodes are dealt out to this many zones, in turn.
+const ZONES: usize = 3;
+/// The flag for a cluster in which every node owns shards, however light the load is.
+pub const EVERY_NODE_A_WRITER: &str = "--writer-load=0";
+
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     pub nodes: usize,
@@ -191,14 +196,12 @@ impl Cluster {
         Ok(added)
     }
 
-    /// Waits until the nodes that are neither down, paused nor cut share all shards fairly.
+    /// Waits until all shards are shared fairly among writers that are neither down, paused nor cut.
     pub async fn wait_balanced(&mut self) -> Result<()> {
         let patience = Patience::new();
         loop {
             self.ensure_no_crash()?;
-            let is_cut = |node| self.network.as_ref().is_some_and(|network| network.is_cut(node));
-            let well = (0..self.nodes.len()).filter(|&n| self.nodes[n].is_awake() && !is_cut(n));
-            let views = try_join_all(well.map(|node| self.view(node))).await;
+            let views = try_join_all(self.well_nodes().map(|node| self.view(node))).await;
             match views.and_then(|views| admin::ensure_balanced(&views)) {
                 Ok(()) => return Ok(()),
                 Err(why) => patience.pause(why).await.context("the cluster is not balanced")?,
@@ -236,10 +239,18 @@ impl Cluster {
         self.logs.keep()
     }
 
+    /// The nodes that are neither down, paused nor cut.
+    fn well_nodes(&self) -> impl Iterator<Item = usize> {
+        let is_cut = |node| self.network.as_ref().is_some_and(|network| network.is_cut(node));
+        (0..self.nodes.len()).filter(move |&node| self.nodes[node].is_awake() && !is_cut(node))
+    }
+
     fn spawn_new_node(&mut self) -> Result<()> {
         let number = self.nodes.len();
         let log = self.logs.file(&format!("node-{number}"));
-        let node = Node::new(self.sql.address(), self.store.address(), self.network.as_ref(), log)?;
+        let network = self.network.as_ref();
+        let node =
+            Node::new(self.sql.address(), self.store.address(), network, number % ZONES, log)?;
         if let Some(balancer) = &self.balancer {
             balancer.add(node.address());
         }

@@ -8,7 +8,7 @@ use clap::ValueEnum;
 pub enum Size {
     /// Few streams and short faults, as in the tests.
     Small,
-    /// Up to 500,000 streams on a node.
+    /// Up to 500,000 streams for each node.
     Full,
 }
 

@@ -103,7 +103,7 @@ impl Trial {
         self.cluster.wait_balanced().await
     }
 
-    /// Restarts, resumes and reconnects every node that is hurt, and waits until all share the work.
+    /// Restarts, resumes and reconnects every node that is hurt, and waits until no shard moves.
     pub async fn mend(&mut self) -> Result<()> {
         self.revive().await?;
         self.cluster.wait_balanced().await

@@ -1,5 +1,6 @@
 //! `bench scale`: very many light nodes on one PostgreSQL behind PgBouncer. They start together,
-//! balance, rest, serve a light load, and then a tenth of them are killed at once.
+//! balance, rest, serve a light load, and then a tenth of them are killed at once, with at least a
+//! tenth of the writers.
 
 mod roll_call;
 mod usage;
@@ -10,7 +11,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use freshet_harness::{Cluster, ClusterOptions, ClusterView};
 use freshet_load::{Load, Plan};
-use rand::seq::index::sample;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -60,6 +61,15 @@ pub async fn run(options: ScaleOptions) -> anyhow::Result<()> {
     cluster.stop().await
 }
 
+/// A tenth of the `writers`, and as many of the other nodes as make a tenth of all.
+fn draw_a_tenth(nodes: usize, writers: &[usize]) -> Vec<usize> {
+    let rng = &mut rand::rng();
+    let mut victims = Vec::from_iter(writers.sample(rng, writers.len().div_ceil(10)).copied());
+    let others = (0..nodes).filter(|node| !victims.contains(node));
+    victims.extend(others.sample(rng, nodes.div_ceil(10) - victims.len()));
+    victims
+}
+
 struct Drill<'a> {
     options: &'a ScaleOptions,
     cluster: &'a mut Cluster,
@@ -81,7 +91,8 @@ impl Drill<'_> {
         load.measure();
         self.note(usage::over(self.cluster, "loaded", duration).await?);
 
-        let victims = sample(&mut rand::rng(), nodes, nodes.div_ceil(10)).into_vec();
+        let writers = self.cluster.writers().await?;
+        let victims = draw_a_tenth(nodes, &writers);
         let survivors = Vec::from_iter(everyone.into_iter().filter(|n| !victims.contains(n)));
         let urls_of = |nodes: &[usize]| Vec::from_iter(nodes.iter().map(|&n| urls[n].clone()));
         let roll_call = RollCall::enrol(&urls_of(&victims), urls_of(&survivors)).await?;
@@ -93,6 +104,8 @@ impl Drill<'_> {
         load.route_to(&urls_of(&survivors))?;
         self.note(figures([
             ("nodes_lost", json!(victims.len())),
+            ("writers", json!(writers.len())),
+            ("writers_lost", json!(victims.iter().filter(|node| writers.contains(node)).count())),
             ("shards_lost", json!(back.len())),
             ("median_shard_back_s", json!(back[back.len() / 2].as_secs_f64())),
             ("last_shard_back_s", json!(back[back.len() - 1].as_secs_f64())),
@@ -113,7 +126,7 @@ impl Drill<'_> {
         Ok(())
     }
 
-    /// Starts all of the nodes at once, and waits for them to share the shards.
+    /// Starts all of the nodes at once, and waits until no shard moves.
     async fn gather(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
         let begun = Instant::now();
         self.cluster.add_nodes(nodes.len()).await?;
@@ -122,13 +135,13 @@ impl Drill<'_> {
             ("join_s", json!(begun.elapsed().as_secs_f64())),
         ]));
         let view = self.balance(nodes).await?;
-        let shards = view.nodes.iter().map(|node| node.shards);
+        let shards = view.nodes.iter().map(|node| node.shards).filter(|&shards| shards > 0);
         self.note(figures([
             ("balance_s", json!(begun.elapsed().as_secs_f64())),
             ("commands", json!(view.position)),
             ("shards", json!(view.shards.len())),
-            ("fewest_shards_per_node", json!(shards.clone().min())),
-            ("most_shards_per_node", json!(shards.max())),
+            ("fewest_shards_per_writer", json!(shards.clone().min())),
+            ("most_shards_per_writer", json!(shards.max())),
         ]));
         Ok(())
     }

@@ -58,15 +58,9 @@ impl Stage {
         let cores_per_node = (allowed.count() as f64 / 2.0 / nodes as f64).min(1.0);
         let other_cores = pinning.as_ref().map_or(allowed, |pinning| pinning.others.clone());
 
-        let usual_flags = ["--threads=1", size.pick("--memory=1GiB", "--memory=4GiB")];
-        let is_overridden = |flag: &&str| {
-            let (name, _) = flag.split_once('=').expect("a flag with its value");
-            options.node_flags.iter().any(|own| own.starts_with(name))
-        };
-        let usual_flags = usual_flags.into_iter().filter(|flag| !is_overridden(flag));
         let cluster = ClusterOptions {
             nodes,
-            node_flags: usual_flags.map(str::to_owned).chain(options.node_flags.clone()).collect(),
+            node_flags: options.node_flags.clone(),
             server: options.server.clone(),
             tenants: TENANTS,
             nice_nodes: !is_to_pin,
@@ -87,7 +81,7 @@ impl Stage {
             ..Plan::for_nodes(nodes)
         };
         let idle_streams = options.idle_streams_per_node.unwrap_or(size.pick(10_000, 1_000_000));
-        Ok(Self {
+        let mut stage = Self {
             name: name.to_owned(),
             size,
             clients: options.clients,
@@ -96,7 +90,18 @@ impl Stage {
             idle_streams: idle_streams * nodes as u64,
             cores_per_node,
             other_cores,
-        })
+        };
+        stage.set_default_flag("--threads=1");
+        stage.set_default_flag(size.pick("--memory=1GiB", "--memory=4GiB"));
+        Ok(stage)
+    }
+
+    /// Gives every node a `--name=value`, unless the user has given it a value already.
+    pub fn set_default_flag(&mut self, flag: &str) {
+        let (name, _) = flag.split_once('=').expect("a flag with its value");
+        if !self.cluster.node_flags.iter().any(|given| given.starts_with(name)) {
+            self.cluster.node_flags.push(flag.to_owned());
+        }
     }
 
     /// Runs a scenario. Its load, the store and the database stay off the pinned nodes' cores.

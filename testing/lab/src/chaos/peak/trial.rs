@@ -156,6 +156,7 @@ impl Trial {
             self.load.set_rate(self.load.rate() * rate_factor(cpu, least).min(LARGEST_RAISE));
         }
         self.note("appends_per_s", self.load.rate());
+        self.note("writers", self.cluster.writers().await?.len() as f64);
         let (mut runs, shards) = (0, self.cluster.view(0).await?.shards.len());
         for node in 0..self.cluster.state().nodes.len() {
             runs += self.cluster.gauges(node).await?.runs;
@@ -209,7 +210,11 @@ impl Trial {
         });
     }
 
+    /// Fails unless a writer is among the `nodes`, since no stream would miss a standby.
     pub async fn hurt(&mut self, nodes: &[usize], harm: Harm) -> Result<()> {
+        let writers = self.cluster.writers().await?;
+        let hits_a_writer = nodes.iter().any(|node| writers.contains(node));
+        ensure!(hits_a_writer, "none of {nodes:?} is among the writers, {writers:?}");
         self.harms.extend(nodes.iter().map(|&node| (node, (harm, SystemTime::now()))));
         match harm {
             Harm::Kill => self.cluster.kill_together(nodes).await,

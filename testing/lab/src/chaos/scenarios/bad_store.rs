@@ -54,7 +54,9 @@ pub async fn take_away(trial: &mut Trial, time: Duration) -> Result<()> {
 
 /// Harms objects while no node runs, so that no cache can hide it.
 async fn damage(trial: &mut Trial) -> Result<()> {
-    let (store, epochs) = (trial.store(), [trial.epoch_of(0).await?, trial.epoch_of(1).await?]);
+    let store = trial.store();
+    let writers = trial.cluster.writers().await?;
+    let epochs = [trial.epoch_of(writers[0]).await?, trial.epoch_of(writers[1]).await?];
     trial.excuse();
     trial.phase("objects are lost, and stored bits flip");
     trial.hurt_all(Harm::Kill).await?;

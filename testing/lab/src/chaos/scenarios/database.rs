@@ -34,7 +34,7 @@ pub async fn take_away(trial: &mut Trial, time: Duration) -> Result<()> {
 
 pub async fn stale(trial: &mut Trial) -> Result<()> {
     let old = trial.cluster.sql().backup().await?;
-    nodes::restart(trial, 0).await?;
+    nodes::restart(trial, trial.cluster.writer_from(0).await?).await?;
 
     // The nodes are held still only so that there is a latest state to come back to.
     trial.excuse();

@@ -1,5 +1,6 @@
 //! Nodes that die, pause, leave and are cut off.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -55,9 +56,12 @@ pub async fn partition(trial: &mut Trial) -> Result<()> {
 }
 
 pub async fn mass_failure(trial: &mut Trial) -> Result<()> {
-    // The first nodes are the oldest, so the coordinator is among them.
+    let writers = trial.cluster.writers().await?;
+    let mut victims = BTreeSet::from_iter(writers.into_iter().take(trial.nodes().len() / 2));
+    // The coordinator is the oldest node, so it is among them already unless it is a standby.
+    victims.insert(trial.cluster.coordinator().await?);
     trial.phase("kill half of the nodes");
-    for node in 0..trial.nodes().len() / 2 {
+    for node in victims {
         trial.hurt(node, Harm::Kill).await?;
     }
     trial.endure(LASTING).await?;

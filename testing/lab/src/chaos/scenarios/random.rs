@@ -29,7 +29,7 @@ impl Random {
         let end = Instant::now() + self.duration.unwrap_or(trial.size.seconds(60, 300));
         let dice = &mut Dice::seed_from_u64(self.seed);
         while Instant::now() < end {
-            let node = dice.random_range(trial.nodes());
+            let node = trial.cluster.writer_from(dice.random_range(trial.nodes())).await?;
             // From too short to be noticed, to too long to be waited out.
             let time = Duration::from_millis(dice.random_range(15..115_u64).pow(2));
             match dice.random_range(0..20) {
@@ -52,6 +52,7 @@ impl Random {
 const STOPS: [Harm; 2] = [Harm::Kill, Harm::Pause];
 
 /// One node or two, the second while the first is being recovered, and maybe on an ailing store.
+/// At least one of them is a writer.
 async fn hurt_nodes(trial: &mut Trial, dice: &mut Dice, time: Duration) -> Result<()> {
     if dice.random_bool(0.4) {
         let (name, conditions) = any(dice, &bad_store::ailments(trial.size));
@@ -60,7 +61,11 @@ async fn hurt_nodes(trial: &mut Trial, dice: &mut Dice, time: Duration) -> Resul
         sleep(Duration::from_secs(2)).await;
     }
     let count = if dice.random_bool(0.3) { 2 } else { 1 };
-    let victims = trial.nodes().sample(dice, count);
+    let mut victims = trial.nodes().sample(dice, count);
+    let writer = trial.cluster.writer_from(victims[0]).await?;
+    if !victims.contains(&writer) {
+        victims[0] = writer;
+    }
     let harms = Vec::from_iter(victims.into_iter().map(|node| (node, any_harm(dice))));
     trial.phase(format!("{harms:?} for {time:.1?}").to_lowercase());
     for (node, harm) in harms {

@@ -30,7 +30,7 @@ const EASED_RECOVERY_LIMIT: Duration = Duration::from_secs(30);
 pub enum FailureVariant {
     /// At 65% of the nodes' CPU: a kill and return, a pause and a cut, in turn.
     Busy,
-    /// At 50%: a third of the nodes are killed at once, and return.
+    /// At 50%: the third of the nodes that are in one zone are killed at once, and return.
     ThirdLost,
     /// The faults of `busy` at 85%, where the survivors fall behind.
     NearlyFull,
@@ -81,14 +81,13 @@ impl FailureVariant {
     async fn play(self, trial: &mut Trial, is_retry_storm: bool) -> Result<()> {
         calibrate(trial, self.cpu()).await?;
         trial.be_quiet().await?;
-        let (size, nodes) = (trial.size, trial.cluster.state().nodes.len());
-        let third = Vec::from_iter(0..(nodes / 3).max(1));
+        let size = trial.size;
         let faults = match self {
-            Self::ThirdLost => vec![("kill a third", third, Harm::Kill, size.seconds(4, 15))],
+            Self::ThirdLost => vec![("kill a third", Harm::Kill, size.seconds(4, 15))],
             Self::Busy | Self::NearlyFull => vec![
-                ("kill -9", vec![0], Harm::Kill, size.seconds(3, 15)),
-                ("pause", vec![1 % nodes], Harm::Pause, size.seconds(6, 20)),
-                ("cut", vec![2 % nodes], Harm::Cut, size.seconds(6, 15)),
+                ("kill -9", Harm::Kill, size.seconds(3, 15)),
+                ("pause", Harm::Pause, size.seconds(6, 20)),
+                ("cut", Harm::Cut, size.seconds(6, 15)),
             ],
         };
         let recovery_limit = |trial: &Trial| match self {
@@ -100,8 +99,12 @@ impl FailureVariant {
         if is_retry_storm && size == Size::Full {
             trial.expect_refusals();
         }
-        for (name, victims, harm, time) in faults {
+        for (turn, (name, harm, time)) in faults.into_iter().enumerate() {
             trial.phase(name).await;
+            let victims = match self {
+                Self::ThirdLost => trial.cluster.nodes_in_zone(0),
+                Self::Busy | Self::NearlyFull => vec![trial.cluster.writer_from(turn).await?],
+            };
             trial.hurt(&victims, harm).await?;
             trial.run_phase_for(time).await?;
             trial.recover_within(recovery_limit, Trial::mend).await?;

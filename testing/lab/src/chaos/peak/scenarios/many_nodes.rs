@@ -21,7 +21,7 @@ const BACK_WITHIN_S: f64 = 15.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum ManyNodesVariant {
-    /// A third of the nodes fall silent to their peers and clients alike, and return.
+    /// One zone of three falls silent to its peers and clients alike, and returns.
     ZoneLost,
     /// All nodes are killed at once, and start again over 4 s.
     RestartAll,
@@ -70,7 +70,7 @@ impl ManyNodesVariant {
         match self {
             Self::ZoneLost => {
                 trial.phase("zone lost").await;
-                trial.hurt(&Vec::from_iter((0..nodes).step_by(3)), Harm::Pause).await?;
+                trial.hurt(&trial.cluster.nodes_in_zone(0), Harm::Pause).await?;
                 trial.run_phase_for(size.seconds(5, 20)).await?;
                 trial.phase("zone back").await;
                 trial.mend().await?;

@@ -1,11 +1,13 @@
 //! `resize`: a cluster grows tenfold and shrinks again, while its clients notice next to nothing.
 //!
 //! One machine has no core for each of 80 nodes, so they are not pinned and the load is light. What
-//! remains is the cost of joins, splits, moves and the compactions that follow.
+//! remains is the cost of joins, splits, moves and the compactions that follow. So light a load
+//! would stay on three writers, so every node is made one.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use freshet_harness::EVERY_NODE_A_WRITER;
 use tokio::time::timeout;
 
 use crate::chaos::Size;
@@ -30,6 +32,7 @@ pub async fn run(mut stage: Stage) -> Result<PeakReport> {
     stage.load.streams = stage.size.pick(1_000, 5_000) * nodes;
     stage.load.tailers = stage.size.pick(100, 500) * nodes;
     stage.load.workers = 2;
+    stage.set_default_flag(EVERY_NODE_A_WRITER);
     let mut trial = Trial::start(stage).await?;
     let outcome = play(&mut trial).await;
     let judge = async |report: &mut PeakReport| {

@@ -21,8 +21,8 @@ const COMPRESSED_RECORD_BYTES: f64 = 58.0;
 /// about that rate, before any compaction.
 const NARROW: f64 = 4.0;
 const TOO_NARROW: f64 = 1.0;
-/// Under a third of what a node's log sends by default.
-const LOG_PUTS_PER_NODE: u32 = 15;
+/// Under a third of what a writer's log sends by default.
+const LOG_PUTS_PER_WRITER: u32 = 15;
 
 const P99_OVER_BARE_PUT_LIMIT: f64 = 2.0;
 const ATTEMPTS_OVER_ALLOWED_LIMIT: f64 = 1.2;
@@ -175,7 +175,7 @@ async fn narrow(trial: &mut Trial, times_the_records: f64, time: Duration) -> Re
 /// Returns the log's attempts, as a multiple of those allowed.
 async fn throttle(trial: &mut Trial) -> Result<f64> {
     let control = control(trial)?;
-    let allowed = LOG_PUTS_PER_NODE * trial.cluster.state().nodes.len() as u32;
+    let allowed = LOG_PUTS_PER_WRITER * trial.cluster.writers().await?.len() as u32;
     run_short_of(trial, Limits { prefix_writes_per_s: Some(allowed), ..Limits::default() }).await?;
     let (before, began) = (control.stats().await?.prefixes["log/"].put, Instant::now());
     trial.run_phase_for(trial.size.seconds(3, 30)).await?;
@@ -219,12 +219,13 @@ async fn fail_over(trial: &mut Trial) -> Result<()> {
     Ok(())
 }
 
-/// The node with nearest to an even share of the shards. A failover takes longer the more streams
+/// The writer with nearest to an even share of the shards. A failover takes longer the more streams
 /// must be loaded, so only those of such nodes can be compared.
 async fn average_owner(trial: &Trial) -> Result<usize> {
-    let nodes = 0..trial.cluster.state().nodes.len();
-    let gauges = try_join_all(nodes.clone().map(|node| trial.cluster.gauges(node))).await?;
+    let writers = trial.cluster.writers().await?;
+    let gauges = try_join_all(writers.iter().map(|&node| trial.cluster.gauges(node))).await?;
     let total: u64 = gauges.iter().map(|gauges| gauges.shards).sum();
-    let distance = |&node: &usize| (gauges[node].shards * gauges.len() as u64).abs_diff(total);
-    nodes.min_by_key(distance).context("the cluster has no nodes")
+    let distances = gauges.iter().map(|it| (it.shards * gauges.len() as u64).abs_diff(total));
+    let (_, nearest) = distances.zip(writers).min().context("no node owns shards")?;
+    Ok(nearest)
 }
