@@ -54,7 +54,7 @@ async def observe(out):
         assert not steady.wait(), "the load process failed"
         recorder.claim("no node exited by itself", [node.poll() for node in cluster.nodes.values()], [None] * len(NODES))
         await upheaval.inflict(upheaval.kill_all)
-        recorder.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
+        recorder.claim("every node is ready and every zone has a writer again within 60 s", await until(cluster.whole, 60))
         await asyncio.gather(load.read_back(out, cluster.ports, recorder), *(workload.conclude() for workload in workloads))
         recorder.claim("freshet verify finds the bucket sound", await cluster.verify(), 0)
         recorder.claim("no token is in a log", ["eyJ" in log for log in cluster.logs()], [False] * len(NODES))

@@ -34,7 +34,9 @@ class Upheaval:
         ]
 
     async def inflict(self, fault):
-        nodes, t0 = random.sample(NODES, len(NODES)), now()
+        """A fault is aimed at the first of the nodes that it is given, so those with shards come first."""
+        shards = await self.cluster.shards(asking=random.choice(NODES))
+        nodes, t0 = sorted(random.sample(NODES, len(NODES)), key=lambda node: not shards[node]), now()
         await fault(*nodes)
         self.cluster.order(cut=[])
         self.note("fault", name=fault.__name__, node=nodes[0], t0=t0)

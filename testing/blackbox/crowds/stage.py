@@ -40,7 +40,7 @@ async def observe(out):
         assert not await asyncio.to_thread(steady.wait), "the load process failed"
         recorder.claim("no node exited by itself", [node.poll() for node in cluster.nodes.values()], [None] * len(NODES))
         await upheaval.inflict(upheaval.kill_all)
-        recorder.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
+        recorder.claim("every node is ready and every zone has a writer again within 60 s", await until(cluster.whole, 60))
         await asyncio.gather(*(writer.conclude() for writer in writers), readers.conclude(upheaval))
         await load.read_back_and_verify(cluster, recorder)
 

@@ -43,11 +43,14 @@ class Faults:
         cluster, self.name = self.cluster, fault.__name__
         if self.name in self.NEED_REST:
             self.claim("the shards first come to rest within 60 s", await until(cluster.at_rest, 60))
+        if fault == self.kill_coordinator:
+            await cluster.make_writer(await cluster.coordinator())
         owners = await cluster.owners(self.streams)
         busiest = Counter(node for node, _ in owners.values())
         nodes = sorted(NODES, key=lambda node: -busiest[node])[:count]
         if fault == self.kill_coordinator:
             nodes = [await cluster.coordinator()]
+        self.claim("it is aimed at a writer", busiest[nodes[0]] > 0)
         print(f"{self.name} {nodes}", flush=True)
         self.marks, t0 = [len(log) for log in cluster.logs()], now()
         await fault(*nodes)
@@ -58,7 +61,7 @@ class Faults:
         harmed = [] if self.name in self.HARM_NOBODY else nodes
         owned = {stream: epoch for stream, (node, epoch) in owners.items() if node in harmed}
         self.recorder.note("fault", name=self.name, nodes=harmed, owned=owned, t0=t0, mended=mended)
-        self.claim("every node is ready and has shards again within 60 s", await until(cluster.whole, 60))
+        self.claim("every node is ready and every zone has a writer again within 60 s", await until(cluster.whole, 60))
         await asyncio.sleep(3)
         for line in logged:
             self.claim(f"the log says `{line}`", line in self.logged())

@@ -1,4 +1,4 @@
-"""Four nodes, each of which reaches the database, the store and its peers through links of its own."""
+"""Four nodes in three zones, each of which reaches the database, the store and its peers through links of its own."""
 
 import asyncio
 import json
@@ -7,6 +7,7 @@ import random
 import socket
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -14,6 +15,7 @@ from rig.command import BINARIES, freshet
 from rig.wire import call, until
 
 NODES = range(4)
+ZONES = "abca"  # The loads are light, so one node of the first zone is a standby.
 HERE = Path(__file__).parent
 # Small enough that streams leave memory and get objects of their own within one run.
 FLAGS = "--threads 2 --memory 1GiB --idle-after 5s --stream-object-size 32KiB".split()
@@ -113,7 +115,7 @@ class Cluster:
         }
         flags = [f"--{flag}=127.0.0.1:{port}" for flag, port in addresses.items()]
         with open(self.out / f"node{node}.log", "a") as log:
-            self.nodes[node] = self.freshet("serve", node, *self.flags, *flags, stdout=log, **places)
+            self.nodes[node] = self.freshet("serve", node, *self.flags, *flags, f"--zone={ZONES[node]}", stdout=log, **places)
         self.order(open=route, pids=[process.pid for process in self.nodes.values()])
 
     def kill(self, *nodes):
@@ -143,17 +145,38 @@ class Cluster:
     async def ready(self, node):
         return (await self.admin(node, "/ready")).status == 200
 
-    async def shards_of(self, node, asking):
+    async def shards(self, asking):
+        """How many shards each live node has."""
         answer = await self.admin(asking, "/cluster")
         members = answer.json()["nodes"] if answer.status == 200 else []
-        return sum(m["shards"] for m in members if m["url"].endswith(f":{self.ports[node]}") and not m["sealed"])
+        shards = Counter()
+        for member in members:
+            if not member["sealed"]:
+                shards[self.ports.index(urlsplit(member["url"]).port)] += member["shards"]
+        return shards
+
+    async def shards_of(self, node, asking):
+        return (await self.shards(asking))[node]
+
+    async def make_writer(self, node):
+        """A zone's writer keeps its place, so the others of the zone are drained for a moment."""
+        for other in NODES:
+            if other != node and ZONES[other] == ZONES[node]:
+                await self.operate("drain", self.urls([self.ports[other]]))
+                await until(self.at_rest, 60)
+                await self.operate("weigh", self.urls([self.ports[other]]), 1)
 
     async def coordinator(self):
         oldest = min((await self.admin(0, "/cluster")).json()["nodes"], key=lambda member: member["epoch"])
         return self.ports.index(urlsplit(oldest["url"]).port)
 
     async def whole(self):
-        return all([await self.ready(node) and await self.shards_of(node, node) for node in self.nodes])
+        """Whether every node is ready, and sees itself as live and a writer in every zone."""
+        async def is_well(node):
+            shards = await self.shards(asking=node)
+            return node in shards and {ZONES[writer] for writer in +shards} == {ZONES[each] for each in self.nodes}
+
+        return all([await self.ready(node) and await is_well(node) for node in self.nodes])
 
     async def at_rest(self):
         """Whether it calls itself balanced, and no shard has moved for a few seconds."""
