@@ -103,7 +103,7 @@ groups:
         annotations:
           summary: Checkpoints on {{ $labels.instance }} are behind. When this pool is full, appends get 429.
       - alert: FreshetMergesBehind
-        expr: freshet_runs / freshet_shards > 60
+        expr: freshet_runs / (freshet_shards > 0) > 60
         for: 30m
         labels: {severity: ticket}
         annotations:

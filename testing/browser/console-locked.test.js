@@ -36,7 +36,7 @@ test("the console asks for a token, and shows only what that token may read", as
 
   const token = mint("--admin --read mine/");
   await signIn(token);
-  await page.getByText("Serving").waitFor();
+  await page.locator("#nodes").getByText("Writer").waitFor();
   await page.locator("#listing-note").getByText("use a token that may").waitFor();
   await page.getByLabel("Prefix").fill("mine/");
   await page.locator("#streams").getByText("mine/diary").click();

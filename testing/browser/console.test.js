@@ -56,6 +56,9 @@ test("the console", async (t) => {
 
   await t.test("charts the load, its latency and its cost", async () => {
     await until(async () => (await page.locator("#nodes tr").count()) === 4);
+    const standby = page.locator("#nodes tr", { hasText: nodes[0].url });
+    assert.match(await standby.textContent(), /zone-0Standby/);
+    assert.equal(await page.locator("#total-writers").textContent(), "3");
     // A third of the load comes to this node, and the store takes 30 ms at least.
     await until(async () => Math.abs((await legend("Appends")) - 1000) < 200);
     await until(async () => (await legend("p50")) >= 30 && (await legend("WAL PUT p99")) >= 100);

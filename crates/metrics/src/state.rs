@@ -3,7 +3,7 @@
 use freshet_core::cluster::{ClusterMap, Ownership};
 use freshet_host::{Event, Host};
 use freshet_node::{Gauges, Node};
-use prometheus::{Gauge, GaugeVec, IntCounterVec, Opts, Registry};
+use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Opts, Registry};
 
 use crate::common::VALID_METRIC;
 
@@ -16,6 +16,7 @@ pub fn of(node: Option<&Node>) -> Registry {
     registry.gauge("ready", "Whether the node has joined and is not draining.", is_ready.into());
     if let Some(node) = node {
         let gauges = node.gauges();
+        registry.role(node.zone(), &gauges);
         registry.work(&gauges);
         registry.memory(&gauges);
         registry.cluster(&node.map());
@@ -27,6 +28,16 @@ pub fn of(node: Option<&Node>) -> Registry {
 struct GaugeRegistry(Registry);
 
 impl GaugeRegistry {
+    fn role(&self, zone: &str, now: &Gauges) {
+        self.gauges("zone_info", "Always 1, labelled with this node's zone.", "zone", &[(zone, 1)]);
+        let help = "Whether this node owns shards, and so writes a WAL. If not, it only relays.";
+        self.gauge("writer", help, (now.shards > 0).into());
+        let help = "Bytes, both ways, on the links that this node has opened to other zones.";
+        let bytes = IntCounter::new("cross_zone_bytes_total", help).expect(VALID_METRIC);
+        bytes.inc_by(now.cross_zone_bytes);
+        self.0.register(Box::new(bytes)).expect(VALID_METRIC);
+    }
+
     fn work(&self, now: &Gauges) {
         let count = |name, help, count: usize| self.gauge(name, help, count as f64);
         count("shards", "Shards that this node owns.", now.shards);
@@ -71,6 +82,8 @@ impl GaugeRegistry {
         let live = map.live().count();
         let nodes = [("live", live), ("sealed", map.members.len() - live)];
         self.gauges("cluster_nodes", "Nodes in this node's map.", "state", &nodes);
+        let writers = map.owners().into_iter().filter(|&node| map.is_live(node)).count();
+        self.gauge("cluster_writers", "Live nodes that own shards.", writers as f64);
         let mut shards = [("served", 0), ("ownerless", 0), ("stopped", 0), ("quarantined", 0)];
         for shard in map.shards() {
             match shard.ownership {

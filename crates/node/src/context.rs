@@ -1,6 +1,7 @@
 //! The services that every part of a node shares, for as long as the process lives.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use freshet_admission::Admission;
 use freshet_core::cluster::ClusterMap;
@@ -39,6 +40,9 @@ pub(crate) struct NodeContext {
     pub rollback_check: Arc<RollbackCheck>,
     pub claims: Arc<BucketClaims>,
     pub bucket_check: BucketCheck,
+    /// The bytes sent and received on the links that this node has dialled to other zones. Only the
+    /// dialling end counts, so the sum over all nodes has each byte once.
+    pub cross_zone_bytes: AtomicU64,
 }
 
 impl NodeContext {
@@ -88,6 +92,7 @@ impl NodeContext {
             rollback_check,
             claims,
             bucket_check,
+            cross_zone_bytes: AtomicU64::new(0),
         }))
     }
 

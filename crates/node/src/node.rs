@@ -1,6 +1,7 @@
 //! [`Node`], the handle through which the HTTP server, the tests and the simulation use a node.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_admission::{Admission, Tenant, TenantKey};
@@ -71,6 +72,8 @@ pub struct Gauges {
     pub checkpoint_lag_s: f64,
     pub store_silence_s: f64,
     pub database_silence_s: f64,
+    /// The bytes, both ways, on this node's links to owners in other zones, since it started.
+    pub cross_zone_bytes: u64,
 }
 
 impl Node {
@@ -185,6 +188,11 @@ impl Node {
         self.supervisor.controller().is_some_and(|controller| controller.is_balanced())
     }
 
+    /// This node's zone. It is empty if none was named.
+    pub fn zone(&self) -> &str {
+        &self.supervisor.context.config.zone
+    }
+
     pub fn gauges(&self) -> Gauges {
         let Supervisor { context, relay, .. } = &*self.supervisor;
         let mut gauges = Gauges {
@@ -195,6 +203,7 @@ impl Node {
             waiting_limit_bytes: context.admission.requests.memory().limit(),
             store_silence_s: context.bucket.stalled().as_secs_f64(),
             database_silence_s: self.database_silence().as_secs_f64(),
+            cross_zone_bytes: context.cross_zone_bytes.load(Relaxed),
             ..Gauges::default()
         };
         if let Some(owner) = self.supervisor.owner() {

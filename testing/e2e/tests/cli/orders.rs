@@ -9,6 +9,18 @@ async fn shards(shell: &Shell) -> Vec<Value> {
 }
 
 #[tokio::test]
+async fn the_status_shows_a_writer_in_each_zone_and_a_standby() {
+    let (cluster, shell) = start(4).await;
+    let status = shell.text("cluster status").await;
+    let rows = status.lines().skip(1).take(4).map(|row| Vec::from_iter(row.split_whitespace()));
+    let mut roles = Vec::from_iter(rows.map(|row| format!("{} {}", row[2], row[6])));
+    roles.sort();
+    assert_eq!(roles, ["zone-0 standby", "zone-0 writer", "zone-1 writer", "zone-2 writer"]);
+    assert!(status.contains("4 nodes, 3 writers, "), "{status}");
+    cluster.stop().await.unwrap();
+}
+
+#[tokio::test]
 async fn moved_shards_stay_against_all_balance_until_they_are_unpinned() {
     let (mut cluster, shell) = start(3).await;
     let node = cluster.view(2).await.unwrap().node_epoch.unwrap();
@@ -45,7 +57,7 @@ async fn a_drained_node_only_relays_until_it_is_weighed_again() {
     shell.text(&format!("cluster drain {drained}")).await;
     let status = shell.text("cluster status").await;
     let row = status.lines().find(|line| line.contains(drained)).unwrap();
-    assert!(row.split_whitespace().skip(2).eq(["0", "0", "0", "drained"]), "{status}");
+    assert!(row.split_whitespace().skip(3).eq(["0", "0", "0", "drained"]), "{status}");
     assert_eq!(Shell::at(&nodes[..1]).text("read a/b?c").await, "kept\n");
     shell.refuses(&format!("cluster drain {other}"), 4, "no other node").await;
     shell.refuses(&format!("cluster move s --to {drained}"), 4, "takes no shards").await;

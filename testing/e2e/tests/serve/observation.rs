@@ -65,6 +65,28 @@ async fn metrics_count_each_request_and_a_failover_and_name_no_stream() {
 }
 
 #[tokio::test]
+async fn relayed_bytes_are_counted_both_ways_but_only_between_zones() {
+    const RECORD_BYTES: usize = 100_000;
+    for (node_flags, crossings) in [(vec![], 2), (vec!["--zone=only".to_owned()], 0)] {
+        let options = ClusterOptions { nodes: 2, node_flags, ..ClusterOptions::default() };
+        let mut cluster = Cluster::start(options).await.unwrap();
+        cluster.wait_balanced().await.unwrap();
+        let nodes = cluster.state().nodes;
+        let relay = &nodes[1 - cluster.owner("s").await.unwrap()];
+        let stream = Stream::new(&relay.url, "s", Version::Http1);
+        let record = String::from_iter((0..RECORD_BYTES).map(|_| rand::random_range('a'..='z')));
+        stream.put(&format!("\"{record}\"")).expect(201).await;
+        stream.get("").expect(200).await;
+
+        let metrics = scrape(&nodes[0].admin_url).await + &scrape(&nodes[1].admin_url).await;
+        let bytes = sum(&metrics, "freshet_cross_zone_bytes_total");
+        assert_eq!(bytes as usize / RECORD_BYTES, crossings, "{bytes} bytes");
+        assert_eq!(sum(&metrics, "freshet_writer "), 2.0);
+        cluster.stop().await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn every_series_that_an_alert_names_exists() {
     let node = Solo::start().await;
     node.stream("s", Version::Http1).put("1").expect(201).await;

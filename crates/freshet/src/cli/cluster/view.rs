@@ -35,6 +35,7 @@ struct QuarantineStatus {
 pub struct MemberStatus {
     pub epoch: u64,
     pub url: String,
+    zone: String,
     pub weight: u16,
     pub shards: u64,
     sealed: bool,
@@ -107,29 +108,35 @@ impl ClusterStatus {
         stopped.chain(self.quarantined.iter().map(|it| it.job.clone())).collect()
     }
 
-    fn row(&self, node: &MemberStatus) -> [String; 6] {
+    fn row(&self, node: &MemberStatus) -> [String; 7] {
         let pinned = self.shards.iter().filter(|shard| shard.pin == Some(node.epoch)).count();
         let state = match node {
             _ if self.stops().any(|stop| stop.node_epoch == node.epoch) => "stopped",
             MemberStatus { sealed: true, .. } => "being recovered",
             MemberStatus { weight: 0, shards: 0, .. } => "drained",
             MemberStatus { weight: 0, .. } => "draining",
-            _ => "serving",
+            MemberStatus { shards: 0, .. } => "standby",
+            _ => "writer",
         };
         let MemberStatus { epoch, url, weight, shards, .. } = node;
-        [epoch as &dyn ToString, url, weight, shards, &pinned, &state].map(ToString::to_string)
+        let zone = if node.zone.is_empty() { "-" } else { &node.zone };
+        [epoch as &dyn ToString, url, &zone, weight, shards, &pinned, &state]
+            .map(ToString::to_string)
     }
 }
 
 impl fmt::Display for ClusterStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut rows = vec![["NODE", "URL", "WEIGHT", "SHARDS", "PINNED", "STATE"].map(Into::into)];
+        let mut rows =
+            vec![["NODE", "URL", "ZONE", "WEIGHT", "SHARDS", "PINNED", "STATE"].map(Into::into)];
         rows.extend(self.nodes.iter().map(|node| self.row(node)));
         writeln!(f, "{}\n", table(&rows))?;
 
         let nodes = count(self.nodes.len() as u64, "node");
+        let writers = self.nodes.iter().filter(|node| node.shards > 0 && !node.sealed);
+        let writers = count(writers.count() as u64, "writer");
         let balance = if self.balanced { "balanced" } else { "not yet balanced" };
-        write!(f, "{nodes}, {} shards, {balance}", self.shards.len())?;
+        write!(f, "{nodes}, {writers}, {} shards, {balance}", self.shards.len())?;
         match self.shards.iter().filter(|shard| shard.owner.is_none()).count() {
             0 => {}
             orphans => write!(f, "; {} without an owner", count(orphans as u64, "shard"))?,

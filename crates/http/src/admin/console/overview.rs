@@ -20,6 +20,7 @@ pub async fn overview(State(admin): State<AdminState>) -> Result<Json<Value>, Ap
         json!({
             "epoch": epoch,
             "url": member.url,
+            "zone": member.zone,
             "weight": member.weight,
             "sealed": member.sealed,
             "stalled": report.is_some_and(|report| report.stalled > WAL_STALLED_AFTER),

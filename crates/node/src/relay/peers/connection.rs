@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_host::{Connection, Event};
+use tokio_util::io::{InspectReader, InspectWriter};
 
 use super::link::{LinkObserver, PeerLink, RemoteLink};
 use super::prober::ProbeStatus;
@@ -97,6 +98,14 @@ impl PeerConnection {
         let remote = Arc::<RemoteLink>::default();
         let link = PeerLink::remote(self.node, remote.clone());
         let (reader, writer) = tokio::io::split(connection);
+        let is_cross_zone = self.is_in_another_zone();
+        let count_bytes = |bytes: &[u8]| {
+            if is_cross_zone {
+                self.context.cross_zone_bytes.fetch_add(bytes.len() as u64, Relaxed);
+            }
+        };
+        let reader = InspectReader::new(reader, count_bytes);
+        let writer = InspectWriter::new(writer, count_bytes);
         let on_bytes = || {
             remote.ticks_since_bytes.store(0, Relaxed);
             if remote.ticks_since_pong.load(Relaxed) <= PONG_OVERDUE_TICKS {
@@ -179,6 +188,11 @@ impl PeerConnection {
         }
         let nodes = self.context.map_watcher.peek(|map| map.members.len());
         ((nodes / NODES_PER_PING_TICK) as u32).clamp(1, MAX_PING_INTERVAL_TICKS)
+    }
+
+    fn is_in_another_zone(&self) -> bool {
+        let own_zone = &self.context.config.zone;
+        self.context.map().members.get(&self.node).is_some_and(|peer| peer.zone != *own_zone)
     }
 
     fn is_standing_peer(&self) -> bool {

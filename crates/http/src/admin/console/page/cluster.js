@@ -21,7 +21,7 @@ function stateOf({ sealed, weight, stalled }, shards) {
   if (sealed) return ["Sealed", "bad"];
   if (stalled) return ["Stalled", "bad"];
   if (weight === 0) return shards.length ? ["Draining", "busy"] : ["Relay only", "plain"];
-  return ["Serving", "good"];
+  return shards.length ? ["Writer", "good"] : ["Standby", "plain"];
 }
 
 export function healthOf({ shards, nodes, balanced }, metrics) {
@@ -43,6 +43,7 @@ export function showCluster(overview, metrics, interval) {
 function showTotals({ nodes, shards }, metrics) {
   const totals = {
     nodes: count(nodes.filter((node) => !node.sealed).length),
+    writers: count(metrics.sum("freshet_cluster_writers")),
     shards: count(shards.length),
     requests: count(total(shards, "ops_per_s")),
     readers: count(metrics.sum("freshet_readers")),
@@ -75,6 +76,7 @@ function showNodes({ nodes, shards, node_epoch }, interval) {
     const cells = [
       cell(dot(colorOf(node.epoch)), `${node.epoch}`, here),
       cell(node.url),
+      cell(node.zone || "–"),
       cell(badge(...stateOf(node, own))),
       figure(count(own.length)),
       figure(count(total(own, "ops_per_s"))),
