@@ -17,6 +17,9 @@ pub struct State {
     /// One for each tenant, if the nodes ask for tokens.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<String>,
+    /// For the admin ports, if the nodes ask for tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub admin_token: Option<String>,
 }
 
 impl State {
@@ -27,6 +30,10 @@ impl State {
 
     pub fn admin_urls(&self) -> Vec<String> {
         self.nodes.iter().map(|node| node.admin_url.clone()).collect()
+    }
+
+    pub fn admin_token(&self) -> Result<Option<Token>> {
+        Ok(self.admin_token.as_deref().map(str::parse).transpose()?)
     }
 
     pub fn tokens(&self) -> Result<Vec<Token>> {

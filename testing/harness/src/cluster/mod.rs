@@ -87,6 +87,7 @@ pub struct Cluster {
     pinning: Option<Pinning>,
     issuer: Option<Issuer>,
     tokens: Vec<String>,
+    admin_token: Option<String>,
     logs: Logs,
 }
 
@@ -101,7 +102,7 @@ impl Cluster {
         )?;
         let issuer = (options.tenants > 0).then(Issuer::new).transpose()?;
         let admin_token = issuer.as_ref().map(Issuer::admin_token).transpose()?;
-        let admin = Admin::with_token(admin_token.map(|token| token.parse()).transpose()?)?;
+        let admin = Admin::with_token(admin_token.as_deref().map(str::parse).transpose()?)?;
         let recipe = Recipe {
             server: options.server.map_or_else(programs::freshet, |it| Ok(path::absolute(it)?))?,
             flags: issuer.iter().map(Issuer::node_flag).chain(options.node_flags).collect(),
@@ -118,6 +119,7 @@ impl Cluster {
             pinning: options.pinning,
             issuer,
             tokens: Vec::new(),
+            admin_token,
             logs,
         };
         for tenant in 0..options.tenants {
@@ -137,6 +139,7 @@ impl Cluster {
             sql_pid: self.sql.pid(),
             balancer_url: self.balancer.as_ref().map(Balancer::url),
             tokens: self.tokens.clone(),
+            admin_token: self.admin_token.clone(),
         }
     }
 

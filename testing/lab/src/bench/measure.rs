@@ -8,6 +8,7 @@ use freshet_load::{ClientKind, Load, Plan, Share};
 use futures::FutureExt;
 
 use super::options::Timing;
+use super::peer_meter::PeerMeter;
 use super::report::{NodeUse, Report};
 use super::store_meter::StoreMeter;
 use super::target::Target;
@@ -25,6 +26,9 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
         Some(url) => StoreMeter::connect(url).await.inspect_err(unmetered).ok(),
         None => None,
     };
+    if target.admin_urls.is_empty() {
+        eprintln!("The writers and the bytes between zones are not counted without --admin-urls.");
+    }
     let is_balanced = plan.clients != [ClientKind::Patient] && !target.admin_urls.is_empty();
     let mut load = Load::prepare(plan, &target.urls).await?;
     if is_balanced {
@@ -38,6 +42,7 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
     load.begin();
     load.run_for(timing.warm_up).await;
 
+    let peer_meter = PeerMeter::start(&target.admin_urls, target.admin_token.clone()).await?;
     let cpu_before = procfs::cpu_time(&target.pids);
     load.measure();
     let period = load.run_for(timing.duration).shared();
@@ -53,5 +58,7 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
         Ok(NodeUse { cpu_s, resident_bytes: target.resident_bytes()? })
     });
     let nodes = nodes.ok().filter(|_| !target.pids.is_empty() && share == Share::WHOLE);
-    Ok(Report { seed, tally: load.finish().await?, nodes, store })
+    // The meter's last readings must not lengthen the load.
+    let (peers, tally) = tokio::join!(peer_meter.stop(), load.finish());
+    Ok(Report { seed, tally: tally?, nodes, store, peers })
 }

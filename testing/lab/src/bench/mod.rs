@@ -8,6 +8,7 @@ mod figures;
 mod measure;
 mod options;
 mod output;
+mod peer_meter;
 mod report;
 mod scale;
 mod storage;
@@ -158,6 +159,7 @@ fn merge(files: &[PathBuf]) -> anyhow::Result<Report> {
         let share: Report = serde_json::from_slice(&saved)?;
         whole.seed = share.seed;
         whole.tally += share.tally;
+        whole.peers.merge(share.peers);
         whole.store = whole.store.or(share.store);
     }
     Ok(whole)

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::figures::{Figures, figures};
+use super::peer_meter::PeerUse;
 use super::store_meter::StoreUse;
 
 const PERCENTILES: [(&str, f64); 5] =
@@ -22,6 +23,9 @@ pub struct Report {
     pub nodes: Option<NodeUse>,
     /// Known if the store is the stand-in.
     pub store: Option<StoreUse>,
+    /// Empty unless the nodes' admin ports are known.
+    #[serde(default)]
+    pub peers: PeerUse,
 }
 
 /// What the nodes used while the load was measured.
@@ -102,6 +106,7 @@ impl Report {
             ("wrong_answers", json!(tally.wrong_answers)),
             ("timeline", json!(tally.timeline_json())),
         ]);
+        figures.append(&mut self.peers.figures());
         for (name, latencies) in self.latencies() {
             figures.insert(format!("{name}_count"), latencies.count().into());
             for (label, percent) in PERCENTILES {
@@ -153,6 +158,21 @@ impl fmt::Display for Report {
         }
         if let Some(StoreUse { per_s, .. }) = &self.store {
             line("store", format!("{per_s}: ${:.0} a month", per_s.dollars_per_month()))?;
+        }
+        if self.peers.nodes() > 0 {
+            let peers = &self.peers;
+            let bytes_each = peers.cross_zone_bytes_per_s() * seconds / count as f64;
+            let mb_per_s = peers.cross_zone_bytes_per_s() / 1e6;
+            let dollars = peers.dollars_per_month();
+            let bytes = format!(
+                "{mb_per_s:.2} MB a second, or {bytes_each:.0} bytes for each of the {work}"
+            );
+            line("between zones", format!("{bytes}: ${dollars:.0} a month"))?;
+            line("writers", format!("{} of {} nodes", peers.writers(), peers.nodes()))?;
+            if let Some(store) = &self.store {
+                let total = store.per_s.dollars_per_month() + dollars;
+                line("bill", format!("${total:.0} a month, without storage and machines"))?;
+            }
         }
         if tally.conversations > 0 {
             line("conversations", format!("{} closed and replayed", tally.conversations))?;

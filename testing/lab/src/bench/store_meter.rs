@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 pub const PROBE_PREFIX: &str = "bare-put/";
 const PROBE_BODY: &[u8] = &[0; 1024];
+pub const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
 
 /// What the store did while the load was measured.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,7 +44,7 @@ impl Requests {
 
     /// What this many requests a second cost.
     pub fn dollars_per_month(self) -> f64 {
-        self.dollars() * 30.0 * 86_400.0
+        self.dollars() * SECONDS_PER_MONTH
     }
 }
 

@@ -19,9 +19,13 @@ pub struct TargetOptions {
     /// Drive these nodes, each given as http://host:port
     #[arg(long, value_delimiter = ',', conflicts_with_all = OWN_CLUSTER_ONLY)]
     urls: Vec<String>,
-    /// The admin ports of --urls, in order. With --clients, a node gets requests only while /ready
+    /// The admin ports of --urls, in order, to count the writers and the bytes between zones. With
+    /// --clients, a node gets requests only while /ready
     #[arg(long, value_delimiter = ',', requires = "urls")]
     admin_urls: Vec<String>,
+    /// A token for --admin-urls, from `freshet token --admin`
+    #[arg(long, env = "FRESHET_ADMIN_TOKEN", hide_env_values = true)]
+    admin_token: Option<Token>,
     /// Tokens for --urls that may read and write every stream. The load's threads take one each
     #[arg(long, env = "FRESHET_TOKENS", value_delimiter = ',', hide_env_values = true)]
     tokens: Vec<Token>,
@@ -56,6 +60,7 @@ pub struct OwnCluster {
 pub struct Target {
     pub urls: Vec<String>,
     pub admin_urls: Vec<String>,
+    pub admin_token: Option<Token>,
     pub tokens: Vec<Token>,
     pub pids: Vec<u32>,
     pub store_url: Option<String>,
@@ -70,8 +75,16 @@ impl TargetOptions {
             let state = fs::read(&file).with_context(|| format!("reading {}", file.display()))?;
             benchmark(&serde_json::from_slice::<State>(&state)?.try_into()?).await
         } else if !self.urls.is_empty() {
-            let Self { urls, admin_urls, tokens, store_url, .. } = self;
-            benchmark(&Target { urls, admin_urls, tokens, store_url, pids: Vec::new() }).await
+            let Self { urls, admin_urls, admin_token, tokens, store_url, .. } = self;
+            benchmark(&Target {
+                urls,
+                admin_urls,
+                admin_token,
+                tokens,
+                store_url,
+                pids: Vec::new(),
+            })
+            .await
         } else {
             self.own.with(self.nodes, benchmark).await
         }
@@ -127,6 +140,7 @@ impl TryFrom<State> for Target {
         Ok(Self {
             urls: state.urls(),
             admin_urls: state.admin_urls(),
+            admin_token: state.admin_token()?,
             tokens: state.tokens()?,
             pids: state.nodes.iter().map(|node| node.pid).collect(),
             store_url: Some(state.store_url),

@@ -32,7 +32,8 @@ fn assert_positive(json: &Value, figures: &[&str]) {
 #[test]
 fn steady_reports_latency_with_the_cost_that_bought_it() {
     let figures = ["delivery_p99_ms", "bare_put_p99_ms", "put_per_s", "cpu_s_per_million"];
-    assert_reports("steady --tailers 100 --http 1.1", &figures);
+    let zones = ["writers", "cross_zone_dollars_per_month"];
+    assert_reports("steady --tailers 100 --http 1.1", &[&figures[..], &zones].concat());
 }
 
 #[test]

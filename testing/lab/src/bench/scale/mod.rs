@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use self::roll_call::RollCall;
 use super::figures::{Figures, figures, print_figures};
+use super::peer_meter::PeerMeter;
 use super::target::OwnCluster;
 
 /// The longest that a stream may be out of service.
@@ -89,7 +90,9 @@ impl Drill<'_> {
         // Long enough for the first checkpoints.
         load.run_for(duration / 2).await;
         load.measure();
+        let peer_meter = PeerMeter::start(&self.cluster.state().admin_urls(), None).await?;
         self.note(usage::over(self.cluster, "loaded", duration).await?);
+        self.note(peer_meter.stop().await.figures());
 
         let writers = self.cluster.writers().await?;
         let victims = draw_a_tenth(nodes, &writers);
@@ -104,7 +107,6 @@ impl Drill<'_> {
         load.route_to(&urls_of(&survivors))?;
         self.note(figures([
             ("nodes_lost", json!(victims.len())),
-            ("writers", json!(writers.len())),
             ("writers_lost", json!(victims.iter().filter(|node| writers.contains(node)).count())),
             ("shards_lost", json!(back.len())),
             ("median_shard_back_s", json!(back[back.len() / 2].as_secs_f64())),
