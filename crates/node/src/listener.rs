@@ -121,8 +121,12 @@ async fn serve_requests(
             }
         }
     };
-    let trailer =
-        |packet: &mut Vec<u8>| codec::encode(&PeerResponse::Durable(owner.wal.durable()), packet);
+    // A durable batch has many answers and updates for each link, and they go in one packet.
+    let gather = |_| async { if !crate::knob("NOCORK").is_some() { owner.wal.until_acknowledged().await } };
+    let trailer = |packet: &mut Vec<u8>| {
+        let cuts = owner.wal.steady_schedule().map(|schedule| schedule.to_forecast(host.now()));
+        codec::encode(&PeerResponse::Wal { durable: owner.wal.durable(), cuts }, packet);
+    };
     let heard = AtomicBool::new(true);
     let idle_timeout = async {
         while heard.swap(false, Relaxed) {
@@ -132,7 +136,7 @@ async fn serve_requests(
     tokio::select! {
         biased;
         read = read_packets(reader, || heard.store(true, Relaxed), on_packet) => read,
-        written = link.send_buffer.drain(host, writer, trailer) => written,
+        written = link.send_buffer.drain(host, writer, gather, trailer) => written,
         () = idle_timeout => Err(io::ErrorKind::TimedOut.into()),
     }
 }

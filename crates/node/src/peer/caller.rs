@@ -20,10 +20,11 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
+    /// Sends a response. While the owner is acknowledging a batch, responses are gathered.
     pub fn send(&self, response: PeerResponse) {
         match self {
             Self::Local(responses) => drop(responses.send(response)),
-            Self::Remote(buffer) => buffer.send(&response),
+            Self::Remote(buffer) => buffer.send_gathered(&response),
             Self::Nobody => {}
         }
     }

@@ -6,6 +6,7 @@
 //! accepts; this module knows neither of them.
 
 mod caller;
+pub(crate) mod cut_schedule;
 pub(crate) mod handshake;
 pub(crate) mod packets;
 pub(crate) mod probe;

@@ -1,5 +1,9 @@
 //! The messages that wait to be written to a link, and the loop that writes them as
 //! [packets](super::packets).
+//!
+//! A packet costs a system call and a wake-up at each end, which is more than the calls in it cost.
+//! So a message that is not urgent is *gathered*: it waits for others, as in Nagle's algorithm, for
+//! as long as its end of the link knows that waiting is harmless.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,8 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_admission::{MemoryPermit, MemoryPool, Priority, Tenant};
 use freshet_core::codec;
-use freshet_host::Host;
-use futures::future::OptionFuture;
+use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -21,6 +24,8 @@ use crate::timing::relay::{LINK_QUANTUM, PACKET_COALESCING_DELAY};
 /// A backlog is cut into packets of about this size. A peer acts only on whole packets, so it would
 /// seem silent for as long as one huge packet took to arrive.
 const PACKET_BYTES: usize = 32 << 10;
+/// Gathering ends once this much is waiting. A fuller packet would save next to nothing.
+const GATHERED_BYTES: usize = 8 << 10;
 /// The most of a bulk message that goes into one packet.
 const SLICE_BYTES: usize = 16 << 10;
 /// The largest answer to a read, in units of [`LINK_QUANTUM`]. On a slow link, a few whole chunks
@@ -45,7 +50,8 @@ const _: () = assert!(2 * OVERFLOW_BYTES <= MAX_PACKET_BYTES);
 #[derive(Default)]
 pub(crate) struct SendBuffer {
     state: Mutex<SendBufferState>,
-    filled: Notify,
+    /// Notified when the buffer stops being empty, becomes urgent, or is closed.
+    changed: Notify,
 }
 
 #[derive(Default)]
@@ -58,6 +64,8 @@ struct SendBufferState {
     /// What is left of each bulk message, with the memory that it holds.
     bulk: VecDeque<(Bytes, Option<MemoryPermit>)>,
     bulk_bytes: usize,
+    /// Whether `unsent` has a message that must not wait for others.
+    has_urgent_message: bool,
     /// The bytes that the link carries in a [`LINK_QUANTUM`], going by the last packet that was measured.
     quantum_bytes: Option<usize>,
     /// `None` at a relay's end, where calls already count against memory until they are answered.
@@ -65,20 +73,44 @@ struct SendBufferState {
     closed: bool,
 }
 
+/// How soon the next packet is to be written.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Empty,
+    /// When gathering ends.
+    Gathering,
+    /// After at most [`PACKET_COALESCING_DELAY`].
+    Urgent,
+    /// At once.
+    Backlogged,
+}
+
 impl SendBufferState {
     fn bytes(&self) -> usize {
         self.full_bytes + self.unsent.len() + self.bulk_bytes
     }
 
-    /// Moves the next packet's messages into an empty buffer. Returns whether more are waiting.
-    fn take_messages(&mut self, messages: &mut Vec<u8>) -> bool {
-        let Some(full) = self.full.pop_front() else {
+    fn urgency(&self) -> Urgency {
+        if self.closed || self.full_bytes + self.bulk_bytes > 0 {
+            Urgency::Backlogged
+        } else if self.has_urgent_message || self.unsent.len() >= GATHERED_BYTES {
+            Urgency::Urgent
+        } else if self.unsent.is_empty() {
+            Urgency::Empty
+        } else {
+            Urgency::Gathering
+        }
+    }
+
+    /// Moves the next packet's messages into an empty buffer.
+    fn take_messages(&mut self, messages: &mut Vec<u8>) {
+        if let Some(full) = self.full.pop_front() {
+            self.full_bytes -= full.len();
+            *messages = full;
+        } else {
             std::mem::swap(messages, &mut self.unsent);
-            return false;
-        };
-        self.full_bytes -= full.len();
-        *messages = full;
-        true
+            self.has_urgent_message = false;
+        }
     }
 
     /// Whether this link has used up its share of the pool at this priority.
@@ -111,7 +143,16 @@ impl SendBuffer {
         }
     }
 
+    /// Sends a message now, behind any that have been gathered.
     pub fn send(&self, message: &impl Serialize) {
+        self.fill(|state| {
+            codec::encode(message, &mut state.unsent);
+            state.has_urgent_message = true;
+        });
+    }
+
+    /// Sends a message that may wait for others.
+    pub fn send_gathered(&self, message: &impl Serialize) {
         self.fill(|state| codec::encode(message, &mut state.unsent));
     }
 
@@ -122,6 +163,7 @@ impl SendBuffer {
         self.fill(|state| {
             if bytes.len() <= SLICE_BYTES {
                 state.unsent.extend(bytes);
+                state.has_urgent_message = true;
             } else {
                 state.bulk_bytes += bytes.len();
                 state.bulk.push_back((bytes.into(), memory));
@@ -134,7 +176,7 @@ impl SendBuffer {
         if state.closed {
             return;
         }
-        let was_empty = state.bytes() == 0;
+        let urgency_before = state.urgency();
         if state.unsent.len() >= PACKET_BYTES {
             let full =
                 std::mem::replace(&mut state.unsent, Vec::with_capacity(PACKET_BYTES * 9 / 8));
@@ -144,11 +186,12 @@ impl SendBuffer {
         add(&mut state);
         let overflows = state.bytes() > MIN_OVERFLOW_BYTES
             && (state.bytes() > OVERFLOW_BYTES || state.exceeds(OVERFLOW_PRIORITY));
+        let is_more_urgent = state.urgency() > urgency_before;
         drop(state);
         if overflows {
             self.close();
-        } else if was_empty {
-            self.filled.notify_one();
+        } else if is_more_urgent {
+            self.changed.notify_one();
         }
     }
 
@@ -172,52 +215,72 @@ impl SendBuffer {
 
     pub fn close(&self) {
         *self.state.lock() = SendBufferState { closed: true, ..SendBufferState::default() };
-        self.filled.notify_one();
+        self.changed.notify_one();
     }
 
     pub fn is_closed(&self) -> bool {
         self.state.lock().closed
     }
 
-    /// Writes packets until the buffer is closed. `trailer` may add a message to each packet.
-    pub async fn drain(
+    /// Writes packets until the buffer is closed. `gather` gets the time of the previous packet, and
+    /// returns a future that ends when gathering must. `trailer` may add a message to each packet.
+    pub async fn drain<G: Future<Output = ()>>(
         &self,
         host: &Host,
         mut writer: impl AsyncWrite + Unpin,
+        gather: impl Fn(Instant) -> G,
         trailer: impl Fn(&mut Vec<u8>),
     ) -> io::Result<()> {
         let mut messages = Vec::new();
         let mut packet = Vec::new();
-        while !self.is_closed() {
-            let (has_more, (slice, is_last)) = {
-                let mut state = self.state.lock();
-                let has_more = state.take_messages(&mut messages);
-                state.update_memory();
-                (has_more, state.take_slice())
-            };
-            if messages.is_empty() && slice.is_empty() {
-                self.filled.notified().await;
-                continue;
+        let mut last_write = Instant::default();
+        loop {
+            self.until(Urgency::Gathering).await;
+            self.until_or(Urgency::Urgent, gather(last_write)).await;
+            let coalescing = (last_write + PACKET_COALESCING_DELAY) - host.now();
+            if !coalescing.is_zero() {
+                self.until_or(Urgency::Backlogged, async { host.sleep(coalescing).await }).await;
             }
-            let coalescing =
-                (slice.is_empty() && !has_more).then(|| host.sleep(PACKET_COALESCING_DELAY));
+            let (slice, is_last) = {
+                let mut state = self.state.lock();
+                if state.closed {
+                    return Ok(());
+                }
+                state.take_messages(&mut messages);
+                state.update_memory();
+                state.take_slice()
+            };
             encode_packet(&mut packet, &slice, is_last, |payload| {
                 payload.extend_from_slice(&messages);
                 trailer(payload);
             });
-            let begun = host.now();
+            last_write = host.now();
             writer.write_all(&packet).await?;
             writer.flush().await?;
             if packet.len() >= MIN_MEASURED_BYTES {
-                let packets = LINK_QUANTUM.div_duration_f32(host.now() - begun);
+                let packets = LINK_QUANTUM.div_duration_f32(host.now() - last_write);
                 self.state.lock().quantum_bytes = Some((packet.len() as f32 * packets) as usize);
             }
             for buffer in [&mut messages, &mut packet] {
                 buffer.clear();
                 buffer.shrink_to(MAX_KEPT_BUFFER_BYTES);
             }
-            OptionFuture::from(coalescing).await;
         }
-        Ok(())
+    }
+
+    /// Waits until the buffer has at least this urgency.
+    async fn until(&self, urgency: Urgency) {
+        while self.state.lock().urgency() < urgency {
+            self.changed.notified().await;
+        }
+    }
+
+    /// Like [`Self::until`], but waits no longer than `limit` takes.
+    async fn until_or(&self, urgency: Urgency, limit: impl Future<Output = ()>) {
+        tokio::select! {
+            biased;
+            () = self.until(urgency) => {}
+            () = limit => {}
+        }
     }
 }

@@ -10,6 +10,7 @@ use freshet_core::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use super::cut_schedule::CutForecast;
 use crate::admission::TrafficClass;
 
 /// A message from a relay to an owner.
@@ -94,6 +95,12 @@ impl CallKind {
         }
     }
 
+    /// Whether the call's answer comes no sooner if the call reaches the owner long before the next
+    /// WAL batch is cut.
+    pub(crate) fn can_wait_for_cut(&self) -> bool {
+        matches!(self, Self::Do(Op::Append(_) | Op::Create(_)) | Self::Unsubscribe)
+    }
+
     /// Whether the call is idempotent: making it twice has the effect and the answer of making it once.
     pub fn is_repeatable(&self) -> bool {
         !matches!(self, Self::Do(op) if !op.is_repeatable())
@@ -132,8 +139,13 @@ pub enum PeerResponse {
     /// The call has had no effect, because the shard's epoch that it named is over or ending.
     NotOwner(CallKey),
     Update(StreamName, Update),
-    /// The owner's durable prefix. It ends every packet.
-    Durable(BatchNo),
+    /// The state of the owner's WAL. It ends every packet.
+    Wal {
+        /// The durable prefix.
+        durable: BatchNo,
+        /// When the next batches will be cut, if the owner is busy enough to cut each on time.
+        cuts: Option<CutForecast>,
+    },
     Map(Box<ClusterMap>),
     /// The answer to a ping. Unlike an update, it shows that the owner can still hear the relay.
     Pong,

@@ -114,7 +114,7 @@ impl LinkObserver for Relay {
             PeerResponse::Update(name, update) => self.subscriptions.receive(&name, update),
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
             // The link's own task deals with these.
-            PeerResponse::Durable(_) | PeerResponse::Map(_) | PeerResponse::Pong => {}
+            PeerResponse::Wal { .. } | PeerResponse::Map(_) | PeerResponse::Pong => {}
         }
     }
 

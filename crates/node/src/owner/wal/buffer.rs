@@ -17,6 +17,7 @@ use super::backlog::{CheckpointBacklog, CheckpointInput, NumberedEntries};
 use super::batch::{TenantCharge, WalBatch};
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
+use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::wait::until;
 
@@ -51,6 +52,10 @@ pub(crate) struct WalBuffer {
     durable: AtomicU64,
     /// When that batch was cut, if it has been.
     pub(super) oldest_in_flight_cut_at: Mutex<Option<Instant>>,
+    /// The writer's schedule, while it is busy enough to cut a batch whenever one is due.
+    pub(super) steady_schedule: Mutex<Option<CutSchedule>>,
+    /// Whether the writer is sending the answers and updates of batches that have become durable.
+    pub(super) is_acknowledging: watch::Sender<bool>,
     backlog: watch::Sender<CheckpointBacklog>,
     uncheckpointed_bytes: AtomicUsize,
     /// The `uncheckpointed_bytes` above which only tenants that write little are accepted.
@@ -73,6 +78,8 @@ impl WalBuffer {
             batch_begun: Notify::new(),
             durable: AtomicU64::new(0),
             oldest_in_flight_cut_at: Mutex::default(),
+            steady_schedule: Mutex::default(),
+            is_acknowledging: watch::Sender::default(),
             backlog: watch::Sender::default(),
             uncheckpointed_bytes: AtomicUsize::new(0),
             soft_limit: hard_limit - hard_limit / 8,
@@ -89,6 +96,23 @@ impl WalBuffer {
     /// The number of the first batch that is not durable.
     pub fn durable(&self) -> BatchNo {
         BatchNo(self.durable.load(Ordering::Acquire))
+    }
+
+    /// When the next batches will be cut. `None` if that depends on when the next entry arrives.
+    pub fn steady_schedule(&self) -> Option<CutSchedule> {
+        let mut schedule = (*self.steady_schedule.lock())?;
+        let overdue = self.host.now() - schedule.next_cut;
+        if !overdue.is_zero() {
+            schedule.advance();
+        }
+        (overdue <= schedule.interval / 4).then_some(schedule)
+    }
+
+    /// Waits until the writer has sent all the answers and updates that it is sending just now.
+    pub async fn until_acknowledged(&self) {
+        if *self.is_acknowledging.borrow() {
+            until(&self.is_acknowledging, |&is_acknowledging| (!is_acknowledging).then_some(())).await;
+        }
     }
 
     /// How long the oldest batch in flight has been waiting to become durable.

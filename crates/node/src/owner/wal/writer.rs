@@ -18,11 +18,16 @@ use super::buffer::WalBuffer;
 use super::carry_budget::CarryBudget;
 use super::lag_limit::LagLimit;
 use crate::context::NodeContext;
+use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
     BACKPRESSURE_UPDATE_INTERVAL, WAL_HEDGE_AFTER, WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL,
     WAL_PUT_RATE_PERIOD, WAL_TARGET_LAG,
 };
+
+/// After this many punctual cuts in a row, the next ones are likely to be punctual too, and relays
+/// are told when they are due.
+const STEADY_AFTER_CUTS: u32 = 32;
 
 /// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
 /// `on_durable` is called for each entry, in order, just before the entry is acknowledged.
@@ -38,7 +43,8 @@ pub(crate) async fn run_writer(
         on_durable,
         window: WalWindow::new(wal.keys, context.config.tuning.carry_bytes),
         in_flight: VecDeque::new(),
-        next_cut: now,
+        schedule: CutSchedule { next_cut: now, interval: Duration::ZERO, seed: context.host.random() as u32 },
+        punctual_cuts: 0,
         last_rescue: now,
         lag_limit: LagLimit::default(),
         carry_budget: CarryBudget::default(),
@@ -53,8 +59,10 @@ struct WalWriter<'a, F> {
     window: WalWindow,
     /// The batches that are cut and not durable, oldest first, each with the time of its cut.
     in_flight: VecDeque<(Instant, WalBatch)>,
-    /// The earliest time at which the next batch may be cut.
-    next_cut: Instant,
+    /// Gives the earliest time at which the next batch may be cut.
+    schedule: CutSchedule,
+    /// How many batches in a row have had something in them by the time that they were due.
+    punctual_cuts: u32,
     /// When the oldest batch in flight was last sent again regardless of the limits on carry.
     last_rescue: Instant,
     lag_limit: LagLimit,
@@ -107,7 +115,11 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                     }
                 }
                 Some(()) = timer => {}
-                () = self.wal.batch_begun.notified() => {}
+                () = self.wal.batch_begun.notified() => {
+                    if host.now() > self.schedule.next_cut {
+                        self.punctual_cuts = 0;
+                    }
+                }
             }
         }
     }
@@ -136,8 +148,8 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let is_awaited = self.in_flight.iter().any(|(_, batch)| !batch.is_empty());
         let due = match self.in_flight.back() {
             _ if !self.window.has_room() => return None,
-            _ if conditions.is_stranded || self.wal.has_work() => self.next_cut,
-            Some((cut, _)) if is_awaited => self.next_cut.max(*cut + conditions.hedge_after),
+            _ if conditions.is_stranded || self.wal.has_work() => self.schedule.next_cut,
+            Some((cut, _)) if is_awaited => self.schedule.next_cut.max(*cut + conditions.hedge_after),
             _ => return None,
         };
         Some(due.max(conditions.now + conditions.capacity.wait))
@@ -177,11 +189,12 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 
     fn schedule_next_cut(&mut self, conditions: &WriterConditions) {
         let interval = self.configured_interval().max(min_interval(&conditions.capacity));
-        // Without jitter, nodes keep their phases, and at a store that throttles, the same one
-        // always comes first (the phase effects of Floyd and Jacobson, 1992).
-        let interval = interval * 7 / 8 + self.context.host.part_of(interval / 4);
+        self.schedule.interval = interval;
         // Timers fire late. Counting from when this cut was due keeps the rate all the same.
-        self.next_cut = (self.next_cut + interval).max(conditions.now + interval * 3 / 4);
+        self.schedule.next_cut = self.schedule.next_cut.max(Instant(conditions.now.0.saturating_sub(interval / 4)));
+        self.schedule.advance();
+        self.punctual_cuts = self.punctual_cuts.saturating_add(1);
+        *self.wal.steady_schedule.lock() = (self.punctual_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
     }
 
     /// The interval between batches that keeps to this node's rate of PUTs, and to the cluster's.
@@ -199,6 +212,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         self.window.landed(object);
         let durable = self.window.durable();
         self.wal.set_durable(durable);
+        self.wal.is_acknowledging.send_modify(|it| *it = true);
         while let Some((_, mut batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < durable)
         {
             self.lag_limit.note_durable(host.now(), batch.entry_bytes);
@@ -211,6 +225,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             batch.answers.drain(..).for_each(|(responder, outcome)| responder.send(outcome));
             self.wal.push_to_backlog(batch);
         }
+        self.wal.is_acknowledging.send_modify(|it| *it = false);
         *self.wal.oldest_in_flight_cut_at.lock() = self.in_flight.front().map(|(cut, _)| *cut);
     }
 }

@@ -95,6 +95,7 @@ impl PeerConnection {
 
     /// Runs one link over `connection`. Fails if the link breaks.
     async fn run_link_until_unused(&self, connection: Connection) -> io::Result<()> {
+        let host = &self.context.host;
         let remote = Arc::<RemoteLink>::default();
         let link = PeerLink::remote(self.node, remote.clone());
         let (reader, writer) = tokio::io::split(connection);
@@ -117,9 +118,13 @@ impl PeerConnection {
         let on_packet = |responses: &mut dyn Iterator<Item = PeerResponse>| {
             for response in responses {
                 match response {
-                    PeerResponse::Durable(prefix) => remote.durable_prefix.store(prefix.0, Relaxed),
+                    PeerResponse::Wal { durable, cuts } => {
+                        remote.durable_prefix.store(durable.0, Relaxed);
+                        remote.gathering.lock().schedule = cuts.map(|cuts| cuts.to_schedule(host.now()));
+                    }
                     PeerResponse::Pong => {
-                        remote.pongs.fetch_add(1, Relaxed);
+                        let number = remote.pongs.fetch_add(1, Relaxed) + 1;
+                        remote.gathering.lock().note_pong(number, host.now());
                         remote.ticks_since_pong.store(0, Relaxed);
                         on_bytes();
                     }
@@ -137,10 +142,18 @@ impl PeerConnection {
                 self.table.update(self.node, Some(link.clone()), false);
             }
         };
+        let gather = |last_packet| {
+            let delay = remote.gathering.lock().delay(last_packet, host.now());
+            async move {
+                if let Some(delay) = delay {
+                    host.sleep(delay).await;
+                }
+            }
+        };
         tokio::select! {
             biased;
             read = read_packets(reader, on_bytes, on_packet) => read?,
-            written = remote.send_buffer.drain(&self.context.host, writer, |_| {}) => written?,
+            written = remote.send_buffer.drain(host, writer, gather, |_| {}) => written?,
             pinged = self.ping_until_unused(&remote) => return pinged,
         }
         Err(io::ErrorKind::UnexpectedEof.into())
@@ -163,7 +176,7 @@ impl PeerConnection {
                 let is_only_slow =
                     probe.silent_ticks < UNREACHABLE_AFTER_TICKS && (probe.is_busy || is_flowing);
                 match remote.unanswered_ticks.fetch_add(1, Relaxed) {
-                    0 => drop(remote.ping()),
+                    0 => remote.gathering.lock().note_ping(remote.ping(), host.now()),
                     LINK_BROKEN_AFTER_TICKS.. if !is_only_slow => {
                         return Err(io::ErrorKind::TimedOut.into());
                     }

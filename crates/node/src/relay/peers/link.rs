@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
+use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::gathering::Gathering;
 use crate::owner::Owner;
 use crate::peer::Caller;
 use crate::peer::send_buffer::SendBuffer;
@@ -44,6 +46,7 @@ enum LinkTransport {
 #[derive(Default)]
 pub(super) struct RemoteLink {
     pub send_buffer: SendBuffer,
+    pub gathering: Mutex<Gathering>,
     /// The owner's durable prefix, as of its last packet.
     pub durable_prefix: AtomicU64,
     /// Ticks since the first ping that no sign of life has followed.
@@ -68,7 +71,10 @@ impl RemoteLink {
 
     fn send_request(&self, request: &PeerRequest) {
         self.was_used.store(true, Relaxed);
-        self.send_buffer.send(request);
+        match request {
+            PeerRequest::Call(call) if call.kind.can_wait_for_cut() => self.send_buffer.send_gathered(request),
+            _ => self.send_buffer.send(request),
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 //! the [`table`] records the result. The failure detector gets this node's evidence from the table.
 
 mod connection;
+mod gathering;
 mod isolation;
 mod link;
 mod pool;
