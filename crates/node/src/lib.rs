@@ -44,9 +44,3 @@ pub use peer::wire;
 pub use relay::{OrderedCalls, Tail};
 pub use streams::Streams;
 pub use verify::{Verification, verify};
-
-#[allow(clippy::all)]
-pub(crate) fn knob(name: &str) -> Option<std::time::Duration> {
-    static K: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
-    K.iter().find(|it| it.0 == name).map(|it| std::time::Duration::from_micros(it.1))
-}

@@ -122,7 +122,7 @@ async fn serve_requests(
         }
     };
     // A durable batch has many answers and updates for each link, and they go in one packet.
-    let gather = |_| async { if !crate::knob("NOCORK").is_some() { owner.wal.until_acknowledged().await } };
+    let gather = |_| owner.wal.until_acknowledged();
     let trailer = |packet: &mut Vec<u8>| {
         let cuts = owner.wal.steady_schedule().map(|schedule| schedule.to_forecast(host.now()));
         codec::encode(&PeerResponse::Wal { durable: owner.wal.durable(), cuts }, packet);

@@ -98,6 +98,11 @@ pub(crate) const PROBE_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The shortest time between two writes on a busy link. System calls are most of what relaying
 /// costs, and the store takes a hundred times as long.
 pub(crate) const PACKET_COALESCING_DELAY: Duration = Duration::from_micros(500);
+/// The longest that a relay gathers appends for an owner's next WAL batch. It covers the default
+/// interval between batches. At a longer one, appends that need a GET would wait too long.
+pub(crate) const MAX_GATHERING_DELAY: Duration = Duration::from_millis(20);
+/// How late a timer may fire on an idle machine.
+pub(crate) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// How long one message that is not sent as bulk should hold up the messages behind it.
 pub(crate) const LINK_QUANTUM: Duration = Duration::from_millis(100);
 

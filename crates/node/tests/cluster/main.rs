@@ -16,6 +16,7 @@ mod listing;
 mod liveness;
 mod many_nodes;
 mod objects;
+mod packets;
 mod pairing;
 mod producers;
 mod quarantine;

@@ -45,7 +45,8 @@ impl Wiretap {
         carry(&mut self.next_link().await, work).await;
     }
 
-    async fn next_link(&self) -> (Connection, Connection) {
+    /// Both ends of the next link that the relay makes: its own, and the owner's.
+    pub async fn next_link(&self) -> (Connection, Connection) {
         (self.middle.accept().await.unwrap(), self.middle.connect("owner").await.unwrap())
     }
 }

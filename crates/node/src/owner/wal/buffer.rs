@@ -111,7 +111,8 @@ impl WalBuffer {
     /// Waits until the writer has sent all the answers and updates that it is sending just now.
     pub async fn until_acknowledged(&self) {
         if *self.is_acknowledging.borrow() {
-            until(&self.is_acknowledging, |&is_acknowledging| (!is_acknowledging).then_some(())).await;
+            until(&self.is_acknowledging, |&is_acknowledging| (!is_acknowledging).then_some(()))
+                .await;
         }
     }
 

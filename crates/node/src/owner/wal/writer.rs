@@ -25,8 +25,8 @@ use crate::timing::owner::{
     WAL_PUT_RATE_PERIOD, WAL_TARGET_LAG,
 };
 
-/// After this many punctual cuts in a row, the next ones are likely to be punctual too, and relays
-/// are told when they are due.
+/// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
+/// tells its relays of it.
 const STEADY_AFTER_CUTS: u32 = 32;
 
 /// Writes the WAL until it can take no more: it has been fenced, or its window is stuck.
@@ -43,8 +43,12 @@ pub(crate) async fn run_writer(
         on_durable,
         window: WalWindow::new(wal.keys, context.config.tuning.carry_bytes),
         in_flight: VecDeque::new(),
-        schedule: CutSchedule { next_cut: now, interval: Duration::ZERO, seed: context.host.random() as u32 },
-        punctual_cuts: 0,
+        schedule: CutSchedule {
+            next_cut: now,
+            interval: Duration::ZERO,
+            seed: context.host.random() as u32,
+        },
+        busy_cuts: 0,
         last_rescue: now,
         lag_limit: LagLimit::default(),
         carry_budget: CarryBudget::default(),
@@ -61,8 +65,8 @@ struct WalWriter<'a, F> {
     in_flight: VecDeque<(Instant, WalBatch)>,
     /// Gives the earliest time at which the next batch may be cut.
     schedule: CutSchedule,
-    /// How many batches in a row have had something in them by the time that they were due.
-    punctual_cuts: u32,
+    /// How many batches have been cut since one was last due with nothing in it.
+    busy_cuts: u32,
     /// When the oldest batch in flight was last sent again regardless of the limits on carry.
     last_rescue: Instant,
     lag_limit: LagLimit,
@@ -116,8 +120,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
                 }
                 Some(()) = timer => {}
                 () = self.wal.batch_begun.notified() => {
+                    // The batch is due already, so the writer has been idle.
                     if host.now() > self.schedule.next_cut {
-                        self.punctual_cuts = 0;
+                        self.busy_cuts = 0;
                     }
                 }
             }
@@ -149,7 +154,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let due = match self.in_flight.back() {
             _ if !self.window.has_room() => return None,
             _ if conditions.is_stranded || self.wal.has_work() => self.schedule.next_cut,
-            Some((cut, _)) if is_awaited => self.schedule.next_cut.max(*cut + conditions.hedge_after),
+            Some((cut, _)) if is_awaited => {
+                self.schedule.next_cut.max(*cut + conditions.hedge_after)
+            }
             _ => return None,
         };
         Some(due.max(conditions.now + conditions.capacity.wait))
@@ -191,10 +198,12 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let interval = self.configured_interval().max(min_interval(&conditions.capacity));
         self.schedule.interval = interval;
         // Timers fire late. Counting from when this cut was due keeps the rate all the same.
-        self.schedule.next_cut = self.schedule.next_cut.max(Instant(conditions.now.0.saturating_sub(interval / 4)));
+        let earliest = Instant(conditions.now.0.saturating_sub(interval / 4));
+        self.schedule.next_cut = self.schedule.next_cut.max(earliest);
         self.schedule.advance();
-        self.punctual_cuts = self.punctual_cuts.saturating_add(1);
-        *self.wal.steady_schedule.lock() = (self.punctual_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
+        self.busy_cuts = self.busy_cuts.saturating_add(1);
+        *self.wal.steady_schedule.lock() =
+            (self.busy_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
     }
 
     /// The interval between batches that keeps to this node's rate of PUTs, and to the cluster's.

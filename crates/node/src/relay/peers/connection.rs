@@ -120,7 +120,8 @@ impl PeerConnection {
                 match response {
                     PeerResponse::Wal { durable, cuts } => {
                         remote.durable_prefix.store(durable.0, Relaxed);
-                        remote.gathering.lock().schedule = cuts.map(|cuts| cuts.to_schedule(host.now()));
+                        remote.gathering.lock().schedule =
+                            cuts.map(|cuts| cuts.to_schedule(host.now()));
                     }
                     PeerResponse::Pong => {
                         let number = remote.pongs.fetch_add(1, Relaxed) + 1;

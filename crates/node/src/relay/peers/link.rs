@@ -8,7 +8,7 @@ use freshet_core::{BatchNo, LogPosition, NodeEpoch};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::gathering::Gathering;
+use super::gathering::GatheringTimer;
 use crate::owner::Owner;
 use crate::peer::Caller;
 use crate::peer::send_buffer::SendBuffer;
@@ -46,7 +46,7 @@ enum LinkTransport {
 #[derive(Default)]
 pub(super) struct RemoteLink {
     pub send_buffer: SendBuffer,
-    pub gathering: Mutex<Gathering>,
+    pub gathering: Mutex<GatheringTimer>,
     /// The owner's durable prefix, as of its last packet.
     pub durable_prefix: AtomicU64,
     /// Ticks since the first ping that no sign of life has followed.
@@ -72,7 +72,9 @@ impl RemoteLink {
     fn send_request(&self, request: &PeerRequest) {
         self.was_used.store(true, Relaxed);
         match request {
-            PeerRequest::Call(call) if call.kind.can_wait_for_cut() => self.send_buffer.send_gathered(request),
+            PeerRequest::Call(call) if call.kind.can_wait_for_cut() => {
+                self.send_buffer.send_gathered(request)
+            }
             _ => self.send_buffer.send(request),
         }
     }
