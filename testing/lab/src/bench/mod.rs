@@ -30,7 +30,7 @@ use self::output::Output;
 use self::report::Report;
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
-use self::storage::{bulk, idle, producers, replay, soak};
+use self::storage::{bulk, idle, producers, replay, soak, warm_replay};
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
 
@@ -58,6 +58,8 @@ pub enum Bench {
     Idle(idle::IdleOptions),
     /// A long stream read cold, and a stream with very many producers
     Replay(replay::ReplayOptions),
+    /// Cached streams read again and again, at their owners and relayed
+    WarmReplay(warm_replay::WarmReplayOptions),
     /// A stream with millions of producers through a failover, and its neighbours' latency
     Producers(producers::ProducersOptions),
     /// A long run with creates, deletes and expiry, and what the store's bill comes to
@@ -132,6 +134,7 @@ impl Bench {
             Self::Scale(options) => scale::run(options).await,
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,
+            Self::WarmReplay(options) => warm_replay::run(options).await,
             Self::Producers(options) => producers::run(options).await,
             Self::Soak(options) => soak::run(options).await,
             Self::Merge { files, output } => output.publish(&merge(&files)?, Figures::new()),

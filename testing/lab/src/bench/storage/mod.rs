@@ -12,6 +12,7 @@ pub mod replay;
 mod rig;
 mod shelf;
 pub mod soak;
+pub mod warm_replay;
 
 pub use self::rig::RigOptions;
 pub use self::shelf::{Shelf, write};
