@@ -104,7 +104,8 @@ impl FairQueue {
         self.serve(state, permits.into())
     }
 
-    fn release(&self, permits: u32) {
+    /// Returns permits that have been spent, for a holder that cannot borrow the queue.
+    pub fn release(&self, permits: u32) {
         let state = self.state.lock();
         self.serve(state, self.available.swap(0, Relaxed) + i64::from(permits));
     }

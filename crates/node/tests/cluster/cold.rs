@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
-use freshet_core::Seq;
-use freshet_core::stream::{Op, Refusal, Shortage};
+use freshet_core::stream::{Op, Refusal, Shortage, Start};
+use freshet_core::{Seq, StreamName};
 use freshet_host::Event;
 use futures::future::join_all;
 
@@ -68,4 +68,28 @@ async fn records_that_keep_being_read_stay_in_memory_through_a_compaction() {
             assert_eq!(read_all(&node, &still).await.unwrap(), ["kept"]);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_cached_records_does_not_queue_behind_reads_that_wait_for_the_store() {
+    let mut rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    let names: Vec<_> = (0..40).map(name).collect();
+    let record = "long".repeat(10_000);
+    join_all(names.iter().map(|name| create(&first, name))).await;
+    join_all(names.iter().map(|name| append(&first, name, 0, &record))).await;
+    first.leave().await;
+
+    rig.config.memory_bytes = 16 << 20;
+    let (node, faults) = rig.start_faulty().await;
+    join_all(names.iter().map(|name| node.call(name.clone(), Op::Inspect))).await;
+    let (cached, cold) = names.split_first().unwrap();
+    read_all(&node, cached).await.unwrap();
+
+    let _store_down = faults.hold("get ");
+    let read = |name: &StreamName| node.call(name.clone(), Op::read(Start::Oldest));
+    let _waiting: Vec<_> = cold.iter().map(read).collect();
+    rig.host.sleep(Duration::from_millis(10)).await;
+    let records = rig.host.timeout(Duration::from_millis(100), read_all(&node, cached)).await;
+    assert!(records == Some(Ok(vec![record])));
 }

@@ -1,18 +1,16 @@
 //! Fetching blocks for readers: through the cache, and with one GET for neighbours.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_admission::Tenant;
-use freshet_core::ObjectId;
 use freshet_host::ThreadPool;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use super::RunReader;
-use super::cache::{CacheKey, Fetch};
+use super::cache::Fetch;
+use super::{BlockAddress, RunReader};
 use crate::lsm::{BlockRef, Table};
 use crate::store::retrying::Requesters;
 use crate::{ReadError, StorePriority};
@@ -22,34 +20,13 @@ const COALESCED_BYTES: u64 = 4 << 20;
 /// More than this takes too long to decompress among the requests.
 const REQUEST_POOL_BYTES: u64 = 128 << 10;
 
-/// A block, and the object that it is in.
-#[derive(Clone)]
-pub(crate) struct BlockAddress {
-    pub key: Arc<str>,
-    pub object: ObjectId,
-    /// Where the block's own offset counts from.
-    pub base: u64,
-    pub block: BlockRef,
-}
-
-impl BlockAddress {
-    pub fn in_table(table: &Table, block: BlockRef) -> Self {
-        Self { key: table.object_key().into(), object: table.object, base: table.offset, block }
-    }
-
-    fn range(&self) -> Range<u64> {
-        let Range { start, end } = self.block.range();
-        self.base.saturating_add(start)..self.base.saturating_add(end)
-    }
-
-    fn place(&self) -> CacheKey {
-        (self.object, self.range().start)
-    }
-}
-
 impl RunReader {
     pub(crate) fn is_cached(&self, address: &BlockAddress) -> bool {
         self.blocks.get(address.place()).is_some()
+    }
+
+    pub(super) fn has_arrived(&self, address: &BlockAddress) -> bool {
+        self.blocks.get_ready(address.place()).is_some()
     }
 
     pub(crate) fn block_in(

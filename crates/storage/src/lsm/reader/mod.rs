@@ -1,11 +1,13 @@
 //! The run reader: a node's lookups and reads in its shards' runs, and the caches behind them.
 
+mod block_address;
 mod blocks;
 mod cache;
 mod extents;
 mod list_scan;
 mod lookup;
 mod prefetch;
+mod read_memory;
 mod recent_writes;
 mod record_reader;
 
@@ -15,16 +17,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshet_admission::FairQueue;
 use freshet_core::ObjectId;
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 
-pub(super) use self::blocks::BlockAddress;
+pub(super) use self::block_address::BlockAddress;
 use self::cache::Cache;
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 pub use self::list_scan::{ListQuery, ListScan};
+use self::read_memory::ReadMemory;
 use self::recent_writes::RecentWrites;
 pub use self::record_reader::RecordReader;
 use super::{Index, Table, WrittenTable};
@@ -50,17 +52,16 @@ pub struct RunReader {
     recent_writes: Mutex<RecentWrites>,
     /// A block has been asked for, or an object written, since the last rest.
     in_use: AtomicBool,
-    /// Has a permit for each byte of the blocks that readers may be waiting for.
-    pub(super) reading: FairQueue,
+    read_memory: Arc<ReadMemory>,
 }
 
 impl RunReader {
     pub fn new(bucket: RetryingStore, sizes: CacheSizes) -> Self {
         let (indexes, blocks) =
             (Cache::new(sizes.index_bytes), Cache::new(sizes.block_bytes).into());
-        let reading = FairQueue::new(sizes.reading_bytes.try_into().unwrap_or(u32::MAX));
+        let read_memory = ReadMemory::new(sizes.reading_bytes);
         let (recent_writes, in_use) = Default::default();
-        Self { bucket, sizes, indexes, blocks, recent_writes, in_use, reading }
+        Self { bucket, sizes, indexes, blocks, recent_writes, in_use, read_memory }
     }
 
     pub fn bucket(&self) -> &RetryingStore {

@@ -1,11 +1,13 @@
 //! Reading a stream's records out of runs and stream objects.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use freshet_admission::{FairPermit, Flow, Tenant};
+use freshet_admission::{Flow, Tenant};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
+use super::read_memory::BlockReservation;
 use super::{BlockAddress, ExtentQuery, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority, keys, timing};
@@ -48,7 +50,7 @@ impl<'a> RecordReader<'a> {
         }
         let (now, later) = extents.split_at(prefix(&extents, self.bytes));
         let addresses = self.addresses(now);
-        let _turn = self.wait_for_memory(run_reader, now).await?;
+        let _memory = self.wait_for_memory(run_reader, now, &addresses).await?;
 
         // Finding its first block waiting shows that a reader is working through the stream.
         let in_stride = addresses.first().is_some_and(|first| run_reader.is_cached(first));
@@ -70,18 +72,24 @@ impl<'a> RecordReader<'a> {
         Ok(spans)
     }
 
-    /// Waits until there is memory for the blocks of these extents.
-    async fn wait_for_memory<'b>(
+    /// Waits until there is memory for the blocks at `addresses`, which hold the `extents`. A read
+    /// that finds them all in the cache needs none, and so does not queue behind cold reads.
+    async fn wait_for_memory(
         &self,
-        run_reader: &'b RunReader,
+        run_reader: &RunReader,
         extents: &[Located<'_>],
-    ) -> Result<FairPermit<'b>, ReadError> {
-        let block_bytes = extents.iter().map(|(_, extent)| extent.block.raw_bytes);
+        addresses: &[BlockAddress],
+    ) -> Result<Option<Arc<BlockReservation>>, ReadError> {
+        if addresses.iter().all(|address| run_reader.has_arrived(address)) {
+            return Ok(None);
+        }
         let own_bytes: usize = extents.iter().map(|(_, extent)| extent.bytes()).sum();
         let flow = Flow { tenant: self.tenant, class: (own_bytes > SHORT_BYTES).into() };
-        let turn = run_reader.reading.acquire(flow, block_bytes.fold(0, u32::saturating_add));
-        let turn = run_reader.bucket().host().timeout(timing::READ_MEMORY_WAIT, turn).await;
-        turn.ok_or_else(|| ReadError::Unavailable("too many reads are waiting for it".to_owned()))
+        let reservation = run_reader.read_memory.reserve(flow, addresses);
+        match run_reader.bucket().host().timeout(timing::READ_MEMORY_WAIT, reservation).await {
+            None => Err(ReadError::Unavailable("too many reads are waiting for it".to_owned())),
+            reservation => Ok(reservation),
+        }
     }
 
     /// Where the first of the records are, in order, with none missing and none twice. It finds
