@@ -83,6 +83,13 @@ impl Admin {
         Ok(self.get::<Owner>(admin_url, &format!("/owner/{stream}")).await?.url)
     }
 
+    /// Keeps a shard on the node with this epoch.
+    pub async fn pin(&self, admin_url: &str, shard: &str, node_epoch: u64) -> Result<()> {
+        let url = format!("{admin_url}/pin/{shard}/{node_epoch}");
+        self.http.post(url).send().await?.error_for_status()?;
+        Ok(())
+    }
+
     pub async fn get<T: DeserializeOwned>(&self, admin_url: &str, path: &str) -> Result<T> {
         let response = self.http.get(format!("{admin_url}{path}")).send().await?;
         Ok(response.error_for_status()?.json().await?)

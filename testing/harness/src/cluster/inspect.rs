@@ -96,6 +96,15 @@ impl Cluster {
         Ok(owner["shard"].as_str().context("the answer names no shard")?.to_owned())
     }
 
+    /// Keeps a stream with its present owner, whatever the load, and returns that node.
+    pub async fn pin_to_owner(&self, stream: &str) -> Result<usize> {
+        let owner = self.owner(stream).await?;
+        let epoch = self.view(owner).await?.node_epoch.context("the owner has no epoch")?;
+        let admin_url = self.nodes[owner].state().admin_url;
+        self.admin.pin(&admin_url, &self.shard(stream).await?, epoch).await?;
+        Ok(owner)
+    }
+
     /// PgBouncer's process ID, and how many statements have gone through it.
     pub async fn bouncer_totals(&self) -> Result<(u32, u64)> {
         self.sql.bouncer_totals().await

@@ -59,7 +59,7 @@ pub async fn run(options: WarmReplayOptions) -> Result<()> {
         rig.settle().await?;
         let replays = Replays { readers, http2, duration };
         for stream in streams {
-            let owner = rig.cluster.owner(stream.name.as_str()).await?;
+            let owner = rig.cluster.pin_to_owner(stream.name.as_str()).await?;
             replays.measure(rig, &stream, owner, "at_owner").await?;
             replays.measure(rig, &stream, (owner + 1) % rig.nodes, "relayed").await?;
         }
