@@ -8,6 +8,8 @@ use freshet_admission::{MemoryPermit, MemoryPool, Patience, Priority, Tenant};
 use freshet_host::Instant;
 use serde::{Deserialize, Serialize};
 
+use crate::timing::relay::{CALL_DEADLINE, MIN_CALL_TIME};
+
 /// The priority of work that nobody waits for, such as expiring streams.
 pub(crate) const BACKGROUND: Priority = Priority::fraction(1, 14);
 /// The priority of a call that may wait long and then fail, such as an append that has arrived out of
@@ -24,8 +26,15 @@ const SMALL_CALL_BYTES: usize = 16 << 10;
 pub struct Requester {
     pub tenant: Tenant,
     pub patience: Patience,
-    /// When the client's request arrived, if it has queued since. The call's deadline counts from then.
+    /// When the client's request arrived, if it has queued since.
     pub arrived: Option<Instant>,
+}
+
+impl Requester {
+    /// When to give up on work that begins `now`. Time for which the request has queued counts.
+    pub(crate) fn deadline(self, now: Instant) -> Instant {
+        (self.arrived.unwrap_or(now) + CALL_DEADLINE).max(now + MIN_CALL_TIME)
+    }
 }
 
 impl From<Tenant> for Requester {

@@ -36,12 +36,12 @@ impl Streams<'_> {
 
     /// Creates `name` as a fork, and answers as a create does.
     pub async fn fork(self, name: StreamName, fork: Fork) -> Outcome {
-        self.relay.forks.create(self.requester.tenant, &name, &fork).await
+        self.relay.forks.create(self.requester, &name, &fork).await
     }
 
     /// Follows a stream's records, starting at `from`.
     pub fn tail(self, name: StreamName, from: Start) -> Tail {
-        Tail::new(self.relay.subscriptions.clone(), self.requester.tenant, name, from)
+        Tail::new(self.relay.subscriptions.clone(), self.requester, name, from)
     }
 
     /// A page of the streams whose names begin with `prefix` and sort after `after`. It shows
@@ -53,6 +53,6 @@ impl Streams<'_> {
         limit: usize,
     ) -> Result<ListPage, Refusal> {
         let names = NameRange { prefix: prefix.to_owned(), after };
-        self.relay.lists.list(self.requester.tenant, names, limit).await
+        self.relay.lists.list(self.requester, names, limit).await
     }
 }

@@ -86,9 +86,9 @@ impl StreamTailer {
                 .acquire_many_owned(self.permits as u32)
                 .await
                 .expect("never closed");
-            let open = || {
-                node.streams(context.requester()).tail(self.follow.name.clone(), self.follow.from)
-            };
+            // A stream's turn can come long after the request's arrival, so that sets no deadline.
+            let streams = node.streams(context.requester().tenant);
+            let open = || streams.tail(self.follow.name.clone(), self.follow.from);
             let tail = self.tail.get_or_insert_with(open);
             let chunk = match tail.next().await {
                 Ok(chunk) => chunk,

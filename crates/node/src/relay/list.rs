@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
+use freshet_admission::{Patience, Tenant};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT, NameRange};
 use freshet_core::stream::{Answer, Op, Refusal, Shortage};
@@ -18,10 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::calls::CallTable;
-use crate::admission::NORMAL;
+use crate::admission::{NORMAL, Requester};
 use crate::context::NodeContext;
 use crate::peer::wire::{CallKind, ListRequest, ListResponse};
-use crate::timing::relay::{CALL_DEADLINE, LIST_LINK_CHECK_INTERVAL, LIST_RETRY_PAUSE};
+use crate::timing::relay::{LIST_LINK_CHECK_INTERVAL, LIST_RETRY_PAUSE};
 
 /// How many owners one listing asks at a time.
 const PARALLEL_OWNERS: usize = 64;
@@ -54,20 +54,24 @@ impl ListClient {
 
     pub async fn list(
         &self,
-        tenant: Tenant,
+        requester: Requester,
         names: NameRange,
         limit: usize,
     ) -> Result<ListPage, Refusal> {
+        let Requester { tenant, patience, .. } = requester;
+        let host = &self.context.host;
         let page = async {
             let memory = self.context.admission.requests.take(tenant, ListRequest::BYTES, NORMAL);
-            let _memory = memory.await.ok_or(Refusal::Overloaded(Shortage::Memory))?;
-            let (page, expired) = self.gather(tenant, &names, limit.clamp(1, MAX_LIMIT)).await?;
+            let memory = host.timeout(patience.longest_wait(), memory).await.flatten();
+            let _memory = memory.ok_or(Refusal::Overloaded(Shortage::Memory))?;
+            let (page, expired) = self.gather(requester, &names, limit.clamp(1, MAX_LIMIT)).await?;
             let streams =
                 page.streams.into_iter().map(|listed| self.apply_expiry(tenant, listed, &expired));
             let streams = try_join_all(streams).await?.into_iter().flatten().collect();
             Ok(ListPage { streams, ..page })
         };
-        self.context.host.timeout(CALL_DEADLINE, page).await.unwrap_or(Err(Refusal::Unavailable))
+        let now = host.now();
+        host.timeout(requester.deadline(now) - now, page).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// Takes an owner's response to the request with this serial.
@@ -81,7 +85,7 @@ impl ListClient {
     /// seem to have expired, wholly or in part.
     async fn gather(
         &self,
-        tenant: Tenant,
+        Requester { tenant, patience, .. }: Requester,
         names: &NameRange,
         limit: usize,
     ) -> Result<(ListPage, BTreeSet<StreamName>), Refusal> {
@@ -108,7 +112,10 @@ impl ListClient {
                         page.absorb(response.page, limit);
                         expired.extend(response.expired);
                     }
-                    Err(Refusal::Unavailable | Refusal::Overloaded(_)) => unanswered.extend(hashes),
+                    Err(Refusal::Unavailable) => unanswered.extend(hashes),
+                    Err(Refusal::Overloaded(_)) if patience == Patience::Waits => {
+                        unanswered.extend(hashes)
+                    }
                     Err(refusal) => return Err(refusal),
                 }
             }

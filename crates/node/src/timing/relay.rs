@@ -7,8 +7,9 @@ use std::time::Duration;
 /// How long after its request arrived a call fails, if it has no answer. It is a little under the
 /// 10 s within which a client is promised one, because deadlines are checked only periodically.
 pub(crate) const CALL_DEADLINE: Duration = Duration::from_millis(9500);
-/// The time that an append needs to become durable, with a margin. A call gets this long even if
-/// its request has already queued until the deadline, and a deferred call with less left is refused.
+/// The time that an append needs to become durable, with a margin. A deferred call with less left is
+/// refused. A new call always gets this long, even if its answer then comes after the 10 s: its
+/// request was slow to upload or has queued for CPU, and a refusal would only make it start again.
 pub(crate) const MIN_CALL_TIME: Duration = Duration::from_millis(1500);
 
 // The maintenance loop, which sends held calls and enforces deadlines.

@@ -7,6 +7,7 @@ mod congestion;
 mod copies;
 mod damage;
 mod database;
+mod deadlines;
 mod faults;
 mod fingerprints;
 mod forks;

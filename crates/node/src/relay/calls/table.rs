@@ -22,7 +22,6 @@ use crate::context::NodeContext;
 use crate::peer::wire::{Call, CallKey, CallKind};
 use crate::relay::peers::{PeerLink, PeerPool};
 use crate::stripes::Stripes;
-use crate::timing::relay::{CALL_DEADLINE, MIN_CALL_TIME};
 
 /// Resolves to a call's outcome. Dropping it cancels the call, unless that has been sent.
 pub(crate) type CallFuture =
@@ -67,11 +66,12 @@ impl CallTable {
 
     pub(super) fn submit_in_group(
         &self,
-        Requester { tenant, patience, arrived }: Requester,
+        requester: Requester,
         name: StreamName,
         kind: CallKind,
         group: Option<OrderGroup>,
     ) -> CallFuture {
+        let Requester { tenant, patience, .. } = requester;
         let (outcome, receiver) = oneshot::channel();
         let future: CallFuture = receiver.map(|sent| sent.unwrap_or(Err(Refusal::Unknown)));
         let hash = self.context.hash(&name);
@@ -83,7 +83,6 @@ impl CallTable {
         // A read that names its stream's ID comes from a tail that has fallen behind.
         let is_urgent = matches!(kind, CallKind::Subscribe(Read { stream: Some(_), .. }));
         let class = TrafficClass { tenant, is_urgent };
-        let now = self.context.host.now();
         let id = self.next_id();
         let pending = RelayedCall {
             _memory: self.memory().charge(tenant, kind.bytes()),
@@ -93,7 +92,7 @@ impl CallTable {
             successors: Successors::None,
             patience,
             deferral: None,
-            deadline: (arrived.unwrap_or(now) + CALL_DEADLINE).max(now + MIN_CALL_TIME),
+            deadline: requester.deadline(self.context.host.now()),
             outcome,
         };
         let route = self.route(hash);

@@ -7,16 +7,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_admission::Tenant;
 use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start};
 use freshet_core::{LogicalTime, Seq, StreamName};
 
 use super::requests::{fork_step, inspect};
+use crate::admission::Requester;
 use crate::context::NodeContext;
 use crate::peer::wire::CallKind;
 use crate::relay::calls::CallTable;
-use crate::timing::relay::CALL_DEADLINE;
 
 /// An attempt fails if the fork's name is created or deleted between the first step and the last.
 const ATTEMPTS: usize = 3;
@@ -51,34 +50,38 @@ impl ForkCreator {
         Self { calls }
     }
 
-    pub async fn create(&self, tenant: Tenant, name: &StreamName, fork: &Fork) -> Outcome {
-        let _memory = self.calls.memory().charge(tenant, fork.bodies.packed().len());
+    pub async fn create(&self, requester: Requester, name: &StreamName, fork: &Fork) -> Outcome {
+        let _memory = self.calls.memory().charge(requester.tenant, fork.bodies.packed().len());
         let attempts = async {
             for _ in 0..ATTEMPTS {
-                if let Some(answer) = self.attempt(tenant, name, fork).await? {
+                if let Some(answer) = self.attempt(requester, name, fork).await? {
                     return Ok(answer);
                 }
             }
             Err(Refusal::Unavailable)
         };
         let host = &self.calls.context.host;
-        host.timeout(CALL_DEADLINE, attempts).await.unwrap_or(Err(Refusal::Unknown))
+        let now = host.now();
+        host.timeout(requester.deadline(now) - now, attempts).await.unwrap_or(Err(Refusal::Unknown))
     }
 
     /// Gives `None` if nothing has been created, and another attempt may succeed.
+    ///
+    /// Under overload, a client that gives up is refused only in the first two steps. A refusal in
+    /// the third would leave a fork reference to be cleaned up, which is more work than finishing.
     async fn attempt(
         &self,
-        tenant: Tenant,
+        requester: Requester,
         name: &StreamName,
         fork: &Fork,
     ) -> Result<Option<Answer>, Refusal> {
         let (probed, source) = futures::join!(
-            fork_step(&self.calls, tenant, name, ForkStep::Probe),
-            inspect(&self.calls, tenant, &fork.source)
+            fork_step(&self.calls, requester, name, ForkStep::Probe),
+            inspect(&self.calls, requester, &fork.source)
         );
         match probed? {
             ForkReply::Vacant(since) => {
-                self.add_ref_and_create(tenant, name, fork, source?, since).await
+                self.add_ref_and_create(requester, name, fork, source?, since).await
             }
             ForkReply::Taken(info, lineage) if fork.describes(&info, &lineage) => {
                 Ok(Some(Answer::Found(info)))
@@ -90,7 +93,7 @@ impl ForkCreator {
     /// The second and third steps of an attempt, which found the fork's name free at time `since`.
     async fn add_ref_and_create(
         &self,
-        tenant: Tenant,
+        requester: Requester,
         name: &StreamName,
         fork: &Fork,
         source: Info,
@@ -102,13 +105,13 @@ impl ForkCreator {
         }
         settings.expiry = fork.expiry.unwrap_or(settings.expiry);
         settings.retention = fork.retention.or(settings.retention);
-        let (point, partial_record) = self.find_fork_point(tenant, fork, &source).await?;
+        let (point, partial_record) = self.find_fork_point(requester, fork, &source).await?;
 
         let id = self.calls.next_id();
         let check = ForkRefCheck { source: fork.source.clone(), fork: name.clone(), id, since };
         let guard = ForkRefGuard { context: &self.calls.context, check: Some(check) };
         let add_ref = ForkStep::AddRef { source: source.id, id, fork: name.clone(), since, point };
-        let added = fork_step(&self.calls, tenant, &fork.source, add_ref).await;
+        let added = fork_step(&self.calls, requester, &fork.source, add_ref).await;
         let (fork_ref, depth, at) = match added {
             Ok(ForkReply::RefAdded { fork_ref, depth, at }) => (fork_ref, depth, at),
             // The reference may exist, but the fork does not, so the client can safely retry.
@@ -130,7 +133,7 @@ impl ForkCreator {
         let bodies = fork.bodies_after(partial_record.as_ref());
         let create = Create { settings, bodies, closed: fork.closed };
         let step = ForkStep::Create { id, lineage, create, at };
-        match self.calls.submit(tenant, name.clone(), step.into()).await {
+        match self.calls.submit(requester.tenant, name.clone(), step.into()).await {
             Ok(created) => {
                 guard.disarm();
                 Ok(Some(created))
@@ -144,7 +147,7 @@ impl ForkCreator {
     /// within a record, also returns the part of that record which the fork inherits.
     async fn find_fork_point(
         &self,
-        tenant: Tenant,
+        requester: Requester,
         fork: &Fork,
         source: &Info,
     ) -> Result<(Option<Seq>, Option<Bytes>), Refusal> {
@@ -157,7 +160,7 @@ impl ForkCreator {
             Some(offset) => offset,
         };
         let read = Op::Read(Read { from: Start::At(offset), stream: Some(source.id) });
-        let answer = self.calls.submit(tenant, fork.source.clone(), CallKind::Do(read)).await?;
+        let answer = self.calls.submit(requester, fork.source.clone(), CallKind::Do(read)).await?;
         let Answer::Read(chunk) = answer else { return Err(Refusal::Unavailable) };
         let record = chunk.bodies().next().unwrap_or_default();
         match record.split_at_checked(usize::try_from(fork.sub_offset).unwrap_or(usize::MAX)) {

@@ -1,21 +1,21 @@
 //! The calls that forks are made of, with their answers unwrapped.
 
-use freshet_admission::Tenant;
 use freshet_core::StreamName;
 use freshet_core::stream::fork::{ForkReply, ForkStep};
 use freshet_core::stream::{Answer, Info, Op, Refusal};
 
+use crate::admission::Requester;
 use crate::peer::wire::CallKind;
 use crate::relay::calls::CallTable;
 
 /// Has the owner of `name` take a step that it answers with a [`ForkReply`].
 pub(super) async fn fork_step(
     calls: &CallTable,
-    tenant: Tenant,
+    requester: impl Into<Requester>,
     name: &StreamName,
     step: ForkStep,
 ) -> Result<ForkReply, Refusal> {
-    match calls.submit(tenant, name.clone(), step.into()).await? {
+    match calls.submit(requester, name.clone(), step.into()).await? {
         Answer::Fork(reply) => Ok(*reply),
         _ => Err(Refusal::Unavailable),
     }
@@ -23,10 +23,10 @@ pub(super) async fn fork_step(
 
 pub(super) async fn inspect(
     calls: &CallTable,
-    tenant: Tenant,
+    requester: impl Into<Requester>,
     name: &StreamName,
 ) -> Result<Info, Refusal> {
-    match calls.submit(tenant, name.clone(), CallKind::Do(Op::Inspect)).await? {
+    match calls.submit(requester, name.clone(), CallKind::Do(Op::Inspect)).await? {
         Answer::Found(info) => Ok(info),
         _ => Err(Refusal::Unavailable),
     }

@@ -45,7 +45,7 @@ async fn resubscribe(
     }
     let name = reader.name.clone();
     let hash = subscriptions.context.hash(&name);
-    let mut tail = Tail::new(subscriptions.clone(), Tenant::DEFAULT, name, Start::Last(0));
+    let mut tail = Tail::new(subscriptions.clone(), Tenant::DEFAULT.into(), name, Start::Last(0));
     let outcome = tail.next().await;
     let is_transient = matches!(outcome, Err(Refusal::Unavailable | Refusal::Overloaded(_)));
     (is_transient && !subscriptions.calls.is_shut_down(hash)).then_some(reader)

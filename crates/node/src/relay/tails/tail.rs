@@ -7,12 +7,13 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use freshet_admission::Tenant;
+use freshet_admission::Patience;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Read, Refusal, Start};
 use freshet_core::{NameHash, Seq, StreamName};
 
 use super::buffer::{BufferedUpdates, UpdateBuffer};
 use super::subscriptions::Subscriptions;
+use crate::admission::Requester;
 use crate::peer::wire::{CallKind, Update};
 use crate::relay::calls::CallFuture;
 use crate::timing::relay::TAIL_RETRY_PAUSE;
@@ -20,7 +21,8 @@ use crate::timing::relay::TAIL_RETRY_PAUSE;
 /// Gives a stream's records in order, as they become durable.
 pub struct Tail {
     subscriptions: Arc<Subscriptions>,
-    tenant: Tenant,
+    /// Its time of arrival is cleared by the first read, since each later one has a full deadline.
+    requester: Requester,
     name: StreamName,
     hash: NameHash,
     buffer: Arc<UpdateBuffer>,
@@ -38,7 +40,7 @@ pub struct Tail {
 impl Tail {
     pub(crate) fn new(
         subscriptions: Arc<Subscriptions>,
-        tenant: Tenant,
+        requester: Requester,
         name: StreamName,
         from: Start,
     ) -> Self {
@@ -47,7 +49,8 @@ impl Tail {
         Self {
             index: subscriptions.add_reader(&name, hash, buffer.clone()),
             subscriptions,
-            tenant,
+            // A client that tails expects to wait, and an `EventSource` never retries a refusal.
+            requester: Requester { patience: Patience::Waits, ..requester },
             name,
             hash,
             buffer,
@@ -108,7 +111,8 @@ impl Tail {
                 Some((info, end)) => Read { from: Start::At(*end), stream: Some(info.id) },
                 None => Read { from: self.from, stream: None },
             };
-            calls.submit(self.tenant, self.name.clone(), CallKind::Subscribe(read))
+            let requester = Requester { arrived: self.requester.arrived.take(), ..self.requester };
+            calls.submit(requester, self.name.clone(), CallKind::Subscribe(read))
         });
         let outcome = pending_read.await;
         self.pending_read = None;
