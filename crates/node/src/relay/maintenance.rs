@@ -76,6 +76,7 @@ impl Maintenance {
                 .clamp(MAINTENANCE_BUSY_INTERVAL, MAINTENANCE_IDLE_INTERVAL);
             let interval = if is_holding { busy_interval } else { MAINTENANCE_IDLE_INTERVAL };
             host.sleep(MAINTENANCE_DEBOUNCE).await;
+            let interval = interval.min(self.next_scan - host.now());
             tokio::select! {
                 biased;
                 _ = maps.changed() => {}

@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
+use freshet_core::LogPosition;
+use freshet_core::cluster::{Command, Member, Plan};
+use freshet_core::codec::Versioned;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Refusal, Shortage, Start};
+use freshet_meta::Database;
 use freshet_node::Requester;
 use futures::FutureExt;
 use futures::future::join_all;
 
-use crate::rig::{Rig, create, impatient, name, stamped};
+use crate::rig::{Rig, create, impatient, name, owns, plan_shard, stamped};
 
 const PROMISED: Duration = Duration::from_secs(10);
 const AT_ONCE: Duration = Duration::from_millis(600);
@@ -70,4 +74,32 @@ async fn a_listing_whose_client_gives_up_is_refused_at_once_when_memory_is_short
     let listing = node.streams(impatient(Tenant::DEFAULT)).list("", None, 10);
     let refusal = rig.host.timeout(AT_ONCE, listing).await.map(Result::err);
     assert_eq!(refusal, Some(Some(Refusal::Overloaded(Shortage::Memory))));
+}
+
+/// The relay's loop runs a little more often than its scans are due when it holds calls in a cluster
+/// of this size, so it could miss a scan by a whole round.
+#[tokio::test(start_paused = true)]
+async fn a_held_call_is_refused_with_time_to_spare_in_a_cluster_of_1200_nodes() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let member = Member::clone(&node.map().members[&node.epoch().unwrap()]);
+    let _black_hole = rig.intercept(&node, "node");
+    for _ in 1..1200 {
+        let join = Command::Join(member.clone()).to_bytes();
+        rig.database.propose(LogPosition(0), join).await.unwrap();
+    }
+    rig.until("the joins", async || node.map().members.len() == 1200).await;
+    let unreachable = *node.map().members.keys().next_back().unwrap();
+    plan_shard(&node, &name(0), Plan::Move(unreachable)).await;
+    rig.until("the move", async || !owns(&node, &name(0))).await;
+
+    let waits = (0..50).map(async |number| {
+        rig.host.sleep(Duration::from_millis(10) * number).await;
+        let sent = rig.host.now();
+        assert_eq!(node.call(name(0), Op::Inspect).await, Err(Refusal::Unavailable));
+        rig.host.now() - sent
+    });
+    let waits = join_all(waits).await;
+    let expected = Duration::from_millis(9500)..Duration::from_millis(9800);
+    assert!(waits.iter().all(|wait| expected.contains(wait)), "{waits:?}");
 }
