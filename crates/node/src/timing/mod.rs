@@ -40,14 +40,17 @@ use self::control::{
 };
 use self::owner::{LIST_TIMEOUT, READER_RECONNECT_GRACE, WAL_HEDGE_AFTER, WAL_MAX_INTERVAL};
 use self::relay::{
-    CALL_DEADLINE, LINK_QUANTUM, MAINTENANCE_DEBOUNCE, MAINTENANCE_IDLE_INTERVAL, MIN_CALL_TIME,
-    PEER_TICK, TAIL_RETRY_PAUSE, UNREACHABLE_AFTER_TICKS,
+    CALL_DEADLINE, LINK_BROKEN_AFTER_TICKS, LINK_QUANTUM, MAINTENANCE_DEBOUNCE,
+    MAINTENANCE_IDLE_INTERVAL, MAX_PING_INTERVAL_TICKS, MIN_CALL_TIME, PEER_TICK, TAIL_RETRY_PAUSE,
+    UNREACHABLE_AFTER_TICKS,
 };
 
 /// P3: the time within which a tailing reader gets an acknowledged record.
 const PROMISED_TAIL_DELAY: Duration = Duration::from_secs(2);
 /// P4: the longest time for which appends may be refused during a handoff.
 const PROMISED_HANDOFF_TIME: Duration = Duration::from_secs(10);
+/// The exception to P3: how long it may take to give up a link that has died without a word.
+const PROMISED_DEAD_LINK_TIME: Duration = Duration::from_secs(8);
 
 /// The silence after which a node reports a peer as unreachable.
 const PEER_UNREACHABLE_AFTER: Duration = PEER_TICK.saturating_mul(UNREACHABLE_AFTER_TICKS);
@@ -121,6 +124,9 @@ const _: () = {
     assert!(ms(DATABASE_TIMEOUT) < ms(LOST_HEARTBEAT_ALLOWANCE));
     // An owner does not give up on a listing while the relay still waits for it.
     assert!(ms(LIST_TIMEOUT) >= ms(CALL_DEADLINE));
+    // An idle link that has died is found by its next ping.
+    let dead_link = PEER_TICK.saturating_mul(MAX_PING_INTERVAL_TICKS + LINK_BROKEN_AFTER_TICKS);
+    assert!(ms(dead_link) <= ms(PROMISED_DEAD_LINK_TIME));
     // A stream with a TTL does not expire under readers who are waiting for a handoff.
     assert!(ms(READER_RECONNECT_GRACE) >= ms(PROMISED_HANDOFF_TIME));
 };

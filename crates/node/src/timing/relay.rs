@@ -70,9 +70,10 @@ pub(crate) const UNREACHABLE_AFTER_TICKS: u32 = 6;
 /// large answers.
 pub(crate) const PONG_OVERDUE_TICKS: u32 = 5;
 /// Ticks with a ping unanswered after which a link is closed. It is long, because closing a link
-/// puts its calls in doubt and interrupts its readers.
+/// puts its calls in doubt and interrupts its readers. It is longer than P3's 2 s on purpose: for
+/// that long, a dead link looks like one whose ping waits behind a large append or a retransmission.
 pub(crate) const LINK_BROKEN_AFTER_TICKS: u32 = 15;
-/// Ticks without a call after which a link is closed, unless it leads to a neighbour.
+/// Ticks without a call or an update after which a link is closed, unless its peer is a standing one.
 pub(crate) const LINK_UNUSED_AFTER_TICKS: u32 = 450;
 /// The most ticks between two pings on an idle link, which a node with many links waits.
 pub(crate) const MAX_PING_INTERVAL_TICKS: u32 = 25;

@@ -199,3 +199,21 @@ async fn held_calls_go_on_oldest_first() {
         _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("the link broke"),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_carries_only_updates_is_not_closed_as_unused() {
+    let rig = Rig::new();
+    // With so many owners, a relay keeps standing links only to its four neighbours.
+    let nodes = rig.start(34).await;
+    let (owner, relay) = (&nodes[20], &nodes[0]);
+    let name = name_at(owner);
+    create(owner, &name).await;
+    let mut tail = relay.tail(name.clone(), Start::Oldest);
+    tail.next().await.unwrap();
+
+    for counter in 0..10 {
+        rig.host.sleep(Duration::from_secs(10)).await;
+        append(owner, &name, counter, "pushed").await;
+        assert!(tail.next_pushed().await.is_some(), "interrupted at append {counter}");
+    }
+}

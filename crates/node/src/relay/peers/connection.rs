@@ -116,6 +116,7 @@ impl PeerConnection {
         };
         let mut is_in_table = false;
         let on_packet = |responses: &mut dyn Iterator<Item = PeerResponse>| {
+            let mut is_used = false;
             for response in responses {
                 match response {
                     PeerResponse::Wal { durable, cuts } => {
@@ -134,8 +135,14 @@ impl PeerConnection {
                             self.context.host.note(Event::MapFromPeer);
                         }
                     }
-                    response => self.observer.on_response(&link, response),
+                    response => {
+                        is_used |= matches!(response, PeerResponse::Update(..));
+                        self.observer.on_response(&link, response);
+                    }
                 }
+            }
+            if is_used {
+                remote.was_used.store(true, Relaxed);
             }
             // The link is used only after its first packet, which shows that the peer has stopped
             // taking calls from any earlier link.

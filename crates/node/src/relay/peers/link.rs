@@ -57,7 +57,7 @@ pub(super) struct RemoteLink {
     /// so their difference measures the link's backlog.
     pings: AtomicU64,
     pub pongs: AtomicU64,
-    /// Whether a call or a list request has been sent since the last tick.
+    /// Whether a call or a list request has been sent, or an update received, since the last tick.
     pub was_used: AtomicBool,
 }
 
