@@ -26,6 +26,7 @@ pub use pool::{MemoryPermit, MemoryPool, Priority};
 pub use queue::{FairPermit, FairQueue, Flow, QueuePlace};
 pub use scheduler::{LongWork, Scheduler, cost};
 pub use tenant::{Tenant, TenantKey};
+pub use timing::MIN_RETRY_AFTER_S;
 
 /// The CPU and the pools of memory that the clients of one port compete for.
 ///

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::timing::{IMPATIENT_MAX_WAIT, MAX_RETRY_AFTER_S, PATIENT_MAX_WAIT};
+use crate::timing::{IMPATIENT_MAX_WAIT, MAX_RETRY_AFTER_S, MIN_RETRY_AFTER_S, PATIENT_MAX_WAIT};
 
 /// How long a client is expected to wait for an answer, which decides whether it is queued or
 /// refused under overload.
@@ -31,6 +31,7 @@ impl Patience {
     /// `wait` so long. It grows with the backlog, or else refusing the retries would take all of
     /// the node's CPU.
     pub fn retry_after_s(self, wait: Duration) -> u32 {
-        (wait.div_duration_f32(self.longest_wait()).ceil() as u32).clamp(1, MAX_RETRY_AFTER_S)
+        (wait.div_duration_f32(self.longest_wait()).ceil() as u32)
+            .clamp(MIN_RETRY_AFTER_S, MAX_RETRY_AFTER_S)
     }
 }

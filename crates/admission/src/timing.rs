@@ -10,6 +10,9 @@ pub const PATIENT_MAX_WAIT: Duration = Duration::from_secs(8);
 /// seconds, and work that ends after its timeout is wasted.
 pub const IMPATIENT_MAX_WAIT: Duration = Duration::from_millis(500);
 
+/// The least `Retry-After`, in seconds. Every refusal by a stream's owner gives this one.
+pub const MIN_RETRY_AFTER_S: u32 = 1;
+
 /// The largest `Retry-After` that a refused client is given, in seconds, however far behind the
 /// node is.
 pub const MAX_RETRY_AFTER_S: u32 = 4;

@@ -35,7 +35,8 @@ pub const IDLE_CHECKS: u32 = 2;
 pub const HTTP1_SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
 /// How long shutdown waits for requests in flight. It is longer than the 10 s within which a
-/// request is promised an answer.
+/// request is promised an answer. It is shorter than [`UPLOAD_TIMEOUT`], so that one slow client
+/// cannot use up the time before a SIGKILL. A request whose body is cut off has no effect.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
 // Backpressure.
@@ -148,4 +149,7 @@ const _: () = assert!(PATIENT_MAX_WAIT_MS < UPLOAD_TIMEOUT.as_millis());
 const _: () = assert!(PATIENT_MAX_WAIT_MS < SHUTDOWN_TIMEOUT.as_millis());
 // A new tail outwaits an eviction, even one that has to close a connection.
 const _: () = assert!(EVICTION_GRACE.as_millis() < TAIL_MEMORY_WAIT.as_millis());
-const _: () = assert!(HTTP1_SHUTDOWN_GRACE.as_millis() < SHUTDOWN_TIMEOUT.as_millis());
+// The last request to be accepted at shutdown still has its 10 s.
+const _: () = assert!(
+    HTTP1_SHUTDOWN_GRACE.as_millis() + PATIENT_FROM_S as u128 * 1000 < SHUTDOWN_TIMEOUT.as_millis()
+);

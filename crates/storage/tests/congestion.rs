@@ -19,12 +19,13 @@ use freshet_storage::{
 };
 use parking_lot::Mutex;
 
-/// Every request takes `latency`, and fails if it ends before `down_until`.
+/// Every request takes `latency`, and fails with `error` if it ends before `down_until`.
 struct Slow {
     objects: ObjectStoreBackend,
     host: Host,
     latency: Duration,
     down_until: Mutex<Instant>,
+    error: Mutex<StoreError>,
     attempts: Mutex<u32>,
 }
 
@@ -33,7 +34,9 @@ impl Slow {
         let host = Host::new(RealMachine::on_current_runtime());
         let (objects, (down_until, attempts)) =
             (ObjectStoreBackend::in_memory(), Default::default());
-        let store = Arc::new(Self { objects, host: host.clone(), latency, down_until, attempts });
+        let error = Mutex::new(StoreError::Failed("it is down".to_owned()));
+        let store =
+            Arc::new(Self { objects, host: host.clone(), latency, down_until, error, attempts });
         (store.clone(), RetryingStore::new(store, host))
     }
 
@@ -41,7 +44,7 @@ impl Slow {
         *self.attempts.lock() += 1;
         self.host.sleep(self.latency).await;
         let is_up = self.host.now() >= *self.down_until.lock();
-        is_up.then_some(&self.objects).ok_or(StoreError::Failed("it is down".to_owned()))
+        is_up.then_some(&self.objects).ok_or_else(|| self.error.lock().clone())
     }
 }
 
@@ -122,4 +125,12 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
         from_oldest: false,
     };
     assert_eq!(compaction.run().await.map(|output| output.tables.len()), Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_throttles_is_neither_stalled_nor_fit_for_a_recovery() {
+    let (store, bucket) = Slow::open(Duration::from_millis(10));
+    *store.down_until.lock() = store.host.now() + seconds(20);
+    *store.error.lock() = StoreError::Throttled("slow down".to_owned());
+    assert_eq!((bucket.probe().await, bucket.stalled()), (false, Duration::ZERO));
 }

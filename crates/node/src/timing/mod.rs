@@ -13,9 +13,9 @@
 //! | ... that is cut off from its peers | 3.5 s | 5.4 s | 9.5 s |
 //! | ... that is cut off from the store | 5.9 s | 7.8 s | 9.5 s |
 //! | ... that is impaired while several other nodes are | 7.0 s | 8.5 s | 9.5 s |
-//! | ... whose WAL is stuck | 8.3 s | not met | 9.5 s |
-//! | ... whose request threads have hung | 8.5 s | not met | 9.5 s |
-//! | Restart of a whole cluster, some of whose nodes never return | 8.0 s | not met | 9.5 s |
+//! | ... whose WAL is stuck | 8.3 s | 10.2 s | 9.5 s up to 500 nodes, then 12 s |
+//! | ... whose request threads have hung | 8.5 s | 11.2 s | The same |
+//! | Restart of a whole cluster, some of whose nodes never return | 8.0 s | 10.7 s | The same |
 //! | **P4.** A held call is refused, if no failover has come in time | 9.8 s | 9.8 s | 10 s |
 //!
 //! A failover must fit within the relay's [`CALL_DEADLINE`] for the calls that it holds to succeed.
@@ -27,7 +27,7 @@ pub mod relay;
 
 use std::time::Duration;
 
-use freshet_admission::Patience;
+use freshet_admission::{MIN_RETRY_AFTER_S, Patience};
 use freshet_core::timing::{
     LOST_HEARTBEAT_ALLOWANCE, RECOVERY_HEDGE_DELAY, RESTARTS_EXPECTED_WITHIN, STORE_STALL_TIMEOUT,
     WAL_STUCK_TIMEOUT, WIDESPREAD_TROUBLE_TIMEOUT, dead_after, heartbeat_interval,
@@ -38,9 +38,11 @@ use self::control::{
     BACKUP_COORDINATOR_DELAY, DATABASE_TIMEOUT, HUNG_TICK_DELAY, PAUSE_DETECTOR_TICK,
     SLOW_MAP_QUERY, idle_map_query_interval, longest_detector_sleep, map_query_interval,
 };
-use self::owner::{LIST_TIMEOUT, READER_RECONNECT_GRACE, WAL_HEDGE_AFTER, WAL_MAX_INTERVAL};
+use self::owner::{
+    LIST_TIMEOUT, READER_RECONNECT_GRACE, REORDER_TIMEOUT, WAL_HEDGE_AFTER, WAL_MAX_INTERVAL,
+};
 use self::relay::{
-    CALL_DEADLINE, LINK_BROKEN_AFTER_TICKS, LINK_QUANTUM, MAINTENANCE_DEBOUNCE,
+    CALL_DEADLINE, ISOLATED_AFTER, LINK_BROKEN_AFTER_TICKS, LINK_QUANTUM, MAINTENANCE_DEBOUNCE,
     MAINTENANCE_IDLE_INTERVAL, MAX_PING_INTERVAL_TICKS, MIN_CALL_TIME, PEER_TICK, TAIL_RETRY_PAUSE,
     UNREACHABLE_AFTER_TICKS,
 };
@@ -49,24 +51,31 @@ use self::relay::{
 const PROMISED_TAIL_DELAY: Duration = Duration::from_secs(2);
 /// P4: the longest time for which appends may be refused during a handoff.
 const PROMISED_HANDOFF_TIME: Duration = Duration::from_secs(10);
+/// The exception to P4, for three kinds of failure in a cluster of 500 to 1,000 nodes.
+const PROMISED_SLOWEST_HANDOFF_TIME: Duration = Duration::from_secs(12);
 /// The exception to P3: how long it may take to give up a link that has died without a word.
 const PROMISED_DEAD_LINK_TIME: Duration = Duration::from_secs(8);
 
 /// The silence after which a node reports a peer as unreachable.
 const PEER_UNREACHABLE_AFTER: Duration = PEER_TICK.saturating_mul(UNREACHABLE_AFTER_TICKS);
 
-// The rows of the table: first those that hold for both sizes. All sums are in milliseconds.
+// The rows of the table. All sums are in milliseconds.
 const _: () = {
     assert_promises(200);
     assert_promises(1000);
-
-    let nodes = 200;
-    let stuck_wal = ms(WAL_STUCK_TIMEOUT) + ms(heartbeat_interval(nodes));
-    assert!(failover(nodes, stuck_wal) < ms(CALL_DEADLINE));
-    let hung = ms(PAUSE_DETECTOR_TICK) + ms(HUNG_TICK_DELAY) + ms(silent_after(nodes));
-    assert!(failover(nodes, hung) < ms(CALL_DEADLINE));
-    assert!(mass_restart(nodes) < ms(CALL_DEADLINE));
+    assert_slowest_failovers(500, CALL_DEADLINE);
+    assert_slowest_failovers(1000, PROMISED_SLOWEST_HANDOFF_TIME);
 };
+
+/// The failovers that wait longest for their evidence. Shorter waits would seal nodes that are only
+/// busy or slow, so a very large cluster is promised more time instead.
+const fn assert_slowest_failovers(nodes: usize, limit: Duration) {
+    let stuck_wal = ms(WAL_STUCK_TIMEOUT) + ms(heartbeat_interval(nodes));
+    assert!(failover(nodes, stuck_wal) < ms(limit));
+    let hung = ms(PAUSE_DETECTOR_TICK) + ms(HUNG_TICK_DELAY) + ms(silent_after(nodes));
+    assert!(failover(nodes, hung) < ms(limit));
+    assert!(mass_restart(nodes) < ms(limit));
+}
 
 const fn assert_promises(nodes: usize) {
     let heartbeat = ms(heartbeat_interval(nodes));
@@ -120,6 +129,12 @@ const _: () = {
     assert!(ms(CALL_DEADLINE) + next_scan < ms(PROMISED_HANDOFF_TIME));
     // A request that has queued for as long as it may is still answered by the usual deadline.
     assert!(ms(Patience::Waits.longest_wait()) + ms(MIN_CALL_TIME) <= ms(CALL_DEADLINE));
+    // An out-of-order append outlasts the retry of a predecessor that its owner has refused.
+    assert!(ms(REORDER_TIMEOUT) > 1000 * MIN_RETRY_AFTER_S as u128);
+    // A node whose peers have all failed hears of their seals before it takes itself to be isolated.
+    // The first tick of a silence is counted when the ping is sent.
+    let isolated = ms(PEER_UNREACHABLE_AFTER) - ms(PEER_TICK) + ms(ISOLATED_AFTER);
+    assert!(ms(silent_after(200)) + heartbeat_read_delay(200) + map_delay(200) < isolated);
     // One lost heartbeat times out early enough for the next to prevent a seal.
     assert!(ms(DATABASE_TIMEOUT) < ms(LOST_HEARTBEAT_ALLOWANCE));
     // An owner does not give up on a listing while the relay still waits for it.

@@ -45,8 +45,9 @@ const _: () = assert!(WAL_HEDGE_AFTER.as_millis() < BACKPRESSURE_AFTER_LAG.as_mi
 
 // Serving calls.
 
-/// How long an out-of-order append waits for its predecessor. It is meant to outlast the retry of a
-/// predecessor that was refused and told to come back in a second.
+/// How long an out-of-order append waits for its predecessor. It outlasts the retry of a
+/// predecessor that the owner has refused. It does not outlast the longer `Retry-After` of a node that
+/// is far behind: such a node must not hold more appends, and the producer sends them again anyway.
 pub const REORDER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an owner works on one list request. No relay waits longer for the answer.
 pub const LIST_TIMEOUT: Duration = Duration::from_secs(10);

@@ -85,8 +85,10 @@ pub(crate) const PROBE_LINGER_TICKS: u32 = 15;
 pub(crate) const FAST_REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Added between later attempts, so that there is one in each tick.
 pub(crate) const SLOW_REDIAL_PAUSE: Duration = PEER_TICK.saturating_sub(FAST_REDIAL_INTERVAL);
-/// How long a node may reach no peer before it concludes that it is the one that is isolated. Peers
-/// that had really failed would have been sealed by then.
+/// How long a node may reach no peer before it concludes that it is the one that is isolated. It counts
+/// from when the peers became unreachable. In a cluster of up to 200 nodes, peers that had really
+/// failed would have been sealed by then. A larger cluster seals more slowly, but there a node that
+/// reaches none of its peers is far more likely to be at fault, and its clients should not wait.
 pub(crate) const ISOLATED_AFTER: Duration = Duration::from_millis(1500);
 
 // Connections between nodes.

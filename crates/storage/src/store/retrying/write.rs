@@ -76,6 +76,10 @@ impl RetryingStore {
 
     /// Tests whether the store accepts writes now. It makes a few attempts, so that a store that
     /// fails some requests at random still passes.
+    ///
+    /// A store that throttles every attempt fails the test, although it is not
+    /// [stalled](Self::stalled). Both keep nodes from being sealed: this node reports no stall of
+    /// its own, and seals no other node, since the recovery would be throttled too.
     pub async fn probe(&self) -> bool {
         const ATTEMPTS: usize = 3;
         for _ in 0..ATTEMPTS {
