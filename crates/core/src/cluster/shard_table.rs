@@ -20,11 +20,19 @@ pub struct ShardTable(#[serde(deserialize_with = "covering_every_hash")] Vec<Sha
 /// look-up relies on there being none.
 fn covering_every_hash<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Shard>, D::Error> {
     let shards = Vec::<Shard>::deserialize(deserializer)?;
+    if covers_every_hash(&shards) {
+        Ok(shards)
+    } else {
+        Err(de::Error::custom("hashes lack a shard"))
+    }
+}
+
+fn covers_every_hash(shards: &[Shard]) -> bool {
     let end = shards.iter().try_fold(0, |next, &Shard { range, .. }| {
         let follows = u128::from(range.start.0) == next && range.start <= range.last;
         follows.then_some(u128::from(range.last.0) + 1)
     });
-    if end == Some(1 << 64) { Ok(shards) } else { Err(de::Error::custom("hashes lack a shard")) }
+    end == Some(1 << 64)
 }
 
 impl Default for ShardTable {
@@ -100,6 +108,7 @@ impl ShardTable {
             }
         }
         self.0.splice(first..=last, split);
+        assert!(covers_every_hash(&self.0), "a split must leave each hash in exactly one shard");
     }
 
     pub fn change_plan(&mut self, change: PlanChange, members: &Members) {

@@ -86,6 +86,7 @@ impl Checkpointer {
     ) -> LogPosition {
         let Self { context, wal, committer, server, .. } = self;
         let end = input.end;
+        assert!(end <= wal.durable(), "a checkpoint may hold only durable batches");
         let shards: Vec<_> =
             self.shards.current().shards.iter().map(|it| it.as_shard(committer.epoch)).collect();
         let lease = committer.object_ids.lease();
@@ -101,6 +102,8 @@ impl Checkpointer {
 
         let mut guard = committer.lock().await;
         let old_trim_point = std::mem::replace(&mut *guard.trim_point, end);
+        let covered_end = old_trim_point + input.batches.len() as u64;
+        assert_eq!(covered_end, end, "the trim point may pass only batches that are checkpointed");
         let add = written.iter().map(|it| it.table.row(it.table.hashes.start)).collect();
         if matches!(command, Some(Command::Release { .. })) {
             // Once a release is sent, the next owner may be taking appends, so reads must stop

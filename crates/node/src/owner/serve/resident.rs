@@ -83,6 +83,8 @@ impl ResidentStreams {
             let dropped = stripe.remove(|it| set.find(it.key.hash).is_some_and(|it| !it.is_open));
             drop(stripe);
             for stream in dropped.into_iter().map(|entry| entry.stream) {
+                let is_checkpointed = stream.entries_end <= set.checkpointed;
+                assert!(is_checkpointed, "a release must reach past its shard's last entry");
                 stream.notify_subscribers(&Update::Ended);
                 let awaiting_load = stream.awaiting_load.into_iter().flat_map(|calls| *calls);
                 let calls = awaiting_load.chain(stream.reorder_buffer.into_calls());

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use freshet_admission::Tenant;
-use freshet_core::stream::{Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState};
+use freshet_core::stream::{
+    Change, Entry, Op, ProducerId, ProducerState, StreamHead, TailState, Write,
+};
 use freshet_core::{BatchNo, Span, StreamName, Timestamp};
 use freshet_host::Instant;
 use smallvec::SmallVec;
@@ -104,6 +106,10 @@ impl ResidentStream {
 
     /// Applies an entry that is being added to the WAL's open batch.
     pub fn apply(&mut self, entry: &Entry, batch: BatchNo, hasher: TableHasher) {
+        if let Change::Write(Write { creation: None, span, .. }) = &entry.change {
+            debug_assert_eq!(span.first, self.head.next, "sequence numbers must have no gaps");
+            debug_assert!(!self.head.closed || span.bodies.is_empty(), "the stream is closed");
+        }
         self.head.apply(entry);
         self.entries_end = batch + 1;
         let only_adds_records =

@@ -97,7 +97,8 @@ impl CommitGuard<'_> {
         let Some(position) = committer.context.metadata.commit(&commit).await else {
             committer.end_epoch_and_hang().await
         };
-        committer.commits.store(commit.number, Relaxed);
+        let before = committer.commits.swap(commit.number, Relaxed);
+        assert_eq!(before + 1, commit.number, "a node must make one commit at a time");
         position
     }
 }

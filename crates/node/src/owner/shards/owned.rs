@@ -44,6 +44,8 @@ impl OwnedShards {
     pub fn change(&self, change: impl FnOnce(&mut ShardSet), install: impl FnOnce(&Arc<ShardSet>)) {
         self.current.send_modify(|set| {
             change(Arc::make_mut(set));
+            let is_disjoint = set.shards.is_sorted_by(|a, b| a.range().last < b.range().start);
+            assert!(is_disjoint, "the owned shards must be in order, and must not overlap");
             install(set);
         });
     }

@@ -49,6 +49,7 @@ pub(crate) struct CheckpointInput {
 
 impl CheckpointBacklog {
     pub fn push(&mut self, batch: WalBatch, durable_at: Instant) {
+        assert_eq!(batch.number, self.end, "batches must become durable in order");
         let WalBatch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
         let memory = charges.into_values().map(|charge| charge.memory).collect();
         let entries = Arc::new(entries);

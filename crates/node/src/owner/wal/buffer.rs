@@ -168,11 +168,13 @@ impl WalBuffer {
     /// Lets readers see the batches before `durable`. This must precede their acknowledgements, or
     /// a read that follows an acknowledgement could miss its record.
     pub(super) fn set_durable(&self, durable: BatchNo) {
-        self.durable.store(durable.0, Ordering::Release);
+        let before = self.durable.swap(durable.0, Ordering::Release);
+        assert!(before <= durable.0, "the durable prefix went back from {before} to {durable}");
     }
 
     /// Queues the next batch for a checkpoint. It must be durable, and its answers sent.
     pub(super) fn push_to_backlog(&self, batch: WalBatch) {
+        assert!(batch.number < self.durable(), "a batch was acknowledged before it was durable");
         let now = self.host.now();
         self.backlog.send_modify(|backlog| backlog.push(batch, now));
     }

@@ -185,6 +185,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let carried_batches = if may_carry && carry_helps { capacity.carried_batches } else { 0 };
         self.window.limit_carry(carried_batches);
         let object = self.window.cut(encode_batch(&batch.entries), rescue);
+        assert_eq!(object.slot, batch.number, "a batch must be written to the slot of its number");
         if !self.window.has_room() {
             host.note(Event::WindowFull);
         }
