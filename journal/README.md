@@ -76,6 +76,11 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [The target load](the-target-load.md): eight machines carry 250,000 appends/s, and the runs that first failed say why.
 - [A thousand nodes](a-thousand-nodes.md): one PostgreSQL behind PgBouncer serves 1,000 nodes with about one core.
 
+## The code
+
+- [Names and parts](names-and-parts.md): the code has the field's names and small types, and tests keep it so. It became longer, not shorter.
+- [Timers that disagree](timers-that-disagree.md): of eight suspected contradictions, three were mended in whole or in part, and the rest are explained.
+
 ## Testing
 
 - [The simulation](simulation.md): the real node runs on a deterministic executor of our own, not on a paused tokio.

@@ -1,5 +1,7 @@
 //! Records. They stay in the groups in which they were appended, so that no record needs an
 //! allocation of its own.
+//!
+//! These types are stored and sent as they are. `docs/formats.md` says how to change them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};

@@ -32,15 +32,15 @@ pub async fn submit(
         items.iter().map(|item| cost::BATCH_ITEM + cost::of_storing(item.op.bytes())).sum()
     };
     let mut work = context.begin_long_work(cost_of(&items))?;
-    let series = node.streams(context.requester()).ordered_calls();
+    let ordered = node.streams(context.requester()).ordered_calls();
     let mut calls = Vec::with_capacity(items.len());
     let mut items = items.into_iter();
     while items.len() > 0 {
         let count = items.len().min(ITEMS_PER_YIELD);
         work.acquire_cpu(cost_of(&items.as_slice()[..count])).await;
         calls.extend(items.by_ref().take(count).map(|Item { name, op }| match op {
-            Op::Read(_) => SubmittedCall::Read(series.call(name, op)),
-            _ => SubmittedCall::Other(series.call(name, op)),
+            Op::Read(_) => SubmittedCall::Read(ordered.call(name, op)),
+            _ => SubmittedCall::Other(ordered.call(name, op)),
         }));
     }
     Ok(calls)

@@ -42,7 +42,7 @@ impl WalWindow {
         self.frames.is_empty()
     }
 
-    /// Whether the next slot may be started: a sealer fences no further than this.
+    /// Whether the next slot may be started: a recovery fences no further than this.
     pub fn has_room(&self) -> bool {
         self.frames.len() < self.log.window.into()
     }
@@ -65,6 +65,7 @@ impl WalWindow {
         SlotObject::new(self.log.node, slot, self.durable, batches)
     }
 
+    /// Records that `object` is in the bucket, which may advance the durable prefix.
     pub fn landed(&mut self, object: &SlotObject) {
         for &batch in object.covers.iter().filter(|&&batch| batch >= self.durable) {
             self.frames[(batch - self.durable) as usize] = None;
