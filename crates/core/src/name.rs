@@ -129,6 +129,11 @@ impl HashRange {
         (self.start..=self.last).contains(&hash)
     }
 
+    /// How many hashes it has.
+    pub fn count(self) -> u128 {
+        u128::from(self.last.0 - self.start.0) + 1
+    }
+
     /// The fraction of all hashes that this range holds, from 0 to 1.
     pub fn share(self) -> f64 {
         (self.last.0.saturating_sub(self.start.0) as f64 + 1.0) / (u64::MAX as f64)

@@ -8,6 +8,7 @@ mod cli;
 mod flags;
 mod listen;
 mod logging;
+mod rebuild;
 mod security;
 mod serve;
 mod store;
@@ -44,6 +45,8 @@ enum TopLevelCommand {
     Verify(verify::VerifyFlags),
     /// Make a cluster of its own out of a copy of a database and a copy of its bucket
     AdoptCopy(adopt_copy::AdoptCopyFlags),
+    /// Write a new database from the bucket alone, with every acknowledged record
+    Rebuild(rebuild::RebuildFlags),
     /// Print a script that completes this command in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         Some(TopLevelCommand::Token(flags)) => flags.run(),
         Some(TopLevelCommand::Verify(flags)) => verify::run(flags),
         Some(TopLevelCommand::AdoptCopy(flags)) => adopt_copy::run(flags),
+        Some(TopLevelCommand::Rebuild(flags)) => rebuild::run(flags),
         Some(TopLevelCommand::Client(command)) => return cli::run(*command),
         Some(TopLevelCommand::Completions { shell }) => {
             return cli::print_completions(shell, Cli::command());

@@ -30,6 +30,10 @@ pub trait Database: Send + Sync + 'static {
     /// learn whether it was replaced.
     async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()>;
 
+    /// Replaces all that the database holds, unless its log has reached `rebuilt.position`. So an
+    /// attempt that lands late changes nothing. The schema must have been created.
+    async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()>;
+
     /// The commands after `after`. If some of them have been dropped, the map's snapshot and the
     /// commands after that.
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp>;

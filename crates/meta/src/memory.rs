@@ -122,6 +122,23 @@ impl Database for MemoryDatabase {
         Ok(())
     }
 
+    async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()> {
+        let Rebuilt { identity, pairing, position, map, tables } = rebuilt.clone();
+        let mut state = self.state.lock();
+        if state.end() < position {
+            *state = MemoryRows {
+                incarnation: state.incarnation,
+                identity: Some(identity),
+                pairing,
+                snapshot: Some((position, map)),
+                dropped: position,
+                ..MemoryRows::default()
+            };
+            state.add(&tables);
+        }
+        Ok(())
+    }
+
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {
         let state = self.state.lock();
         let (after, snapshot) = match &state.snapshot {

@@ -123,6 +123,18 @@ pub struct MapSnapshot {
     pub drop_through: LogPosition,
 }
 
+/// All that a database holds once it has been rebuilt from its bucket.
+#[derive(Clone, Debug)]
+pub struct Rebuilt {
+    pub identity: Bytes,
+    pub pairing: Pairing,
+    /// The command log is empty, and goes on after this position, with the default fingerprint.
+    pub position: LogPosition,
+    /// The encoded cluster map at `position`.
+    pub map: Bytes,
+    pub tables: Vec<TableRow>,
+}
+
 /// A node's latest heartbeat, with its report still encoded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HeartbeatRow {

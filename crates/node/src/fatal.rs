@@ -25,7 +25,8 @@ pub enum Fatal {
 pub enum Mismatch {
     #[error(
         "the bucket belongs to another cluster than the database, which has never had one; point \
-         --sql at that cluster's database, or --store at an empty prefix"
+         --sql at that cluster's database, or --store at an empty prefix. If that database is lost, \
+         run `freshet rebuild`"
     )]
     OtherCluster,
     #[error(
@@ -46,7 +47,7 @@ pub enum Mismatch {
     #[error(
         "the database is behind the bucket ({0}): it was lost or restored from an older backup, or \
          another copy of it has used the bucket since. Nothing has been deleted; point --sql at \
-         its latest state"
+         its latest state, or run `freshet rebuild --replace`"
     )]
     Behind(String),
     #[error(

@@ -10,6 +10,7 @@ use freshet_host::{Host, ThreadPool};
 use freshet_meta::{Database, MetadataSnapshot, Wanted};
 use freshet_storage::gc::{Inventory, list_stream_objects};
 use freshet_storage::lsm::Manifest;
+use freshet_storage::markers::Roots;
 use freshet_storage::verify::{self, ShardVerification};
 use freshet_storage::wal::audit;
 use freshet_storage::{ReadError, Store};
@@ -87,7 +88,10 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
 
     let stored_bytes =
         inventory.bytes() + stream_objects.iter().map(|object| object.bytes).sum::<u64>();
-    let mut unreferenced = inventory.orphans(&snapshot, &map).delete;
+    let roots = Roots::read(&context.bucket).await;
+    findings.problems.extend(roots.damaged().iter().map(ToString::to_string));
+    let orphans = inventory.orphans(&snapshot, &map, &roots);
+    let mut unreferenced = [orphans.delete, orphans.held].concat();
     let stream_objects = stream_objects.into_iter().map(|object| object.key);
     unreferenced.extend(stream_objects.filter(|key| !findings.stream_objects.contains(key)));
     let ShardVerification { streams, records, live_bytes, problems, .. } = findings;

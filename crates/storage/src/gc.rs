@@ -1,5 +1,5 @@
-//! Garbage collection: finds *orphans*, the objects that nothing refers to and no future commit
-//! can.
+//! Garbage collection: finds *orphans*, the objects that neither the database nor the [`Roots`]
+//! refer to, and that no future commit can.
 //!
 //! A node deletes the objects that its own commits release. The sweeps here find the rest: what was
 //! left by a crash, a seal, or a request that landed after its sender had given up. A sweep lists
@@ -16,7 +16,7 @@ use futures::future::{join_all, join3};
 
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
-use crate::markers::ProgressMarker;
+use crate::markers::{ProgressMarker, Roots};
 use crate::{ListedObject, Put, ReadError, RetryingStore, StorePriority};
 
 /// A listing of the bucket's markers, WAL slots and run objects. Each shard's owner lists that
@@ -34,6 +34,8 @@ pub struct Orphans {
     /// The last slots of finished WALs, if they still hold records. They are overwritten with empty
     /// objects, and remain as fences.
     pub empty: Vec<String>,
+    /// Objects that the database has let go of, but that stay until a progress marker shows that.
+    pub held: Vec<String>,
 }
 
 impl Inventory {
@@ -50,17 +52,19 @@ impl Inventory {
     }
 
     /// Finds the orphans among the listed objects. `snapshot` must be complete and taken after the
-    /// inventory, and `map` must be at least as recent as `snapshot`.
-    pub fn orphans(&self, snapshot: &MetadataSnapshot, map: &ClusterMap) -> Orphans {
+    /// inventory, and `map` and `roots` must be at least as recent as `snapshot`.
+    pub fn orphans(&self, snapshot: &MetadataSnapshot, map: &ClusterMap, roots: &Roots) -> Orphans {
         let mut orphans = Orphans::default();
-        self.find_orphaned_slots(snapshot, map, &mut orphans);
+        self.find_orphaned_slots(snapshot, map, roots, &mut orphans);
 
         let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
         for listed in &self.runs {
             let Some(object) = keys::parse_run_object(&listed.key) else { continue };
             let settled = snapshot.epoch(object.node).is_none_or(|row| object.serial < row.floor);
             if settled && !referenced.contains(&object) {
-                orphans.delete.push(listed.key.clone());
+                let list =
+                    if roots.need_object(object) { &mut orphans.held } else { &mut orphans.delete };
+                list.push(listed.key.clone());
             }
         }
 
@@ -70,7 +74,8 @@ impl Inventory {
         let obsolete = self
             .markers
             .iter()
-            .filter(|marker| snapshot.epoch(marker.node).is_none() || is_superseded(marker));
+            .filter(|marker| snapshot.epoch(marker.node).is_none() || is_superseded(marker))
+            .filter(|marker| !roots.need_marker(marker));
         orphans.delete.extend(obsolete.map(ProgressMarker::to_string));
         orphans
     }
@@ -79,6 +84,7 @@ impl Inventory {
         &self,
         snapshot: &MetadataSnapshot,
         map: &ClusterMap,
+        roots: &Roots,
         orphans: &mut Orphans,
     ) {
         let mut logs = BTreeMap::<WalKeys, Vec<(BatchNo, &ListedObject)>>::new();
@@ -90,8 +96,16 @@ impl Inventory {
         let needed = map.kept_logs();
         for (log, slots) in logs.into_iter().filter(|(log, _)| !needed.contains(&log.node)) {
             let key = |(_, listed): &(BatchNo, &ListedObject)| listed.key.clone();
-            if let Some(row) = snapshot.epoch(log.node) {
-                orphans.delete.extend(slots.iter().filter(|(slot, _)| *slot < row.trim).map(key));
+            let root_trim = roots.need_wal_from(log.node);
+            let row_trim = snapshot.epoch(log.node).map(|row| row.trim);
+            if root_trim.is_some() || row_trim.is_some() {
+                // A node that is no root may be about to become one, from a batch that is not known.
+                let marked = root_trim.unwrap_or_default();
+                let trimmed = slots.iter().filter(|(slot, _)| *slot < row_trim.unwrap_or(marked));
+                let (delete, held): (Vec<_>, Vec<_>) =
+                    trimmed.partition(|(slot, _)| *slot < marked);
+                orphans.delete.extend(delete.into_iter().map(key));
+                orphans.held.extend(held.into_iter().map(key));
                 continue;
             }
             // The last slots fence out a writer that resumes at any later time, so they are kept

@@ -5,8 +5,8 @@
 //! log/{node epoch}-{window}/{slot}                    write-ahead objects and fences
 //! runs/{object}                                       checkpoints and parts of runs
 //! streams/{name hash}-{stream}-{object}               stream objects
-//! marks/{generation}-{node epoch}-{commits}-{position}-{fingerprint}
-//!                                                     how far the database has been
+//! marks/{generation}-{node epoch}-{serial}-{shards}-{commits}-{position}-{fingerprint}
+//!                                                     progress markers
 //! ```
 
 use freshet_core::{BatchNo, Generation, NameHash, NodeEpoch, ObjectId, StreamId};

@@ -22,6 +22,8 @@ const LOG: WalKeys = WalKeys { node: NodeEpoch(2), window: 4 };
 const MARKER: ProgressMarker = ProgressMarker {
     generation: Generation(1),
     node: NodeEpoch(2),
+    serial: 1,
+    shards: 0,
     commits: 3,
     position: LogPosition(4),
     fingerprint: Fingerprint(5),

@@ -7,7 +7,8 @@ use freshet_core::cluster::ClusterMap;
 use freshet_core::cluster::Fingerprint;
 use freshet_core::stream::{Change, Entry};
 use freshet_core::{
-    BatchNo, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, StreamName, Timestamp,
+    BatchNo, Generation, HashRange, HashSeed, NameHash, NodeEpoch, ObjectId, StreamEpoch, StreamId,
+    StreamName, Timestamp,
 };
 use freshet_host::{Host, RealMachine};
 use freshet_meta::{EpochRow, MetadataSnapshot, TableKey, TableRow};
@@ -15,6 +16,7 @@ use freshet_storage::gc::{self, Inventory, Orphans};
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{CacheSizes, Manifest, RunReader, TableSizes};
+use freshet_storage::markers::{MarkedShard, MarkerBody, ProgressMarker, Roots};
 use freshet_storage::{ObjectIdAllocator, ObjectStoreBackend, Put, RetryingStore, Store};
 
 const NODE: NodeEpoch = NodeEpoch(7);
@@ -39,7 +41,19 @@ async fn orphans(
         |&object| TableRow { key: TableKey { shard: NameHash(0), object }, table: Bytes::new() };
     let (epochs, tables) = (Vec::from_iter(epoch), referred.iter().map(row).collect());
     let snapshot = MetadataSnapshot { epochs, tables, ..MetadataSnapshot::default() };
-    Inventory::take(bucket).await.orphans(&snapshot, &ClusterMap::default())
+    Inventory::take(bucket).await.orphans(
+        &snapshot,
+        &ClusterMap::default(),
+        &Roots::read(bucket).await,
+    )
+}
+
+/// Saves a marker in which the node has one empty shard for all hashes, and a floor of 2.
+async fn mark(bucket: &RetryingStore, serial: u64, trim: BatchNo) {
+    let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
+    let shards = vec![MarkedShard::new(&manifest, Generation(1), StreamEpoch(1))];
+    let marker = ProgressMarker { node: NODE, serial, shards: 1, ..ProgressMarker::default() };
+    marker.save(bucket, &MarkerBody { trim, floor: 2, shards, ..MarkerBody::default() }).await;
 }
 
 fn objects() -> [ObjectId; 3] {
@@ -91,17 +105,36 @@ async fn the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished() {
 #[tokio::test]
 async fn slots_from_the_trim_point_on_stay_until_the_seal_is_finished() {
     let bucket = bucket_with(&slots()).await;
-    for epoch in [LIVE, SEALED] {
-        let trimmed = Orphans { delete: slots()[..3].to_vec(), empty: Vec::new() };
-        assert_eq!(orphans(&bucket, Some(epoch), &[]).await, trimmed);
+    // The marker may be behind the database, or ahead of it if the database has lost a commit.
+    for (serial, (marked, deleted)) in [(0, 0), (2, 2), (3, 3), (5, 3)].into_iter().enumerate() {
+        mark(&bucket, serial as u64, BatchNo(marked)).await;
+        for epoch in [LIVE, SEALED] {
+            let Orphans { mut delete, empty, held } = orphans(&bucket, Some(epoch), &[]).await;
+            delete.retain(|key| !key.starts_with(keys::MARKERS));
+            assert_eq!((&delete[..], &held[..]), slots()[..3].split_at(deleted));
+            assert!(empty.is_empty());
+        }
     }
+}
+
+#[tokio::test]
+async fn a_finished_node_keeps_what_a_rebuild_needs_while_it_is_the_last_to_have_marked_a_shard() {
+    let runs = objects().map(keys::run_object);
+    let bucket = bucket_with(&[&slots()[..], &runs].concat()).await;
+    mark(&bucket, 0, BatchNo(2)).await;
+    let Orphans { delete, empty, held } = orphans(&bucket, None, &[]).await;
+    assert_eq!(delete, [&slots()[..2], &runs[..2]].concat());
+    assert_eq!((empty, held), (Vec::new(), runs[2..].to_vec()));
 }
 
 #[tokio::test]
 async fn the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences() {
     let bucket = bucket_with(&slots()).await;
     let first = orphans(&bucket, None, &[]).await;
-    assert_eq!(first, Orphans { delete: slots()[..12].to_vec(), empty: slots()[12..].to_vec() });
+    assert_eq!(
+        first,
+        Orphans { delete: slots()[..12].to_vec(), empty: slots()[12..].to_vec(), held: Vec::new() }
+    );
     first.clear(&bucket).await;
     assert_eq!(orphans(&bucket, None, &[]).await.count(), 0);
 }

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_meta::Backup;
+use freshet_node::{Environment, RebuildConsent, RebuildError, rebuild};
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::wal::Contents;
 
 use crate::cluster::Cluster;
 use crate::tally::{self, Fault};
 use crate::world::executor::{self, sleep};
-use crate::world::{dice, with_flipped_bit};
+use crate::world::{Machine, Place, dice, with_flipped_bit};
 
 /// Loses or corrupts some objects.
 pub fn damage(cluster: &Cluster) {
@@ -62,6 +63,44 @@ pub fn restore(cluster: &Cluster, backup: Backup) -> Restored {
     let latest = cluster.audit.memory.backup();
     cluster.audit.memory.restore(backup);
     Restored { at: executor::now(), latest }
+}
+
+/// Loses the database for good, and runs `freshet rebuild` until one run gets to its end. The old nodes
+/// only find the database unreachable meanwhile, so they go on acknowledging appends.
+pub async fn lose_and_rebuild(cluster: &Cluster) -> Result<(), String> {
+    // Until every shard has been adopted once, the bucket does not describe a cluster.
+    while !cluster.servers().iter().any(|server| server.node.is_balanced()) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    tracing::info!(target: "nemesis", "the database is lost");
+    cluster.audit.suspend();
+    let cuts = Vec::from_iter(cluster.machines().map(|it| (Place::Machine(it), Place::Database)));
+    cluster.weather.cut(&cuts);
+    // Requests that were on their way still arrive.
+    sleep(dice::millis(1..3000)).await;
+    cluster.audit.memory.restore(Backup::default());
+    loop {
+        let machine = Machine::new("rebuild".into(), 0);
+        let Environment { host, store, database, .. } =
+            cluster.world(cluster.spare_machine(), &machine);
+        let config = cluster.plan.config.clone();
+        let consent = RebuildConsent { replace: true, accept_loss: false };
+        let run = machine.process.ask(rebuild(host, store, database, config, consent, drop));
+        let limit =
+            if dice::percent(30) { dice::millis(1..6000) } else { Duration::from_secs(600) };
+        let outcome = executor::timeout(limit, run).await;
+        machine.process.kill();
+        match outcome.map(|outcome| outcome.expect("only this kills it")) {
+            Some(Ok(())) => break,
+            // An earlier run, or a node that still had the database, has made a claim meanwhile.
+            Some(Err(RebuildError::BucketInUse | RebuildError::Overtaken)) => {}
+            Some(Err(error)) => return Err(format!("the rebuild failed: {error}")),
+            None => tally::count(Fault::RebuildKilled),
+        }
+    }
+    tally::count(Fault::DatabaseRebuilt);
+    cluster.weather.mend(&cuts);
+    Ok(())
 }
 
 /// Stops the cluster, and waits until no request of the dead can land any more.

@@ -58,6 +58,8 @@ pub enum Plot {
     RestoreWhileUp,
     /// A storm after which the cluster is started on a backup.
     RestoreWhileDown,
+    /// A storm in which the database is lost, and is rebuilt while the old nodes still run.
+    Rebuild,
     /// A storm in which nodes with a copy of the database try to take the bucket.
     Rival,
     /// One spell of trouble under a heavy load. It is never drawn, since it takes far longer.
@@ -154,7 +156,8 @@ pub struct Plan {
 impl Plan {
     pub fn draw() -> Self {
         let plot = match dice::below(100) {
-            0..66 => Plot::Storm,
+            0..58 => Plot::Storm,
+            58..66 => Plot::Rebuild,
             66..72 => Plot::Rival,
             72..84 => Plot::Handoffs,
             84..92 => Plot::Damage,

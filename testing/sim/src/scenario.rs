@@ -139,6 +139,19 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
             };
             return Ok(Some(join(nemesis::storm(cluster), restore).await.1));
         }
+        Plot::Rebuild => {
+            let rebuild = async {
+                sometime().await;
+                sometime().await;
+                disaster::lose_and_rebuild(cluster).await
+            };
+            join(nemesis::storm(cluster), rebuild).await.1?;
+            // The old nodes have stopped, or will, since the database is not the one that they knew.
+            cluster.weather.end_mishaps();
+            disaster::shut_down(cluster).await;
+            cluster.excuse_fatal();
+            cluster.machines().for_each(|index| cluster.start(index));
+        }
         Plot::Rival => {
             let rival = async {
                 sometime().await;

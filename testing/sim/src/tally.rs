@@ -58,6 +58,8 @@ faults! {
     ObjectLost,
     ObjectCorrupted,
     DatabaseRestored,
+    DatabaseRebuilt,
+    RebuildKilled,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

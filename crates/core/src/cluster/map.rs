@@ -49,6 +49,14 @@ pub struct StopReason<'a> {
     pub is_retried: bool,
 }
 
+impl ClusterMap {
+    /// The map with which a rebuilt database begins: no nodes, and these `shards`, which must be in
+    /// order and cover every hash.
+    pub fn rebuilt(position: LogPosition, shards: Vec<Shard>) -> Self {
+        Self { position, shards: ShardTable::new(shards), ..Self::default() }
+    }
+}
+
 /// Queries.
 impl ClusterMap {
     /// All shards, in the order of their ranges.

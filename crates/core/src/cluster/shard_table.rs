@@ -60,6 +60,11 @@ impl DerefMut for ShardTable {
 }
 
 impl ShardTable {
+    pub fn new(shards: Vec<Shard>) -> Self {
+        assert!(covers_every_hash(&shards));
+        Self(shards)
+    }
+
     pub fn containing(&self, hash: NameHash) -> &Shard {
         &self.0[self.index_of(hash)]
     }

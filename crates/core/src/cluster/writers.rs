@@ -169,8 +169,7 @@ fn hashes_held(map: &ClusterMap) -> BTreeMap<NodeEpoch, u128> {
     let mut held = BTreeMap::new();
     for shard in map.shards().iter().filter(|shard| shard.pin.is_none()) {
         if let Some(node) = shard.destination() {
-            let hashes = u128::from(shard.range.last.0 - shard.range.start.0) + 1;
-            *held.entry(node).or_default() += hashes;
+            *held.entry(node).or_default() += shard.range.count();
         }
     }
     held

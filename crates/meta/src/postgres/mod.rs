@@ -26,7 +26,7 @@ use crate::rows::*;
 use crate::{Answered, Database, Incarnation, OpenError, Pairing, Unavailable};
 
 /// The version of the tables and of the functions.
-const SCHEMA_VERSION: u32 = 6;
+const SCHEMA_VERSION: u32 = 7;
 
 /// A [`Database`] on PostgreSQL. It has one session for each kind of call, so that no kind queues
 /// behind another. It needs a tokio runtime. A call has no time limit of its own: drop it to give
@@ -107,6 +107,14 @@ impl Database for Postgres {
         let incarnation = pairing.claim.incarnation.0.cast_signed();
         let sql = call("pair", &[&after, &incarnation, &generation, &pairing.to_bytes()]);
         self.durable.write(&sql).await.map(drop)
+    }
+
+    async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()> {
+        let Rebuilt { identity, pairing, position, map, tables } = rebuilt;
+        let generation = count(pairing.claim.generation.0);
+        let arguments: [&dyn Literal; 6] =
+            [identity, &generation, &pairing.to_bytes(), position, map, &tables.as_slice()];
+        self.bulk.write(&call("replace", &arguments)).await.map(drop)
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {

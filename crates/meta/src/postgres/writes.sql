@@ -57,6 +57,26 @@ begin
     where generation = _after and freshet.incarnation() = _incarnation;
 end $$;
 
+create function freshet.replace(
+    _identity bytea, _generation bigint, _pairing bytea, _position bigint, _map bytea,
+    _tables freshet.tables[]
+) returns void language plpgsql as $$
+begin
+    perform freshet.make_durable();
+    -- Every other write waits, and then finds its epoch gone.
+    lock table freshet.epochs, freshet.tables, freshet.heartbeats, freshet.log in exclusive mode;
+    update freshet.log set last = _position, fingerprint = 0 where last < _position;
+    if not found then return; end if;
+    delete from freshet.epochs;
+    delete from freshet.tables;
+    delete from freshet.heartbeats;
+    update freshet.snapshot set at = _position, dropped = _position, map = _map;
+    delete from freshet.commands;
+    update freshet.cluster set identity = _identity;
+    update freshet.pairing set generation = _generation, body = _pairing;
+    perform freshet.add_tables(_tables);
+end $$;
+
 create function freshet.propose(_seen bigint, _command bytea)
 returns text language plpgsql as $$
 begin

@@ -82,6 +82,24 @@ impl Database for Sqlite {
         self.writer.run(TransactionKind::Durable, work).await
     }
 
+    async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()> {
+        let Rebuilt { identity, pairing, position, map, tables } = rebuilt.clone();
+        let position = count(position.0);
+        let work = move |sql: &Connection| {
+            let restart = "update cluster set last = ?1, dropped = ?1, fingerprint = 0, \
+                           identity = ?2 where last < ?1";
+            if change(sql, restart, (position, &identity[..]))? {
+                sql.execute_batch("delete from commands; delete from epochs; delete from tables")?;
+                change(sql, "update snapshot set at = ?, map = ?", (position, &map[..]))?;
+                let claim = (count(pairing.claim.generation.0), &pairing.to_bytes()[..]);
+                change(sql, "update pairing set generation = ?, body = ?", claim)?;
+                add_tables(sql, &tables)?;
+            }
+            Ok(())
+        };
+        self.writer.run(TransactionKind::Durable, work).await
+    }
+
     async fn catch_up(&self, mut after: LogPosition) -> Answered<CatchUp> {
         let work = move |sql: &_| {
             let (end, fingerprint) = (log_end(sql)?, fingerprint(sql)?);

@@ -10,6 +10,7 @@ use freshet_core::cluster::ClusterMap;
 use freshet_host::Event;
 use freshet_meta::Wanted;
 use freshet_storage::gc::Inventory;
+use freshet_storage::markers::Roots;
 
 use crate::context::NodeContext;
 use crate::owner::Owner;
@@ -52,18 +53,16 @@ impl BucketSweeper {
         let inventory = context.bucket_check.check_during(Inventory::take(&context.bucket)).await;
         let (snapshot, map) = context.claims.trusted_snapshot(&Wanted::Everything).await;
         context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
-        let orphans = inventory.orphans(&snapshot, &map);
+        let orphans = inventory.orphans(&snapshot, &map, &Roots::read(&context.bucket).await);
         // A sealed node would count its own progress marker as an orphan, and that may be the last.
         if orphans.count() == 0
             || snapshot.epoch(self.owner.epoch).is_none_or(|own| own.is_sealed())
         {
             return;
         }
-        // The markers go first, so that no database that still needs the orphans can use the bucket.
-        futures::join!(
-            context.rollback_check.cover_commits(&inventory.markers, &snapshot),
-            self.owner.markers.save(&snapshot)
-        );
+        // The marker goes first, so that no database that still needs the orphans can use the bucket.
+        // Other nodes' commits are in the roots, or else what they let go of is no orphan yet.
+        self.owner.markers.save(&snapshot).await;
         context.bucket_check.check().await;
         if !context.claims.is_still_held(&snapshot).await {
             return;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
-    MetadataSnapshot, Pairing, TableRow, Wanted, WriteOutcome,
+    MetadataSnapshot, Pairing, Rebuilt, TableRow, Wanted, WriteOutcome,
 };
 use freshet_storage::{ListedObject, Put, Store, StoreError};
 use tokio::sync::watch;
@@ -173,6 +173,10 @@ impl Database for Faults {
 
     async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
         self.pass("sql pair", self.database.pair(after, pairing)).await
+    }
+
+    async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()> {
+        self.pass("sql replace", self.database.replace(rebuilt)).await
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {

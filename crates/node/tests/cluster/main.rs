@@ -21,6 +21,7 @@ mod packets;
 mod pairing;
 mod producers;
 mod quarantine;
+mod rebuild;
 mod recovery;
 mod repeats;
 mod retention;

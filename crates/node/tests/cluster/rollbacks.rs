@@ -6,9 +6,9 @@ use std::time::Duration;
 use freshet_core::LogPosition;
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
+use freshet_host::Event;
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
-use freshet_storage::markers::MarkerBody;
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, soon};
@@ -70,12 +70,18 @@ async fn a_database_that_has_forgotten_a_handoff_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_database_that_has_forgotten_a_commit_on_which_another_node_deleted_is_refused() {
+async fn a_sweep_deletes_nothing_for_a_commit_that_no_marker_shows() {
     let mut rig = Rig::new();
     rig.config.sweep_every = Duration::from_secs(1);
     let (coordinator, (owner, faults)) = (rig.start(1).await, rig.start_faulty().await);
-    let (backup, _collection) = (rig.database.backup(), faults.hold("sql snapshot"));
+    let (backup, collection) = (rig.database.backup(), faults.hold("sql snapshot"));
     create(&owner, &name_at(&owner)).await;
+    let wal = rig.keys("log/").await;
+    rig.until("a checkpoint", async || rig.host.count(Event::Checkpointed) > 0).await;
+    rig.host.sleep(Duration::from_secs(30)).await;
+    assert!(!wal.is_empty() && rig.keys("log/").await == wal);
+
+    drop(collection);
     rig.until_trimmed().await;
     drop((coordinator, owner));
     assert!(is_refused(&rig, backup).await);
@@ -121,21 +127,6 @@ async fn no_shard_is_adopted_from_a_database_that_is_behind() {
     lose_a_commit(&rig, &nodes[0]).await;
     plan_shard(&coordinator, &name_at(&coordinator), Plan::Move(nodes[1].epoch().unwrap())).await;
     assert!(is_behind(soon(nodes[1].stopped()).await));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_marker_holds_the_manifests_that_a_lost_database_had() {
-    let rig = Rig::new();
-    let node = &rig.start(1).await[0];
-    create(node, &name(0)).await;
-    rig.until_trimmed().await;
-
-    let marker = rig.store.get(&rig.keys("marks/").await.pop().unwrap(), None).await.unwrap();
-    let rows = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap().tables;
-    assert_eq!(
-        MarkerBody::from_bytes(&marker).unwrap().0,
-        [(rows[0].key.shard, rows[0].table.clone())]
-    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use freshet_core::{BatchNo, Generation, LogPosition, NameHash, NodeEpoch};
 use freshet_meta::WriteOutcome::{Behind, Refused};
 use freshet_meta::{
     BucketClaim, CatchUp, Commit, EpochRow, Incarnation, MapSnapshot, MetadataSnapshot, Pairing,
-    TableRow, Wanted,
+    Rebuilt, TableRow, Wanted,
 };
 
 use crate::rig::{Rig, START, bytes, done, epoch, join, row, step};
@@ -209,4 +209,37 @@ fn object(serial: u64) -> freshet_core::ObjectId {
 fn sorted(mut rows: Vec<TableRow>) -> Vec<TableRow> {
     rows.sort_by_key(|row| row.key);
     rows
+}
+
+pub async fn a_rebuild_replaces_everything_but_never_a_longer_log(rig: &Rig) -> Result<()> {
+    let db = rig.node().await?;
+    let old = join(&*db, 1).await?;
+    db.commit(START, &Commit { add: vec![row(1, 1)], ..step(old, 1) }).await?;
+    let claim = BucketClaim { generation: Generation(7), ..BucketClaim::default() };
+    let rebuilt = Rebuilt {
+        identity: bytes("rebuilt"),
+        pairing: Pairing { claim, ..Pairing::default() },
+        position: LogPosition(100),
+        map: bytes("map"),
+        tables: vec![row(2, 2)],
+    };
+    db.replace(&rebuilt).await?;
+    assert_eq!(db.commit(START, &step(old, 2)).await?, Refused);
+    assert_eq!(db.read_heartbeats().await?, []);
+    assert_eq!(db.identity().await?, Some(bytes("rebuilt")));
+    assert_eq!(db.propose(START, bytes("next")).await?, done(101));
+
+    db.replace(&Rebuilt { tables: Vec::new(), ..rebuilt.clone() }).await?;
+    let MetadataSnapshot { pairing, epochs, tables, .. } =
+        db.metadata_snapshot(&Wanted::Everything).await?;
+    assert_eq!((pairing, epochs, tables), (rebuilt.pairing, Vec::new(), rebuilt.tables));
+    let news = CatchUp {
+        end: LogPosition(101),
+        fingerprint: fingerprint(["next"]),
+        generation: Generation(7),
+        snapshot: Some(bytes("map")),
+        commands: vec![bytes("next")],
+    };
+    assert_eq!(db.catch_up(START).await?, news);
+    Ok(())
 }

@@ -117,16 +117,21 @@ impl Cluster {
 
     /// Runs `freshet verify`. Problems that it finds are in the result, and are not an error here.
     pub async fn verify(&self) -> Result<Verification> {
-        let output = tokio::process::Command::new(&self.recipe.server)
-            .args(["verify", "--json", "--sql", &self.sql.url()])
-            .args(["--store", &format!("s3://{}", fake_s3::BUCKET)])
-            .env_clear()
-            .envs(fake_s3::client_env(self.store.address()))
-            .kill_on_drop(true)
-            .output()
-            .await?;
+        let output = self.run_command(&["verify", "--json"]).await?;
         serde_json::from_slice(&output.stdout).with_context(|| {
             format!("`freshet verify` said: {}", String::from_utf8_lossy(&output.stderr))
         })
+    }
+
+    /// Runs a command of `freshet` on the cluster's database and bucket.
+    pub async fn run_command(&self, arguments: &[&str]) -> Result<std::process::Output> {
+        let output = tokio::process::Command::new(&self.recipe.server)
+            .args(arguments)
+            .args(["--sql", &self.sql.url(), "--store", &format!("s3://{}", fake_s3::BUCKET)])
+            .env_clear()
+            .envs(fake_s3::client_env(self.store.address()))
+            .kill_on_drop(true)
+            .output();
+        Ok(output.await?)
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_core::{Generation, LogPosition, NodeEpoch};
 use freshet_meta::{
     Answered, CatchUp, Commit, Database, EpochRow, HeartbeatRow, MapSnapshot, MemoryDatabase,
-    MetadataSnapshot, Pairing, TableRow, Unavailable, Wanted, WriteOutcome,
+    MetadataSnapshot, Pairing, Rebuilt, TableRow, Unavailable, Wanted, WriteOutcome,
 };
 
 use super::audit::Audit;
@@ -55,6 +55,11 @@ impl Database for Sql {
     async fn pair(&self, after: Generation, pairing: &Pairing) -> Answered<()> {
         let pairing = pairing.clone();
         self.call(async move |memory| memory.pair(after, &pairing).await).await
+    }
+
+    async fn replace(&self, rebuilt: &Rebuilt) -> Answered<()> {
+        let rebuilt = rebuilt.clone();
+        self.call(async move |memory| memory.replace(&rebuilt).await).await
     }
 
     async fn catch_up(&self, after: LogPosition) -> Answered<CatchUp> {

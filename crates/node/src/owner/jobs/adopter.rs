@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use freshet_core::Generation;
 use freshet_core::NameHash;
 use freshet_core::cluster::{ClusterMap, Heartbeats, Job, Plan, Shard};
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::lsm::Manifest;
+use freshet_storage::markers::MarkedShard;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -173,7 +175,14 @@ impl Adopter {
         // written here. So a progress marker records it first, while filters and heads are loading
         // anyway.
         let filters = self.start_loading_filters(&manifests);
-        server.change_shards(|set| set.arriving.extend(manifests.iter().cloned()));
+        let generation = snapshot.generation();
+        server.change_shards(|set| {
+            for (shard, manifest) in shards.iter().zip(&manifests) {
+                set.arriving.push(manifest.clone());
+                set.also_marked.retain(|it| it.range != shard.range);
+                set.also_marked.push(MarkedShard::new(manifest, generation, shard.epoch));
+            }
+        });
         let marker = async {
             self.markers.save(&snapshot).await;
             context.claims.is_still_held(&snapshot).await
@@ -186,7 +195,7 @@ impl Adopter {
         server.change_shards(|set| {
             set.arriving.retain(|manifest| shards.iter().all(|it| it.range != manifest.range));
             if is_covered {
-                self.open_shards(set, &shards, manifests);
+                self.open_shards(set, &shards, manifests, generation);
             }
         });
         attempt.complete();
@@ -194,7 +203,13 @@ impl Adopter {
     }
 
     /// Adds the shards to the set, so that they accept calls.
-    fn open_shards(&self, set: &mut ShardSet, shards: &[Shard], manifests: Vec<Arc<Manifest>>) {
+    fn open_shards(
+        &self,
+        set: &mut ShardSet,
+        shards: &[Shard],
+        manifests: Vec<Arc<Manifest>>,
+        adopted_under: Generation,
+    ) {
         let host = &self.context.host;
         for (shard, manifest) in shards.iter().zip(manifests) {
             host.note(Event::ShardAdopted);
@@ -203,11 +218,12 @@ impl Adopter {
             let owned = OwnedShard {
                 uncommitted_grace: had_readers.then(|| host.now()),
                 is_read_only: shard.loss_accepted_in().is_some(),
-                ..OwnedShard::new(manifest, shard.epoch, host)
+                ..OwnedShard::new(manifest, shard.epoch, adopted_under, host)
             };
             if let Some(ops_per_s) = self.previous_loads.lock().remove(&shard.id()) {
                 owned.meter.start_from(ops_per_s);
             }
+            set.also_marked.retain(|it| it.range != shard.range);
             set.shards.push(owned);
         }
         set.shards.sort_by_key(OwnedShard::id);

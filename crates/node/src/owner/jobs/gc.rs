@@ -10,13 +10,17 @@ use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::gc::{list_stream_objects, orphaned_stream_objects};
 use freshet_storage::keys;
-use freshet_storage::markers::ProgressMarker;
+use freshet_storage::markers::Roots;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::context::NodeContext;
 use crate::owner::shards::{Committer, Markers, OwnedShard, OwnedShards};
 use crate::sweep_schedule::SweepSchedule;
+
+/// How many rounds are made only for objects that other nodes' markers hold. Those markers are due
+/// within a round. After that the objects wait for more garbage, so that an idle node makes no requests.
+const HELD_OBJECT_RETRIES: u32 = 3;
 
 pub(crate) struct GarbageCollector {
     context: Arc<NodeContext>,
@@ -74,53 +78,72 @@ impl GarbageCollector {
     /// Deletes the queued garbage. Each round costs a progress marker, so there is at most one
     /// round for each checkpoint interval.
     pub async fn run(self: Arc<Self>) {
+        // The run objects that only other nodes' markers still refer to.
+        let mut held = BTreeSet::new();
+        let mut retries = 0;
         loop {
-            self.added.notified().await;
+            if held.is_empty() || retries == 0 {
+                self.added.notified().await;
+                retries = HELD_OBJECT_RETRIES;
+            } else {
+                retries -= 1;
+            }
             let interval = self.context.host.sleep(self.context.config.checkpoint_every);
-            self.collect().await;
+            held = self.collect(held).await;
             interval.await;
         }
     }
 
-    async fn collect(&self) {
-        let Garbage { mut keys, run_objects } = std::mem::take(&mut *self.garbage.lock());
+    /// Makes one round, for the new garbage and what was `held`. Returns what is still held.
+    async fn collect(&self, held: BTreeSet<ObjectId>) -> BTreeSet<ObjectId> {
+        let Garbage { mut keys, mut run_objects } = std::mem::take(&mut *self.garbage.lock());
+        run_objects.extend(held);
         if keys.is_empty() && run_objects.is_empty() {
-            return;
+            return run_objects;
         }
-        let unreferenced = loop {
+        loop {
             let (unreferenced, snapshot) = self.prepare_deletion(run_objects.clone()).await;
+            let (held, free) = self.hold_for_roots(unreferenced).await;
             if self.context.claims.is_still_held(&snapshot).await {
-                break unreferenced;
+                keys.extend(free.into_iter().map(keys::run_object));
+                self.context.bucket.delete(&keys).await;
+                return held;
             }
-        };
-        keys.extend(unreferenced.into_iter().map(keys::run_object));
-        self.context.bucket.delete(&keys).await;
+        }
     }
 
-    /// Finds those of `objects` that no shard refers to, and saves the progress markers that must
-    /// precede their deletion. Returns them, with the snapshot that shows them to be unreferenced.
+    /// Finds those of `objects` that no shard refers to, and saves the progress marker that must
+    /// precede any deletion. Returns them, with the snapshot that shows them to be unreferenced.
     async fn prepare_deletion(
         &self,
         mut objects: BTreeSet<ObjectId>,
     ) -> (BTreeSet<ObjectId>, MetadataSnapshot) {
-        let context = &self.context;
-        let epoch = self.committer.epoch;
-        let wanted = Wanted::Objects(epoch, objects.iter().copied().collect());
+        let wanted = Wanted::Objects(self.committer.epoch, objects.iter().copied().collect());
         let snapshot = self.committer.checked_snapshot(wanted).await;
         for row in &snapshot.tables {
             objects.remove(&row.key.object);
         }
-        // Another node's commit may have dropped the last reference to a shared object, so the
-        // markers must cover that node's commits too.
-        let shared_below = self.shared_below.load(Relaxed);
-        if objects.iter().any(|object| object.node != epoch || object.serial < shared_below) {
-            let markers = ProgressMarker::list(&context.bucket).await;
-            let (epochs, map) = context.claims.trusted_snapshot(&Wanted::Epochs).await;
-            context.rollback_check.check(&markers, &epochs, &map).await;
-            context.rollback_check.cover_commits(&markers, &epochs).await;
-        }
-        context.bucket_check.check_during(self.markers.save(&snapshot)).await;
+        self.context.bucket_check.check_during(self.markers.save(&snapshot)).await;
         (objects, snapshot)
+    }
+
+    /// Divides unreferenced `objects` into those that a rebuild would still need, and the rest.
+    ///
+    /// Another node's commit may have dropped the last reference to a shared object. That node's marker
+    /// must show this first, or neither could a rebuild do without the object, nor would a database
+    /// that has lost the commit be refused.
+    async fn hold_for_roots(
+        &self,
+        objects: BTreeSet<ObjectId>,
+    ) -> (BTreeSet<ObjectId>, BTreeSet<ObjectId>) {
+        let shared_below = self.shared_below.load(Relaxed);
+        let is_shared = |it: &ObjectId| it.node != self.committer.epoch || it.serial < shared_below;
+        if !objects.iter().any(is_shared) && self.shards.current().also_marked.is_empty() {
+            return (BTreeSet::new(), objects);
+        }
+        let roots = Roots::read(&self.context.bucket).await;
+        self.shards.change(|set| set.also_marked.retain(|it| !roots.supersede(it)), |_| {});
+        objects.into_iter().partition(|it| is_shared(it) && roots.need_object(*it))
     }
 
     /// Sweeps each owned shard when the schedule comes to it.

@@ -99,7 +99,7 @@ impl Handoff {
                     OwnedShard {
                         is_read_only: parent.is_read_only,
                         uncommitted_grace: parent.uncommitted_grace,
-                        ..OwnedShard::new(manifest, parent.epoch, host)
+                        ..OwnedShard::new(manifest, parent.epoch, parent.adopted_under, host)
                     }
                 });
                 *parent = low;
@@ -171,6 +171,7 @@ impl Handoff {
             for released in set.shards.extract_if(.., |shard| !shard.is_open) {
                 context.host.note(Event::ShardReleased);
                 context.run_reader.forget(released.manifest.tables(), |_| true);
+                set.also_marked.push(released.as_marked());
             }
         });
         tracing::info!(shards = shards.len(), "released shards");

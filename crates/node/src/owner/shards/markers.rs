@@ -1,23 +1,24 @@
-//! This node epoch's progress marker: an object in the bucket that records how far the node has
-//! seen the database get. A database that is restored from an older backup fails the check against
-//! it.
+//! This node epoch's [progress markers](freshet_storage::markers).
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use freshet_core::codec::Versioned;
 use freshet_meta::MetadataSnapshot;
 use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use parking_lot::Mutex;
 
 use super::committer::Committer;
 use super::owned::OwnedShards;
+use super::shard_set::{OwnedShard, ShardSet};
 use crate::context::NodeContext;
 
 pub(crate) struct Markers {
     context: Arc<NodeContext>,
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
-    latest: Mutex<Option<ProgressMarker>>,
+    /// The latest marker whose saving has begun.
+    begun: Mutex<ProgressMarker>,
+    /// The latest marker that is known to be in the bucket, and the set of shards that it shows.
+    latest: Mutex<Option<(ProgressMarker, Weak<ShardSet>)>>,
 }
 
 impl Markers {
@@ -30,6 +31,7 @@ impl Markers {
             context: context.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
+            begun: Mutex::default(),
             latest: Mutex::default(),
         })
     }
@@ -37,35 +39,53 @@ impl Markers {
     /// Saves a marker with the current manifests, and then deletes the one that it supersedes. The
     /// marker belongs to the bucket claim in `decided_on`, the snapshot on which the node will act.
     pub async fn save(&self, decided_on: &MetadataSnapshot) -> ProgressMarker {
-        let map = self.context.map();
-        let marker = ProgressMarker {
-            generation: decided_on.generation(),
-            node: self.committer.epoch,
-            commits: self.committer.commits(),
-            position: map.position,
-            fingerprint: map.fingerprint(),
-        };
-        if *self.latest.lock() == Some(marker) {
-            return marker;
+        let (marker, floor, set) = self.next(decided_on);
+        if let Some((latest, shown)) = &*self.latest.lock()
+            && (ProgressMarker { serial: latest.serial, ..marker }) == *latest
+            && shown.as_ptr() == Arc::as_ptr(&set)
+        {
+            return *latest;
         }
-        let set = self.shards.current();
-        let tables = set
-            .shards
-            .iter()
-            .flat_map(|shard| shard.manifest.tables().map(|table| (shard.id(), table.to_bytes())));
-        marker.save(&self.context.bucket, &MarkerBody(tables.collect())).await;
+        let owned = set.shards.iter().map(OwnedShard::as_marked);
+        let body = MarkerBody {
+            seed: self.context.identity.seed,
+            window: self.context.config.tuning.window,
+            trim: set.checkpointed,
+            floor,
+            shards: owned.chain(set.also_marked.iter().cloned()).collect(),
+        };
+        marker.save(&self.context.bucket, &body).await;
 
         // Concurrent saves can end in any order, so this marker may be the superseded one.
         let mut latest = self.latest.lock();
         let superseded = match *latest {
-            Some(other) if other == marker => None,
-            Some(other) if other.covers(&marker) => Some(marker),
-            _ => latest.replace(marker).filter(|other| marker.covers(other)),
+            Some((other, _)) if other.covers(&marker) => Some(marker),
+            _ => latest.replace((marker, Arc::downgrade(&set))).map(|(earlier, _)| earlier),
         };
         if let Some(superseded) = superseded {
             let bucket = self.context.bucket.clone();
             self.context.host.detach(async move { bucket.delete(&[superseded.to_string()]).await });
         }
         marker
+    }
+
+    /// The next marker, with the floor and the shards for its body. They are read under one lock, so
+    /// that a later serial never has an earlier state.
+    fn next(&self, decided_on: &MetadataSnapshot) -> (ProgressMarker, u64, Arc<ShardSet>) {
+        let mut begun = self.begun.lock();
+        // The floor is read first, so that the set shows every commit of an object below it.
+        let floor = self.committer.object_ids.floor();
+        let set = self.shards.current();
+        let map = self.context.map();
+        *begun = ProgressMarker {
+            generation: decided_on.generation().max(begun.generation),
+            node: self.committer.epoch,
+            serial: begun.serial + 1,
+            shards: (set.shards.len() + set.also_marked.len()) as u64,
+            commits: self.committer.commits(),
+            position: map.position,
+            fingerprint: map.fingerprint(),
+        };
+        (*begun, floor, set)
     }
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{Ownership, Shard};
-use freshet_core::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
+use freshet_core::{BatchNo, Generation, HashRange, NameHash, NodeEpoch, StreamEpoch};
 use freshet_host::{Host, Instant};
 use freshet_storage::lsm::Manifest;
+use freshet_storage::markers::MarkedShard;
 
 use super::load_meter::LoadMeter;
 use super::recent_reads::RecentReads;
@@ -19,6 +20,9 @@ pub(crate) struct ShardSet {
     pub shards: Vec<OwnedShard>,
     /// The manifests of shards that are being adopted. They may be used only to fill caches.
     pub arriving: Vec<Arc<Manifest>>,
+    /// Shards that are not owned, but belong in this node's progress markers: those that it has begun
+    /// to adopt, and those that it has released, until a later owner has marked them.
+    pub also_marked: Vec<MarkedShard>,
     /// The manifests hold the entries of every batch before this one.
     pub checkpointed: BatchNo,
     /// How long the last checkpoint's oldest batch had been waiting for it.
@@ -29,6 +33,8 @@ pub(crate) struct ShardSet {
 pub(crate) struct OwnedShard {
     pub manifest: Arc<Manifest>,
     pub epoch: StreamEpoch,
+    /// The generation of the bucket claim under which it was adopted.
+    pub adopted_under: Generation,
     /// Whether the shard accepts calls. A closed shard never opens again, and can only be released.
     pub is_open: bool,
     /// Whether the shard is closed but its release has not been sent, so that what is in memory can
@@ -46,10 +52,16 @@ pub(crate) struct OwnedShard {
 }
 
 impl OwnedShard {
-    pub fn new(manifest: Manifest, epoch: StreamEpoch, host: &Host) -> Self {
+    pub fn new(
+        manifest: Manifest,
+        epoch: StreamEpoch,
+        adopted_under: Generation,
+        host: &Host,
+    ) -> Self {
         Self {
             manifest: Arc::new(manifest),
             epoch,
+            adopted_under,
             is_open: true,
             is_closing: false,
             is_read_only: false,
@@ -69,6 +81,10 @@ impl OwnedShard {
 
     pub fn id(&self) -> NameHash {
         self.range().start
+    }
+
+    pub fn as_marked(&self) -> MarkedShard {
+        MarkedShard::new(&self.manifest, self.adopted_under, self.epoch)
     }
 
     pub fn as_shard(&self, owner: NodeEpoch) -> Shard {

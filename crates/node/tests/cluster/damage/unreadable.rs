@@ -152,6 +152,8 @@ async fn a_salvage_that_cannot_tell_whether_an_object_is_lost_names_it_and_ends_
     faults.mend_reads();
     scene.until_sound().await;
     assert_eq!(scene.history(0).await, ["old"]);
+    // The report comes by heartbeat. Merely forgetting the failure would take 30 s.
+    scene.rig.host.sleep(Duration::from_millis(300)).await;
     assert!(!scene.is_failing(&key, ""));
 }
 

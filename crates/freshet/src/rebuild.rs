@@ -1,0 +1,36 @@
+//! `freshet rebuild`: writes a new database from the bucket alone.
+
+use anyhow::Context;
+use clap::Args;
+use freshet_host::{Host, RealMachine};
+use freshet_node::{NodeConfig, RebuildConsent};
+
+use crate::flags::LocationFlags;
+use crate::store::{self, StoreUser};
+
+#[derive(Args)]
+pub struct RebuildFlags {
+    #[command(flatten)]
+    locations: LocationFlags,
+    /// Overwrite the cluster that the database holds, such as one from an old backup
+    #[arg(long)]
+    replace: bool,
+    /// Go on even if objects of a write-ahead log are lost, without the records from there on
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+#[tokio::main]
+pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
+    let RebuildFlags { locations, replace, accept_loss } = flags;
+    let locations = locations.resolve()?;
+    let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
+    let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
+    let host = Host::new(RealMachine::on_current_runtime());
+    let config = NodeConfig { bucket_name, ..NodeConfig::default() };
+    let consent = RebuildConsent { replace, accept_loss };
+    freshet_node::rebuild(host, store, database, config, consent, |step| eprintln!("{step}"))
+        .await?;
+    println!("The database is rebuilt. Start every node afresh, with the same --sql and --store.");
+    Ok(())
+}

@@ -1,0 +1,242 @@
+//! `freshet rebuild`: writes a new metadata database from the bucket alone.
+//!
+//! It takes the bucket from the old database, reads the [`Roots`], and recovers the WAL of every node
+//! among them as a failover would. Old nodes may still be running: the claim stops them from deleting
+//! or adopting anything, and the fences from acknowledging anything. The database is written last, in
+//! one transaction, so a rebuild that is interrupted can simply be run again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_core::cluster::{ClusterMap, FinishedLog, Ownership, Shard};
+use freshet_core::codec::{DecodeError, Versioned};
+use freshet_core::{HashRange, LogPosition, NodeEpoch};
+use freshet_host::{Host, ThreadPool};
+use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRow, Wanted};
+use freshet_storage::keys::WalKeys;
+use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
+use freshet_storage::wal::{BatchRange, RecoveryBudget, SealedLog, WalRecovery, audit};
+use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::config::NodeConfig;
+use crate::metadata::{ClusterIdentity, retry_until_answered};
+use crate::timing::control::CLAIM_CONTEST_PERIOD;
+
+/// The new command log begins this far beyond the last position in any marker. Node epochs are
+/// positions, and name objects, so none may be used twice.
+const POSITION_MARGIN: u64 = 1 << 20;
+const CONCURRENT_RECOVERIES: usize = 16;
+
+/// What an operator has allowed a rebuild to do.
+#[derive(Clone, Copy, Default)]
+pub struct RebuildConsent {
+    /// Overwrite a database that holds a cluster.
+    pub replace: bool,
+    /// End a WAL at its first gap, although acknowledged records lay beyond it.
+    pub accept_loss: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RebuildError {
+    #[error("the database holds a cluster already; check --sql, or add --replace to overwrite it")]
+    DatabaseInUse,
+    #[error("the bucket holds no cluster; check --store")]
+    NoCluster,
+    #[error(
+        "the bucket is in use by running nodes whose database works. Nothing has been changed. \
+         Check --store, or stop those nodes"
+    )]
+    BucketInUse,
+    #[error("no object in marks/ describes the streams whose hashes begin at {}", .0.start)]
+    NoRoot(HashRange),
+    #[error("a progress marker cannot be read, so restore it and run this again: {0}")]
+    Marker(ReadError),
+    #[error("{0}. Restore the object and run this again, or add --accept-loss to go on without it")]
+    Gap(String),
+    #[error("a write-ahead log was written by another release: {0}")]
+    Format(#[from] DecodeError),
+    #[error("another process changed the database meanwhile; run this again")]
+    Overtaken,
+}
+
+/// Rebuilds `database` from the bucket that `config` names. `report` is told of each step.
+pub async fn rebuild(
+    host: Host,
+    store: Arc<dyn Store>,
+    database: Arc<dyn Database>,
+    config: NodeConfig,
+    consent: RebuildConsent,
+    report: impl Fn(String),
+) -> Result<(), RebuildError> {
+    let mut old_end = LogPosition(0);
+    if retry_until_answered(&host, || database.identity()).await.is_some() {
+        let old = retry_until_answered(&host, || database.metadata_snapshot(&Wanted::Epochs)).await;
+        if old.pairing.has_bucket() && !consent.replace {
+            return Err(RebuildError::DatabaseInUse);
+        }
+        old_end = old.end;
+    }
+    let bucket = RetryingStore::new(store, host.clone());
+    report("Claiming the bucket".to_owned());
+    let claim = take_bucket(&bucket).await?;
+    let (markers, roots) = read_roots(&bucket).await?;
+
+    let mut by_node = BTreeMap::<NodeEpoch, Vec<Root>>::new();
+    roots.all().iter().for_each(|root| by_node.entry(root.node).or_default().push(root.clone()));
+    let wals = by_node.len();
+    report(format!("Found {} shards, and {wals} write-ahead logs to recover", roots.all().len()));
+    let budget = RecoveryBudget::new(config.recovery_bytes());
+    let replayer = Arc::new(Replayer { bucket, budget, config, consent });
+    let mut recoveries = futures::stream::iter(by_node.into_values())
+        .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
+        .buffer_unordered(CONCURRENT_RECOVERIES)
+        .enumerate()
+        .map(|(done, recovered)| recovered.map(|tables| (done + 1, tables)));
+    let mut tables = Vec::new();
+    while let Some((done, recovered)) = recoveries.try_next().await? {
+        tables.extend(recovered);
+        report(format!("Recovered {done} of {wals} logs"));
+    }
+
+    let reached = markers.iter().map(|marker| marker.position.max(LogPosition(marker.node.0)));
+    let position = reached.fold(old_end, LogPosition::max) + POSITION_MARGIN;
+    let shards = roots.all().iter().map(free_shard).collect();
+    let rebuilt = Rebuilt {
+        identity: ClusterIdentity { seed: roots.all()[0].body.seed }.to_bytes(),
+        pairing: Pairing {
+            claim,
+            bucket_name: replayer.config.bucket_name.clone(),
+            peer_secret: std::array::from_fn(|_| host.random()),
+        },
+        position,
+        map: ClusterMap::rebuilt(position, shards).to_bytes(),
+        tables,
+    };
+    report("Writing the database".to_owned());
+    write(&host, &*database, &rebuilt).await
+}
+
+/// Makes the next claim, which no database has, and then a marker under it, for which every database
+/// so far is refused. Running nodes that still have their database get time to outbid the claim first.
+///
+/// The marker is saved before the last look for a later claim, as a node does it. So a rival either
+/// shows here, or sees the marker and stops.
+async fn take_bucket(bucket: &RetryingStore) -> Result<BucketClaim, RebuildError> {
+    let host = bucket.host();
+    if !ProgressMarker::list(bucket).await.iter().any(|marker| marker.shards > 0) {
+        return Err(RebuildError::NoCluster);
+    }
+    let mut last = BucketClaim::default();
+    loop {
+        let generation = claim::last(bucket, last).await.generation + 1;
+        last = BucketClaim { generation, incarnation: Incarnation(host.random()), nonce: 0 };
+        claim::create(bucket, last).await;
+        if !claim::is_in(bucket, last).await {
+            continue;
+        }
+        host.sleep(CLAIM_CONTEST_PERIOD).await;
+        if claim::is_superseded(bucket, generation).await {
+            return Err(RebuildError::BucketInUse);
+        }
+        let marker = ProgressMarker { generation, ..ProgressMarker::default() };
+        marker.save(bucket, &MarkerBody::default()).await;
+        if !claim::is_superseded(bucket, generation).await {
+            return Ok(last);
+        }
+    }
+}
+
+/// Reads the roots as they were at one moment, with all markers of that moment. Each old node can
+/// still save a marker or two, so the reading is repeated until no marker changed during it.
+async fn read_roots(bucket: &RetryingStore) -> Result<(Vec<ProgressMarker>, Roots), RebuildError> {
+    let mut markers = ProgressMarker::list(bucket).await;
+    let roots = loop {
+        let roots = Roots::read(bucket).await;
+        if std::mem::replace(&mut markers, ProgressMarker::list(bucket).await) == markers {
+            break roots;
+        }
+    };
+    if let Some(error) = roots.damaged().first() {
+        return Err(RebuildError::Marker(error.clone()));
+    }
+    let mut uncovered = Some(HashRange::ALL);
+    for root in roots.all() {
+        match uncovered {
+            Some(rest) if rest.start == root.range.start => {
+                uncovered = rest.cut_after(root.range.last).1;
+            }
+            _ => break,
+        }
+    }
+    uncovered.map_or(Ok((markers, roots)), |range| Err(RebuildError::NoRoot(range)))
+}
+
+fn free_shard(root: &Root) -> Shard {
+    Shard::new(root.range, root.shard().epoch, Ownership::Free)
+}
+
+struct Replayer {
+    bucket: RetryingStore,
+    budget: RecoveryBudget,
+    config: NodeConfig,
+    consent: RebuildConsent,
+}
+
+impl Replayer {
+    /// Fences and replays the WAL of one node, given its `roots`. Returns their whole manifests.
+    async fn recover(self: Arc<Self>, roots: Vec<Root>) -> Result<Vec<TableRow>, RebuildError> {
+        let Self { bucket, budget, config, consent } = &*self;
+        let node = roots[0].node;
+        let MarkerBody { seed, window, trim, .. } = *roots[0].body;
+        let rows = |root: &Root| {
+            Vec::from_iter(root.shard().tables.iter().map(|it| it.row(root.range.start)))
+        };
+        let mut tables = Vec::from_iter(roots.iter().flat_map(rows));
+
+        let shards = Vec::from_iter(roots.iter().map(free_shard));
+        let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
+        let log = WalKeys { node, window };
+        let sealed = SealedLog { log, trim, reported: trim, report_age: Duration::ZERO };
+        let mut recovery = WalRecovery::open(bucket, budget, sealed).await;
+        while let Some(range) = recovery.next_range(config.batch_range_bytes()).await? {
+            let BatchRange { mut batches, end } = range;
+            // The other entries are of shards that have moved on, and are in their new roots.
+            for batch in &mut batches {
+                batch.retain(|entry| {
+                    let hash = seed.hash(&entry.name);
+                    shards.iter().any(|shard| shard.range.contains(hash))
+                });
+            }
+            let checkpoint = Checkpoint { seed, sizes: config.sizes(), shards: &shards, end };
+            let written = checkpoint.write(bucket, &lease, &batches).await;
+            let written = written.expect("a node marks a shard before it logs entries for it");
+            tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
+        }
+        let gap = match recovery.outcome() {
+            Ok(end) => audit(bucket, FinishedLog { node, window, end }).await,
+            Err(gap) => Some(gap.reason),
+        };
+        match gap {
+            Some(gap) if !consent.accept_loss => return Err(RebuildError::Gap(gap)),
+            Some(gap) => tracing::warn!(%node, gap, "going on without the rest of this log"),
+            None => {}
+        }
+        Ok(tables)
+    }
+}
+
+async fn write(
+    host: &Host,
+    database: &dyn Database,
+    rebuilt: &Rebuilt,
+) -> Result<(), RebuildError> {
+    retry_until_answered(host, || database.identify(rebuilt.identity.clone())).await;
+    retry_until_answered(host, || database.replace(rebuilt)).await;
+    let written = retry_until_answered(host, || database.metadata_snapshot(&Wanted::Epochs)).await;
+    // A node may have started since, and made a claim of its own. It keeps the secret.
+    let is_written = written.pairing.peer_secret == rebuilt.pairing.peer_secret;
+    is_written.then_some(()).ok_or(RebuildError::Overtaken)
+}

@@ -1,0 +1,166 @@
+//! One progress marker: its key, and its body.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use bytes::Bytes;
+use freshet_core::cluster::{ClusterMap, Fingerprint};
+use freshet_core::codec::Versioned;
+use freshet_core::{BatchNo, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch};
+use freshet_meta::MetadataSnapshot;
+use serde::{Deserialize, Serialize};
+
+use crate::lsm::{Manifest, Table};
+use crate::store::retrying::READS_BEFORE_DAMAGE;
+use crate::{Put, ReadError, RetryingStore, StorePriority, frame, keys};
+
+/// How far one node has seen the database advance. Its `Display` form is its key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProgressMarker {
+    /// The generation of the bucket claim under which the marker was written.
+    pub generation: Generation,
+    pub node: NodeEpoch,
+    /// Counts the node's markers, so that each key has one body, and the latest can be told.
+    pub serial: u64,
+    /// How many shards the body has. One without any need not be read.
+    pub shards: u64,
+    /// How many commits the node had made.
+    pub commits: u64,
+    /// How far the node had read the command log.
+    pub position: LogPosition,
+    /// The fingerprint of the command log up to `position`. A restored database can reach the same
+    /// position again with other commands, and then only this differs.
+    pub fingerprint: Fingerprint,
+}
+
+/// All that a rebuild needs to know of one node.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MarkerBody {
+    pub seed: HashSeed,
+    /// The window of the node's WAL.
+    pub window: u16,
+    /// The manifests hold the entries of every batch before this one.
+    pub trim: BatchNo,
+    /// Each of the node's objects with a lower serial is in the manifests, or will be in none.
+    pub floor: u64,
+    /// The shards that the node owns or is adopting, and those that it has released, until their new
+    /// owners have marked them.
+    pub shards: Vec<MarkedShard>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MarkedShard {
+    pub range: HashRange,
+    /// The generation of the bucket claim under which the node adopted the shard.
+    pub adopted_under: Generation,
+    pub epoch: StreamEpoch,
+    /// Its manifest.
+    pub tables: Vec<Table>,
+}
+
+impl MarkedShard {
+    pub fn new(manifest: &Manifest, adopted_under: Generation, epoch: StreamEpoch) -> Self {
+        Self {
+            range: manifest.range,
+            adopted_under,
+            epoch,
+            tables: manifest.tables().cloned().collect(),
+        }
+    }
+
+    /// Orders the adoptions of a range. The generation comes first, since a database that loses its
+    /// last commands in a failover uses their stream epochs again.
+    pub(super) fn adoption(&self) -> (Generation, StreamEpoch) {
+        (self.adopted_under, self.epoch)
+    }
+}
+
+impl Versioned for MarkerBody {
+    const VERSION: u8 = 2;
+}
+
+impl MarkerBody {
+    fn framed(&self) -> Bytes {
+        let mut bytes = Vec::new();
+        frame::write(&mut bytes, |payload| payload.extend(self.to_bytes()));
+        bytes.into()
+    }
+}
+
+impl fmt::Display for ProgressMarker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { generation, node, serial, shards, commits, position, fingerprint } = *self;
+        write!(f, "{}{:012}-{node}-{serial:012}-{shards}", keys::MARKERS, generation.0)?;
+        write!(f, "-{commits}-{}-{:08x}", position.0, fingerprint.0)
+    }
+}
+
+impl ProgressMarker {
+    pub fn parse(key: &str) -> Option<Self> {
+        let mut parts = key.strip_prefix(keys::MARKERS)?.split('-');
+        let mut number = || parts.next()?.parse().ok();
+        let generation = Generation(number()?);
+        let node = NodeEpoch(number()?);
+        let serial = number()?;
+        let shards = number()?;
+        let commits = number()?;
+        let position = LogPosition(number()?);
+        let fingerprint = Fingerprint(u32::from_str_radix(parts.next()?, 16).ok()?);
+        Some(Self { generation, node, serial, shards, commits, position, fingerprint })
+    }
+
+    /// Lists all markers. Call this before taking the snapshot that they are checked against, or a
+    /// marker written in between would make a sound database look stale.
+    pub async fn list(bucket: &RetryingStore) -> Vec<Self> {
+        let listed = bucket.with_priority(StorePriority::Recovery).list_all(keys::MARKERS).await;
+        listed.iter().filter_map(|marker| Self::parse(&marker.key)).collect()
+    }
+
+    pub async fn save(&self, bucket: &RetryingStore, body: &MarkerBody) {
+        let bucket = bucket.with_priority(StorePriority::Recovery);
+        bucket.put(&self.to_string(), &[body.framed()], Put::Overwrite).await;
+    }
+
+    pub(super) async fn read(&self, bucket: &RetryingStore) -> Result<MarkerBody, ReadError> {
+        let key = self.to_string();
+        let bucket = bucket.with_priority(StorePriority::GarbageCollection);
+        for _ in 0..READS_BEFORE_DAMAGE {
+            let found = bucket.try_get(&key, 0, None).await?;
+            let payload = frame::read(&found.ok_or_else(|| ReadError::Gone(key.clone()))?);
+            if let Some(body) = payload.and_then(|it| MarkerBody::from_bytes(&it).ok()) {
+                return Ok(body);
+            }
+        }
+        Err(ReadError::Damaged(format!("{key} fails its checksum, or is of another release")))
+    }
+
+    /// Tests that the store honours `If-None-Match`, on which fencing depends, by writing this
+    /// marker again. The marker must have been saved already.
+    pub async fn is_safe_from_overwriting(&self, bucket: &RetryingStore) -> bool {
+        !bucket.put(&self.to_string(), &[MarkerBody::default().framed()], Put::IfAbsent).await
+    }
+
+    /// Whether this marker makes `other` redundant: both are from one node, this one's body is no
+    /// older, and any database that passes this one passes `other` too.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.node == other.node
+            && self.generation >= other.generation
+            && self.serial >= other.serial
+    }
+
+    /// Whether the database has all the progress that this marker records. `map` must be at least
+    /// as recent as `snapshot`.
+    pub fn is_passed_by(&self, snapshot: &MetadataSnapshot, map: &ClusterMap) -> bool {
+        match self.generation.cmp(&snapshot.generation()) {
+            // The database passed this marker when it made its claim, or else nobody acted on it.
+            Ordering::Less => true,
+            Ordering::Equal => {
+                self.position <= snapshot.end
+                    && snapshot.epoch(self.node).is_none_or(|row| self.commits <= row.commits)
+                    && !map.has_diverged_from(self.position, self.fingerprint)
+            }
+            // Another incarnation of the database has claimed the bucket since.
+            Ordering::Greater => false,
+        }
+    }
+}

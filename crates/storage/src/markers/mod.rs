@@ -1,0 +1,16 @@
+//! Progress markers: each node's own record, in the bucket, of what the metadata database holds.
+//!
+//! A node saves a marker before it uses a new node epoch or shard, and before it deletes anything.
+//! That serves two ends:
+//!
+//! - A database that was restored from an old backup would treat live objects as garbage. It is
+//!   refused if it is behind any [`ProgressMarker`]. That check needs only the markers' keys.
+//! - A database that is lost can be rebuilt. A marker's [`MarkerBody`] has its node's manifests, so
+//!   the latest marker of each shard, and the WAL that follows it, hold every acknowledged record.
+//!   Those markers are the [`Roots`], and garbage collection spares all that they need.
+
+mod marker;
+mod roots;
+
+pub use marker::{MarkedShard, MarkerBody, ProgressMarker};
+pub use roots::{Root, Roots};

@@ -1,0 +1,168 @@
+//! The roots: for each range of hashes, the marker of the last node to adopt it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use freshet_core::{BatchNo, HashRange, NodeEpoch, ObjectId};
+use futures::future::join_all;
+
+use super::marker::{MarkedShard, MarkerBody, ProgressMarker};
+use crate::{ReadError, RetryingStore};
+
+/// What a rebuild of the database would start from.
+#[derive(Default)]
+pub struct Roots {
+    /// In the order of their ranges. A range that no node has ever adopted has none.
+    roots: Vec<Root>,
+    /// The objects that the roots' manifests refer to.
+    objects: BTreeSet<ObjectId>,
+    /// The markers that are the root of some range, by their nodes.
+    markers: BTreeMap<NodeEpoch, (ProgressMarker, Arc<MarkerBody>)>,
+    /// Markers that cannot be read, and that might be roots.
+    damaged: Vec<ReadError>,
+}
+
+/// The state of one range of hashes: a manifest, and a WAL that may have later entries.
+#[derive(Clone)]
+pub struct Root {
+    /// It is narrower than the shard's if a part was split off since, and adopted by another node.
+    pub range: HashRange,
+    pub node: NodeEpoch,
+    pub body: Arc<MarkerBody>,
+    /// The place of the shard in `body`.
+    index: usize,
+}
+
+impl Root {
+    pub fn shard(&self) -> &MarkedShard {
+        &self.body.shards[self.index]
+    }
+}
+
+impl Roots {
+    /// Reads each node's latest marker. Every root that is found is at least as recent as this call.
+    pub async fn read(bucket: &RetryingStore) -> Self {
+        let mut read = BTreeMap::new();
+        loop {
+            let mut latest = BTreeMap::<NodeEpoch, Vec<ProgressMarker>>::new();
+            for marker in ProgressMarker::list(bucket).await {
+                latest.entry(marker.node).or_default().push(marker);
+            }
+            let unread = latest.into_iter().filter(|(node, _)| !read.contains_key(node));
+            let reads = unread.map(async |(node, own)| (node, read_latest(bucket, own).await));
+            let found = join_all(reads).await;
+            // A marker that has gone since the listing has been replaced by a later one.
+            let is_gone = |found: &Result<_, _>| matches!(found, Err(ReadError::Gone(_)));
+            let is_complete = !found.iter().any(|(_, found)| is_gone(found));
+            read.extend(found.into_iter().filter(|(_, found)| !is_gone(found)));
+            if is_complete {
+                return Self::of(read.into_values());
+            }
+        }
+    }
+
+    fn of(latest: impl Iterator<Item = Result<LatestMarker, ReadError>>) -> Self {
+        let mut this = Self::default();
+        let mut candidates = Vec::new();
+        for found in latest {
+            match found {
+                Ok(None) => {}
+                Ok(Some((marker, body))) => {
+                    let node = marker.node;
+                    for (index, shard) in body.shards.iter().enumerate() {
+                        candidates.push(Root {
+                            range: shard.range,
+                            node,
+                            body: body.clone(),
+                            index,
+                        });
+                    }
+                    this.markers.insert(node, (marker, body));
+                }
+                Err(error) => this.damaged.push(error),
+            }
+        }
+        choose(HashRange::ALL, candidates.iter().collect(), &mut this.roots);
+        let nodes = BTreeSet::from_iter(this.roots.iter().map(|root| root.node));
+        this.markers.retain(|node, _| nodes.contains(node));
+        let tables = this.roots.iter().flat_map(|root| &root.shard().tables);
+        this.objects = tables.map(|table| table.object).collect();
+        this
+    }
+
+    /// In the order of their ranges.
+    pub fn all(&self) -> &[Root] {
+        &self.roots
+    }
+
+    pub fn damaged(&self) -> &[ReadError] {
+        &self.damaged
+    }
+
+    /// Whether a rebuild might need this run object. It must have been unreferenced in a snapshot of
+    /// the database that was read before the roots were.
+    ///
+    /// An object that is newer than its node's marker counts too, since a marker that refers to it
+    /// may be on its way to the bucket.
+    pub fn need_object(&self, object: ObjectId) -> bool {
+        !self.damaged.is_empty()
+            || self.objects.contains(&object)
+            || self.markers.get(&object.node).is_some_and(|(_, body)| object.serial >= body.floor)
+    }
+
+    pub fn need_marker(&self, marker: &ProgressMarker) -> bool {
+        self.markers
+            .get(&marker.node)
+            .is_some_and(|(root, _)| !root.covers(marker) || root == marker)
+    }
+
+    /// The first batch of this node's WAL that a rebuild would replay, if it would replay any.
+    pub fn need_wal_from(&self, node: NodeEpoch) -> Option<BatchNo> {
+        Some(self.markers.get(&node)?.1.trim)
+    }
+
+    /// Whether all of `shard` has been adopted again since, so that it is the root of nothing.
+    pub fn supersede(&self, shard: &MarkedShard) -> bool {
+        let first = self.roots.partition_point(|root| root.range.last < shard.range.start);
+        let parts = self.roots[first..].iter().take_while(|it| it.range.start <= shard.range.last);
+        let later = parts.filter(|root| root.shard().adoption() > shard.adoption());
+        later.map(|root| root.range.count()).sum::<u128>() >= shard.range.count()
+    }
+}
+
+/// A node's latest marker with its body, unless it has no shards.
+type LatestMarker = Option<(ProgressMarker, Arc<MarkerBody>)>;
+
+/// Reads the latest of one node's `markers`. If that is torn, its upload has not succeeded yet, so the
+/// one before it is still there and still holds.
+async fn read_latest(
+    bucket: &RetryingStore,
+    mut markers: Vec<ProgressMarker>,
+) -> Result<LatestMarker, ReadError> {
+    markers.sort_by_key(|marker| (marker.generation, marker.serial));
+    while let Some(marker) = markers.pop().filter(|marker| marker.shards > 0) {
+        match marker.read(bucket).await {
+            Err(ReadError::Damaged(_)) if !markers.is_empty() => {}
+            body => return Ok(Some((marker, Arc::new(body?)))),
+        }
+    }
+    Ok(None)
+}
+
+/// Adds the roots of `range` to `roots`, given the `candidates` that overlap it. Shards are made by
+/// halving, so each candidate either covers the range or lies within one of its halves.
+fn choose(range: HashRange, candidates: Vec<&Root>, roots: &mut Vec<Root>) {
+    let covers = |root: &Root| root.range.contains(range.start) && root.range.contains(range.last);
+    let latest = candidates.iter().max_by_key(|root| (root.shard().adoption(), covers(root)));
+    match latest {
+        None => {}
+        Some(&root) if covers(root) => roots.push(Root { range, ..root.clone() }),
+        Some(_) => {
+            for half in range.halves().into_iter().flatten() {
+                let overlaps =
+                    |it: &&Root| it.range.start <= half.last && half.start <= it.range.last;
+                choose(half, candidates.iter().copied().filter(overlaps).collect(), roots);
+            }
+        }
+    }
+}
