@@ -26,6 +26,7 @@ scenarios! {
     a_node_that_is_cut_off_gives_way: Scenario::Partition,
     service_goes_on_without_the_database: Scenario::SqlOutage,
     a_stale_database_is_refused_and_destroys_nothing: Scenario::SqlStale,
+    a_lost_database_is_rebuilt_with_every_record: Scenario::SqlLost,
     a_bad_store_gives_right_answers_or_clear_errors: Scenario::BadStore,
     overload_is_refused_within_the_memory_budget: Scenario::Overload,
     a_mix_of_faults_breaks_no_promise: Scenario::Random(Default::default()),

@@ -1,9 +1,10 @@
-//! A database that goes away, and one that comes back as it was long ago.
+//! A database that goes away, one that comes back as it was long ago, and one that is lost.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use freshet_harness::{Direction, Link};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
@@ -65,6 +66,24 @@ pub async fn stale(trial: &mut Trial) -> Result<()> {
     trial.cluster.sql().restore(&latest).await?;
     trial.end_excuse();
     trial.phase("the latest database is restored");
+    trial.mend().await
+}
+
+pub async fn lost(trial: &mut Trial) -> Result<()> {
+    nodes::restart(trial, trial.cluster.writer_from(0).await?).await?;
+    // To the old nodes it is only an outage, so they go on acknowledging appends.
+    trial.phase("the database is lost");
+    trial.hurt_all(Harm::Cut(Link::Sql, Direction::Both)).await?;
+    trial.cluster.sql().wipe().await?;
+    sleep(trial.size.seconds(1, 20)).await;
+
+    trial.excuse();
+    trial.phase("  `freshet rebuild`, while the old nodes run");
+    let rebuild = trial.cluster.run_command(&["rebuild"]).await?;
+    ensure!(rebuild.status.success(), "{}", String::from_utf8_lossy(&rebuild.stderr));
+    trial.phase("  every node starts afresh");
+    trial.hurt_all(Harm::Kill).await?;
+    trial.end_excuse();
     trial.mend().await
 }
 

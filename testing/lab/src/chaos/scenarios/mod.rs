@@ -37,6 +37,8 @@ pub enum Scenario {
     SqlOutage,
     /// An older or an empty database is refused, and destroys nothing.
     SqlStale,
+    /// The database is lost under load, and `freshet rebuild` makes another while the old nodes run.
+    SqlLost,
     /// The store fails, throttles, hangs, vanishes, tears, flips bits and loses objects.
     BadStore,
     /// Five times what a node can take, and readers that never read.
@@ -46,7 +48,7 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    pub fn all() -> [Self; 12] {
+    pub fn all() -> [Self; 13] {
         use Scenario::*;
         [
             Kill,
@@ -58,6 +60,7 @@ impl Scenario {
             Partition,
             SqlOutage,
             SqlStale,
+            SqlLost,
             BadStore,
             Overload,
             Random(Default::default()),
@@ -75,6 +78,7 @@ impl Scenario {
             Self::Partition => "partition",
             Self::SqlOutage => "sql-outage",
             Self::SqlStale => "sql-stale",
+            Self::SqlLost => "sql-lost",
             Self::BadStore => "bad-store",
             Self::Overload => "overload",
             Self::Random(_) => "random",
@@ -86,12 +90,17 @@ impl Scenario {
         let options = ClusterOptions {
             nodes: 4,
             node_flags: self.node_flags(size).split(' ').map(str::to_owned).collect(),
-            cuttable: matches!(self, Self::SealerDies | Self::Partition | Self::Random(_)),
+            cuttable: matches!(
+                self,
+                Self::SealerDies | Self::Partition | Self::SqlLost | Self::Random(_)
+            ),
             log_dir: logs.map(|dir| dir.join(self.name())),
             ..ClusterOptions::default()
         };
         let mut mix = Mix::of(size);
-        if let Self::Kill | Self::Zombie | Self::Partition | Self::RollingRestart = self {
+        if let Self::Kill | Self::Zombie | Self::Partition | Self::RollingRestart | Self::SqlLost =
+            self
+        {
             mix.cold_streams = size.pick(mix.cold_streams, 500_000 * options.nodes as u64);
         }
         let mut trial = Trial::start(options, size, mix).await?;
@@ -124,6 +133,7 @@ impl Scenario {
             Self::Partition => nodes::partition(trial).await,
             Self::SqlOutage => database::outage(trial).await,
             Self::SqlStale => database::stale(trial).await,
+            Self::SqlLost => database::lost(trial).await,
             Self::BadStore => bad_store::play(trial).await,
             Self::Overload => overload::play(trial).await,
             Self::Random(random) => random.play(trial).await,
