@@ -101,7 +101,7 @@ pub struct ServeFlags {
     zone: Option<String>,
     /// The requests a second that a node should own before another is given shards. Only nodes with
     /// shards write a log, which is most of the bill. With 0 all have shards. Give every node the
-    /// same [default: 16000 with one thread, and 32000 with more]
+    /// same [default: 20000 with one thread, and 40000 with more]
     #[arg(long, env = "FRESHET_WRITER_LOAD", value_name = "N")]
     writer_load: Option<u32>,
     /// The largest record, from 1KiB to 8MiB. A larger JSON value is refused, and a larger body of
@@ -186,10 +186,10 @@ impl ServeFlags {
     }
 }
 
-/// Owning 16,000 requests a second takes about a quarter of a thread, which leaves room for the load to
+/// Owning 20,000 requests a second takes about a third of a thread, which leaves room for the load to
 /// triple. Further threads do not raise it, since the time of a failover grows with a writer's load.
 fn default_writer_load(threads: usize) -> u32 {
-    16_000 * threads.min(2) as u32
+    20_000 * threads.min(2) as u32
 }
 
 fn memory_limit_bytes() -> u64 {

@@ -269,7 +269,7 @@ fn config() -> NodeConfig {
             lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),
             snapshot_every: dice::scale(2..100),
         },
-        writer_load: NonZero::new(dice::pick(&[0, 2, 20, 32_000])),
+        writer_load: NonZero::new(dice::pick(&[0, 2, 20, 40_000])),
         ..NodeConfig::default()
     }
 }

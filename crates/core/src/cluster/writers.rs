@@ -10,7 +10,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, Heartbeats};
+use super::{ClusterMap, Heartbeats, ShardLoad};
 use crate::NodeEpoch;
 use crate::timing::{
     ADD_WRITERS_AFTER, ADD_WRITERS_AFTER_LAG, KEEP_WRITERS_AFTER_LAG, REMOVE_WRITERS_AFTER,
@@ -25,8 +25,10 @@ const HEADROOM: f64 = 1.1;
 /// What the writers report of their load, at one moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
-    /// The requests that all of them take, in units of what one should.
-    pub writers: f64,
+    /// The requests that all of them take just now, in units of what one should.
+    pub latest: f64,
+    /// The same, averaged over some seconds.
+    pub average: f64,
     /// Over a third of them have a backlog, and no failover explains it. So they cannot take what
     /// they should: the requests are costly, or the machines are slow.
     pub is_lagging: bool,
@@ -42,11 +44,16 @@ impl Demand {
         let owners = map.owners();
         let reports = owners.iter().filter_map(|node| Some(&heartbeats.get(node)?.report));
         let loads = reports.clone().flat_map(|report| &report.loads);
-        let ops_per_s: f64 = loads.clone().map(|load| f64::from(load.latest_ops_per_s)).sum();
+        let in_writers = |ops_per_s: fn(&ShardLoad) -> u32| {
+            loads.clone().map(ops_per_s).map(f64::from).sum::<f64>() / f64::from(writer_load.get())
+        };
+        let latest = in_writers(|load| load.latest_ops_per_s);
+        let average = in_writers(|load| load.ops_per_s);
         let behind = reports.filter(|report| report.behind).count();
         let owned = map.shards().iter().filter(|shard| shard.owner().is_some());
         (loads.count() == owned.count()).then(|| Self {
-            writers: ops_per_s / f64::from(writer_load.get()),
+            latest,
+            average,
             is_lagging: behind * 3 > owners.len() && !map.is_failing_over(),
         })
     }
@@ -61,7 +68,7 @@ pub struct WriterCount {
     wanted: usize,
     /// Since when the demand has been above `wanted`, and the lowest that it has been since.
     above: Option<(Duration, f64)>,
-    /// Since when fewer writers would have done, and the highest that the demand has been since.
+    /// Since when fewer writers would have done, and the highest that the average has been since.
     below: Option<(Duration, f64)>,
     lagging_since: Option<Duration>,
     /// The demand has proved to understate the work, so no writer is removed before this.
@@ -80,12 +87,14 @@ impl WriterCount {
 
     /// Takes in one measurement. The count is never raised above the number of `nodes`.
     pub fn update(&mut self, now: Duration, demand: Demand, nodes: usize) {
-        let load = demand.writers;
-        let (since, lowest) = self.above.unwrap_or((now, load));
-        self.above = (writers_for(load, nodes) > self.wanted).then_some((since, lowest.min(load)));
-        let (since, highest) = self.below.unwrap_or((now, load));
-        let has_spare = writers_for(load * HEADROOM, nodes) < self.wanted && !demand.is_lagging;
-        self.below = has_spare.then_some((since, highest.max(load)));
+        let Demand { latest, average, .. } = demand;
+        let (since, lowest) = self.above.unwrap_or((now, latest));
+        self.above =
+            (writers_for(latest, nodes) > self.wanted).then_some((since, lowest.min(latest)));
+        // Single samples scatter by more than the headroom, and one would keep a writer for ever.
+        let (since, highest) = self.below.unwrap_or((now, average));
+        let has_spare = writers_for(average * HEADROOM, nodes) < self.wanted && !demand.is_lagging;
+        self.below = has_spare.then_some((since, highest.max(average)));
         self.lagging_since = demand.is_lagging.then(|| self.lagging_since.unwrap_or(now));
 
         if let Some((_, lowest)) = self.above.filter(|&(since, _)| now - since >= ADD_WRITERS_AFTER)

@@ -24,7 +24,11 @@ impl Scaler {
     fn run(&mut self, seconds: u64, writers: f64, is_lagging: bool) -> usize {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
-            self.count.update(self.now, Demand { writers, is_lagging }, 80);
+            self.count.update(
+                self.now,
+                Demand { latest: writers, average: writers, is_lagging },
+                80,
+            );
         }
         self.count.wanted()
     }
@@ -54,6 +58,20 @@ fn writers_are_removed_after_minutes_and_by_halves() {
     assert_eq!(scaler.run(100, 0.0, false), 20);
     assert_eq!(scaler.run(30, 0.0, false), 10);
     assert_eq!(scaler.run(1000, 0.0, false), 3);
+}
+
+#[test]
+fn noise_in_single_samples_keeps_no_writer() {
+    let mut count = WriterCount::new(13);
+    for second in 0..130 {
+        let latest = if second % 5 == 0 { 12.0 } else { 7.0 };
+        count.update(
+            Duration::from_secs(second),
+            Demand { latest, average: 8.0, is_lagging: false },
+            80,
+        );
+    }
+    assert_eq!(count.wanted(), 9);
 }
 
 #[test]

@@ -26,7 +26,7 @@ use crate::{demands, nemesis};
 const REQUESTS_PER_S: u64 = 120;
 pub(super) const STORE_BYTES_PER_S: u64 = 400_000;
 /// The default of `--writer-load` for one thread, scaled down as the cores are.
-const WRITER_LOAD: u32 = 160;
+const WRITER_LOAD: u32 = 200;
 /// The share of the cores' time that the load must take, or the seed would prove little.
 const UTILISATION: Range<f64> = 0.5..0.8;
 
