@@ -10,8 +10,8 @@ use freshet_fake_s3::Conditions;
 use freshet_harness::procfs;
 use freshet_harness::{Cluster, ClusterOptions, State, StoreChoice};
 
-const OWN_CLUSTER_ONLY: [&str; 7] =
-    ["nodes", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "Limits", "node_flags"];
+const OWN_CLUSTER_ONLY: [&str; 8] =
+    ["nodes", "tenants", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "Limits", "node_flags"];
 
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Cluster")]
@@ -38,6 +38,9 @@ pub struct TargetOptions {
     /// Otherwise, start a cluster of this many nodes
     #[arg(long, default_value_t = 3)]
     nodes: usize,
+    /// Make that cluster ask for tokens, and give the load one for each of this many tenants
+    #[arg(long, default_value_t = 0)]
+    tenants: usize,
     #[command(flatten)]
     own: OwnCluster,
 }
@@ -86,7 +89,8 @@ impl TargetOptions {
             })
             .await
         } else {
-            self.own.with(self.nodes, benchmark).await
+            let options = ClusterOptions { tenants: self.tenants, ..self.own.options(self.nodes) };
+            with_cluster(options, benchmark).await
         }
     }
 }
@@ -104,9 +108,7 @@ impl OwnCluster {
 
     /// Returns when the shards are balanced.
     pub async fn start(self, nodes: usize) -> anyhow::Result<Cluster> {
-        let mut cluster = Cluster::start(self.options(nodes)).await?;
-        cluster.wait_balanced().await?;
-        Ok(cluster)
+        start_balanced(self.options(nodes)).await
     }
 
     pub async fn with(
@@ -114,17 +116,31 @@ impl OwnCluster {
         nodes: usize,
         benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let cluster = self.start(nodes).await?;
-        let target = cluster.state().try_into()?;
-        tokio::select! {
-            outcome = benchmark(&target) => outcome?,
-            _ = tokio::signal::ctrl_c() => {
-                cluster.discard();
-                anyhow::bail!("interrupted");
-            }
-        }
-        cluster.stop().await
+        with_cluster(self.options(nodes), benchmark).await
     }
+}
+
+async fn start_balanced(options: ClusterOptions) -> anyhow::Result<Cluster> {
+    let mut cluster = Cluster::start(options).await?;
+    cluster.wait_balanced().await?;
+    Ok(cluster)
+}
+
+/// Starts a cluster, runs the benchmark on it, and stops it.
+async fn with_cluster(
+    options: ClusterOptions,
+    benchmark: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let cluster = start_balanced(options).await?;
+    let target = cluster.state().try_into()?;
+    tokio::select! {
+        outcome = benchmark(&target) => outcome?,
+        _ = tokio::signal::ctrl_c() => {
+            cluster.discard();
+            anyhow::bail!("interrupted");
+        }
+    }
+    cluster.stop().await
 }
 
 impl Target {
