@@ -34,4 +34,4 @@ pub use auth::{
 };
 pub use port::Port;
 pub use router::{serve, serve_one};
-pub use transport::ConnectionExecutor;
+pub use transport::{ConnectionExecutor, coalesce_wakeups};

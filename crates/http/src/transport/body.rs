@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use hyper::body::{Body, Frame, SizeHint};
 use tokio::sync::oneshot;
 
@@ -33,6 +33,34 @@ impl MeteredBody {
             context.end_tails();
         }
         Self { content, context: Some(context), written: None }
+    }
+
+    /// A body of unknown length that never gives a chunk.
+    pub(super) fn endless() -> Self {
+        Self { content: ResponseBody::Streaming(stream::pending().boxed()), ..Self::default() }
+    }
+
+    pub(super) fn was_admitted(&self) -> bool {
+        self.context.is_some()
+    }
+
+    /// The next chunk, or `None` at the end of the body.
+    pub(super) fn poll_chunk(&mut self, task_context: &mut Context<'_>) -> Poll<Option<BodyChunk>> {
+        let next = match &mut self.content {
+            ResponseBody::Full(bytes) => (!bytes.is_empty()).then(|| std::mem::take(bytes)),
+            ResponseBody::Streaming(frames) => ready!(frames.poll_next_unpin(task_context)),
+        };
+        let Some(context) = self.context.clone() else { return Poll::Ready(None) };
+        if let Some(bytes) = next {
+            return Poll::Ready(Some(self.meter(bytes, context)));
+        }
+        self.content = ResponseBody::default();
+        if let Some(written) = &mut self.written {
+            let Err(_) = ready!(written.poll_unpin(task_context));
+            self.written = None;
+        }
+        context.end_tails();
+        Poll::Ready(None)
     }
 
     /// Wraps the next piece of the body, and charges it to the tenant.
@@ -61,21 +89,7 @@ impl Body for MeteredBody {
         mut self: Pin<&mut Self>,
         task_context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<BodyChunk>, Infallible>>> {
-        let next = match &mut self.content {
-            ResponseBody::Full(bytes) => (!bytes.is_empty()).then(|| std::mem::take(bytes)),
-            ResponseBody::Streaming(frames) => ready!(frames.poll_next_unpin(task_context)),
-        };
-        let Some(context) = self.context.clone() else { return Poll::Ready(None) };
-        if let Some(bytes) = next {
-            return Poll::Ready(Some(Ok(Frame::data(self.meter(bytes, context)))));
-        }
-        self.content = ResponseBody::default();
-        if let Some(written) = &mut self.written {
-            let Err(_) = ready!(written.poll_unpin(task_context));
-            self.written = None;
-        }
-        context.end_tails();
-        Poll::Ready(None)
+        self.poll_chunk(task_context).map(|chunk| chunk.map(Frame::data).map(Ok))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -90,7 +104,7 @@ impl Body for MeteredBody {
     }
 }
 
-/// A piece of a response body. It is accounted for until hyper has written it and drops it.
+/// A piece of a response body. It is accounted for until it has been written and is dropped.
 pub struct BodyChunk {
     bytes: Bytes,
     /// `None` for a small chunk that the request's own memory covers. A request has one such chunk

@@ -6,19 +6,13 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::Poll;
 
 use futures::future::{AbortHandle, AbortRegistration, Abortable, BoxFuture};
 use futures::stream::FuturesUnordered;
-use futures::task::AtomicWaker;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::task::{unconstrained, yield_now};
-
-/// How often the connection and its requests are polled before the task yields. It is enough to
-/// read requests, submit them, and write the responses that were ready at once.
-const POLLS_PER_YIELD: usize = 3;
+use tokio::task::unconstrained;
 
 /// The executor on which hyper spawns a connection's requests. [`Self::run`] polls them.
 #[derive(Clone, Default)]
@@ -56,60 +50,18 @@ impl ConnectionExecutor {
 
     /// Polls the connection and its requests until the connection ends. Requests that are still
     /// open then are dropped.
-    pub async fn run(self, mut connection: Pin<&mut impl Future<Output = ()>>) {
+    pub async fn run(&self, mut connection: Pin<&mut impl Future<Output = ()>>) {
         let mut requests = FuturesUnordered::new();
-        let flag = Arc::<WakeFlag>::default();
-        let waker = Waker::from(flag.clone());
-        loop {
-            for _ in 0..POLLS_PER_YIELD {
-                let context = &mut Context::from_waker(&waker);
-                flag.is_woken.store(false, SeqCst);
-                while let Poll::Ready(Some(())) = requests.poll_next_unpin(context) {}
-                if connection.as_mut().poll(context).is_ready() {
-                    return self.0.lock().requests.clear();
-                }
-                let open = requests.len();
-                requests.extend(self.0.lock().requests.drain(..));
-                if requests.len() > open {
-                    waker.wake_by_ref();
-                } else if !flag.is_woken.load(SeqCst) {
-                    break;
-                }
+        poll_fn(|context| {
+            while let Poll::Ready(Some(())) = requests.poll_next_unpin(context) {}
+            let polled = connection.as_mut().poll(context);
+            let open = requests.len();
+            requests.extend(self.0.lock().requests.drain(..));
+            if requests.len() > open {
+                context.waker().wake_by_ref();
             }
-            if flag.is_woken.load(SeqCst) {
-                yield_now().await;
-            } else {
-                poll_fn(|context| flag.poll(context)).await;
-            }
-        }
-    }
-}
-
-/// A waker that only sets a flag while the task is running, and wakes the task only if it is
-/// asleep. If tokio saw a wake-up of a running task, it would wake another thread to look for work.
-#[derive(Default)]
-struct WakeFlag {
-    is_woken: AtomicBool,
-    task: AtomicWaker,
-}
-
-impl WakeFlag {
-    fn poll(&self, context: &Context) -> Poll<()> {
-        if !self.is_woken.load(SeqCst) {
-            self.task.register(context.waker());
-        }
-        if self.is_woken.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
-    }
-}
-
-impl Wake for WakeFlag {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        if !self.is_woken.swap(true, SeqCst) {
-            self.task.wake();
-        }
+            polled
+        })
+        .await;
     }
 }

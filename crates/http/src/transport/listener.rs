@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use freshet_admission::Admission;
 use freshet_host::Duplex;
-use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
+use futures::{FutureExt, TryFutureExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -88,8 +88,10 @@ async fn serve_encrypted(
     connection: Arc<ConnectionState>,
 ) {
     // A failed handshake is the client's fault, and rustls has sent it an alert.
-    if let Ok(Ok(socket)) = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
-        connection::serve(Box::new(socket), handler, connection).await;
+    // The handshake is boxed, so that the connection's task carries no room for it afterwards.
+    let handshake = Box::pin(timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket).map_ok(Box::new)));
+    if let Ok(Ok(socket)) = handshake.await {
+        connection::serve(socket, handler, connection).await;
     }
 }
 

@@ -1,10 +1,10 @@
 //! HTTP/1.1 and HTTP/2, plain or in TLS, under [admission control](freshet_admission). It knows
 //! nothing of streams.
 //!
-//! The [`listener`] accepts a [`connection`], which admits or refuses each request by its headers
-//! alone. An admitted request gets a [`RequestContext`], through which all the memory and CPU that
-//! it uses are charged to its tenant. While that tenant is short of either, the connection's
-//! [`socket`] is not read.
+//! The [`listener`] accepts a [`connection`], which speaks [`http1`] or [`http2`]. Each [`request`]
+//! is admitted or refused by its headers alone. An admitted one gets a [`RequestContext`], through
+//! which all the memory and CPU that it uses are charged to its tenant. While that tenant is short
+//! of either, the connection's [`socket`] is not read.
 
 mod body;
 mod connection;
@@ -12,16 +12,21 @@ mod context;
 mod evictable;
 mod executor;
 mod frame_counter;
+mod http1;
+mod http2;
 mod listener;
 mod priority;
+mod request;
 mod socket;
 mod state;
 mod upload;
+mod wakeups;
 
-pub use connection::{ConnectionHandler, RequestHandler};
 pub use context::RequestContext;
 pub use evictable::EvictableMemory;
 pub use executor::ConnectionExecutor;
 pub use listener::{serve, serve_one};
 pub use priority::SMALL_BODY_BYTES;
+pub use request::{ConnectionHandler, RequestHandler};
 pub use upload::{ReceivedBody, Upload};
+pub use wakeups::coalesce_wakeups;

@@ -3,20 +3,22 @@
 //! This is where backpressure reaches the client. While the connection waits for CPU or memory, its
 //! requests stay in the kernel's buffers, and then in the client.
 
-use std::io::{IoSlice, Result};
+use std::io::{Error, ErrorKind, IoSlice, Result};
+use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_admission::{Admission, Holder, Patience, Tenant, cost};
 use freshet_host::Instant;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::frame_counter::FrameCounter;
+use super::frame_counter::{FrameCounter, PREFACE};
 use super::priority::MORE_REQUESTS;
 use super::state::ConnectionState;
 use crate::timing::READ_BURST;
@@ -42,13 +44,14 @@ const REQUESTS_PER_POLL_BYTES: usize = 256 << 10;
 const SMALL_BUFFER_BYTES: usize = 8 << 10;
 /// The size of a read that is too small to make those buffers grow.
 const TRICKLE_BYTES: usize = 4 << 10;
+/// The most bytes that are read at once only to see what the client sends.
+const READ_AHEAD_BYTES: usize = 512;
 
 pub(super) struct ThrottledSocket<S> {
     socket: S,
     connection: Arc<ConnectionState>,
-    /// The bytes read in this poll of the connection. The connection's task resets it after each
-    /// poll.
-    read_in_poll_bytes: Arc<AtomicUsize>,
+    /// Bytes that have been read and accounted for already, with which the next read begins.
+    unread: Bytes,
     frames: FrameCounter,
     waiting: Option<ReadWait>,
     patience: Patience,
@@ -73,15 +76,11 @@ struct ReadBurst {
 }
 
 impl<S> ThrottledSocket<S> {
-    pub fn new(
-        socket: S,
-        connection: Arc<ConnectionState>,
-        read_in_poll_bytes: Arc<AtomicUsize>,
-    ) -> Self {
+    pub fn new(socket: S, connection: Arc<ConnectionState>) -> Self {
         Self {
             socket,
             connection,
-            read_in_poll_bytes,
+            unread: Bytes::new(),
             frames: FrameCounter::default(),
             waiting: None,
             patience: Patience::Waits,
@@ -89,6 +88,11 @@ impl<S> ThrottledSocket<S> {
             read_since_write_bytes: 0,
             has_written: false,
         }
+    }
+
+    /// Puts back bytes that have been read, so that the next read begins with them.
+    pub fn unread(&mut self, bytes: &[u8]) {
+        self.unread = [bytes, &self.unread].concat().into();
     }
 
     /// Resolves when the connection may be read. By now the requests of the last poll have joined
@@ -178,7 +182,7 @@ impl<S> ThrottledSocket<S> {
             );
             self.connection.evict();
         }
-        self.read_in_poll_bytes.fetch_add(bytes.len(), Relaxed);
+        self.connection.read_in_poll_bytes.fetch_add(bytes.len(), Relaxed);
         let prepaid = self
             .connection
             .prepaid_bytes
@@ -196,9 +200,41 @@ impl<S> ThrottledSocket<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
+impl<S: AsyncRead + Unpin> ThrottledSocket<S> {
+    /// Whether the client speaks HTTP/2, by its first bytes. They are left to be read.
+    pub fn poll_is_http2(&mut self, context: &mut Context<'_>) -> Poll<Result<bool>> {
+        while !self.frames.is_http2() && PREFACE.starts_with(&self.unread) {
+            ready!(self.poll_read_ahead(context))?;
+        }
+        Poll::Ready(Ok(self.frames.is_http2()))
+    }
+
+    /// Resolves if the client hangs up. If it sends another request instead, no more is read, and
+    /// only a later write shows a hang-up.
+    pub fn poll_hang_up(&mut self, context: &mut Context<'_>) -> Poll<Error> {
+        if self.unread.is_empty()
+            && let Err(error) = ready!(self.poll_read_ahead(context))
+        {
+            return Poll::Ready(error);
+        }
+        Poll::Pending
+    }
+
+    /// Reads a few bytes and keeps them for the next read. Fails if the client has sent its last.
+    fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        let mut bytes = [MaybeUninit::uninit(); READ_AHEAD_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut bytes);
+        ready!(self.poll_read_socket(context, &mut buffer))?;
+        if buffer.filled().is_empty() {
+            return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
+        }
+        self.unread = [&self.unread, buffer.filled()].concat().into();
+        Poll::Ready(Ok(()))
+    }
+
+    /// Reads as much from the socket as admission control allows.
+    fn poll_read_socket(
+        &mut self,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<Result<()>> {
@@ -208,7 +244,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
             Some(_) => LARGE_READ_BYTES,
             None => READ_PER_POLL_BYTES,
         };
-        match self.read_in_poll_bytes.load(Relaxed) {
+        match self.connection.read_in_poll_bytes.load(Relaxed) {
             0 => ready!(self.poll_readable(context)),
             bytes if bytes < most_bytes => {}
             _ => {
@@ -219,7 +255,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
         let before = buffer.filled().len();
         if is_anonymous {
             ready!(poll_read_at_most(ANONYMOUS_READ_BYTES, &mut self.socket, context, buffer))?;
-        } else if self.connection.must_keep_buffers_small() {
+        } else if buffer.remaining() > TRICKLE_BYTES && self.connection.must_keep_buffers_small() {
             ready!(poll_read_at_most(TRICKLE_BYTES, &mut self.socket, context, buffer))?;
         } else {
             ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
@@ -229,6 +265,22 @@ impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
             }
         }
         self.note_read(&buffer.filled()[before..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ThrottledSocket<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<Result<()>> {
+        if self.unread.is_empty() {
+            return self.poll_read_socket(context, buffer);
+        }
+        // Splitting off all of the bytes also lets go of their allocation.
+        let count = self.unread.len().min(buffer.remaining());
+        buffer.put_slice(&self.unread.split_to(count));
         Poll::Ready(Ok(()))
     }
 }
@@ -289,6 +341,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ThrottledSocket<S> {
 mod tests {
     use std::future::poll_fn;
     use std::pin::pin;
+    use std::sync::atomic::AtomicUsize;
 
     use tokio::io::{AsyncReadExt, repeat};
 
@@ -299,20 +352,16 @@ mod tests {
     async fn other_work_waits_for_only_a_little_of_a_flood_however_many_bring_it() {
         let (admission, bytes) = (admission(PLENTY), Arc::new(AtomicUsize::new(0)));
         for _ in 0..500 {
-            let (read_in_poll, bytes) = (Arc::<AtomicUsize>::default(), bytes.clone());
-            let mut socket = ThrottledSocket::new(
-                repeat(0),
-                open_connection(&admission).await.0,
-                read_in_poll.clone(),
-            );
+            let bytes = bytes.clone();
+            let connection = open_connection(&admission).await.0;
+            let mut socket = ThrottledSocket::new(repeat(0), connection.clone());
             tokio::spawn(async move {
                 let mut flood = pin!(async {
                     while let Ok(count) = socket.read(&mut [0; 16 << 10]).await {
                         bytes.fetch_add(count, Relaxed);
                     }
                 });
-                poll_fn(|context| (flood.poll_unpin(context), read_in_poll.store(0, Relaxed)).0)
-                    .await;
+                poll_fn(|context| (flood.poll_unpin(context), connection.end_poll()).0).await;
             });
         }
         let mut bytes_per_round = Vec::new();

@@ -16,11 +16,15 @@ use crate::timing::ACCEPT_BACKLOG_LASTS;
 
 /// The memory that a connection is charged. It covers small buffers, and one request over HTTP/1.1.
 const CONNECTION_BYTES: usize = 32 << 10;
+/// The memory that a connection is charged while it writes a live read over HTTP/1.1, and has none
+/// of hyper's buffers. It covers the state of TLS.
+const UNBUFFERED_CONNECTION_BYTES: usize = 12 << 10;
 /// The size that eviction assumes for a connection that has sent nothing yet. It is smaller, so a
 /// connection that a client's pool has opened ahead of use is evicted after those that have sent
 /// bytes but no valid token.
 const SILENT_BYTES: usize = 8 << 10;
-/// The further memory of a connection whose buffers have grown. They never shrink again.
+/// The further memory of a connection whose buffers have grown. They never shrink again, but
+/// [are released](ConnectionState::release_buffers) for a live read over HTTP/1.1.
 const GROWN_BUFFERS_BYTES: usize = 96 << 10;
 /// The memory of one entry in h2's table of streams, which stays as large as the most streams that
 /// were ever open at once.
@@ -43,6 +47,10 @@ pub(super) struct ConnectionState {
     pub prepaid_bytes: AtomicUsize,
     /// The tails that the client has cancelled since its patience was last judged.
     pub cancelled_tails: AtomicUsize,
+    /// The bytes that have been read in this poll of the connection.
+    pub read_in_poll_bytes: AtomicUsize,
+    /// Whether the connection is to take no more requests, and to close after its open ones.
+    is_draining: AtomicBool,
     /// The number of [`ReadPause`]s that exist. The socket is not read while there is one.
     pauses: AtomicUsize,
     /// Whether the connection has been used since the last call of [`Self::was_used`].
@@ -57,6 +65,8 @@ struct ConnectionInner {
     memory: MemoryPermit,
     /// Whether nothing has been read from the socket yet.
     is_silent: bool,
+    /// The part of `memory` that the connection is charged before any of its buffers have grown.
+    base_bytes: usize,
     has_grown_buffers: bool,
     /// The entries of h2's table of streams that `memory` covers.
     paid_slots: usize,
@@ -89,6 +99,7 @@ impl ConnectionState {
                 .take(tenant, CONNECTION_BYTES, priority::CONNECTION)
                 .await?,
             is_silent: true,
+            base_bytes: CONNECTION_BYTES,
             has_grown_buffers: false,
             paid_slots: 0,
             open_requests: 0,
@@ -110,6 +121,8 @@ impl ConnectionState {
             cpu_debt: 0.into(),
             prepaid_bytes: 0.into(),
             cancelled_tails: 0.into(),
+            read_in_poll_bytes: 0.into(),
+            is_draining: false.into(),
             pauses: 0.into(),
             used: false.into(),
         }))
@@ -187,11 +200,31 @@ impl ConnectionState {
         self.recharge(state, state.memory.tenant());
     }
 
+    /// Lowers the connection's charge, once hyper's buffers have been freed.
+    pub fn release_buffers(&self) {
+        let state = &mut *self.state.lock();
+        state.base_bytes = UNBUFFERED_CONNECTION_BYTES;
+        state.has_grown_buffers = false;
+        self.recharge(state, state.memory.tenant());
+    }
+
+    /// Undoes [`Self::release_buffers`], and returns true, if the pool would admit a new connection.
+    pub fn try_regain_buffers(&self) -> bool {
+        let state = &mut *self.state.lock();
+        let payer = state.memory.tenant();
+        let has_room = self.admission.connections.admits(payer, priority::CONNECTION);
+        if has_room {
+            state.base_bytes = CONNECTION_BYTES;
+            self.recharge(state, payer);
+        }
+        has_room
+    }
+
     /// Updates the connection's charge. The memory is in use already, so there is no wait: if the
     /// pool is overdrawn, it evicts.
     fn recharge(&self, state: &mut ConnectionInner, payer: Tenant) {
         let grown_bytes = if state.has_grown_buffers { GROWN_BUFFERS_BYTES } else { 0 };
-        let bytes = CONNECTION_BYTES + grown_bytes + state.paid_slots * STREAM_SLOT_BYTES;
+        let bytes = state.base_bytes + grown_bytes + state.paid_slots * STREAM_SLOT_BYTES;
         if (payer, bytes) != (state.memory.tenant(), state.memory.bytes()) {
             state.memory.resize(0);
             state.memory = self.admission.connections.charge(payer, bytes);
@@ -207,9 +240,15 @@ impl ConnectionState {
         }
     }
 
-    /// Stops counting finished requests, unless the socket is blocked. Call it after each poll of
-    /// the connection, which writes all that the socket takes.
-    pub fn free_finished_slots(&self) {
+    pub fn is_write_blocked(&self) -> bool {
+        self.state.lock().write_blocked_since.is_some()
+    }
+
+    /// Call this after each poll of the connection. It lets the socket be read again. And since a
+    /// poll writes all that the socket takes, it stops counting finished requests, unless the socket
+    /// is blocked.
+    pub fn end_poll(&self) {
+        self.read_in_poll_bytes.store(0, Relaxed);
         let mut state = self.state.lock();
         if state.write_blocked_since.is_none() {
             state.finished_requests = 0;
@@ -232,6 +271,16 @@ impl ConnectionState {
     pub fn waiting_for_client_since(&self) -> Option<Instant> {
         let state = self.state.lock();
         state.write_blocked_since.or((!self.is_paused()).then_some(state.last_paused))
+    }
+
+    /// Marks the connection as draining. That wakes no task, so it must be done in the connection's
+    /// own.
+    pub fn begin_draining(&self) {
+        self.is_draining.store(true, Relaxed);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
     }
 
     pub fn note_use(&self) {

@@ -67,7 +67,7 @@ async fn closings(crowd: &mut [TcpStream], count: usize) {
     assert!(timeout(PATIENCE, closed).await.unwrap());
 }
 
-fn use_all_allowed_files() {
+pub fn use_all_allowed_files() {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile);
     let files = rustix::process::Rlimit { current: files.maximum, ..files };
     rustix::process::setrlimit(rustix::process::Resource::Nofile, files).unwrap();

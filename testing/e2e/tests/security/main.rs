@@ -9,6 +9,7 @@ mod hoarders;
 mod hostile;
 mod memory;
 mod node;
+mod readers;
 mod routes;
 mod secrets;
 mod tls;

@@ -97,10 +97,19 @@ impl Node {
     }
 
     pub fn peak_memory_mib(&self) -> usize {
+        self.status_kib("VmHWM:") >> 10
+    }
+
+    pub fn resident_kib(&self) -> usize {
+        self.status_kib("VmRSS:")
+    }
+
+    /// A size from the kernel's status of the node's process.
+    fn status_kib(&self, label: &str) -> usize {
         let status = fs::read_to_string(format!("/proc/{}/status", self.child.id().unwrap()));
         let status = status.unwrap();
-        let kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
-        kib.unwrap().parse::<usize>().unwrap() >> 10
+        let kib = status.split_whitespace().skip_while(|&word| word != label).nth(1);
+        kib.unwrap().parse().unwrap()
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use freshet_http::ConnectionExecutor;
+use freshet_http::{ConnectionExecutor, coalesce_wakeups};
 use futures::FutureExt;
 use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
@@ -54,7 +54,9 @@ pub async fn serve() -> anyhow::Result<()> {
             let mut builder = auto::Builder::new(executor.clone());
             builder.http2().max_concurrent_streams(None).initial_connection_window_size(16 << 20);
             let connection = builder.serve_connection(TokioIo::new(socket), service_fn(hold));
-            executor.run(pin!(connection.map(drop))).await;
+            let connection = pin!(connection.map(drop));
+            let mut serving = pin!(executor.run(connection));
+            coalesce_wakeups(|context| serving.as_mut().poll(context)).await;
         });
     }
 }

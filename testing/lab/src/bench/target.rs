@@ -10,8 +10,16 @@ use freshet_fake_s3::Conditions;
 use freshet_harness::procfs;
 use freshet_harness::{Cluster, ClusterOptions, State, StoreChoice};
 
-const OWN_CLUSTER_ONLY: [&str; 8] =
-    ["nodes", "tenants", "logs", "latency", "bandwidth_mb_s", "put_failure_rate", "Limits", "node_flags"];
+const OWN_CLUSTER_ONLY: [&str; 8] = [
+    "nodes",
+    "tenants",
+    "logs",
+    "latency",
+    "bandwidth_mb_s",
+    "put_failure_rate",
+    "Limits",
+    "node_flags",
+];
 
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Cluster")]

@@ -5,18 +5,21 @@ use std::time::Duration;
 use freshet_admission::{Admission, ClientMemory, Tenant};
 use freshet_host::{Host, RealMachine};
 use futures::future::{AbortHandle, AbortRegistration, Abortable, join_all};
-use http::StatusCode;
+use http::request::Parts;
+use http::{Request, Response, StatusCode};
 use http_body_util::{BodyExt, Empty};
 use hyper::client::conn::http2::SendRequest;
-use hyper_util::rt::TokioExecutor;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::*;
+use crate::auth::{AuthResult, ConnectionAuthCache};
 use crate::error::ApiError;
-use crate::response::ResponseBuilder;
+use crate::response::{ResponseBody, ResponseBuilder};
+use crate::transport::{RequestContext, Upload};
 
 pub const PLENTY: ClientMemory =
     ClientMemory { connections: 1 << 30, uploads: 1 << 30, requests: 1 << 30, responses: 1 << 30 };

@@ -1,0 +1,94 @@
+//! Admits or refuses a request by its headers, and passes an admitted one to the port's handler.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_admission::{Patience, cost};
+use futures::FutureExt;
+use futures::future::AbortHandle;
+use http::header::RETRY_AFTER;
+use http::request::Parts;
+use http::{Request, Response};
+use hyper::body::Incoming;
+
+use super::body::MeteredBody;
+use super::state::ConnectionState;
+use super::{RequestContext, Upload};
+use crate::auth::{AuthResult, Authentication, ConnectionAuthCache};
+use crate::header::PREFER;
+use crate::response::ResponseBody;
+use crate::timing::PATIENT_FROM_S;
+
+/// The application behind a port. Each connection gets a clone.
+pub trait RequestHandler: Clone + Send + Sync + 'static {
+    /// This connection's cache of its last token.
+    fn auth_cache(&self) -> &ConnectionAuthCache;
+
+    fn authenticate(&self, head: &Parts) -> Authentication {
+        self.auth_cache().authenticate(head)
+    }
+
+    /// Responds to a request that has been admitted.
+    fn handle(
+        handler: Arc<ConnectionHandler<Self>>,
+        context: Arc<RequestContext>,
+        auth: AuthResult,
+        head: Parts,
+        upload: Upload,
+    ) -> impl Future<Output = Response<ResponseBody>> + Send + 'static;
+
+    /// The response to a request that is not admitted. It has no body, so that it holds no memory.
+    fn refuse(&self, head: &Parts) -> Response<()>;
+}
+
+/// A connection's own clone of the handler, so that its requests share a reference count only with
+/// each other, and not with every other core.
+pub struct ConnectionHandler<H>(H);
+
+impl<H> ConnectionHandler<H> {
+    pub(super) fn new(handler: H) -> Arc<Self> {
+        Arc::new(Self(handler))
+    }
+
+    pub fn get(&self) -> &H {
+        &self.0
+    }
+}
+
+/// Admits the request and has it handled, or else refuses it at the least possible cost. `reset`
+/// gives the handle that resets the request's HTTP/2 stream, and `None` over HTTP/1.1.
+pub(super) fn admit_and_handle<H: RequestHandler>(
+    handler: &Arc<ConnectionHandler<H>>,
+    connection: &Arc<ConnectionState>,
+    request: Request<Incoming>,
+    reset: &dyn Fn() -> Option<AbortHandle>,
+) -> impl Future<Output = Response<MeteredBody>> + use<H> {
+    let (head, body) = request.into_parts();
+    let Authentication { tenant, auth, missed_cache } = handler.get().authenticate(&head);
+    let signature = if missed_cache { cost::VERIFY_SIGNATURE } else { 0 };
+    connection.cpu_debt.fetch_add(cost::PARSE_HEADERS + signature, Relaxed);
+    let upload = Upload::new(&head, body);
+    let open = connection.open_request(tenant);
+    // Both futures are boxed. Otherwise hyper would move the larger one several times for every
+    // request, and keep room for it for as long as a response streams.
+    match RequestContext::admit(open, tenant, preference(&head), reset) {
+        Ok(context) => H::handle(handler.clone(), context.clone(), auth, head, upload)
+            .boxed()
+            .map(|response| response.map(|content| MeteredBody::new(content, context)))
+            .left_future(),
+        Err((open, retry_after_s)) => {
+            let mut refusal = handler.get().refuse(&head).map(|()| MeteredBody::default());
+            if let Some(seconds) = refusal.headers_mut().get_mut(RETRY_AFTER) {
+                *seconds = retry_after_s.into();
+            }
+            upload.discard().map(move |()| (refusal, open).0).boxed().right_future()
+        }
+    }
+}
+
+/// The patience that the client declares with `Prefer: wait=SECONDS` (RFC 7240), if it does.
+fn preference(head: &Parts) -> Option<Patience> {
+    let mut preferences = head.headers.get(PREFER)?.to_str().ok()?.split([',', ';']);
+    let seconds: u64 = preferences.find_map(|it| it.trim().strip_prefix("wait="))?.parse().ok()?;
+    Some(if seconds < PATIENT_FROM_S { Patience::GivesUp } else { Patience::Waits })
+}
