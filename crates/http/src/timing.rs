@@ -108,10 +108,6 @@ pub const MAX_CURSOR_LEAP_S: u64 = 3600;
 
 // Tokens and browsers.
 
-/// How often a live read checks its token again. It bounds how late the read notices that the
-/// token's key was retired, or that the clock has jumped.
-pub const TOKEN_RECHECK_INTERVAL: Duration = Duration::from_secs(5);
-
 /// How long a cached token may go unused before it is evicted ahead of all others. A client that is
 /// still there makes requests far more often.
 pub const TOKEN_STALE_AFTER: Duration = Duration::from_secs(600);

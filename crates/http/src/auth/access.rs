@@ -1,6 +1,8 @@
 //! Authorization: what one request may do to which streams, and for how long.
 
-use std::sync::Arc;
+use std::future::poll_fn;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use freshet_admission::Tenant;
@@ -9,12 +11,12 @@ use freshet_core::stream::Op;
 use http::header::{CACHE_CONTROL, VARY};
 use http::{HeaderValue, Response, StatusCode};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::keys::VerifyingKey;
 use super::{Grant, Right};
 use crate::error::ApiError;
 use crate::response::ResponseBody;
-use crate::timing::TOKEN_RECHECK_INTERVAL;
 
 /// What a token allows, once its signature has been checked.
 pub(super) struct VerifiedToken {
@@ -46,18 +48,36 @@ impl VerifiedToken {
 pub(super) struct PresentedToken {
     pub token: Box<[u8]>,
     pub verified: Arc<VerifiedToken>,
+    /// The retirement of the token's key. The first live read makes it.
+    key_retirement: OnceLock<CancellationToken>,
 }
 
 impl PresentedToken {
+    pub fn new(token: &[u8], verified: Arc<VerifiedToken>) -> Self {
+        Self { token: token.into(), verified, key_retirement: OnceLock::new() }
+    }
+
     pub fn time_left(&self) -> Result<Duration, ApiError> {
         self.verified.time_left_at(unix_time()).map_err(ApiError::unauthorized)
     }
 
+    /// Resolves when the token is no longer valid. A quiet reader is woken only for that. The token
+    /// is also checked at every poll, so a reader gets no record after the clock has jumped past its
+    /// expiry.
     async fn invalidated(self: Arc<Self>) -> ApiError {
+        let retirement = self.key_retirement.get_or_init(|| self.verified.key.retirement());
         loop {
-            match self.time_left() {
-                Ok(left) => sleep(left.min(TOKEN_RECHECK_INTERVAL)).await,
+            let left = match self.time_left() {
+                Ok(left) => left,
                 Err(error) => return error,
+            };
+            let check =
+                |_: &mut Context| self.time_left().map_or(Poll::Ready(()), |_| Poll::Pending);
+            tokio::select! {
+                biased;
+                () = poll_fn(check) => {}
+                () = retirement.cancelled() => {}
+                () = sleep(left) => {}
             }
         }
     }
@@ -162,5 +182,55 @@ impl Access {
             headers.insert(CACHE_CONTROL, HeaderValue::from_static(caching));
         }
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    fn access(key: Arc<VerifyingKey>, lifetime: Duration) -> Access {
+        let expires_unix_s = (unix_time() + lifetime).as_secs();
+        let grant = Grant::default();
+        let verified = VerifiedToken { expires_unix_s, grant, tenant: Tenant::DEFAULT, key };
+        Access(Some(PresentedToken::new(b"", verified.into()).into()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quiet_reader_is_not_woken_until_the_moment_that_its_key_is_retired() {
+        let key = VerifyingKey::for_tests();
+        let access = access(key.clone(), 2 * HOUR);
+        let reader = tokio::spawn(async move {
+            let mut invalidated = pin!(access.invalidated());
+            let mut polls = 0;
+            poll_fn(|context| {
+                polls += 1;
+                invalidated.as_mut().poll(context)
+            })
+            .await;
+            polls
+        });
+        sleep(HOUR).await;
+        key.retire();
+        let retired_at = Instant::now();
+        assert_eq!(reader.await.unwrap(), 2);
+        assert_eq!(retired_at.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_token_that_has_expired_before_its_timer_fires_is_noticed_at_the_next_poll() {
+        let access = access(VerifyingKey::for_tests(), Duration::from_secs(2));
+        let mut invalidated = pin!(access.invalidated());
+        assert!(invalidated.as_mut().now_or_never().is_none());
+        // The time of day passes while the timers' clock stands still.
+        std::thread::sleep(Duration::from_secs(2));
+        assert!(invalidated.now_or_never().is_some());
     }
 }

@@ -142,7 +142,7 @@ impl ConnectionAuthCache {
             Some(presented) => presented,
             None => {
                 let verified = authenticator.verify(token, missed_cache)?;
-                let presented = Arc::new(PresentedToken { token: token.into(), verified });
+                let presented = Arc::new(PresentedToken::new(token, verified));
                 self.last.lock().insert(presented).clone()
             }
         };

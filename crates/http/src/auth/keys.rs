@@ -8,6 +8,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{Jwk, JwkSet};
 use jsonwebtoken::{DecodingKey, Validation};
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 use super::Grant;
 
@@ -43,7 +44,10 @@ pub(super) struct VerifyingKey {
     jwk: Jwk,
     decoding: DecodingKey,
     validation: Validation,
+    /// Read by every request, which would contend for the lock inside `retirement`.
     retired: AtomicBool,
+    /// Cancelled once `retired` is set.
+    retirement: CancellationToken,
 }
 
 impl VerifyingKey {
@@ -56,7 +60,8 @@ impl VerifyingKey {
         // Expiry is not checked here, but at each use of the token, and with no leeway.
         validation.validate_exp = false;
         validation.validate_nbf = true;
-        Some(Self { jwk: jwk.clone(), decoding, validation, retired: false.into() })
+        let retirement = CancellationToken::new();
+        Some(Self { jwk: jwk.clone(), decoding, validation, retired: false.into(), retirement })
     }
 
     #[cfg(test)]
@@ -67,6 +72,16 @@ impl VerifyingKey {
 
     pub fn is_retired(&self) -> bool {
         self.retired.load(Relaxed)
+    }
+
+    /// A signal that is cancelled when the key is retired. Each has a lock of its own.
+    pub fn retirement(&self) -> CancellationToken {
+        self.retirement.child_token()
+    }
+
+    pub fn retire(&self) {
+        self.retired.store(true, Relaxed);
+        self.retirement.cancel();
     }
 }
 
@@ -89,7 +104,7 @@ impl KeySet {
         }
         for (id, old) in std::mem::replace(&mut self.0, next) {
             if !self.0.get(&id).is_some_and(|new| Arc::ptr_eq(new, &old)) {
-                old.retired.store(true, Relaxed);
+                old.retire();
             }
         }
         Ok(())
