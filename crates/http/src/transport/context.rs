@@ -10,12 +10,13 @@ use freshet_admission::{
 };
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_node::Requester;
-use futures::future::AbortHandle;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::WaitForCancellationFuture;
 
 use super::EvictableMemory;
+use super::evictable::Eviction;
+use super::executor::ResetHandle;
 use super::priority::{self, SMALL_BODY_BYTES};
 use super::state::{ConnectionState, OpenRequest};
 use crate::timing::TAIL_MEMORY_WAIT;
@@ -36,7 +37,7 @@ pub struct RequestContext {
     requester: Requester,
     /// Resets the request's HTTP/2 stream. `None` over HTTP/1.1, where the connection's memory
     /// covers its one request.
-    reset: Option<AbortHandle>,
+    reset: Option<ResetHandle>,
     memory: Mutex<RequestMemory>,
     /// Whether a chunk of the response is using the request's [`PREPAID_BYTES`].
     pub(super) has_prepaid_chunk: AtomicBool,
@@ -63,7 +64,7 @@ impl RequestContext {
         open: OpenRequest,
         tenant: Tenant,
         declared: Option<Patience>,
-        reset: impl FnOnce() -> Option<AbortHandle>,
+        reset: impl FnOnce() -> Option<ResetHandle>,
     ) -> Result<Arc<Self>, (OpenRequest, u32)> {
         let connection = &open.connection;
         let is_alone = open.is_alone;
@@ -174,7 +175,8 @@ impl RequestContext {
 
     /// Allows `pool` to reclaim `memory` by ending this request.
     fn hold(&self, pool: &ClientPool, memory: MemoryPermit) -> Arc<EvictableMemory> {
-        EvictableMemory::new(pool, memory, self.open.connection.clone(), self.reset.clone())
+        let eviction = self.reset.clone().map_or(Eviction::CloseConnection, Eviction::ResetStream);
+        EvictableMemory::new(pool, memory, self.open.connection.clone(), eviction)
     }
 
     /// The memory of the request itself, in whichever pool it is counted.

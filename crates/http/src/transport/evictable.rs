@@ -8,6 +8,7 @@ use freshet_host::Instant;
 use futures::future::AbortHandle;
 use parking_lot::Mutex;
 
+use super::executor::ResetHandle;
 use super::state::ConnectionState;
 use crate::timing::EVICTION_GRACE;
 
@@ -19,11 +20,18 @@ const PROGRESS_BYTES: usize = 64 << 10;
 pub struct EvictableMemory {
     memory: MemoryPermit,
     connection: Arc<ConnectionState>,
-    /// Ends the request without closing its connection. Over HTTP/1.1 only an upload can be ended
-    /// so.
-    abort: Option<AbortHandle>,
+    eviction: Eviction,
     state: Mutex<TransferProgress>,
     _registration: Registration,
+}
+
+/// How a request is ended to free its memory. If that has not worked within [`EVICTION_GRACE`], its
+/// connection is closed.
+pub(super) enum Eviction {
+    RefuseUpload(AbortHandle),
+    ResetStream(ResetHandle),
+    /// HTTP/1.1 has no other way to end a response early.
+    CloseConnection,
 }
 
 #[derive(Default)]
@@ -39,11 +47,11 @@ impl EvictableMemory {
         pool: &ClientPool,
         memory: MemoryPermit,
         connection: Arc<ConnectionState>,
-        abort: Option<AbortHandle>,
+        eviction: Eviction,
     ) -> Arc<Self> {
         Arc::new_cyclic(|this: &Weak<Self>| {
             let _registration = pool.register(this.clone());
-            Self { memory, connection, abort, state: Mutex::default(), _registration }
+            Self { memory, connection, eviction, state: Mutex::default(), _registration }
         })
     }
 
@@ -84,12 +92,12 @@ impl Holder for EvictableMemory {
     fn evict(&self) {
         let now = self.connection.now();
         let aborted_at = *self.state.lock().aborted_at.get_or_insert(now);
-        match &self.abort {
-            Some(abort) if now - aborted_at < EVICTION_GRACE => {
-                freshet_metrics::count_eviction();
-                abort.abort();
-            }
-            _ => self.connection.evict(),
+        let is_within_grace = now - aborted_at < EVICTION_GRACE;
+        match &self.eviction {
+            Eviction::RefuseUpload(upload) if is_within_grace => upload.abort(),
+            Eviction::ResetStream(stream) if is_within_grace => stream.reset(),
+            _ => return self.connection.evict(),
         }
+        freshet_metrics::count_eviction();
     }
 }

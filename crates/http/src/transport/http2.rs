@@ -40,7 +40,7 @@ pub(super) async fn serve<H: RequestHandler>(
     connection: &Arc<ConnectionState>,
 ) {
     let executor = ConnectionExecutor::default();
-    let reset = || Some(executor.abort_handle());
+    let reset = || Some(executor.reset_handle());
     let service =
         service_fn(|request| admit_and_handle(handler, connection, request, &reset).never_error());
     let mut hyper = settings(executor.clone()).serve_connection(TokioIo::new(socket), service);

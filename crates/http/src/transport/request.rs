@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_admission::{Patience, cost};
 use futures::FutureExt;
-use futures::future::AbortHandle;
 use http::header::RETRY_AFTER;
 use http::request::Parts;
 use http::{Request, Response};
 use hyper::body::Incoming;
 
 use super::body::MeteredBody;
+use super::executor::ResetHandle;
 use super::state::ConnectionState;
 use super::{RequestContext, Upload};
 use crate::auth::{AuthResult, Authentication, ConnectionAuthCache};
@@ -61,7 +61,7 @@ pub(super) fn admit_and_handle<H: RequestHandler>(
     handler: &Arc<ConnectionHandler<H>>,
     connection: &Arc<ConnectionState>,
     request: Request<Incoming>,
-    reset: &dyn Fn() -> Option<AbortHandle>,
+    reset: &dyn Fn() -> Option<ResetHandle>,
 ) -> impl Future<Output = Response<MeteredBody>> + use<H> {
     let (head, body) = request.into_parts();
     let Authentication { tenant, auth, missed_cache } = handler.get().authenticate(&head);

@@ -18,6 +18,7 @@ use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
 use super::context::{NO_MEMORY, PREPAID_BYTES};
+use super::evictable::Eviction;
 use super::{EvictableMemory, RequestContext, priority};
 use crate::error::ApiError;
 use crate::timing::{DISCARD_TIMEOUT, SHARED_UPLOAD_MEMORY_WAIT, UPLOAD_TIMEOUT};
@@ -253,8 +254,8 @@ impl PartialBody<'_> {
             }
         };
         context.stop_counting_as_request();
-        let evictable =
-            EvictableMemory::new(pool, permit, context.connection().clone(), Some(evict.clone()));
+        let eviction = Eviction::RefuseUpload(evict.clone());
+        let evictable = EvictableMemory::new(pool, permit, context.connection().clone(), eviction);
         if body_bytes > PREPAY_READING_FROM_BYTES {
             context.acquire_cpu(cost::of_reading(body_bytes)).await;
             context.connection().prepaid_bytes.fetch_add(body_bytes, Relaxed);
