@@ -28,8 +28,10 @@ pub(crate) fn choose(
     }
     let may_choose = map.is_live(node) || !failover::is_mass_failure(map);
     let shards = map.shards_of(node).filter(|shard| may_choose || shard.is_moving_to_one_of(&fit));
-    let successors = writers::successors(map, &fit, context.config.writers(map.owners().len()));
-    placement::choose_owners(map, heartbeats, &successors, 1, shards)
+    let spread = if map.is_live(node) { 1 } else { writers::FAILOVER_SPREAD };
+    let count = context.config.writers(map.owners().len() * spread);
+    let writers = writers::spread_over_zones(map, &fit, count);
+    placement::choose_owners(map, heartbeats, &writers, 1, shards)
 }
 
 /// Records the [choice](choose) in the map as planned moves, so that the new owners can warm their

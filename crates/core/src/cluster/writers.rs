@@ -16,8 +16,12 @@ use crate::timing::{
     ADD_WRITERS_AFTER, ADD_WRITERS_AFTER_LAG, KEEP_WRITERS_AFTER_LAG, REMOVE_WRITERS_AFTER,
 };
 
-/// One for each of three zones. Whichever fails, two others share its shards.
+/// One for each of three zones. So no failure touches over a third of the streams.
 pub const FEWEST_WRITERS: usize = 3;
+/// A failover spreads shards over this many times the usual number of writers, so they go to several
+/// standbys. Those have the threads to spare for cold loads and a backlog, and no other streams to
+/// delay. The balancer gathers the shards again afterwards.
+pub const FAILOVER_SPREAD: usize = 2;
 /// A new number of writers leaves room for the load to grow by this factor. It is also the
 /// hysteresis between adding a writer and removing it again.
 const HEADROOM: f64 = 1.1;
@@ -135,20 +139,6 @@ pub fn count(map: &ClusterMap) -> usize {
 /// heartbeat would move shards to a standby, and the next would move them back.
 pub fn choose(map: &ClusterMap, fit: &BTreeSet<NodeEpoch>, count: usize) -> BTreeSet<NodeEpoch> {
     &spread_over_zones(map, &(fit | &map.owners()), count) & fit
-}
-
-/// The `fit` nodes that should take the shards of a writer that fails or leaves.
-///
-/// The other writers do, if two thirds of the `count` are left: relays have links to them already,
-/// and each has only a few streams to load. A standby gets its part later, by planned moves.
-pub fn successors(
-    map: &ClusterMap,
-    fit: &BTreeSet<NodeEpoch>,
-    count: usize,
-) -> BTreeSet<NodeEpoch> {
-    let writers = hashes_held(map).into_keys();
-    let left = BTreeSet::from_iter(writers.filter(|&it| fit.contains(&it) && map.takes_shards(it)));
-    if left.len() >= count - count / 3 { left } else { spread_over_zones(map, fit, count) }
 }
 
 /// Takes `count` of the `candidates`, from each zone in turn, and within a zone those with the most

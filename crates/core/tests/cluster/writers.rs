@@ -125,21 +125,6 @@ fn a_writer_that_is_unfit_for_a_moment_is_not_replaced() {
 }
 
 #[test]
-fn a_failed_writers_shards_go_to_the_other_writers_unless_too_few_are_left() {
-    let fleet = three_zones(6);
-    let mut left = fleet.map.owners();
-    let mut fit = fleet.fit();
-    for _ in 0..2 {
-        fit.remove(&left.pop_first().unwrap());
-        assert_eq!(writers::successors(&fleet.map, &fit, 6), left);
-    }
-    fit.remove(&left.pop_first().unwrap());
-    let successors = writers::successors(&fleet.map, &fit, 6);
-    assert!(left.is_subset(&successors));
-    assert_eq!(zones(&fleet, &successors), "aabbcc");
-}
-
-#[test]
 fn a_writer_that_drains_is_replaced_from_its_zone() {
     let mut fleet = three_zones(3);
     let node = *fleet.map.owners().first().unwrap();

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use freshet_core::cluster::failure_detector::heartbeat_interval;
-use freshet_core::cluster::writers::{Demand, WriterCount};
+use freshet_core::cluster::writers::{Demand, FAILOVER_SPREAD, WriterCount};
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::Event;
@@ -17,10 +17,6 @@ use super::expected_nodes::ExpectedNodes;
 use super::failure_detector::{COORDINATOR_CANDIDATES, FailureDetector};
 use crate::context::NodeContext;
 use crate::timing::control::BACKUP_COORDINATOR_DELAY;
-
-/// A mass failure's shards are spread over this many times the usual number of writers, since their
-/// new owners have cold caches and a backlog. The balancer gathers them again once that is over.
-const MASS_FAILURE_SPREAD: usize = 2;
 
 /// Every node has one, which is idle unless the node is the coordinator or one of its backups.
 pub(super) struct Coordinator {
@@ -106,7 +102,7 @@ impl Coordinator {
 
     fn place_after_mass_failure(&self, map: &ClusterMap) -> Option<Command> {
         let heartbeats = self.failure_detector.heartbeats();
-        let wanted = self.expected_nodes.writers() * MASS_FAILURE_SPREAD;
+        let wanted = self.expected_nodes.writers() * FAILOVER_SPREAD;
         let expected = self.expected_nodes.at(self.context.host.now()).min(wanted);
         let writers = self.context.config.writers(wanted);
         balancer::place_after_mass_failure(map, &heartbeats, writers, expected)

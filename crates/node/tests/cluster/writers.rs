@@ -56,14 +56,22 @@ async fn writers_are_added_as_the_load_triples_and_removed_once_it_has_gone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_replaces_a_writer_that_dies() {
+async fn a_dead_writers_shards_go_to_several_standbys_and_then_to_one() {
     let rig = rig();
-    let mut nodes = rig.start(6).await;
-    let writer = *nodes[0].map().owners().first().unwrap();
-    nodes.retain(|node| node.epoch() != Some(writer));
-    join_all((0..STREAMS).map(async |stream| create(&nodes[0], &name(stream)).await)).await;
-    rig.until("balance", async || nodes.iter().all(Node::is_balanced)).await;
-    assert_eq!(count_writers(&nodes[0]), 3);
+    let mut nodes = rig.start(8).await;
+    let mut others = nodes[0].map().owners();
+    let dead = others.pop_last().unwrap();
+    let hashes_of_others = |node: &Node| -> u128 {
+        let map = node.map();
+        others.iter().flat_map(|&it| map.shards_of(it)).map(|shard| shard.range.count()).sum()
+    };
+    let before = hashes_of_others(&nodes[0]);
+    nodes.retain(|node| node.epoch() != Some(dead));
+    rig.until("the recovery", async || !nodes[0].map().members.contains_key(&dead)).await;
+    assert_eq!((count_writers(&nodes[0]), hashes_of_others(&nodes[0])), (6, before));
+
+    rig.until("three writers", async || count_writers(&nodes[0]) == 3).await;
+    assert!(others.is_subset(&nodes[0].map().owners()));
 }
 
 #[tokio::test(start_paused = true)]
