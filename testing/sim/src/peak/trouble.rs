@@ -25,8 +25,9 @@ use crate::{demands, nemesis};
 /// The load for each machine, and the store's bandwidth for each.
 const REQUESTS_PER_S: u64 = 120;
 pub(super) const STORE_BYTES_PER_S: u64 = 400_000;
-/// The default of `--writer-load` for one thread, scaled down as the cores are.
-const WRITER_LOAD: u32 = 200;
+/// `--writer-load`, scaled down. A real writer's default takes a third of a thread. Owning is a larger
+/// part of a request's cost here, so even this takes more of a core than that.
+const WRITER_LOAD: u32 = 160;
 /// The share of the cores' time that the load must take, or the seed would prove little.
 const UTILISATION: Range<f64> = 0.5..0.8;
 
