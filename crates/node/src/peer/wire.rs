@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 pub use super::cut_schedule::CutForecast;
 use crate::admission::TrafficClass;
 
-/// A message from a relay to an owner.
+/// A message from a relay to an owner. The relay keeps its calls, so it sends a reference as `C`.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum PeerRequest {
-    Call(Call),
+pub enum PeerRequest<C = Call> {
+    Call(C),
     Ping,
     /// Asks for the cluster map, if it is newer than this. Sent when the database is silent.
     Map(LogPosition),

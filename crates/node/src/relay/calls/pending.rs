@@ -56,7 +56,7 @@ impl RelayedCall {
         if epoch >= self.call.epoch {
             self.call.epoch = epoch;
             self.sent = Some((link.clone(), LogicalTime { epoch, batch: link.durable_prefix() }));
-            link.send_call(self.call.clone());
+            link.send_call(&self.call);
         }
     }
 

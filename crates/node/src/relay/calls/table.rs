@@ -180,7 +180,7 @@ impl CallTable {
             (shard.owner(), shard.epoch)
         });
         if let Some(link) = owner.and_then(|owner| self.pool.table.link(owner)) {
-            link.send_call(Call::internal(name, epoch, CallKind::Unsubscribe));
+            link.send_call(&Call::internal(name, epoch, CallKind::Unsubscribe));
         }
     }
 

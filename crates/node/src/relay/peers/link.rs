@@ -65,11 +65,11 @@ impl RemoteLink {
     /// Sends a ping, and returns the count of pongs at which it has been answered.
     pub fn ping(&self) -> u64 {
         let number = self.pings.fetch_add(1, Relaxed) + 1;
-        self.send_buffer.send(&PeerRequest::Ping);
+        self.send_buffer.send(&PeerRequest::<Call>::Ping);
         number
     }
 
-    fn send_request(&self, request: &PeerRequest) {
+    fn send_request(&self, request: &PeerRequest<&Call>) {
         self.was_used.store(true, Relaxed);
         match request {
             PeerRequest::Call(call) if call.kind.can_wait_for_cut() => {
@@ -93,9 +93,9 @@ impl PeerLink {
         Arc::new(Self { peer, transport, is_closed: AtomicBool::new(false) })
     }
 
-    pub fn send_call(&self, call: Call) {
+    pub fn send_call(&self, call: &Call) {
         match &self.transport {
-            LinkTransport::Local(owner, caller) => owner.server.submit(call, caller),
+            LinkTransport::Local(owner, caller) => owner.server.submit(call.clone(), caller),
             LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Call(call)),
         }
     }
@@ -110,7 +110,7 @@ impl PeerLink {
     /// Asks the peer for its cluster map, if that is newer than `position`.
     pub fn ask_for_map(&self, position: LogPosition) {
         if let Some(remote) = self.as_remote() {
-            remote.send_buffer.send(&PeerRequest::Map(position));
+            remote.send_buffer.send(&PeerRequest::<Call>::Map(position));
         }
     }
 
