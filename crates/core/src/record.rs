@@ -4,7 +4,7 @@
 //! These types are stored and sent as they are. `docs/formats.md` says how to change them.
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::codec::{self, DecodeError};
 use crate::{Seq, Timestamp};
@@ -13,7 +13,8 @@ use crate::{Seq, Timestamp};
 ///
 /// Each record is a byte of flags, which is reserved for future headers, then a varint length, then
 /// the body.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "Bytes")]
 pub struct Bodies {
     count: u32,
     packed: Bytes,
@@ -116,33 +117,6 @@ impl TryFrom<Bytes> for Bodies {
             count = count.checked_add(1).ok_or(DecodeError::Malformed)?;
         }
         Ok(Self { count, packed })
-    }
-}
-
-impl<'de> Deserialize<'de> for Bodies {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let packed = <&[u8]>::deserialize(deserializer)?;
-        Self::try_from(copy_to_share(packed)).map_err(de::Error::custom)
-    }
-}
-
-/// Copies bytes that are going to be cloned. [`Bytes`] would allocate their reference count apart
-/// from them, so a few bytes are put beside theirs, in one allocation and mostly one cache line.
-fn copy_to_share(bytes: &[u8]) -> Bytes {
-    fn in_array<const CAPACITY: usize>(bytes: &[u8]) -> Bytes {
-        let mut array = [0; CAPACITY];
-        array[..bytes.len()].copy_from_slice(bytes);
-        let mut shared = Bytes::from_owner(array);
-        shared.truncate(bytes.len());
-        shared
-    }
-    // With the count, each capacity fills whole cache lines.
-    match bytes.len() {
-        1..=48 => in_array::<48>(bytes),
-        49..=112 => in_array::<112>(bytes),
-        113..=176 => in_array::<176>(bytes),
-        177..=240 => in_array::<240>(bytes),
-        _ => Bytes::copy_from_slice(bytes),
     }
 }
 
