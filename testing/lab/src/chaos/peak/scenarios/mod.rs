@@ -6,6 +6,7 @@ mod many_nodes;
 mod neighbour;
 mod resize;
 mod short_store;
+mod surge;
 
 use std::path::Path;
 
@@ -43,6 +44,8 @@ pub enum PeakScenario {
     },
     /// From 8 nodes to 80 and back, under load.
     Resize(PeakOptions),
+    /// The load triples within 10 s. Writers must be added, and stay.
+    Surge(PeakOptions),
     /// 80 nodes lose a zone, are all restarted, or lose their database.
     ManyNodes {
         /// [default: each in turn]
@@ -69,6 +72,7 @@ impl PeakScenario {
             Self::Bursts(options()),
             Self::ShortStore { variant: None, options: options() },
             Self::Resize(options()),
+            Self::Surge(options()),
             Self::ManyNodes { variant: None, options: options() },
             Self::NoisyNeighbour { floods: Vec::new(), options: options() },
         ]
@@ -118,6 +122,10 @@ impl PeakScenario {
                 let nodes = Nodes::Pinned(neighbour::NODES);
                 let stage = Stage::new("noisy-neighbour", size, nodes, &options, logs)?;
                 tell(stage.run(async move |stage| neighbour::run(stage, floods).await).await?)
+            }
+            Self::Surge(options) => {
+                let nodes = Nodes::Unpinned(surge::nodes(size));
+                tell(Stage::new("surge", size, nodes, &options, logs)?.run(surge::run).await?)
             }
             Self::Resize(options) => {
                 let nodes = Nodes::Unpinned(resize::nodes(size));
