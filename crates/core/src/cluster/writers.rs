@@ -10,7 +10,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use super::rendezvous::rendezvous_score;
-use super::{ClusterMap, Heartbeats, ShardLoad};
+use super::{ClusterMap, Heartbeats, Shard, ShardLoad};
 use crate::NodeEpoch;
 use crate::timing::{
     ADD_WRITERS_AFTER, ADD_WRITERS_AFTER_LAG, KEEP_WRITERS_AFTER_LAG, REMOVE_WRITERS_AFTER,
@@ -39,13 +39,16 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// `None` while some shard has no measured load, as just after a split or a move.
+    /// `None` while some shard has no measured load, as just after a split or a move. A sealed node
+    /// whose recovery waits for an operator is left out, since its shards may have none for days.
     pub fn measure(
         map: &ClusterMap,
         heartbeats: &Heartbeats,
         writer_load: NonZero<u32>,
     ) -> Option<Self> {
-        let owners = map.owners();
+        let recovering = BTreeSet::from_iter(map.to_recover());
+        let mut owners = map.owners();
+        owners.retain(|node| map.is_live(*node) || recovering.contains(node));
         let reports = owners.iter().filter_map(|node| Some(&heartbeats.get(node)?.report));
         let loads = reports.clone().flat_map(|report| &report.loads);
         let in_writers = |ops_per_s: fn(&ShardLoad) -> u32| {
@@ -54,7 +57,7 @@ impl Demand {
         let latest = in_writers(|load| load.latest_ops_per_s);
         let average = in_writers(|load| load.ops_per_s);
         let behind = reports.filter(|report| report.behind).count();
-        let owned = map.shards().iter().filter(|shard| shard.owner().is_some());
+        let owned = map.shards().iter().filter_map(Shard::owner).filter(|it| owners.contains(it));
         (loads.count() == owned.count()).then(|| Self {
             latest,
             average,

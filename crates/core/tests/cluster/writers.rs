@@ -1,13 +1,14 @@
 //! How many nodes own shards, and which.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 use std::time::Duration;
 
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::writers::{self, Demand, WriterCount};
-use freshet_core::cluster::{Command, Member};
+use freshet_core::cluster::{Command, Job, JobEvent, Member};
 
-use crate::fleet::{Fleet, member};
+use crate::fleet::{Fleet, gap, member};
 
 /// A [`WriterCount`] in a cluster of 80 nodes, which is told the demand once a second.
 struct Scaler {
@@ -122,6 +123,22 @@ fn a_writer_that_is_unfit_for_a_moment_is_not_replaced() {
     let mut fit = fleet.fit();
     fit.remove(&others.pop_first().unwrap());
     assert_eq!(writers::choose(&fleet.map, &fit, 3), others);
+}
+
+#[test]
+fn the_demand_is_unknown_during_a_failover_but_not_while_shards_are_stopped() {
+    let mut fleet = Fleet { even_ops_per_s: 3000.0, ..three_zones(3) };
+    let demand = |fleet: &Fleet| {
+        Demand::measure(&fleet.map, &fleet.heartbeats(), NonZero::new(100).unwrap())
+    };
+    let mut owners = fleet.map.owners();
+    let dead = owners.pop_first().unwrap();
+    fleet.map.apply(Command::Seal(dead));
+    assert!(demand(&fleet).is_none());
+
+    let stopped = JobEvent::Stopped(owners.pop_first().unwrap(), gap(3));
+    fleet.map.apply(Command::Jobs(stopped, vec![Job::Recovery(dead)]));
+    assert!(demand(&fleet).is_some_and(|demand| demand.latest > 15.0));
 }
 
 #[test]
