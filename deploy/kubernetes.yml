@@ -46,6 +46,11 @@ spec:
             - name: POD_IP
               valueFrom:
                 fieldRef: {fieldPath: status.podIP}
+            # Kubernetes copies this label from the machine to the pod, from version 1.35. Before
+            # that, run one Deployment for each zone, with a nodeSelector and the zone's name here.
+            - name: FRESHET_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             - {name: FRESHET_PEER_LISTEN, value: "0.0.0.0:4439"}
             - {name: FRESHET_ADVERTISE, value: "$(POD_IP):4439"}
             # Pods come and go, so the certificate names the Service, and clients are sent there.
