@@ -40,7 +40,7 @@ async fn a_cluster_grows_and_shrinks_under_load_and_seals_nobody() {
 
 #[tokio::test]
 async fn writers_follow_a_load_that_triples_and_no_stream_is_away_for_two_seconds() {
-    passes(PeakScenario::Surge(PeakOptions::default())).await;
+    passes(PeakScenario::Surge { writer_load: None, options: PeakOptions::default() }).await;
 }
 
 fn short_store(variant: ShortStoreVariant) -> PeakScenario {

@@ -45,7 +45,13 @@ pub enum PeakScenario {
     /// From 8 nodes to 80 and back, under load.
     Resize(PeakOptions),
     /// The load triples within 10 s. Writers must be added, and stay.
-    Surge(PeakOptions),
+    Surge {
+        /// The nodes' --writer-load. Appends rise from twice that to six times [default: 5,000 at the full size]
+        #[arg(long)]
+        writer_load: Option<usize>,
+        #[command(flatten)]
+        options: PeakOptions,
+    },
     /// 80 nodes lose a zone, are all restarted, or lose their database.
     ManyNodes {
         /// [default: each in turn]
@@ -72,7 +78,7 @@ impl PeakScenario {
             Self::Bursts(options()),
             Self::ShortStore { variant: None, options: options() },
             Self::Resize(options()),
-            Self::Surge(options()),
+            Self::Surge { writer_load: None, options: options() },
             Self::ManyNodes { variant: None, options: options() },
             Self::NoisyNeighbour { floods: Vec::new(), options: options() },
         ]
@@ -123,9 +129,10 @@ impl PeakScenario {
                 let stage = Stage::new("noisy-neighbour", size, nodes, &options, logs)?;
                 tell(stage.run(async move |stage| neighbour::run(stage, floods).await).await?)
             }
-            Self::Surge(options) => {
+            Self::Surge { writer_load, options } => {
                 let nodes = Nodes::Unpinned(surge::nodes(size));
-                tell(Stage::new("surge", size, nodes, &options, logs)?.run(surge::run).await?)
+                let stage = Stage::new("surge", size, nodes, &options, logs)?;
+                tell(stage.run(async move |stage| surge::run(stage, writer_load).await).await?)
             }
             Self::Resize(options) => {
                 let nodes = Nodes::Unpinned(resize::nodes(size));

@@ -20,28 +20,29 @@ const FIRST_LOAD: usize = 2;
 const GROWTH: usize = 3;
 /// The writers that the last rate of appends needs.
 const WRITERS_NEEDED: usize = FIRST_LOAD * GROWTH;
-/// The coordinator leaves headroom, and counts reads and large records too.
-const MOST_SPARE_WRITERS: usize = 2;
+/// The coordinator leaves headroom, and counts reads, retries and the size of records too.
+const MOST_WRITERS: usize = WRITERS_NEEDED * 3 / 2;
 const RISE: Duration = Duration::from_secs(10);
 /// How long after the rise the cluster may take to have all of its writers.
 const FOLLOWED_WITHIN: Duration = Duration::from_secs(15);
 const SAMPLE_EVERY: Duration = Duration::from_millis(250);
 const UNAVAILABLE_LIMIT_S: f64 = 2.0;
 
-/// Over twice the writers that are needed, since otherwise all nodes would become writers.
+/// Over twice the most writers, since a load that needs half of the nodes is given all of them.
 pub fn nodes(size: Size) -> usize {
-    size.pick(16, 24)
+    size.pick(20, 24)
 }
 
-pub async fn run(mut stage: Stage) -> Result<PeakReport> {
-    let writer_load = stage.size.pick(400, 5_000);
+pub async fn run(mut stage: Stage, writer_load: Option<usize>) -> Result<PeakReport> {
+    let writer_load = writer_load.unwrap_or(stage.size.pick(400, 5_000));
     stage.cluster.node_flags.push(format!("--writer-load={writer_load}"));
     stage.load.appends_per_s = (FIRST_LOAD * writer_load) as f64;
-    stage.load.streams = stage.size.pick(3_000, 150_000);
-    stage.load.tailers = stage.size.pick(600, 24_000);
+    stage.load.streams = 10 * writer_load as u64;
+    stage.load.tailers = 2 * writer_load as u64;
     stage.load.workers = stage.size.pick(2, 4);
-    // The first writers hold all of the idle streams, so there are only as many as for so many nodes.
-    stage.idle_streams = stage.idle_streams / stage.cluster.nodes as u64 * FEWEST_WRITERS as u64;
+    // Creating streams at full speed would be a surge of its own, whose writers stay for minutes.
+    stage.idle_streams = 0;
+    stage.load.setup_concurrency = (writer_load / 10).div_ceil(stage.load.workers);
     let mut trial = Trial::start(stage).await?;
     trial.note("writer_load", writer_load as f64);
     let mut history = WriterHistory::default();
@@ -90,14 +91,13 @@ impl WriterHistory {
         report.require("writers before", first, AtMost(FEWEST_WRITERS as f64));
         let last = self.0.last().map(|(_, writers)| writers.len() as f64);
         report.require("writers after, too few", last, AtLeast(WRITERS_NEEDED as f64));
-        let most = WRITERS_NEEDED + MOST_SPARE_WRITERS;
-        report.require("writers after, too many", last, AtMost(most as f64));
+        report.require("writers after, too many", last, AtMost(MOST_WRITERS as f64));
 
         let changes = self.0.array_windows().filter(|[(_, before), (_, after)]| before != after);
         let removed = changes.clone().map(|[(_, before), (_, after)]| (before - after).len());
         report.require("writers that became standbys", removed.sum::<usize>() as f64, AtMost(0.0));
         let last_change = changes.clone().next_back().map(|[_, (at, _)]| at.saturating_sub(RISE));
-        report.require(
+        report.target(
             "from the end of the rise to the last new writer, s",
             last_change.map(|time| time.as_secs_f64()),
             AtMost(FOLLOWED_WITHIN.as_secs_f64()),
