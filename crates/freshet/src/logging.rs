@@ -22,10 +22,13 @@ impl LogFormat {
             .with_env_var("FRESHET_LOG")
             .with_default_directive(LevelFilter::INFO.into())
             .from_env_lossy();
+        // A level that no filter names is skipped with one comparison. Otherwise each of the many
+        // traces that h2 has on a request's path would look up its own state.
+        let most_verbose = filter.max_level_hint().unwrap_or(LevelFilter::TRACE);
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
         // Libraries' debug logs include request headers and SQL parameters, which hold secrets.
         let without_secrets = Targets::new()
-            .with_target("freshet", LevelFilter::TRACE)
+            .with_target("freshet", most_verbose)
             .with_target("aws_", LevelFilter::ERROR)
             .with_default(LevelFilter::INFO);
         match self {
