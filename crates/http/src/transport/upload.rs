@@ -9,7 +9,7 @@ use bytes::Bytes;
 use freshet_admission::{MemoryPermit, cost};
 use freshet_core::stream::Refusal;
 use futures::FutureExt;
-use futures::future::{AbortHandle, Abortable};
+use futures::future::{AbortHandle, Abortable, Aborted};
 use http::StatusCode;
 use http::header::{CONTENT_ENCODING, EXPECT};
 use http::request::Parts;
@@ -86,20 +86,16 @@ impl Upload {
         limit_bytes: usize,
         context: &RequestContext,
     ) -> Result<ReceivedBody, ApiError> {
-        let error = match timeout(UPLOAD_TIMEOUT, self.collect(limit_bytes, context)).await {
-            Ok(Ok(body)) => return Ok(body),
-            Ok(Err(error)) => error,
-            Err(_) => {
-                let advice = format!("send the whole body within {UPLOAD_TIMEOUT:?}");
-                return Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, advice));
-            }
-        };
-        Err(self.refuse(error).await)
+        match self.collect(limit_bytes, context).await {
+            Ok(body) => Ok(body),
+            Err(error) => Err(self.refuse(error).await),
+        }
     }
 
     /// Discards the body, so that the client gets to see `error`, and returns that error.
     pub async fn refuse(self, error: ApiError) -> ApiError {
-        self.discard().await;
+        // Boxed, so that the usual request carries no room for this.
+        Box::pin(self.discard()).await;
         error
     }
 
@@ -143,13 +139,20 @@ impl Upload {
         let (evict, evicted) = AbortHandle::new_pair();
         let partial =
             PartialBody { full: Vec::new(), last: Vec::new(), memory: None, evict, context };
+        let rest =
+            Abortable::new(self.collect_rest(first, partial, declared, limit_bytes), evicted);
         // Boxed, so that the usual request carries no room for this.
-        let rest = Box::pin(self.collect_rest(first, partial, declared, limit_bytes));
-        let outcome = Abortable::new(rest, evicted).await;
-        // An upload that was evicted has stalled, so the refusal is sent without waiting to discard
-        // the rest.
-        self.is_withheld |= outcome.is_err();
-        outcome.unwrap_or(Err(NO_MEMORY.into()))
+        let error = match Box::pin(timeout(UPLOAD_TIMEOUT, rest)).await {
+            Ok(Ok(outcome)) => return outcome,
+            Ok(Err(Aborted)) => NO_MEMORY.into(),
+            Err(_) => {
+                let advice = format!("send the whole body within {UPLOAD_TIMEOUT:?}");
+                ApiError::new(StatusCode::REQUEST_TIMEOUT, advice)
+            }
+        };
+        // The upload has stalled, so the refusal is sent without waiting to discard the rest.
+        self.is_withheld = true;
+        Err(error)
     }
 
     /// Receives a body that has not come whole with its head. It begins with `piece`.
