@@ -67,6 +67,14 @@ impl Postgres {
         Ok(())
     }
 
+    /// Makes the server ask this role for its password. All other roles are trusted.
+    pub async fn require_password_of(&self, role: &str) -> Result<()> {
+        let path = self.dir.path().join(DATA_DIR).join("pg_hba.conf");
+        let rules = fs::read_to_string(&path)?;
+        fs::write(path, format!("host all {role} all scram-sha-256\n{rules}"))?;
+        self.query("select pg_reload_conf()").await.map(drop)
+    }
+
     /// Waits for a condition in SQL to hold.
     pub async fn wait_until(&self, condition: &str) -> Result<()> {
         let query = format!("select {condition}");

@@ -24,10 +24,12 @@ pub struct PostgresConnection {
 impl PostgresConnection {
     /// The server's timeout covers the whole handshake, since a host may accept and then say nothing.
     pub async fn open(server: &Server) -> Answered<Self> {
-        let connecting = timeout(server.connect_timeout, server.config.connect(server.tls.clone()));
+        let connecting = timeout(server.connect_timeout, async {
+            let config = server.current_config().await?;
+            config.connect(server.tls.clone()).await.map_err(Unavailable::because)
+        });
         let timed_out = |_| Unavailable(format!("connecting to {} timed out", server.name));
-        let (client, mut socket) =
-            connecting.await.map_err(timed_out)?.map_err(Unavailable::because)?;
+        let (client, mut socket) = connecting.await.map_err(timed_out)??;
         let driver = async move {
             loop {
                 match poll_fn(|context| socket.poll_message(context)).await {

@@ -3,6 +3,9 @@
 //! As in libpq, `sslmode=prefer` (the default) and `require` encrypt without asking who answers,
 //! unless there is an `sslrootcert`. `verify-ca` is as strict as `verify-full`, and naming roots
 //! rules out a connection in the clear.
+//!
+//! One option is Freshet's own: `password_file` names a file that is read for each new connection,
+//! so that a password can change, as an IAM token does, while the node runs.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -18,8 +21,8 @@ use tokio_postgres::Config;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::OpenError;
 use crate::timing::CONNECT_TIMEOUT;
+use crate::{Answered, OpenError, Unavailable};
 
 /// The root certificates of the operating system, as libpq names them.
 const SYSTEM: &str = "system";
@@ -30,13 +33,14 @@ pub struct Server {
     /// Its address, for messages.
     pub name: String,
     pub connect_timeout: Duration,
-    pub config: Config,
+    config: Config,
+    password_file: Option<String>,
     pub tls: MakeRustlsConnect,
 }
 
 impl Server {
     pub fn parse(url: &str) -> Result<Vec<Self>, OpenError> {
-        let (url, roots) = take_roots(url);
+        let (url, ExtraOptions { roots, password_file }) = take_extra_options(url);
         // The parser's complaint may quote a piece of a badly escaped password.
         let mut config: Config = url.parse().map_err(|_| OpenError::Url)?;
         if config.get_application_name().is_none() {
@@ -71,9 +75,27 @@ impl Server {
             }
             let port = *ports.get(index).or(ports.first()).unwrap_or(&DEFAULT_PORT);
             own.port(port);
-            Self { name: format!("{name}:{port}"), connect_timeout, config: own, tls: tls.clone() }
+            Self {
+                name: format!("{name}:{port}"),
+                connect_timeout,
+                config: own,
+                password_file: password_file.clone(),
+                tls: tls.clone(),
+            }
         };
         Ok((0..count).map(server).collect())
+    }
+
+    /// The settings for a new connection, with the password that the password file holds now.
+    pub async fn current_config(&self) -> Answered<Config> {
+        let mut config = self.config.clone();
+        if let Some(path) = &self.password_file {
+            let password = tokio::fs::read_to_string(path)
+                .await
+                .map_err(|error| Unavailable(format!("cannot read {path}: {error}")))?;
+            config.password(password.trim_end_matches(['\r', '\n']));
+        }
+        Ok(config)
     }
 }
 
@@ -100,23 +122,32 @@ fn without_hosts(all: &Config) -> Config {
     config
 }
 
-/// Takes out the options that the driver does not know, and says which roots they ask for.
-fn take_roots(url: &str) -> (String, Option<String>) {
-    let Some((address, options)) = url.split_once('?') else { return (url.into(), None) };
-    let (mut kept, mut roots) = (Vec::new(), None);
+/// The options of a URL that the driver does not know.
+#[derive(Default)]
+struct ExtraOptions {
+    /// The file of root certificates, or [`SYSTEM`].
+    roots: Option<String>,
+    password_file: Option<String>,
+}
+
+/// Splits a URL into one that the driver accepts, and the options that were taken out of it.
+fn take_extra_options(url: &str) -> (String, ExtraOptions) {
+    let mut extra = ExtraOptions::default();
+    let Some((address, options)) = url.split_once('?') else { return (url.into(), extra) };
+    let decode = |path| percent_decode_str(path).decode_utf8_lossy().into_owned();
+    let mut kept = Vec::new();
     for option in options.split('&') {
         match option.split_once('=') {
             Some(("sslmode", "verify-ca" | "verify-full")) => {
-                roots.get_or_insert_with(|| SYSTEM.into());
+                extra.roots.get_or_insert_with(|| SYSTEM.into());
                 kept.push("sslmode=require");
             }
-            Some(("sslrootcert", path)) => {
-                roots = Some(percent_decode_str(path).decode_utf8_lossy().into_owned());
-            }
+            Some(("sslrootcert", path)) => extra.roots = Some(decode(path)),
+            Some(("password_file", path)) => extra.password_file = Some(decode(path)),
             _ => kept.push(option),
         }
     }
-    (format!("{address}?{}", kept.join("&")), roots)
+    (format!("{address}?{}", kept.join("&")), extra)
 }
 
 fn tls(roots: Option<&str>) -> Result<ClientConfig, OpenError> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use freshet_harness::procfs::peak_resident_bytes;
+use freshet_harness::wait::wait_for;
 use freshet_harness::{
     Cluster, ClusterOptions, EVERY_NODE_A_WRITER, Postgres, Silence, SilentHost,
 };
@@ -112,5 +113,42 @@ async fn one_node_recovers_every_log_of_an_outage_within_its_memory() -> Result<
     let peak = peak_resident_bytes(cluster.state().nodes[0].pid)?;
     println!("{} MiB of log was recovered in {} MiB", log_bytes >> 20, peak >> 20);
     ensure!(peak < MEMORY_BYTES, "the node took {} MiB", peak >> 20);
+    cluster.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_password_that_changes_needs_no_restart() -> Result<()> {
+    let dir = TempDir::new()?;
+    let server = Postgres::start(&dir.path().join("log"), false).await?;
+    server.query("create role node superuser login password 'first'").await?;
+    server.require_password_of("node").await?;
+    let file = dir.path().join("password");
+    std::fs::write(&file, "first\n")?;
+    let url =
+        format!("postgres://node@{}/postgres?password_file={}", server.address(), file.display());
+    let node_flags = vec![format!("--sql={url}")];
+    let mut cluster =
+        Cluster::start(ClusterOptions { nodes: 2, node_flags, ..Default::default() }).await?;
+    cluster.wait_balanced().await?;
+    let streams = Streams::at(&cluster, 0, 20);
+    let ends = streams.ask_all(Method::PUT, "before").await?;
+
+    // An IAM token looks like a URL.
+    let token = "db:5432/?Action=connect&X-Amz-Signature=a%2Fb";
+    server.query(&format!("alter role node password '{token}'")).await?;
+    server
+        .query("select pg_terminate_backend(pid) from pg_stat_activity where usename = 'node'")
+        .await?;
+    let is_refused =
+        async || Ok(cluster.log_of(0)?.contains("password authentication failed").then_some(()));
+    wait_for("the old password is refused", is_refused).await?;
+    std::fs::write(&file, token)?;
+
+    // A failover cannot do without the database.
+    cluster.kill(1).await?;
+    assert_eq!(streams.ask_all(Method::HEAD, "").await?, ends);
+    streams.ask_all(Method::POST, "after").await?;
+    let log = cluster.log_of(0)?;
+    ensure!(!log.contains("Signature"), "the password is in the log: {log}");
     cluster.stop().await
 }
