@@ -36,6 +36,10 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Rebuilding the database](rebuild.md): progress markers are roots of garbage collection, so the bucket is enough by itself.
 - [Copies](copies.md): a chain of claims ties a bucket to its database, so a copy of either cannot harm the original.
 
+## Stores
+
+- [Other stores, and their contract](other-stores.md): one suite tests every store, nodes repeat its essential test, and uploads to every provider have a checksum.
+
 ## Damage
 
 - [Damaged logs](damaged-logs.md): a recovery that finds a gap commits nothing, and the log is kept for another attempt.

@@ -11,22 +11,37 @@ use reqwest::Url;
 
 /// Names `bucket/prefix` at an endpoint, which is `None` for AWS's default one.
 pub fn of_s3(path: &str, endpoint: Option<&str>) -> String {
-    let path = path.trim_matches('/');
-    match endpoint.and_then(store_address) {
-        Some(store_address) => format!("s3://{path}@{store_address}"),
-        None => format!("s3://{path}"),
+    at_endpoint(&format!("s3://{path}"), endpoint, ".amazonaws.com")
+}
+
+/// As [`of_s3`], for Google Cloud Storage.
+pub fn of_gcs(path: &str, endpoint: Option<&str>) -> String {
+    at_endpoint(&format!("gs://{path}"), endpoint, ".googleapis.com")
+}
+
+/// As [`of_s3`], for Azure, where a container's name is unique only within its storage account.
+pub fn of_azure(account: &str, path: &str, endpoint: Option<&str>) -> String {
+    at_endpoint(&format!("az://{account}/{path}"), endpoint, ".core.windows.net")
+}
+
+fn at_endpoint(url: &str, endpoint: Option<&str>, provider_domain: &str) -> String {
+    let url = url.trim_end_matches('/');
+    match endpoint.and_then(|endpoint| store_address(endpoint, provider_domain)) {
+        Some(store_address) => format!("{url}@{store_address}"),
+        None => url.to_owned(),
     }
 }
 
-/// The endpoint's host and port, if they say which store it is. AWS's do not, since a bucket's name
-/// is unique there. Nor does a loopback address, which is a sidecar or a proxy of the node's own.
-fn store_address(endpoint: &str) -> Option<String> {
+/// The endpoint's host and port, if they say which store it is. The provider's own do not, since a
+/// bucket's name is unique there. Nor does a loopback address, which is a sidecar or a proxy of the
+/// node's own.
+fn store_address(endpoint: &str, provider_domain: &str) -> Option<String> {
     let url = Url::parse(endpoint).ok()?;
     let host = url.host_str()?;
     let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
     let is_loopback = host == "localhost" || address.is_ok_and(|address| address.is_loopback());
     let store_address = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
-    (!is_loopback && !host.ends_with(".amazonaws.com")).then_some(store_address)
+    (!is_loopback && !host.ends_with(provider_domain)).then_some(store_address)
 }
 
 /// Names a directory by its full path, or if it lies in the folder of a SQLite file, by its path from
@@ -59,5 +74,13 @@ mod tests {
             assert_eq!(of_s3("logs/prod/", Some(endpoint)), of_s3("logs/prod", None));
         }
         assert_eq!(of_s3("logs", Some("http://minio-b:9000/")), "s3://logs@minio-b:9000");
+        assert_eq!(of_gcs("logs/prod", Some("https://storage.googleapis.com")), "gs://logs/prod");
+    }
+
+    #[test]
+    fn containers_of_one_name_differ_by_their_account() {
+        let endpoint = Some("https://west.privatelink.blob.core.windows.net");
+        assert_eq!(of_azure("west", "logs/prod", endpoint), "az://west/logs/prod");
+        assert_eq!(of_azure("east", "logs/prod", None), "az://east/logs/prod");
     }
 }

@@ -23,7 +23,8 @@ pub struct LocationFlags {
     /// The database: postgres://... or sqlite:FILE [default: sqlite:freshet-data/meta.db]
     #[arg(long, env = "FRESHET_SQL", value_name = "URL", hide_env_values = true)]
     sql: Option<String>,
-    /// The bucket: s3://BUCKET[/PREFIX] or a directory [default: freshet-data/bucket]
+    /// The bucket: s3://BUCKET[/PREFIX], the same with gs:// or az://, or a directory [default:
+    /// freshet-data/bucket]
     #[arg(long, env = "FRESHET_STORE", value_name = "URL", hide_env_values = true)]
     store: Option<String>,
     /// The name that the database knows the bucket by, if this node reaches it at another address
@@ -45,10 +46,6 @@ impl LocationFlags {
     /// never paired with the local bucket, or the reverse.
     pub fn resolve(&self) -> anyhow::Result<Locations> {
         let (sql, store) = match (&self.sql, &self.store) {
-            // The bucket's URL is logged and quoted in errors, so it must hold no secret.
-            (_, Some(store)) if store.contains("://") && store.contains(['@', '?']) => {
-                bail!("give --store no credentials or options; they go in the AWS_ variables")
-            }
             (Some(sql), Some(store)) => (&**sql, &**store),
             (None, None) => (LOCAL_SQL, LOCAL_STORE),
             _ => bail!("give both --sql and --store, or neither to keep the data in freshet-data/"),

@@ -4,6 +4,7 @@ mod adopt_copy;
 mod allocator;
 mod aws;
 mod bucket_name;
+mod check_store;
 mod cli;
 mod flags;
 mod listen;
@@ -43,6 +44,8 @@ enum TopLevelCommand {
     Token(tokens::TokenFlags),
     /// Check every checksum in the bucket and that no stream has a gap, and list what is unreferenced
     Verify(verify::VerifyFlags),
+    /// Test that a store behaves as Freshet needs, and measure its latency
+    CheckStore(check_store::CheckStoreFlags),
     /// Make a cluster of its own out of a copy of a database and a copy of its bucket
     AdoptCopy(adopt_copy::AdoptCopyFlags),
     /// Write a new database from the bucket alone, with every acknowledged record
@@ -65,6 +68,7 @@ fn main() -> ExitCode {
         Some(TopLevelCommand::Key(command)) => command.run(),
         Some(TopLevelCommand::Token(flags)) => flags.run(),
         Some(TopLevelCommand::Verify(flags)) => verify::run(flags),
+        Some(TopLevelCommand::CheckStore(flags)) => check_store::run(flags),
         Some(TopLevelCommand::AdoptCopy(flags)) => adopt_copy::run(flags),
         Some(TopLevelCommand::Rebuild(flags)) => rebuild::run(flags),
         Some(TopLevelCommand::Client(command)) => return cli::run(*command),

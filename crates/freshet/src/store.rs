@@ -3,10 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use freshet_metrics::Metered;
 use freshet_storage::{DirectoryStore, ObjectStoreBackend, Store};
 use object_store::aws::AmazonS3ConfigKey;
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 
 use crate::flags::Locations;
 use crate::{aws, bucket_name, timing};
@@ -22,26 +24,95 @@ pub enum StoreUser {
 /// A store, and the [name](bucket_name) of its bucket.
 type NamedStore = (Arc<dyn Store>, String);
 
-/// Opens `s3://bucket/prefix` or a directory. Its background tasks run on the current runtime.
+/// Opens a cluster's store. Its background tasks run on the current runtime.
 pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<NamedStore> {
-    let Locations { sql, store: location, store_name } = locations;
-    let opened = match location.split_once("://") {
-        Some(("s3", path)) => s3(path).await,
-        Some(("file", path)) => directory(path, sql, user).await,
-        None => directory(location, sql, user).await,
-        Some(_) => bail!("give --store as s3://bucket/prefix or as a directory, not as {location}"),
+    let Locations { sql, store: url, store_name } = locations;
+    let opened = match StoreUrl::parse(url)? {
+        StoreUrl::Remote(provider, path) => bucket(provider, path)
+            .await
+            .map(|(backend, name)| (Arc::new(Metered(backend)) as Arc<dyn Store>, name)),
+        StoreUrl::Directory(path) => directory(path, sql, user).await,
     };
     let (store, name) = opened.context("cannot use --store")?;
     Ok((store, store_name.clone().unwrap_or(name)))
 }
 
-async fn s3(path: &str) -> anyhow::Result<NamedStore> {
-    let settings = aws::client_settings().await;
-    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
-        .iter()
-        .find_map(|key| settings.get_config_value(key));
-    let name = bucket_name::of_s3(path, endpoint.as_deref());
-    Ok((Arc::new(Metered(ObjectStoreBackend::s3(settings, path)?)), name))
+/// Opens a store for the contract's tests. If it is reached over a network, this also returns a
+/// handle that corrupts its uploads.
+pub async fn open_for_check(url: &str) -> anyhow::Result<(Arc<dyn Store>, Option<Arc<dyn Store>>)> {
+    match StoreUrl::parse(url)? {
+        StoreUrl::Remote(provider, path) => {
+            let (backend, _name) = bucket(provider, path).await?;
+            let corrupting = backend.corrupting_uploads();
+            Ok((Arc::new(backend), Some(Arc::new(corrupting))))
+        }
+        StoreUrl::Directory(path) => Ok((Arc::new(DirectoryStore::new(path)?), None)),
+    }
+}
+
+enum StoreUrl<'a> {
+    /// A path that is `bucket` or `bucket/prefix`.
+    Remote(CloudProvider, &'a str),
+    Directory(&'a str),
+}
+
+enum CloudProvider {
+    S3,
+    Gcs,
+    Azure,
+}
+
+impl<'a> StoreUrl<'a> {
+    fn parse(url: &'a str) -> anyhow::Result<Self> {
+        let Some((scheme, path)) = url.split_once("://") else { return Ok(Self::Directory(url)) };
+        // The URL is logged and quoted in errors, so it must hold no secret.
+        ensure!(
+            !url.contains(['@', '?']),
+            "give --store no credentials or options; they go in the AWS_, GOOGLE_ or AZURE_ variables"
+        );
+        Ok(match scheme {
+            "s3" => Self::Remote(CloudProvider::S3, path),
+            "gs" => Self::Remote(CloudProvider::Gcs, path),
+            "az" => Self::Remote(CloudProvider::Azure, path),
+            "file" => Self::Directory(path),
+            _ => bail!(
+                "give --store as s3://bucket/prefix, the same with gs:// or az://, or a directory, \
+                 not as {url}"
+            ),
+        })
+    }
+}
+
+/// Opens a bucket with the settings in its provider's environment variables, and names it.
+async fn bucket(
+    provider: CloudProvider,
+    path: &str,
+) -> anyhow::Result<(ObjectStoreBackend, String)> {
+    match provider {
+        CloudProvider::S3 => {
+            let settings = aws::client_settings().await;
+            let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+                .iter()
+                .find_map(|key| settings.get_config_value(key));
+            let name = bucket_name::of_s3(path, endpoint.as_deref());
+            Ok((ObjectStoreBackend::s3(settings, path)?, name))
+        }
+        CloudProvider::Gcs => {
+            let settings = GoogleCloudStorageBuilder::from_env();
+            let endpoint = settings.get_config_value(&GoogleConfigKey::BaseUrl);
+            let name = bucket_name::of_gcs(path, endpoint.as_deref());
+            Ok((ObjectStoreBackend::gcs(settings, path)?, name))
+        }
+        CloudProvider::Azure => {
+            let settings = MicrosoftAzureBuilder::from_env();
+            let account = settings
+                .get_config_value(&AzureConfigKey::AccountName)
+                .context("set AZURE_STORAGE_ACCOUNT_NAME to the container's storage account")?;
+            let endpoint = settings.get_config_value(&AzureConfigKey::Endpoint);
+            let name = bucket_name::of_azure(&account, path, endpoint.as_deref());
+            Ok((ObjectStoreBackend::azure(settings, path)?, name))
+        }
+    }
 }
 
 async fn directory(path: &str, sql: &str, user: StoreUser) -> anyhow::Result<NamedStore> {

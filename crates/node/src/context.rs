@@ -72,8 +72,12 @@ impl NodeContext {
         });
         let claims =
             Arc::new(BucketClaims::new(rollback_check.clone(), config.bucket_name.clone()));
-        let bucket_check =
-            BucketCheck { host: host.clone(), claims: claims.clone(), fatal: fatal.clone() };
+        let bucket_check = BucketCheck {
+            host: host.clone(),
+            bucket: bucket.clone(),
+            claims: claims.clone(),
+            fatal: fatal.clone(),
+        };
         Ok(Arc::new(Self {
             run_reader: Arc::new(RunReader::new(bucket.clone(), config.cache_sizes())),
             admission: Admission::new(&host, config.threads, config.client_memory()),

@@ -13,7 +13,8 @@ pub enum Fatal {
     Mismatch(#[from] Mismatch),
     #[error(
         "the store overwrote an object despite If-None-Match; Freshet needs a store that honours \
-         conditional writes"
+         conditional writes. If it did before, undo what has changed, such as a proxy or the \
+         bucket's versioning. `freshet check-store` tests it"
     )]
     Unconditional,
     #[error("cannot read what the database holds: {0}")]

@@ -149,7 +149,10 @@ impl Supervisor {
             let owner = owner.clone();
             async move { listen_forever(&*network, &owner).await }
         });
-        self.save_first_marker(&owner).await;
+        futures::join!(
+            self.save_first_marker(&owner),
+            context.bucket_check.check_conditions(epoch)
+        );
         let _local_link = host.spawn(ThreadPool::Requests, {
             let relay = self.relay.clone();
             let owner = owner.clone();
@@ -189,31 +192,20 @@ impl Supervisor {
     }
 
     /// Saves the epoch's first progress marker, so that a database that forgets the epoch is refused.
-    /// Also uses the marker to test that the store honours conditional writes, which fencing needs.
     async fn save_first_marker(&self, owner: &Owner) {
         let context = &self.context;
         let own_rows = Wanted::Objects(owner.epoch, Vec::new());
-        let is_conditional = loop {
+        loop {
             let (snapshot, _) = context.claims.trusted_snapshot(&own_rows).await;
             // Until it has a marker, nothing keeps a cluster from being emptied and created anew.
             if context.metadata.identity().await != Some(context.identity.to_bytes()) {
                 let fatal = Fatal::behind("it has lost the cluster's identity");
                 context.fatal.stop_node(fatal).await;
             }
-            let marker = owner.markers.save(&snapshot).await;
-            let (is_conditional, is_claim_held) = futures::join!(
-                marker.is_safe_from_overwriting(&context.bucket),
-                context.claims.is_still_held(&snapshot)
-            );
-            if is_claim_held {
-                break is_conditional;
+            owner.markers.save(&snapshot).await;
+            if context.claims.is_still_held(&snapshot).await {
+                return;
             }
-        };
-        // If the epoch has been recovered meanwhile, its marker was swept away and not overwritten.
-        if !is_conditional
-            && context.metadata.snapshot(&Wanted::Epochs).await.epoch(owner.epoch).is_some()
-        {
-            context.fatal.stop_node(Fatal::Unconditional).await
         }
     }
 

@@ -16,11 +16,25 @@ pub const LOG: &str = "log/";
 pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
+pub(crate) const CHECKS: &str = "checks/";
+/// The folder in which the tests of [the contract](crate::contract) write.
+pub const CONTRACT: &str = "checks/contract/";
 
 /// The key of an empty object that is written to test whether the store works. It is one of many,
 /// chosen at random, since some stores take only one write a second for a key.
 pub(crate) fn probe(random: u64) -> String {
     format!("probes/{}", random % 1024)
+}
+
+/// The key of an empty object that a node tries to overwrite, to test conditional writes. Few nodes
+/// share one, for the same reason.
+pub(crate) fn condition_check(node: NodeEpoch) -> String {
+    format!("{CHECKS}{}", node.0 % 1024)
+}
+
+/// What the keys of one run of the contract's tests begin with.
+pub(crate) fn contract_prefix(random: u64) -> String {
+    format!("{CONTRACT}{random:016x}-")
 }
 
 /// A string that sorts after every key.

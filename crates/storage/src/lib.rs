@@ -20,6 +20,7 @@ pub mod wal;
 
 pub use object_ids::{ObjectIdAllocator, ObjectIdLease};
 pub use store::backend::ObjectStoreBackend;
+pub use store::contract;
 pub use store::directory::DirectoryStore;
 pub use store::interface::{ListedObject, Put, Space, Store, StoreError};
 pub use store::retrying::{LogCapacity, ReadError, RetryingStore, StorePriority, Unreadable};

@@ -70,6 +70,16 @@ pub const LONGEST_DELAY_SAMPLE: Duration = Duration::from_millis(1500);
 /// checkpoints, so the limit stays low if each checkpoint meets congestion.
 pub const CARRY_REGROWTH: Duration = Duration::from_secs(11);
 
+// The contract's tests
+
+/// The timeout of one attempt. It lets 8 MiB be uploaded at 0.3 MB/s.
+pub const CONTRACT_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause between attempts. The few of them outlast a limit of one write a second to a key.
+pub const CONTRACT_RETRY_PAUSE: Duration = Duration::from_millis(600);
+/// The highest median latency that passes. Above it, most requests would count as late.
+pub const SLOWEST_USABLE_STORE: Duration =
+    HIGHEST_BASELINE.saturating_mul(2).saturating_add(LATENESS_MARGIN);
+
 // Reports and prefetching
 
 /// How long an object's requests must fail before operators are told, so that blips go unreported.

@@ -89,17 +89,8 @@ async fn a_marker_is_saved_although_its_first_write_meets_a_conflict() {
 
 #[tokio::test(start_paused = true)]
 async fn a_store_that_ignores_conditions_is_found_out() {
-    let bucket = bucket(|_| Ok(Put::Overwrite));
-    MARKER.save(&bucket, &MarkerBody::default()).await;
-    assert!(!MARKER.is_safe_from_overwriting(&bucket).await);
-}
-
-#[tokio::test]
-async fn an_object_that_has_lost_its_end_reads_short_and_not_as_an_outage() {
-    let store = ObjectStoreBackend::in_memory();
-    store.put("runs/1.1", vec![Bytes::from("stump")], Put::Overwrite).await.unwrap();
-    assert_eq!(store.get("runs/1.1", Some(3..9)).await, Ok(Bytes::from("mp")));
-    assert_eq!(store.get("runs/1.1", Some(5..9)).await, Ok(Bytes::new()));
+    assert!(bucket(Ok).honours_conditions(LOG.node).await);
+    assert!(!bucket(|_| Ok(Put::Overwrite)).honours_conditions(LOG.node).await);
 }
 
 /// Fences a log that has no entries, and says where it ends.

@@ -6,6 +6,7 @@
 mod bucket;
 mod conditions;
 mod control;
+mod gcs;
 mod limits;
 mod link;
 mod s3;
@@ -105,6 +106,7 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 async fn call_s3(service: S3Service, mut request: Request) -> Response {
     // `s3s` turns a signed request away unless it knows the secret.
     request.headers_mut().remove(http::header::AUTHORIZATION);
+    gcs::translate(request.headers_mut());
     match service.call(request.map(s3s::Body::http_body_unsync)).await {
         Ok(response) => response.into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error:?}")).into_response(),

@@ -1,7 +1,8 @@
-//! Starts a [`Cluster`] of real processes on loopback: PostgreSQL, an S3 server, nodes, and the
+//! Starts a [`Cluster`] of real processes on loopback: PostgreSQL, a store, nodes, and the
 //! proxies that cut their links. Tests and the `freshet-lab` command are built on it.
 
 mod admin;
+mod azurite;
 mod balancer;
 mod cluster;
 mod cores;

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::process::ExitStatus;
 
 use anyhow::{Context, Result};
-use freshet_fake_s3 as fake_s3;
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
@@ -15,6 +14,7 @@ use crate::port::Port;
 use crate::process::{Launch, Process};
 use crate::proxy::Proxy;
 use crate::state::NodeState;
+use crate::store_server::StoreChoice;
 use crate::{Cores, sql};
 
 pub struct Node {
@@ -34,6 +34,7 @@ pub struct Node {
 /// How every node of a cluster is started.
 pub struct Recipe {
     pub server: PathBuf,
+    pub store: StoreChoice,
     pub flags: Vec<String>,
     pub nice: bool,
 }
@@ -106,14 +107,16 @@ impl Node {
             .on(cores)
             .args(["serve"])
             .args(own_sql.into_iter().flatten())
-            .args(["--store", &format!("s3://{}", fake_s3::BUCKET)])
+            .args(["--store", &recipe.store.url()])
             .args(["--listen", &self.client_port.address().to_string()])
             .args(["--admin-listen", &self.admin_port.address().to_string()])
             .args(["--peer-listen", &self.peer_port.address().to_string()])
             .args(peer_proxy.iter().flat_map(|it| ["--advertise".into(), it.address().to_string()]))
             .args(&recipe.flags)
             .without_env("AWS_")
-            .envs(fake_s3::client_env(self.store))
+            .without_env("AZURE_")
+            .without_env("GOOGLE_")
+            .envs(recipe.store.client_env(self.store))
             // Not a flag, so that a `--zone` in the recipe overrides it, and older servers still start.
             .envs([("FRESHET_ZONE", format!("zone-{}", self.zone))])
             .spawn(dir.path(), &self.log)?;

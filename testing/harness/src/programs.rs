@@ -25,6 +25,12 @@ pub fn weed() -> Result<PathBuf> {
     find("weed", "FRESHET_WEED_BIN", installed.chain(search_path()), "run scripts/install")
 }
 
+pub fn azurite() -> Result<PathBuf> {
+    let installed = Path::new(env!("CARGO_MANIFEST_DIR")).join("../azurite/node_modules/.bin");
+    let dirs = std::iter::once(installed).chain(search_path());
+    find("azurite-blob", "FRESHET_AZURITE_BIN", dirs, "run scripts/install")
+}
+
 pub fn pgbouncer() -> Result<PathBuf> {
     let dirs = search_path().chain([PathBuf::from("/usr/sbin")]);
     find("pgbouncer", "FRESHET_PGBOUNCER_BIN", dirs, "run `apt-get install pgbouncer`")

@@ -1,4 +1,4 @@
-//! The S3 server of a cluster, in a process of its own so that its CPU time is apart.
+//! The store of a cluster, in a process of its own so that its CPU time is apart.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -12,7 +12,7 @@ use tempfile::{TempDir, TempPath};
 
 use crate::port::Port;
 use crate::process::{Launch, Process};
-use crate::programs;
+use crate::{azurite, programs};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum StoreChoice {
@@ -20,6 +20,35 @@ pub enum StoreChoice {
     Lab(Conditions),
     /// An S3 server that we did not write.
     SeaweedFs,
+    /// `freshet-lab store`, spoken to as Google Cloud Storage, with its one write a second to a key.
+    LabAsGcs(Conditions),
+    /// Microsoft's emulator of Azure Blob Storage.
+    Azurite,
+}
+
+impl StoreChoice {
+    /// The value of `--store`.
+    pub(crate) fn url(self) -> String {
+        let scheme = match self {
+            Self::Lab(_) | Self::SeaweedFs => "s3",
+            Self::LabAsGcs(_) => "gs",
+            Self::Azurite => "az",
+        };
+        format!("{scheme}://{}", fake_s3::BUCKET)
+    }
+
+    /// The environment of a `freshet` process that reaches the store at `address`.
+    pub(crate) fn client_env(self, address: SocketAddr) -> Vec<(&'static str, String)> {
+        match self {
+            Self::Lab(_) | Self::SeaweedFs => fake_s3::client_env(address).into(),
+            Self::LabAsGcs(_) => vec![
+                ("GOOGLE_BASE_URL", format!("http://{address}")),
+                ("GOOGLE_BEARER_TOKEN", fake_s3::SECRET_KEY.into()),
+                ("GOOGLE_DISABLE_BULK_DELETE", "true".into()),
+            ],
+            Self::Azurite => azurite::client_env(address),
+        }
+    }
 }
 
 impl Default for StoreChoice {
@@ -43,6 +72,11 @@ impl StoreServer {
         match choice {
             StoreChoice::Lab(conditions) => Self::start_lab(conditions, dir, log).await,
             StoreChoice::SeaweedFs => Self::start_seaweedfs(dir, log).await,
+            StoreChoice::LabAsGcs(mut conditions) => {
+                conditions.limits.key_writes_per_s = Some(1);
+                Self::start_lab(conditions, dir, log).await
+            }
+            StoreChoice::Azurite => Self::start_azurite(dir, log).await,
         }
     }
 
@@ -60,6 +94,18 @@ impl StoreServer {
         Ok(Self {
             process,
             control: Some(control),
+            port,
+            _inner_ports: Vec::new(),
+            _sockets: Vec::new(),
+            _dir: dir,
+        })
+    }
+
+    async fn start_azurite(dir: TempDir, log: &Path) -> Result<Self> {
+        let port = Port::claim()?;
+        Ok(Self {
+            process: azurite::start(port.address(), dir.path(), log).await?,
+            control: None,
             port,
             _inner_ports: Vec::new(),
             _sockets: Vec::new(),

@@ -1,20 +1,26 @@
-//! Detects a bucket that was emptied or swapped under a running node.
+//! Detects a bucket that was emptied or swapped under a running node, or that has stopped honouring
+//! conditional writes.
 //!
 //! A missing object means something only in the right bucket: an empty WAL may have no records, or
 //! be on a volume that is no longer mounted. The right bucket is the one with the database's claim.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use freshet_core::BatchNo;
+use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
+use freshet_storage::RetryingStore;
 use futures::future::join;
 
 use super::claims::BucketClaims;
-use crate::fatal::FatalSignal;
-use crate::timing::control::{BUCKET_CHECK_INTERVAL, BUCKET_CHECK_VALIDITY};
+use crate::fatal::{Fatal, FatalSignal};
+use crate::timing::control::{
+    BUCKET_CHECK_INTERVAL, BUCKET_CHECK_VALIDITY, CONDITION_CHECK_INTERVAL,
+};
 
 pub(crate) struct BucketCheck {
     pub host: Host,
+    pub bucket: RetryingStore,
     pub claims: Arc<BucketClaims>,
     pub fatal: FatalSignal,
 }
@@ -38,15 +44,37 @@ impl BucketCheck {
         outcome
     }
 
-    /// Checks the bucket periodically, whenever the `durable` prefix of the owner's WAL has grown.
-    /// So an idle node makes no requests.
-    pub async fn check_forever(&self, durable: impl Fn() -> BatchNo) -> ! {
+    /// Stops the node unless the store honours conditional writes, which fencing needs. That can
+    /// change: Ceph 16 ignores the condition once a bucket's versioning is turned on.
+    pub async fn check_conditions(&self, node: NodeEpoch) {
+        if !self.bucket.honours_conditions(node).await {
+            // A bucket that is emptied during the test accepts both of its writes too.
+            self.check().await;
+            self.fatal.stop_node(Fatal::Unconditional).await
+        }
+    }
+
+    /// Repeats both checks, whenever the `durable` prefix of the node's WAL has grown. So an idle
+    /// node makes no requests.
+    pub async fn check_forever(&self, node: NodeEpoch, durable: impl Fn() -> BatchNo) -> ! {
+        let bucket = self.repeat_forever(BUCKET_CHECK_INTERVAL, &durable, || self.check());
+        let conditions =
+            self.repeat_forever(CONDITION_CHECK_INTERVAL, &durable, || self.check_conditions(node));
+        join(bucket, conditions).await.0
+    }
+
+    async fn repeat_forever<F: Future<Output = ()>>(
+        &self,
+        interval: Duration,
+        durable: impl Fn() -> BatchNo,
+        check: impl Fn() -> F,
+    ) -> ! {
         let mut checked = BatchNo(0);
         loop {
-            self.host.sleep(BUCKET_CHECK_INTERVAL).await;
+            self.host.sleep(interval).await;
             if durable() > checked {
                 checked = durable();
-                self.check().await;
+                check().await;
             }
         }
     }

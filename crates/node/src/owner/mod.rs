@@ -105,7 +105,7 @@ impl Owner {
             host.spawn(Requests, serve::run_reorder_timeouts(server.clone())),
             host.spawn(Requests, adopter.clone().run_prefetching()),
             host.spawn(Requests, adopter.clone().run()),
-            host.spawn(Requests, run_bucket_checks(context.clone(), wal.clone())),
+            host.spawn(Requests, run_bucket_checks(context.clone(), self.epoch, wal.clone())),
             host.spawn(Compute, checkpoints),
             host.spawn(Compute, server.streams.clone().run_eviction()),
             host.spawn(Compute, serve::run_presence_checks(server.clone())),
@@ -132,6 +132,6 @@ impl Owner {
 }
 
 /// Notices a store that is emptied or swapped while the WAL is being written to it.
-async fn run_bucket_checks(context: Arc<NodeContext>, wal: Arc<WalBuffer>) {
-    context.bucket_check.check_forever(|| wal.durable()).await
+async fn run_bucket_checks(context: Arc<NodeContext>, epoch: NodeEpoch, wal: Arc<WalBuffer>) {
+    context.bucket_check.check_forever(epoch, || wal.durable()).await
 }

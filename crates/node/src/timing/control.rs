@@ -50,6 +50,9 @@ pub const BUCKET_CHECK_VALIDITY: Duration = Duration::from_millis(500);
 /// How often a node that is writing its WAL checks the bucket. Appends do not wait for the check,
 /// so this is how long they can be acknowledged from a bucket that was swapped under the node.
 pub const BUCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a node that is writing its WAL tests conditional writes. Each test is a PUT, so this
+/// adds one to every 500 of a busy WAL.
+pub const CONDITION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 // The quarantine.
 

@@ -138,6 +138,27 @@ async fn a_store_that_ignores_conditions_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_running_node_stops_once_its_store_begins_to_ignore_conditions() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    let tests = || faults.calls("put checks/").len();
+    let at_start = tests();
+    create(&node, &name(0)).await;
+    for counter in 0..60 {
+        append(&node, &name(0), counter, "busy").await;
+        rig.host.sleep(Duration::from_secs(1)).await;
+    }
+    rig.host.sleep(Duration::from_secs(600)).await;
+    let since_start = tests() - at_start;
+    assert!((6..=7).contains(&since_start), "{since_start} in a busy minute and ten idle ones");
+
+    faults.ignore_conditions();
+    append(&node, &name(0), 60, "last").await;
+    let stopped = rig.host.timeout(Duration::from_secs(11), node.stopped()).await;
+    assert_eq!(stopped, Some(Fatal::Unconditional));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failover_waits_for_no_listing() {
     let rig = Rig::new();
     let ((new_owner, faults), owner) = (rig.start_faulty().await, rig.start(1).await.remove(0));

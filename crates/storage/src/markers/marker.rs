@@ -134,12 +134,6 @@ impl ProgressMarker {
         Err(ReadError::Damaged(format!("{key} fails its checksum, or is of another release")))
     }
 
-    /// Tests that the store honours `If-None-Match`, on which fencing depends, by writing this
-    /// marker again. The marker must have been saved already.
-    pub async fn is_safe_from_overwriting(&self, bucket: &RetryingStore) -> bool {
-        !bucket.put(&self.to_string(), &[MarkerBody::default().framed()], Put::IfAbsent).await
-    }
-
     /// Whether this marker makes `other` redundant: both are from one node, this one's body is no
     /// older, and any database that passes this one passes `other` too.
     pub fn covers(&self, other: &Self) -> bool {

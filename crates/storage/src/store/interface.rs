@@ -5,6 +5,10 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+/// The most keys in one call of [`Store::delete`], which is what S3 accepts in one request. The
+/// clients of other stores split a call into their own smaller batches.
+pub const KEYS_PER_DELETE: usize = 1000;
+
 /// An object store, such as S3. Each call is one attempt, without retries. A write that fails may
 /// have taken effect, or may take effect later.
 #[async_trait]

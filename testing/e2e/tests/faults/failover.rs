@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use freshet_fake_s3::Conditions;
 use freshet_harness::{Cluster, ClusterOptions, EVERY_NODE_A_WRITER, StoreChoice};
 use freshet_load::{Load, Plan, Setback, Tally};
 
@@ -147,3 +148,18 @@ on_each_store!(
     clients_see_no_error_when_a_node_joins,
     clients_see_no_error_when_a_node_is_terminated,
 );
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killing_an_owner_loses_nothing_on_azurite() -> Result<()> {
+    killing_an_owner_loses_nothing(StoreChoice::Azurite).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_that_wakes_from_a_pause_does_no_harm_on_azurite() -> Result<()> {
+    an_owner_that_wakes_from_a_pause_does_no_harm(StoreChoice::Azurite).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killing_an_owner_loses_nothing_on_the_stand_in_as_gcs() -> Result<()> {
+    killing_an_owner_loses_nothing(StoreChoice::LabAsGcs(Conditions::default())).await
+}

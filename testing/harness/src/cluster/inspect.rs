@@ -1,7 +1,8 @@
 //! Looking inside a running cluster: its nodes' gauges, its database and its bucket.
 
+use std::process::Output;
+
 use anyhow::{Context, Result};
-use freshet_fake_s3 as fake_s3;
 use serde::Deserialize;
 
 use super::Cluster;
@@ -124,14 +125,20 @@ impl Cluster {
     }
 
     /// Runs a command of `freshet` on the cluster's database and bucket.
-    pub async fn run_command(&self, arguments: &[&str]) -> Result<std::process::Output> {
-        let output = tokio::process::Command::new(&self.recipe.server)
-            .args(arguments)
-            .args(["--sql", &self.sql.url(), "--store", &format!("s3://{}", fake_s3::BUCKET)])
-            .env_clear()
-            .envs(fake_s3::client_env(self.store.address()))
-            .kill_on_drop(true)
-            .output();
-        Ok(output.await?)
+    pub async fn run_command(&self, arguments: &[&str]) -> Result<Output> {
+        let locations = ["--sql", &self.sql.url(), "--store", &self.recipe.store.url()];
+        self.run(&[arguments, &locations].concat()).await
+    }
+
+    /// Runs `freshet check-store` on the cluster's bucket.
+    pub async fn check_store(&self) -> Result<Output> {
+        self.run(&["check-store", &self.recipe.store.url()]).await
+    }
+
+    /// Runs `freshet` with the store's credentials.
+    async fn run(&self, args: &[&str]) -> Result<Output> {
+        let mut command = tokio::process::Command::new(&self.recipe.server);
+        command.args(args).env_clear().envs(self.recipe.store.client_env(self.store.address()));
+        Ok(command.kill_on_drop(true).output().await?)
     }
 }

@@ -105,6 +105,7 @@ impl Cluster {
         let admin = Admin::with_token(admin_token.as_deref().map(str::parse).transpose()?)?;
         let recipe = Recipe {
             server: options.server.map_or_else(programs::freshet, |it| Ok(path::absolute(it)?))?,
+            store: options.store,
             flags: issuer.iter().map(Issuer::node_flag).chain(options.node_flags).collect(),
             nice: options.nice_nodes,
         };
@@ -157,7 +158,7 @@ impl Cluster {
         &mut self.sql
     }
 
-    /// The store's counts and faults. SeaweedFS has neither.
+    /// The store's counts and faults. SeaweedFS and Azurite have neither.
     pub fn store_control(&self) -> Option<&StoreControl> {
         self.store.control.as_ref()
     }

@@ -6,14 +6,11 @@ use bytes::Bytes;
 use freshet_fake_s3::{
     self as fake_s3, Conditions, Faults, Latency, Limits, PrefixStats, StoreControl,
 };
-use freshet_harness::{Cluster, ClusterOptions, StoreChoice};
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, Checksum};
 use object_store::path::Path;
-use object_store::{
-    Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-};
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 
 const BODY: Bytes = Bytes::from_static(b"0123456789");
 
@@ -67,30 +64,6 @@ async fn one_of_racing_conditional_puts_wins_and_not_always_the_first_sent() {
     let latency = Latency::Uniform { min_ms: 100.0, max_ms: 100.0 };
     let winners = race(&start(Conditions { latency, ..Conditions::perfect() }).await.0).await;
     assert!(winners.iter().any(|&writer| writer >= 4), "{winners:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn seaweedfs_starts_empty_and_lets_one_of_racing_conditional_puts_win() {
-    let options = ClusterOptions { nodes: 0, store: StoreChoice::SeaweedFs, ..Default::default() };
-    let cluster = Cluster::start(options).await.unwrap();
-    let s3 = client(&cluster.state().store_url);
-    assert!(s3.list(None).next().await.is_none());
-    race(&s3).await;
-    cluster.stop().await.unwrap();
-}
-
-#[tokio::test]
-async fn a_ranged_get_returns_just_that_range() {
-    let (s3, _) = start(Conditions::perfect()).await;
-    create(&s3, "a", BODY).await.unwrap();
-    let get = async |range| {
-        let options = GetOptions { range: Some(range), ..Default::default() };
-        s3.get_opts(&"a".into(), options).await?.bytes().await
-    };
-    assert_eq!(get(GetRange::Bounded(2..5)).await.unwrap(), "234");
-    assert_eq!(get(GetRange::Bounded(8..99)).await.unwrap(), "89");
-    assert_eq!(get(GetRange::Suffix(3)).await.unwrap(), "789");
-    get(GetRange::Offset(10)).await.unwrap_err();
 }
 
 #[tokio::test]

@@ -144,7 +144,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_directory_keeps_the_contract_of_a_store_and_is_made_only_by_a_put() {
+    async fn a_directory_is_made_only_by_a_put() {
         let parent = tempfile::tempdir().unwrap();
         let store = DirectoryStore::new(parent.path().join("bucket")).unwrap();
         store.maintain().await.unwrap();
@@ -152,18 +152,7 @@ mod tests {
         assert_eq!(store.list("log/", "".."~").await, Ok(Vec::new()));
         assert_eq!(fs::read_dir(&parent).unwrap().count(), 0);
 
-        let put = |key, body: &'static str, mode| store.put(key, vec![body.into(); 2], mode);
-        put("log/1/a", "one", Put::IfAbsent).await.unwrap();
-        assert_eq!(put("log/1/a", "two", Put::IfAbsent).await, Err(StoreError::Exists));
-        assert_eq!(store.get("log/1/a", Some(2..99)).await.unwrap(), "eone");
-        assert_eq!(store.get("log/1/a", Some(50..99)).await.unwrap(), "");
-        put("log/1/a", "2", Put::Overwrite).await.unwrap();
-        assert_eq!(store.get("log/1/a", None).await.unwrap(), "22");
-
-        put("log/2/a", "", Put::IfAbsent).await.unwrap();
-        put("log/2/b", "", Put::IfAbsent).await.unwrap();
-        store.delete(&["log/2/a".into(), "log/3/a".into()]).await.unwrap();
-        let listed = store.list("log/", "log/1/a".."~").await.unwrap();
-        assert_eq!(listed, [ListedObject { key: "log/2/b".into(), bytes: 0 }]);
+        store.put("log/1/a", Vec::new(), Put::IfAbsent).await.unwrap();
+        assert!(parent.path().join("bucket/log/1/a").is_file());
     }
 }

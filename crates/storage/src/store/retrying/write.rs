@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::ObjectId;
+use freshet_core::{NodeEpoch, ObjectId};
 
 use super::congestion::StoreRequest;
 use super::{RetryingStore, StorePriority};
+use crate::store::interface::KEYS_PER_DELETE;
 use crate::{ObjectIdLease, Put, Store, StoreError, keys, timing};
-
-/// The most keys that S3 accepts in one bulk delete.
-const KEYS_PER_DELETE: usize = 1000;
 
 impl RetryingStore {
     /// Writes an object, and returns whether this call is known to have stored it. If not, the key
@@ -72,6 +70,14 @@ impl RetryingStore {
             };
             this.retry_forever(&keys[0], StoreRequest::Bulk, call).await;
         }
+    }
+
+    /// Tests whether the store refuses a conditional PUT to a key that exists, as fencing needs. The
+    /// node's key is never deleted, so after the first call this is one request.
+    pub async fn honours_conditions(&self, node: NodeEpoch) -> bool {
+        let key = keys::condition_check(node);
+        let is_stored = async || self.put(&key, &[], Put::IfAbsent).await;
+        !(is_stored().await && is_stored().await)
     }
 
     /// Tests whether the store accepts writes now. It makes a few attempts, so that a store that

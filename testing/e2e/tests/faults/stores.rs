@@ -1,0 +1,72 @@
+//! `freshet check-store` passes each kind of store that the tests run on, and fails a bad one.
+
+use std::process::Output;
+
+use anyhow::{Result, ensure};
+use freshet_fake_s3::{Conditions, Faults};
+use freshet_harness::{Cluster, ClusterOptions, StoreChoice};
+
+async fn start(store: StoreChoice, nodes: usize) -> Result<Cluster> {
+    Cluster::start(ClusterOptions { nodes, store, ..Default::default() }).await
+}
+
+fn report(output: &Output) -> String {
+    String::from_utf8_lossy(&[&*output.stdout, &*output.stderr].concat()).into_owned()
+}
+
+async fn passes(store: StoreChoice) -> Result<()> {
+    let cluster = start(store, 0).await?;
+    let output = cluster.check_store().await?;
+    let report = report(&output);
+    println!("{report}");
+    ensure!(output.status.success() && report.contains("a flipped bit is refused"));
+    cluster.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seaweedfs_passes() -> Result<()> {
+    passes(StoreChoice::SeaweedFs).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn azurite_passes() -> Result<()> {
+    passes(StoreChoice::Azurite).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_stand_in_passes_as_google_cloud_storage() -> Result<()> {
+    passes(StoreChoice::LabAsGcs(Conditions::perfect())).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_checks_at_once_pass_beside_a_node_and_leave_nothing() -> Result<()> {
+    let cluster = start(StoreChoice::Lab(Conditions::perfect()), 1).await?;
+    let stream = format!("{}/v1/stream/kept", cluster.state().nodes[0].url);
+    let client = reqwest::Client::new();
+    client.put(&stream).body("a record").send().await?.error_for_status()?;
+    let control = cluster.store_control().expect("the stand-in has one");
+    let objects = async || anyhow::Ok(control.stats().await?.prefixes["checks/"].objects);
+    let before = objects().await?;
+
+    let outputs = tokio::try_join!(cluster.check_store(), cluster.check_store())?;
+    for output in <[_; 2]>::from(outputs) {
+        ensure!(output.status.success(), "{}", report(&output));
+    }
+    assert_eq!(objects().await?, before);
+    assert_eq!(client.get(&stream).send().await?.text().await?, "a record");
+    ensure!(cluster.verify().await?.clean);
+    cluster.stop().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_returns_wrong_bytes_fails_with_advice() -> Result<()> {
+    let faults = Faults { flip_rate: 1.0, ..Faults::default() };
+    let cluster =
+        start(StoreChoice::Lab(Conditions { faults, ..Conditions::perfect() }), 0).await?;
+    let output = cluster.check_store().await?;
+    let report = report(&output);
+    assert_eq!(output.status.code(), Some(1));
+    ensure!(report.contains("FAILED  ranges") && report.contains("Bypass any proxy"), "{report}");
+    assert_eq!(cluster.store_control().expect("the stand-in has one").stats().await?.objects, 0);
+    cluster.stop().await
+}
