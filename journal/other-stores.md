@@ -54,6 +54,19 @@ have different sizes, to catch a store that tests the condition before the body 
 At first the 32 races ran one after another. On SeaweedFS that took 74 s, against 4 s for all the other tests: it answers
 rightly, but a contended key takes it over 2 s. Now 16 run at once. The machine was shared and busy.
 
+## Ceph
+
+Debian's Ceph 16.2.15 was run once by hand, with one monitor, one OSD in memory and one gateway.
+
+| Bucket | `freshet check-store` |
+|---|---|
+| Plain | Fails checksums. Ceph ignores CRC64NVME, and Freshet then signs no payload either, so nothing protects an upload. |
+| The same with `AWS_CHECKSUM_ALGORITHM=sha256`, as the advice says | Passes |
+| Versioning enabled | Fails conditional writes and races: all 8 writers of a race won. |
+| Versioning suspended again | Passes. An object written under versioning was also refused a second write. |
+
+A node that was taking two appends a second exited 6 s after versioning was enabled.
+
 ## Azurite
 
 Release 3.37 needs Node.js 22, and installs 349 MB in 37 s. Release 3.35 runs on Node.js 20, and installs 186 MB in 17 s, beside

@@ -72,7 +72,7 @@ impl StoreRule {
             }
             Self::ConditionalWrites => {
                 "A failover could not stop the old owner, so nodes refuse this store. Upgrade it. \
-                 On Ceph, use a bucket that has never had versioning."
+                 On Ceph, suspend the bucket's versioning."
             }
             Self::Races => {
                 "A failover could lose acknowledged records, and nodes cannot detect that. Do not \
