@@ -1,4 +1,4 @@
-//! Pinning: which cores belong to the nodes, one each, and which to everything else.
+//! Pinning: which cores belong to each node, and which to everything else.
 //!
 //! A node that shares cores with its load is short of CPU whenever the load is, and can borrow when
 //! the load is not. Only a pinned node has a capacity of which a load can be a known part.
@@ -19,10 +19,10 @@ const THIS_THREAD: Pid = Pid::from_raw(0);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cores(Vec<usize>);
 
-/// A core for each node, on which no other lab on this machine will put a node while this lives.
+/// Cores for each node, on which no other lab on this machine will put a node while this lives.
 #[derive(Clone, Debug)]
 pub struct Pinning {
-    nodes: Vec<usize>,
+    nodes: Vec<Cores>,
     /// For the load, the store and the database.
     pub others: Cores,
     /// An abstract socket's name is a machine-wide lock that ends with its holder.
@@ -40,17 +40,19 @@ impl Cores {
         self.0.len()
     }
 
-    /// Claims a core for each node. None if that would take more than half of these, since making
+    /// Claims cores for each node. None if that would take more than half of these, since making
     /// and checking a load costs about as much as serving it.
-    pub fn pin(&self, nodes: usize) -> Option<Pinning> {
+    pub fn pin(&self, nodes: usize, cores_each: usize) -> Option<Pinning> {
         let claim = |&core: &usize| {
             let name = SocketAddr::from_abstract_name(format!("freshet-lab-core-{core}")).ok()?;
             Some((core, UnixDatagram::bind_addr(&name).ok()?))
         };
         let upper_half = self.0.iter().rev().take(self.count() / 2);
-        let (claimed, claims): (Vec<_>, Vec<_>) = upper_half.filter_map(claim).take(nodes).unzip();
+        let wanted = nodes * cores_each;
+        let (claimed, claims): (Vec<_>, Vec<_>) = upper_half.filter_map(claim).take(wanted).unzip();
         let others = Self(self.0.iter().copied().filter(|core| !claimed.contains(core)).collect());
-        (claimed.len() == nodes).then(|| Pinning { nodes: claimed, others, _claims: claims.into() })
+        let nodes = claimed.chunks(cores_each).map(|cores| Self(cores.to_vec())).collect();
+        (claimed.len() == wanted).then(|| Pinning { nodes, others, _claims: claims.into() })
     }
 
     /// Confines the calling thread, and the threads and processes that it starts from now on.
@@ -76,8 +78,8 @@ impl Cores {
 }
 
 impl Pinning {
-    pub(super) fn core_of(&self, node: usize) -> Option<Cores> {
-        self.nodes.get(node).map(|&core| Cores(vec![core]))
+    pub(super) fn cores_of(&self, node: usize) -> Option<Cores> {
+        self.nodes.get(node).cloned()
     }
 }
 
@@ -90,11 +92,11 @@ mod tests {
         // Numbers that no real core has, and that no other run of this test will use.
         let first = 10_000 + 8 * std::process::id() as usize;
         let cores = Cores((first..first + 8).collect());
-        assert!(cores.pin(5).is_none());
+        assert!(cores.pin(5, 1).is_none());
 
-        let three = cores.pin(3).unwrap();
+        let three = cores.pin(3, 1).unwrap();
         assert_eq!(three.others, Cores((first..first + 5).collect()));
-        assert!(cores.pin(2).is_none());
-        assert_eq!(cores.pin(1).unwrap().core_of(0), Some(Cores(vec![first + 4])));
+        assert!(cores.pin(2, 1).is_none());
+        assert_eq!(cores.pin(1, 1).unwrap().cores_of(0), Some(Cores(vec![first + 4])));
     }
 }

@@ -37,7 +37,7 @@ pub struct ClusterOptions {
     pub node_flags: Vec<String>,
     /// The `freshet` program. By default, `$FRESHET_BIN` or the one that was built with the lab.
     pub server: Option<PathBuf>,
-    /// A core for each of the first nodes.
+    /// Cores for each of the first nodes.
     pub pinning: Option<Pinning>,
     /// With more than 0, the nodes ask for tokens, and [`State::tokens`] has one for each tenant.
     pub tenants: usize,
@@ -190,6 +190,11 @@ impl Cluster {
         self.nodes[node].wait_ready(&self.admin).await.with_context(about(node))
     }
 
+    /// Leaves one of [`ClusterOptions::node_flags`] out for the processes that are started from now.
+    pub fn remove_node_flag(&mut self, flag: &str) {
+        self.recipe.flags.retain(|other| other != flag);
+    }
+
     /// Starts this many more nodes together, and returns their numbers when all are ready.
     pub async fn add_nodes(&mut self, count: usize) -> Result<Range<usize>> {
         let added = self.nodes.len()..self.nodes.len() + count;
@@ -263,7 +268,7 @@ impl Cluster {
     }
 
     fn launch(&mut self, node: usize) -> Result<()> {
-        let cores = self.pinning.as_ref().and_then(|pinning| pinning.core_of(node));
+        let cores = self.pinning.as_ref().and_then(|pinning| pinning.cores_of(node));
         self.nodes[node].spawn(&self.recipe, cores).with_context(about(node))
     }
 }

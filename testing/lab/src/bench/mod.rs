@@ -5,6 +5,7 @@ mod batched;
 mod cpu;
 mod fanout;
 mod figures;
+mod large;
 mod measure;
 mod options;
 mod output;
@@ -25,6 +26,7 @@ use freshet_load::Workload;
 use self::cpu::CpuOptions;
 use self::fanout::CrowdOptions;
 use self::figures::{Figures, print_figures, publish_figures};
+use self::large::LargeOptions;
 use self::options::LoadOptions;
 use self::output::Output;
 use self::report::Report;
@@ -64,6 +66,10 @@ pub enum Bench {
     Producers(producers::ProducersOptions),
     /// A long run with creates, deletes and expiry, and what the store's bill comes to
     Soak(soak::SoakOptions),
+    /// How fast one node takes large records, and replays them straight afterwards
+    Large(LargeOptions),
+    /// What large records do to small appends on their node, and to its failover
+    LargeFailover(LargeOptions),
     /// Creates and appends through the batch call, as fast as they are taken
     Bulk {
         /// End with the figures as one line of JSON
@@ -137,6 +143,8 @@ impl Bench {
             Self::WarmReplay(options) => warm_replay::run(options).await,
             Self::Producers(options) => producers::run(options).await,
             Self::Soak(options) => soak::run(options).await,
+            Self::Large(options) => large::run_ingest(options).await,
+            Self::LargeFailover(options) => large::run_failover(options).await,
             Self::Merge { files, output } => output.publish(&merge(&files)?, Figures::new()),
             Self::BareServer => bare_server::serve().await,
         }

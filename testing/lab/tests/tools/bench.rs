@@ -69,6 +69,14 @@ fn batched_offers_records_through_several_producers() {
 }
 
 #[test]
+fn large_records_are_replayed_and_outlive_their_node() {
+    let load = "--rate-mb-s 20 --streams 4 --duration 2s --cores 0 --json -- --threads=2";
+    assert_positive(&bench(&format!("large {load}")), &["write_mb_per_s", "replay_mb_per_s"]);
+    let figures = ["small_p99_over_quiet", "failover_s"];
+    assert_positive(&bench(&format!("large-failover {load}")), &figures);
+}
+
+#[test]
 fn twenty_nodes_behind_pgbouncer_lose_two_and_every_stream_is_back_within_ten_seconds() {
     let figures = ["idle_sql_statements_per_s", "loaded_postgres_cores", "longest_unavailable_s"];
     assert_positive(&bench("scale --nodes 20 --duration 2s --json"), &figures);

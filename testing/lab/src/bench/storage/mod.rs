@@ -5,7 +5,7 @@ mod bill;
 pub mod bulk;
 mod churn;
 pub mod idle;
-mod probe;
+pub mod probe;
 pub mod producers;
 mod progress;
 pub mod replay;

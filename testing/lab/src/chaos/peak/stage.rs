@@ -47,7 +47,7 @@ impl Stage {
         let nodes = options.nodes.unwrap_or(usual);
         let allowed = Cores::allowed()?;
         let is_to_pin = matches!(wanted, Nodes::Pinned(_));
-        let pinning = is_to_pin.then(|| allowed.pin(nodes)).flatten();
+        let pinning = is_to_pin.then(|| allowed.pin(nodes, 1)).flatten();
         ensure!(
             pinning.is_some() || !is_to_pin || size == Size::Small,
             "{nodes} nodes need {} cores that no other lab has pinned nodes to, and this process \
