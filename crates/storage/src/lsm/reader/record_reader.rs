@@ -12,8 +12,10 @@ use super::{BlockAddress, ExtentQuery, FoundExtents, back_to};
 use crate::lsm::{Extent, Manifest, RunReader, StreamRef, Table, decode_spans};
 use crate::{ReadError, StorePriority, keys, timing};
 
-/// Enough in flight to keep 400 MB/s coming from a store that takes 150 ms to answer.
-const READ_AHEAD_BYTES: usize = 64 << 20;
+/// Enough in flight to keep 600 MB/s coming from a store whose slower GETs take 200 ms.
+const READ_AHEAD_BYTES: usize = 128 << 20;
+/// The most extents that a read locates in one table, and the most that a long one reads ahead.
+const MOST_EXTENTS: usize = 128;
 /// A stream that was written a little at a time has a block in many runs.
 const MOST_BLOCKS: usize = 64;
 /// Reads that return no more than this are a flow of their own, or they would wait behind replays.
@@ -48,7 +50,7 @@ impl<'a> RecordReader<'a> {
             }
             extents.truncate(at);
         }
-        let (now, later) = extents.split_at(prefix(&extents, self.bytes));
+        let (now, later) = extents.split_at(prefix(&extents, self.bytes).min(MOST_BLOCKS));
         let addresses = self.addresses(now);
         let _memory = self.wait_for_memory(run_reader, now, &addresses).await?;
 
@@ -56,7 +58,8 @@ impl<'a> RecordReader<'a> {
         let in_stride = addresses.first().is_some_and(|first| run_reader.is_cached(first));
         let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
         let ahead = if in_stride { READ_AHEAD_BYTES } else { self.bytes };
-        let ahead = prefix(later, ahead.min(run_reader.sizes.block_bytes / 4));
+        let most_ahead = if is_long(now) { MOST_EXTENTS } else { MOST_BLOCKS };
+        let ahead = prefix(later, ahead.min(run_reader.sizes.block_bytes / 4)).min(most_ahead);
         if ahead > 0 {
             // The cache keeps these fetches going.
             run_reader.blocks(self.tenant, &self.addresses(&later[..ahead]), StorePriority::Replay);
@@ -83,8 +86,7 @@ impl<'a> RecordReader<'a> {
         if addresses.iter().all(|address| run_reader.has_arrived(address)) {
             return Ok(None);
         }
-        let own_bytes: usize = extents.iter().map(|(_, extent)| extent.bytes()).sum();
-        let flow = Flow { tenant: self.tenant, class: (own_bytes > SHORT_BYTES).into() };
+        let flow = Flow { tenant: self.tenant, class: is_long(extents).into() };
         let reservation = run_reader.read_memory.reserve(flow, addresses);
         match run_reader.bucket().host().timeout(timing::READ_MEMORY_WAIT, reservation).await {
             None => Err(ReadError::Unavailable("too many reads are waiting for it".to_owned())),
@@ -155,7 +157,7 @@ impl<'a> RecordReader<'a> {
             stream: StreamRef { name: self.name, hash: self.hash, id: self.stream },
             records: self.records.clone(),
             since: self.since,
-            limit: 2 * MOST_BLOCKS,
+            limit: MOST_EXTENTS,
         };
         let lookups = tables.iter().map(|table| run_reader.extents(self.tenant, table, &query));
         back_to(lookups, |found| self.begins_in(found)).await
@@ -173,7 +175,11 @@ impl<'a> RecordReader<'a> {
     }
 }
 
+fn is_long(read: &[Located]) -> bool {
+    read.iter().map(|(_, extent)| extent.bytes()).sum::<usize>() > SHORT_BYTES
+}
+
 /// How many of the extents it takes to reach `bytes`.
 fn prefix(extents: &[Located], bytes: usize) -> usize {
-    portion(extents, bytes, |(_, extent)| extent.bytes()).take(MOST_BLOCKS).count()
+    portion(extents, bytes, |(_, extent)| extent.bytes()).count()
 }
