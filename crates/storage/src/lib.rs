@@ -14,7 +14,7 @@ pub mod lsm;
 pub mod markers;
 mod object_ids;
 mod store;
-mod timing;
+pub mod timing;
 pub mod verify;
 pub mod wal;
 

@@ -99,6 +99,11 @@ const _: () = assert!(ATTEMPT_TIMEOUT.as_millis() < READ_PATIENCE.as_millis());
 const _: () = assert!(DISPATCH_EVERY.as_millis() <= PACER_BURST.as_millis());
 const _: () = assert!(CONGESTION_ROUND.as_millis() < CUT_IS_RECENT_FOR.as_millis());
 
+/// The time that one request may take to transfer `bytes` before it is worth hedging.
+pub fn slow_transfer(bytes: usize) -> Duration {
+    transfer(HEDGE_PER_BYTE, bytes as u64)
+}
+
 /// The time that `bytes` take at `per_byte` each.
 pub fn transfer(per_byte: Duration, bytes: u64) -> Duration {
     Duration::from_nanos((per_byte.as_nanos() as u64).saturating_mul(bytes))

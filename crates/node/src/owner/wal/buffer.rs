@@ -1,6 +1,7 @@
 //! The WAL's state in memory: the open batch, the durable prefix, and the limits on what it
 //! accepts.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use freshet_core::stream::{Entry, Outcome};
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
+use freshet_storage::timing::slow_transfer;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -19,11 +21,18 @@ use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
+use crate::timing::owner::WAL_TARGET_LAG;
 use crate::wait::until;
 
-/// The size at which the open batch accepts nothing more. It can grow this far only while the
-/// window is full, so that no batch can be cut.
-const MAX_BATCH_BYTES: usize = 32 << 20;
+/// The bytes of entries at which a batch is full, and is cut ahead of its time. One request to S3
+/// takes about 150 ms to transfer that, and every later batch waits for it.
+const FULL_BATCH_BYTES: usize = 12 << 20;
+/// The most full batches that wait for the writer. They absorb a burst, or a wait for room in the
+/// window. They last longer than a relay pauses after a refusal, so the WAL does not run dry then.
+const MAX_FULL_BATCHES: usize = 10;
+/// The size of its answers at which the open batch accepts nothing more. They can add up to that
+/// only while the window is full, so that no batch can be cut.
+const MAX_ANSWER_BYTES: usize = 32 << 20;
 /// The fewest batches over which a lagging WAL spreads the bytes that it may accept. With all of
 /// them in one PUT, the WAL would stop and go, and get no more of the store's bandwidth than a
 /// checkpoint.
@@ -41,12 +50,12 @@ pub(crate) struct WalBuffer {
     host: Host,
     /// Where this epoch's WAL objects are in the bucket.
     pub keys: WalKeys,
-    open: Mutex<WalBatch>,
+    unsent: Mutex<UnsentBatches>,
     /// Each tenant's bytes of entries that no checkpoint holds. Its limit is the WAL's hard limit.
     memory: Arc<MemoryPool>,
     /// The cost of each tenant's changes that are not durable. The pool's own limit is not used.
     costs: Arc<MemoryPool>,
-    /// Notified when the open batch stops being empty.
+    /// Notified when the open batch stops being empty, or is full.
     pub(super) batch_begun: Notify,
     /// The durable prefix: the number of the first batch that is not durable.
     durable: AtomicU64,
@@ -60,10 +69,30 @@ pub(crate) struct WalBuffer {
     uncheckpointed_bytes: AtomicUsize,
     /// The `uncheckpointed_bytes` above which only tenants that write little are accepted.
     soft_limit: usize,
-    /// The bytes of entries at which the open batch is full because the WAL is lagging.
-    open_batch_limit: AtomicUsize,
+    /// The bytes of entries at which the unsent batches take no more, because the WAL is lagging.
+    unsent_limit: AtomicUsize,
     /// The size of the largest entry in flight, which that limit does not count.
     largest_entry_in_flight: AtomicUsize,
+}
+
+/// The batches that the writer has not cut yet.
+#[derive(Default)]
+struct UnsentBatches {
+    /// Oldest first.
+    full: VecDeque<WalBatch>,
+    open: WalBatch,
+}
+
+impl UnsentBatches {
+    fn entry_bytes(&self) -> usize {
+        self.full.iter().map(|batch| batch.entry_bytes).sum::<usize>() + self.open.entry_bytes
+    }
+
+    /// Takes the open batch, and opens the next.
+    fn take_open(&mut self) -> WalBatch {
+        let next = self.open.successor();
+        std::mem::replace(&mut self.open, next)
+    }
 }
 
 impl WalBuffer {
@@ -72,7 +101,7 @@ impl WalBuffer {
         Arc::new(Self {
             host: context.host.clone(),
             keys: WalKeys { node: epoch, window: context.config.tuning.window },
-            open: Mutex::default(),
+            unsent: Mutex::default(),
             memory: MemoryPool::new(hard_limit),
             costs: MemoryPool::new(hard_limit),
             batch_begun: Notify::new(),
@@ -83,14 +112,20 @@ impl WalBuffer {
             backlog: watch::Sender::default(),
             uncheckpointed_bytes: AtomicUsize::new(0),
             soft_limit: hard_limit - hard_limit / 8,
-            open_batch_limit: AtomicUsize::new(usize::MAX),
+            unsent_limit: AtomicUsize::new(usize::MAX),
             largest_entry_in_flight: AtomicUsize::new(0),
         })
     }
 
     /// Locks the batch that is being filled.
     pub fn open_batch(&self) -> OpenBatch<'_> {
-        OpenBatch { wal: self, batch: self.open.lock() }
+        let mut unsent = self.unsent.lock();
+        if unsent.open.entry_bytes >= FULL_BATCH_BYTES {
+            let full = unsent.take_open();
+            unsent.full.push_back(full);
+            self.batch_begun.notify_one();
+        }
+        OpenBatch { wal: self, unsent }
     }
 
     /// The number of the first batch that is not durable.
@@ -135,34 +170,40 @@ impl WalBuffer {
     /// largest entry does not count: one append is not a queue, however long it takes to write.
     ///
     /// The limit shrinks as memory fills with entries that await a checkpoint. That leaves
-    /// bandwidth for the checkpoints, without which every append would be refused in the end.
+    /// bandwidth for the checkpoints, without which every append would be refused in the end. It
+    /// grows by what arrives while a batch is transferred, since that time is no queue either.
     pub(super) fn limit_lag<'a>(
         &self,
         allowed: Option<usize>,
-        in_flight: impl Iterator<Item = &'a WalBatch>,
+        in_flight: impl Iterator<Item = &'a WalBatch> + Clone,
     ) {
-        let (total, largest) = in_flight.fold((0, 0), |(total, largest), batch| {
-            (total + batch.entry_bytes, batch.largest_entry_bytes.max(largest))
-        });
+        let total: usize = in_flight.clone().map(|batch| batch.entry_bytes).sum();
+        let largest = in_flight.clone().map(|batch| batch.largest_entry_bytes).max().unwrap_or(0);
+        let transfer = slow_transfer(in_flight.map(|batch| batch.entry_bytes).max().unwrap_or(0));
         self.largest_entry_in_flight.store(largest, Ordering::Relaxed);
         let free = 1.0 - self.uncheckpointed_bytes() as f64 / self.soft_limit as f64;
+        let share = free.max(0.25) + transfer.div_duration_f64(WAL_TARGET_LAG);
         let room = |allowed: usize| {
-            let left = ((allowed as f64 * free.max(0.25)) as usize).saturating_sub(total - largest);
+            let left = ((allowed as f64 * share) as usize).saturating_sub(total - largest);
             left.min(allowed / MIN_BATCHES_WHILE_LAGGING)
         };
-        self.open_batch_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
+        self.unsent_limit.store(allowed.map_or(usize::MAX, room), Ordering::Relaxed);
     }
 
     pub(super) fn has_work(&self) -> bool {
-        !self.open.lock().is_empty()
+        !self.unsent.lock().open.is_empty()
     }
 
-    /// Takes the open batch, and opens the next.
+    pub(super) fn has_full_batch(&self) -> bool {
+        !self.unsent.lock().full.is_empty()
+    }
+
+    /// Takes the oldest full batch, or else the open one.
     pub(super) fn cut(&self) -> WalBatch {
-        let mut open = self.open.lock();
-        self.uncheckpointed_bytes.fetch_add(open.entry_bytes, Ordering::Relaxed);
-        let next = open.successor();
-        std::mem::replace(&mut open, next)
+        let mut unsent = self.unsent.lock();
+        let batch = unsent.full.pop_front().unwrap_or_else(|| unsent.take_open());
+        self.uncheckpointed_bytes.fetch_add(batch.entry_bytes, Ordering::Relaxed);
+        batch
     }
 
     /// Lets readers see the batches before `durable`. This must precede their acknowledgements, or
@@ -183,7 +224,7 @@ impl WalBuffer {
     /// the batch after it.
     pub async fn flush(&self) -> BatchNo {
         let end = {
-            let open = self.open.lock();
+            let open = &self.unsent.lock().open;
             open.number + u64::from(!open.is_empty())
         };
         until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
@@ -222,37 +263,38 @@ impl WalBuffer {
 /// The lock on the batch that is being filled.
 pub(crate) struct OpenBatch<'a> {
     wal: &'a WalBuffer,
-    batch: MutexGuard<'a, WalBatch>,
+    unsent: MutexGuard<'a, UnsentBatches>,
 }
 
 impl OpenBatch<'_> {
     pub fn number(&self) -> BatchNo {
-        self.batch.number
+        self.unsent.open.number
     }
 
     pub fn entry_bytes(&self) -> usize {
-        self.batch.entry_bytes
+        self.unsent.open.entry_bytes
     }
 
     pub fn is_oversized(&self) -> bool {
-        let answer_bytes = self.batch.answers.len() * size_of::<(Responder, Outcome)>();
-        self.batch.entry_bytes + answer_bytes > MAX_BATCH_BYTES
+        let answer_bytes = self.unsent.open.answers.len() * size_of::<(Responder, Outcome)>();
+        answer_bytes > MAX_ANSWER_BYTES
     }
 
     pub(super) fn has_reached_lag_limit(&self) -> bool {
         let exempt = self.wal.largest_entry_in_flight.load(Ordering::Relaxed);
-        let also_exempt = self.batch.largest_entry_bytes.saturating_sub(exempt);
-        self.batch.entry_bytes - also_exempt >= self.wal.open_batch_limit.load(Ordering::Relaxed)
+        let also_exempt = self.unsent.open.largest_entry_bytes.saturating_sub(exempt);
+        self.unsent.entry_bytes() - also_exempt >= self.wal.unsent_limit.load(Ordering::Relaxed)
     }
 
     /// Whether this tenant's changes must be refused, because the store or the database is not
     /// keeping up. The tenants that have filled the WAL are refused first.
     pub fn refuses(&self, tenant: Tenant) -> bool {
         let WalBuffer { memory, soft_limit, .. } = self.wal;
-        let bytes = || self.wal.uncheckpointed_bytes() + self.batch.entry_bytes;
+        let bytes = || self.wal.uncheckpointed_bytes() + self.unsent.entry_bytes();
         let is_over_soft_limit = || self.has_reached_lag_limit() || bytes() > *soft_limit;
         self.is_dominated_by(tenant)
             || self.is_oversized()
+            || self.unsent.full.len() >= MAX_FULL_BATCHES
             || is_over_soft_limit() && (memory.is_heavy_user(tenant) || bytes() > memory.limit())
     }
 
@@ -271,7 +313,7 @@ impl OpenBatch<'_> {
         let WalBuffer { memory, costs, .. } = self.wal;
         let nothing =
             || TenantCharge { memory: memory.charge(tenant, 0), cost: costs.charge(tenant, 0) };
-        let charge = self.batch.charges.entry(tenant).or_insert_with(nothing);
+        let charge = self.unsent.open.charges.entry(tenant).or_insert_with(nothing);
         charge.memory.resize(charge.memory.bytes() + bytes);
         charge.cost.resize(charge.cost.bytes() + cost);
     }
@@ -279,20 +321,20 @@ impl OpenBatch<'_> {
     pub fn add_entry(&mut self, key: StreamKey, entry: Entry) {
         self.wake_writer_if_empty();
         let bytes = entry.bytes();
-        self.batch.entry_bytes += bytes;
-        self.batch.largest_entry_bytes = self.batch.largest_entry_bytes.max(bytes);
-        self.batch.entries.push(entry);
-        self.batch.keys.push(key);
+        self.unsent.open.entry_bytes += bytes;
+        self.unsent.open.largest_entry_bytes = self.unsent.open.largest_entry_bytes.max(bytes);
+        self.unsent.open.entries.push(entry);
+        self.unsent.open.keys.push(key);
     }
 
     /// Holds an answer until this batch is durable.
     pub fn add_answer(&mut self, responder: Responder, outcome: Outcome) {
         self.wake_writer_if_empty();
-        self.batch.answers.push((responder, outcome));
+        self.unsent.open.answers.push((responder, outcome));
     }
 
     fn wake_writer_if_empty(&self) {
-        if self.batch.is_empty() {
+        if self.unsent.open.is_empty() {
             self.wal.batch_begun.notify_one();
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshet_core::stream::Entry;
 use freshet_host::{Event, Instant};
+use freshet_storage::timing::slow_transfer;
 use freshet_storage::wal::{Landing, SlotObject, WalWindow, encode_batch, write_slot};
 use freshet_storage::{LogCapacity, StorePriority};
 use futures::StreamExt;
@@ -77,7 +78,7 @@ struct WalWriter<'a, F> {
 struct WriterConditions {
     now: Instant,
     capacity: LogCapacity,
-    /// The age of the oldest batch in flight.
+    /// The age of the oldest batch in flight, less the time that its transfer may take.
     lag: Duration,
     has_backpressure: bool,
     /// The age at which a batch in flight is sent again.
@@ -100,7 +101,10 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             if cut_at.is_some_and(|due| due <= now) {
                 let object = self.cut(&conditions);
                 puts.push(put_object(self.context, self.wal, object));
-                self.schedule_next_cut(&conditions);
+                // A full batch is cut ahead of the schedule, which then stands.
+                if self.schedule.next_cut <= now {
+                    self.schedule_next_cut(&conditions);
+                }
                 continue;
             }
 
@@ -133,7 +137,10 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     fn observe(&mut self, has_no_puts: bool) -> WriterConditions {
         let now = self.context.host.now();
         let capacity = self.context.bucket.log_capacity();
-        let lag = self.in_flight.front().map_or(Duration::ZERO, |&(cut, _)| now - cut);
+        // A large batch takes a while to transfer even to a store that has capacity to spare.
+        let oldest = self.in_flight.front();
+        let transfer = oldest.map_or(Duration::ZERO, |(_, it)| slow_transfer(it.entry_bytes));
+        let lag = oldest.map_or(Duration::ZERO, |&(cut, _)| (now - cut).saturating_sub(transfer));
         let was_reached = self.wal.open_batch().has_reached_lag_limit();
         let allowed = self.lag_limit.update(now, lag, was_reached);
         self.wal.limit_lag(allowed, self.in_flight.iter().map(|(_, batch)| batch));
@@ -142,7 +149,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let has_backpressure = allowed.is_some();
         let min_queueing = if has_backpressure { WAL_TARGET_LAG } else { Duration::ZERO };
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
-        let hedge_after = WAL_HEDGE_AFTER + queueing * 2;
+        let hedge_after = WAL_HEDGE_AFTER + transfer + queueing * 2;
         let is_stranded = has_no_puts && !self.window.is_empty();
         WriterConditions { now, capacity, lag, has_backpressure, hedge_after, is_stranded }
     }
@@ -153,6 +160,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let is_awaited = self.in_flight.iter().any(|(_, batch)| !batch.is_empty());
         let due = match self.in_flight.back() {
             _ if !self.window.has_room() => return None,
+            _ if self.wal.has_full_batch() => conditions.now,
             _ if conditions.is_stranded || self.wal.has_work() => self.schedule.next_cut,
             Some((cut, _)) if is_awaited => {
                 self.schedule.next_cut.max(*cut + conditions.hedge_after)
