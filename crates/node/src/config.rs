@@ -180,15 +180,16 @@ impl NodeConfig {
         self.share(memory::RECOVERY).clamp(1 << 20, 1 << 30)
     }
 
-    /// The most bytes of a sealed node's WAL that a recovery puts into one checkpoint.
+    /// About the most bytes of a sealed node's WAL that a recovery puts into one checkpoint. It
+    /// writes several at once, so that a slow upload holds only a part of its memory.
     pub(crate) fn batch_range_bytes(&self) -> usize {
-        4 * self.tuning.checkpoint_bytes
+        self.tuning.checkpoint_bytes * 3 / 8
     }
 
     /// The most bytes of this node's own WAL that go into one checkpoint. That also bounds the
     /// checkpoint's memory, since its tables are no larger than its entries.
     pub(crate) fn largest_checkpoint_bytes(&self) -> usize {
-        self.batch_range_bytes().min(self.share(memory::CHECKPOINT))
+        (16 * self.tuning.checkpoint_bytes).min(self.share(memory::CHECKPOINT))
     }
 
     pub(crate) fn cache_sizes(&self) -> CacheSizes {

@@ -201,7 +201,7 @@ impl Replayer {
         let log = WalKeys { node, window };
         let sealed = SealedLog { log, trim, reported: trim, report_age: Duration::ZERO };
         let mut recovery = WalRecovery::open(bucket, budget, sealed).await;
-        while let Some(range) = recovery.next_range(config.batch_range_bytes()).await? {
+        while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {
             let BatchRange { mut batches, end } = range;
             // The other entries are of shards that have moved on, and are in their new roots.
             for batch in &mut batches {
@@ -210,7 +210,13 @@ impl Replayer {
                     shards.iter().any(|shard| shard.range.contains(hash))
                 });
             }
-            let checkpoint = Checkpoint { seed, sizes: config.sizes(), shards: &shards, end };
+            let checkpoint = Checkpoint {
+                seed,
+                sizes: config.sizes(),
+                stream_object_bytes: config.stream_object_bytes,
+                shards: &shards,
+                end,
+            };
             let written = checkpoint.write(bucket, &lease, &batches).await;
             let written = written.expect("a node marks a shard before it logs entries for it");
             tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use freshet_core::BatchNo;
 use freshet_core::cluster::{Shard, WalGap};
 use freshet_core::codec::DecodeError;
+use freshet_core::stream::Entry;
 use freshet_host::ThreadPool;
 use freshet_meta::TableRow;
 use freshet_storage::ObjectIdLease;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::wal::{BatchRange, SealedLog, WalRecovery};
 use futures::future::join;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use crate::context::NodeContext;
 
@@ -77,7 +80,8 @@ impl WalReplay {
 }
 
 /// Writes one checkpoint for each range of batches, so that memory does not grow with the WAL's
-/// length. The checkpoints are ordered by where their ranges end, and are all committed together.
+/// length. The checkpoints are written in parallel, ordered by where their ranges end, and all
+/// committed together.
 async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
     sealed: SealedLog,
@@ -85,13 +89,23 @@ async fn checkpoint_in_ranges(
     scope: ReplayScope,
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
     let mut recovery = WalRecovery::open(&context.bucket, &context.recovery_budget, sealed).await;
+    let range_bytes = context.config.batch_range_bytes();
+    let mut writes = FuturesUnordered::new();
+    let mut held_bytes = 0;
     let mut tables = Vec::new();
-    while let Some(range) = recovery.next_range(context.config.batch_range_bytes()).await? {
+    while let Some(range) = recovery.next_range(range_bytes).await? {
+        let bytes: usize = range.batches.iter().flatten().map(Entry::bytes).sum();
         let write = write_checkpoint(context.clone(), lease.clone(), scope.clone(), range);
-        // While the checkpoint is written, read on. A short WAL has only its fences left to write.
-        let both = join(context.host.spawn(ThreadPool::Compute, write), recovery.advance());
-        tables.extend(context.bucket_check.check_during(both).await.0);
+        writes.push(context.host.spawn(ThreadPool::Compute, write).map(move |it| (it, bytes)));
+        held_bytes += bytes;
+        // Until there is memory for another range, wait for a checkpoint. Meanwhile, read on.
+        while !writes.is_empty() && held_bytes + range_bytes > recovery.entry_allowance() {
+            let ((written, bytes), _) = join(writes.select_next_some(), recovery.advance()).await;
+            tables.extend(written);
+            held_bytes -= bytes;
+        }
     }
+    tables.extend(writes.map(|(written, _)| written).concat().await);
     // The wrong bucket would show an empty WAL too, so check the bucket again after reading one.
     if tables.is_empty() {
         context.bucket_check.check().await;
@@ -115,11 +129,15 @@ async fn write_checkpoint(
         }
         ReplayScope::Nothing => return Vec::new(),
     };
-    let (seed, sizes) = (context.identity.seed, context.config.sizes());
-    let checkpoint = Checkpoint { seed, sizes, shards: &shards, end };
-    let written = context
-        .fatal
-        .unwrap_or_stop(checkpoint.write(&context.bucket, &lease, &batches).await)
-        .await;
+    let checkpoint = Checkpoint {
+        seed: context.identity.seed,
+        sizes: context.config.sizes(),
+        stream_object_bytes: context.config.stream_object_bytes,
+        shards: &shards,
+        end,
+    };
+    let write = checkpoint.write(&context.bucket, &lease, &batches);
+    let written = context.bucket_check.check_during(write).await;
+    let written = context.fatal.unwrap_or_stop(written).await;
     written.iter().map(|written| written.table.row(written.table.hashes.start)).collect()
 }

@@ -2,8 +2,10 @@
 //! block does.
 
 use std::cell::RefCell;
+use std::io::Cursor;
 
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::compress_bound;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -11,8 +13,13 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub fn compress(raw: &[u8]) -> Vec<u8> {
-    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(raw)).expect("any bytes can be compressed")
+/// Compresses `raw` onto the end of `bytes`, which first grows by enough for the worst case.
+pub fn compress(raw: &[u8], bytes: &mut Vec<u8>) {
+    bytes.reserve(compress_bound(raw.len()));
+    let mut end = Cursor::new(bytes);
+    end.set_position(end.get_ref().len() as u64);
+    let compressed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress_to_buffer(raw, &mut end));
+    compressed.expect("there is room for any result");
 }
 
 /// `None` unless the result has exactly `raw_bytes`.

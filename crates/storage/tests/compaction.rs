@@ -127,7 +127,13 @@ impl Fixture {
         let mut runs = Vec::new();
         for record in 0..2 {
             let batch: Vec<_> = (0..STREAMS).map(|stream| entry(stream, record)).collect();
-            let checkpoint = Checkpoint { seed: SEED, sizes: SIZES, shards, end: BatchNo(record) };
+            let checkpoint = Checkpoint {
+                seed: SEED,
+                sizes: SIZES,
+                stream_object_bytes: usize::MAX,
+                shards,
+                end: BatchNo(record),
+            };
             let written = checkpoint.write(&bucket, &object_ids.lease(), &[batch]).await.unwrap();
             runs.push(Run::new(written.into_iter().map(|written| written.table).collect()));
         }

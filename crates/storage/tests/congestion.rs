@@ -108,7 +108,8 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
     let change = Change::Trim { before: Default::default(), at: Default::default() };
     let batch = vec![Entry { name, stream: StreamId::default(), change }];
     let lease = ObjectIdAllocator::new(NodeEpoch(1)).lease();
-    let checkpoint = Checkpoint { seed, sizes, shards, end: BatchNo(1) };
+    let checkpoint =
+        Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards, end: BatchNo(1) };
     let written = checkpoint.write(&bucket, &lease, &[batch]).await.unwrap();
 
     *store.down_until.lock() = store.host.now() + seconds(30);

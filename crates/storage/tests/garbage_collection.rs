@@ -92,7 +92,8 @@ async fn the_checkpoint_of_a_sealer_stays_exactly_until_the_seal_is_finished() {
     let (name, change) = (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(0) });
     let batches = [vec![Entry { name, stream: StreamId::default(), change }]];
     let (seed, sizes, end) = (HashSeed(0), TableSizes::default(), BatchNo(4));
-    let checkpoint = Checkpoint { seed, sizes, shards: map.shards(), end };
+    let checkpoint =
+        Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards: map.shards(), end };
     checkpoint
         .write(&bucket, &ObjectIdAllocator::on_behalf_of(NODE, 0).lease(), &batches)
         .await

@@ -81,7 +81,8 @@ pub fn run(mut input: &[u8]) -> Option<()> {
         let (range, (batches, verdict)) = (HashRange::ALL, first?);
         let end = verdict.unwrap_or(trim);
         let shards = &[Shard::new(range, StreamEpoch(1), Ownership::Free)];
-        let checkpoint = Checkpoint { seed: SEED, sizes: SIZES, shards, end };
+        let checkpoint =
+            Checkpoint { seed: SEED, sizes: SIZES, stream_object_bytes: 24, shards, end };
         let written =
             checkpoint.write(shelf.run_reader.bucket(), &shelf.object_ids.lease(), &batches).await;
         let runs = vec![Run::new(vec![written.unwrap().pop()?.table])];

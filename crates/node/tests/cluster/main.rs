@@ -13,6 +13,7 @@ mod fingerprints;
 mod forks;
 mod handoffs;
 mod in_doubt_writes;
+mod large_records;
 mod listing;
 mod liveness;
 mod many_nodes;

@@ -18,11 +18,13 @@ pub mod compaction;
 mod manifest;
 mod reader;
 mod scan;
+mod stream_object;
 mod table;
 
 pub use manifest::{Manifest, Run};
 pub use reader::{CacheSizes, ListQuery, ListScan, RecordReader, RunReader};
 pub(crate) use scan::{LostRowEffects, RecordSource, Scan, ScannedStream, load};
+pub(crate) use stream_object::StreamObjectWriter;
 pub use table::{
     BlockRef, Extent, Index, Part, Row, RowKey, StreamRef, Table, TableSizes, WrittenTable,
 };

@@ -151,9 +151,9 @@ pub fn encode_batch(entries: &[Entry]) -> Bytes {
     let mut batch = Vec::new();
     frame::write(&mut batch, |bytes| {
         codec::encode(&raw.len(), bytes);
-        bytes.extend(compress(&raw));
+        compress(&raw, bytes);
     });
-    batch.into()
+    batch.into_boxed_slice().into()
 }
 
 /// The entries in the payload of a batch's frame.

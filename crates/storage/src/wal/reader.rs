@@ -265,8 +265,11 @@ impl WalReader {
             first.remove();
         }
 
-        let slots = &self.slots.clone();
-        let reads = sources.iter().map(|source| slots.read_whole(*source));
+        let reads = sources.iter().map(|&source| {
+            let slots = self.slots.clone();
+            let read = async move { slots.read_whole(source).await };
+            self.slots.bucket.host().spawn(ThreadPool::Compute, read)
+        });
         self.absorb_all(reads.collect()).await;
         !sources.is_empty()
     }
@@ -308,8 +311,10 @@ impl WalReader {
                         (&batch, frame)
                     {
                         self.held_bytes += frame.len() as u64;
-                        // A slice would keep the whole object in memory, with all that it carries.
-                        *batch = BufferedBatch::Held(source, Bytes::copy_from_slice(&frame));
+                        // A slice keeps the whole object in memory, with all that it carries.
+                        let is_alone = frame.len() as u64 >= source.bytes - source.bytes / 64;
+                        let frame = if is_alone { frame } else { Bytes::copy_from_slice(&frame) };
+                        *batch = BufferedBatch::Held(source, frame);
                     }
                 }
             }

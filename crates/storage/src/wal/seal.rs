@@ -115,6 +115,11 @@ impl WalRecovery {
         Ok((!batches.is_empty()).then(|| BatchRange { batches, end: self.reader.next() }))
     }
 
+    /// The most bytes of entries that the caller may hold, in all of its batch ranges together.
+    pub fn entry_allowance(&self) -> usize {
+        self.reader.entry_allowance()
+    }
+
     /// Makes the next round of requests, which a caller may do while it works on a batch range. Returns
     /// `false` if none is left to make.
     pub async fn advance(&mut self) -> bool {

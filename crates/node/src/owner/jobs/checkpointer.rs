@@ -1,6 +1,5 @@
-//! Checkpoints, which are the LSM tree's memtable flushes. Each writes durable batches into one
-//! object, with a run for each shard, and commits those runs together with the WAL's new trim
-//! point.
+//! Checkpoints, which are the LSM tree's memtable flushes. Each writes durable batches into a run
+//! for each shard, and commits those runs together with the WAL's new trim point.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,6 +92,7 @@ impl Checkpointer {
         let checkpoint = Checkpoint {
             seed: context.identity.seed,
             sizes: context.config.sizes(),
+            stream_object_bytes: context.config.stream_object_bytes,
             shards: &shards,
             end,
         };

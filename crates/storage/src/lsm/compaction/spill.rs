@@ -1,7 +1,6 @@
 //! Moving one stream's records into stream objects, and joining those that are small.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_core::ObjectId;
@@ -11,18 +10,18 @@ use freshet_host::Event;
 use futures::TryStreamExt;
 
 use super::Compaction;
+use crate::ReadError;
 use crate::lsm::{
-    Extent, Piece, RecordBlocks, RecordSource, ScannedStream, TableSizes, decode_spans, load,
+    Extent, Piece, RecordBlocks, RecordSource, ScannedStream, StreamObjectWriter, TableSizes,
+    decode_spans, load,
 };
-use crate::{ObjectIdLease, ReadError, RetryingStore, keys};
 
-/// Small objects are joined once a stream has this many, so that a byte is rewritten about twice
-/// on its way into an object of full size.
+/// Small objects are joined once a stream has this many, so that a byte is rewritten about once
+/// on its way into an object that is not small.
 const JOIN_AT: usize = 8;
 
 pub(super) struct Spill {
-    bucket: RetryingStore,
-    lease: Arc<ObjectIdLease>,
+    objects: StreamObjectWriter,
     sizes: TableSizes,
     stream: ScannedStream,
     /// The stream objects to be rewritten, along with all that is still in tables.
@@ -58,7 +57,7 @@ pub(super) fn plan(
             }
         }
     }
-    objects.retain(|_, bytes| *bytes < compaction.sizes.object_bytes as u64 / 4);
+    objects.retain(|_, bytes| *bytes < compaction.sizes.small_object_bytes() as u64);
     if objects.len() >= JOIN_AT {
         compaction.run_reader.bucket().host().note(Event::StreamObjectsJoined);
         rewritten.extend(objects.into_keys());
@@ -74,9 +73,13 @@ impl Spill {
         stream: ScannedStream,
         rewritten: BTreeSet<ObjectId>,
     ) -> Self {
-        let (bucket, lease) =
-            (compaction.run_reader.bucket_for_compaction(), compaction.lease.clone());
-        Self { bucket, lease, sizes: compaction.sizes, stream, rewritten }
+        let objects = StreamObjectWriter {
+            bucket: compaction.run_reader.bucket_for_compaction(),
+            lease: compaction.lease.clone(),
+            hash: stream.hash,
+            stream: stream.head.id,
+        };
+        Self { objects, sizes: compaction.sizes, stream, rewritten }
     }
 
     fn moves(&self, source: &RecordSource) -> bool {
@@ -92,7 +95,7 @@ impl Spill {
     pub async fn run(mut self) -> Result<Spilled, ReadError> {
         let mut spilled = Spilled::default();
         while let Err(error) = self.rewrite(&mut spilled).await {
-            self.bucket.delete(&std::mem::take(&mut spilled.created)).await;
+            self.objects.bucket.delete(&std::mem::take(&mut spilled.created)).await;
             if !error.is_damage() || !self.leave_damaged_objects().await? {
                 return Err(error);
             }
@@ -108,7 +111,7 @@ impl Spill {
             if let Some(object) = source.extent.object.filter(|it| self.rewritten.contains(it)) {
                 match source
                     .clone()
-                    .check(&self.bucket, self.stream.hash, self.stream.head.id)
+                    .check(&self.objects.bucket, self.stream.hash, self.stream.head.id)
                     .await
                 {
                     Err(error) if error.is_damage() => _ = self.rewritten.remove(&object),
@@ -123,11 +126,11 @@ impl Spill {
         let sources = self.stream.sources.iter().cloned();
         let (moving, staying): (Vec<_>, Vec<_>) = sources.partition(|source| self.moves(source));
         spilled.extents = staying.into_iter().map(|source| source.extent).collect();
-        spilled.retired = self.rewritten.iter().map(|&object| self.key(object)).collect();
+        spilled.retired = self.rewritten.iter().map(|&object| self.objects.key(object)).collect();
         let (kept, empty) =
             (self.stream.head.kept(), || RecordBlocks::new(self.sizes.stream_block_bytes));
         let mut blocks = empty();
-        let mut loads = load(&self.bucket, self.stream.hash, self.stream.head.id, moving);
+        let mut loads = load(&self.objects.bucket, self.stream.hash, self.stream.head.id, moving);
         while let Some((extent, block)) = loads.try_next().await? {
             copy(&extent, &block, &kept, &mut blocks)?;
             if blocks.bytes() >= self.sizes.object_bytes {
@@ -141,18 +144,10 @@ impl Spill {
         Ok(())
     }
 
-    fn key(&self, object: ObjectId) -> String {
-        keys::stream_object(self.stream.hash, self.stream.head.id, object)
-    }
-
     async fn upload(&self, blocks: RecordBlocks, spilled: &mut Spilled) {
-        let (bytes, extents) = blocks.finish();
-        let object =
-            self.bucket.upload(&self.lease, |object| self.key(object), &[bytes.into()]).await;
-        self.bucket.host().note(Event::StreamObjectWritten);
-        let placed = |extent| Extent { object: Some(object), ..extent };
-        spilled.extents.extend(extents.into_iter().map(placed));
-        spilled.created.push(self.key(object));
+        let (key, extents) = self.objects.upload(blocks).await;
+        spilled.extents.extend(extents);
+        spilled.created.push(key);
     }
 }
 
@@ -167,9 +162,8 @@ pub(super) fn copy(
         to.add(Piece::of_extent(extent, block)?);
         return Ok(());
     }
-    let mut scratch = Vec::new();
     for span in decode_spans(extent, block)?.into_iter().flat_map(|span| kept.parts_of(span)) {
-        to.add(Piece::of_span(&span, &mut scratch));
+        to.add_span(&span);
     }
     Ok(())
 }

@@ -19,11 +19,12 @@ pub struct BlockRef {
 impl BlockRef {
     /// Compresses `raw` onto the end of `object`.
     pub(super) fn write(raw: &[u8], object: &mut Vec<u8>) -> Self {
-        let stored = compress(raw);
+        let start = object.len();
+        compress(raw, object);
+        let stored = &object[start..];
         let small = |bytes: usize| u32::try_from(bytes).expect("no table nears 4 GiB");
-        let offset = small(object.len());
-        object.extend_from_slice(&stored);
-        let checksum = crc32c::crc32c(&stored);
+        let offset = small(start);
+        let checksum = crc32c::crc32c(stored);
         Self { offset, stored_bytes: small(stored.len()), raw_bytes: small(raw.len()), checksum }
     }
 

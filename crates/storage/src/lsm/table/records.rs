@@ -16,12 +16,6 @@ pub(crate) struct Piece<'a> {
 }
 
 impl<'a> Piece<'a> {
-    pub fn of_span(span: &Span, scratch: &'a mut Vec<u8>) -> Self {
-        scratch.clear();
-        codec::encode(&(span.timestamp, span.bodies.packed()), scratch);
-        Self { records: span.first..span.end(), latest: span.timestamp, bytes: scratch }
-    }
-
     pub fn of_extent(extent: &Extent, block: &'a [u8]) -> Result<Self, DecodeError> {
         let within = extent.within.start as usize..extent.within.end as usize;
         let bytes = block.get(within).ok_or(DecodeError::Malformed)?;
@@ -71,20 +65,36 @@ impl RecordBlocks {
     }
 
     pub fn add(&mut self, piece: Piece) {
-        if !self.open.is_empty() && self.open.len() + piece.bytes.len() > self.block_bytes {
+        let start = self.make_room(piece.bytes.len());
+        self.open.extend_from_slice(piece.bytes);
+        self.add_extent(piece.records, piece.latest, start);
+    }
+
+    pub fn add_span(&mut self, span: &Span) {
+        let start = self.make_room(span.bytes());
+        codec::encode(&(span.timestamp, span.bodies.packed()), &mut self.open);
+        self.add_extent(span.first..span.end(), span.timestamp, start);
+    }
+
+    /// Begins a new block if so many more bytes would overfill the open one. Returns where in the
+    /// block they will begin.
+    fn make_room(&mut self, bytes: usize) -> u32 {
+        if !self.open.is_empty() && self.open.len() + bytes > self.block_bytes {
             self.close_block();
         }
-        let start = self.open.len() as u32;
-        self.open.extend_from_slice(piece.bytes);
+        self.open.len() as u32
+    }
+
+    /// Notes that these records fill the open block from `start` on.
+    fn add_extent(&mut self, records: Range<Seq>, latest: Timestamp, start: u32) {
         let end = self.open.len() as u32;
         match self.extents[self.first_open.max(self.first_own)..].last_mut() {
-            Some(last) if last.object.is_none() && last.records.end == piece.records.start => {
-                (last.records.end, last.latest, last.within.end) =
-                    (piece.records.end, piece.latest, end);
+            Some(last) if last.object.is_none() && last.records.end == records.start => {
+                (last.records.end, last.latest, last.within.end) = (records.end, latest, end);
             }
             _ => self.extents.push(Extent {
-                records: piece.records,
-                latest: piece.latest,
+                records,
+                latest,
                 object: None,
                 block: BlockRef::default(),
                 within: start..end,

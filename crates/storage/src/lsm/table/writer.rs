@@ -36,6 +36,18 @@ impl Default for TableSizes {
 }
 
 impl TableSizes {
+    /// The size of the parts in which a large checkpoint is uploaded. By default, one takes about
+    /// as long to transfer as S3 takes to answer.
+    pub(crate) fn part_bytes(self) -> usize {
+        self.object_bytes.div_ceil(4)
+    }
+
+    /// A stream object below this size is to be joined with others. By default a larger one fills
+    /// a block, so joining it would save no extent.
+    pub(crate) fn small_object_bytes(self) -> usize {
+        self.object_bytes.div_ceil(16)
+    }
+
     /// A page of extents is at most half a directory block.
     fn extents_per_row(self) -> usize {
         (self.directory_block_bytes / 2 / Extent::MOST_BYTES).max(1)

@@ -35,7 +35,7 @@ impl ClassPolicy {
             Log => (UNLIMITED, UNLIMITED / REQUEST_BYTES, usize::MAX, 5.0),
             Recovery => (16 * MIB, 128, 512, 50.0),
             Load => (8 * MIB, 128, 256, 50.0),
-            Checkpoint => (64 * MIB, 1, 16, 5.0),
+            Checkpoint => (64 * MIB, 1, 256, 5.0),
             Replay => (32 * MIB, 16, 256, 20.0),
             Compaction => (MIB, 4, 256, 5.0),
             GarbageCollection => (MIB, 4, 64, 5.0),

@@ -6,7 +6,7 @@ use super::cut::LimitCut;
 use super::policy::ClassPolicy;
 
 /// The largest window that slow start reaches, in bytes.
-const LARGEST: f64 = 128e6;
+const LARGEST: f64 = 512e6;
 
 pub(super) struct CongestionWindow {
     policy: ClassPolicy,
