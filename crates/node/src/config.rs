@@ -189,7 +189,12 @@ impl NodeConfig {
     /// The most bytes of this node's own WAL that go into one checkpoint. That also bounds the
     /// checkpoint's memory, since its tables are no larger than its entries.
     pub(crate) fn largest_checkpoint_bytes(&self) -> usize {
-        (16 * self.tuning.checkpoint_bytes).min(self.share(memory::CHECKPOINT))
+        (4 * self.tuning.checkpoint_bytes).min(self.share(memory::CHECKPOINT))
+    }
+
+    /// How many checkpoints of the largest size may be written at once.
+    pub(crate) fn parallel_checkpoints(&self) -> usize {
+        (self.share(memory::CHECKPOINT) / self.largest_checkpoint_bytes()).min(4)
     }
 
     pub(crate) fn cache_sizes(&self) -> CacheSizes {

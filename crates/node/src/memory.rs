@@ -33,7 +33,7 @@ shares! {
     SEND_BUFFERS = 3,
     /// WAL entries that are in no checkpoint yet.
     WAL = 12,
-    /// The tables of the checkpoint that is being written.
+    /// The tables and stream objects of the checkpoints that are being written.
     CHECKPOINT = 5,
     /// The heads of warm streams.
     HEADS = 10,

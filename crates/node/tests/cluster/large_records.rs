@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_admission::Tenant;
+use freshet_core::cluster::Plan;
 use freshet_core::stream::{Append, Op};
 use freshet_core::{Bodies, StreamName};
 use freshet_host::{Event, Host};
@@ -10,7 +11,7 @@ use freshet_node::Node;
 use futures::future::join_all;
 
 use crate::faults::Faults;
-use crate::rig::{Rig, append, create, impatient, name, read_all};
+use crate::rig::{Rig, append, create, impatient, name, plan_shard, read_all};
 
 /// Less than any timeout, so that no held request has been sent again yet.
 const A_MOMENT: Duration = Duration::from_millis(100);
@@ -79,6 +80,33 @@ async fn the_tables_of_a_large_checkpoint_are_uploaded_in_parallel() {
     rig.host.sleep(A_MOMENT).await;
     assert!(faults.calls("put runs/").len() > before + 1);
     assert!(faults.calls("put streams/").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_overlap_under_a_heavy_load_and_a_split_waits_for_them() {
+    let mut rig = Rig::new();
+    rig.config.tuning.checkpoint_bytes = 1 << 10;
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    rig.until_trimmed().await;
+
+    let uploads = faults.hold("put runs/");
+    let before = faults.calls("put runs/").len();
+    let records = Vec::from_iter((0..6).map(|_| random_text(&rig.host, 8000)));
+    for (counter, record) in (0..).zip(&records) {
+        append(&node, &name(0), counter, record).await;
+    }
+    rig.host.sleep(A_MOMENT * 2).await;
+    assert_eq!(faults.calls("put runs/").len(), before + 4);
+
+    let splits = rig.host.count(Event::ShardSplit);
+    plan_shard(&node, &name(0), Plan::Split).await;
+    rig.host.sleep(A_MOMENT * 2).await;
+    assert_eq!(rig.host.count(Event::ShardSplit), splits);
+    drop(uploads);
+    rig.until("the split", async || rig.host.count(Event::ShardSplit) > splits).await;
+    rig.until_trimmed().await;
+    assert_eq!(read_all(&node, &name(0)).await.unwrap(), records);
 }
 
 #[tokio::test(start_paused = true)]

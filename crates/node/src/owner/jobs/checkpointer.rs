@@ -9,8 +9,9 @@ use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition};
 use freshet_host::Event;
 use freshet_meta::Commit;
-use freshet_storage::lsm::Run;
+use freshet_storage::ObjectIdLease;
 use freshet_storage::lsm::checkpoint::Checkpoint;
+use freshet_storage::lsm::{Run, WrittenTable};
 
 use super::gc::GarbageCollector;
 use crate::context::NodeContext;
@@ -25,6 +26,14 @@ pub(crate) struct Checkpointer {
     shards: Arc<OwnedShards>,
     server: Arc<StreamServer>,
     gc: Arc<GarbageCollector>,
+}
+
+/// A checkpoint that is in the bucket, and has yet to be committed.
+pub(super) struct WrittenCheckpoint {
+    input: CheckpointInput,
+    tables: Vec<WrittenTable>,
+    /// Keeps garbage collection away from its objects.
+    lease: Arc<ObjectIdLease>,
 }
 
 impl Checkpointer {
@@ -61,6 +70,12 @@ impl Checkpointer {
         })
     }
 
+    /// Whether enough bytes are waiting for a checkpoint of the largest size.
+    pub(super) fn has_largest_input(&self) -> bool {
+        let largest = self.context.config.largest_checkpoint_bytes();
+        self.wal.backlog().is_some_and(|(_, bytes)| bytes >= largest)
+    }
+
     /// Takes the batches for the next checkpoint. A large backlog, such as an outage of the
     /// database leaves, is taken in parts.
     pub(super) fn next_input(&self) -> CheckpointInput {
@@ -80,12 +95,15 @@ impl Checkpointer {
     /// Writes a checkpoint of `input`, and commits it atomically with `command`.
     pub(super) async fn checkpoint(
         &self,
-        mut input: CheckpointInput,
+        input: CheckpointInput,
         command: Option<Command>,
     ) -> LogPosition {
-        let Self { context, wal, committer, server, .. } = self;
-        let end = input.end;
-        assert!(end <= wal.durable(), "a checkpoint may hold only durable batches");
+        self.commit(self.write(input).await, command).await
+    }
+
+    pub(super) async fn write(&self, input: CheckpointInput) -> WrittenCheckpoint {
+        let Self { context, committer, .. } = self;
+        assert!(input.end <= self.wal.durable(), "a checkpoint may hold only durable batches");
         let shards: Vec<_> =
             self.shards.current().shards.iter().map(|it| it.as_shard(committer.epoch)).collect();
         let lease = committer.object_ids.lease();
@@ -94,12 +112,22 @@ impl Checkpointer {
             sizes: context.config.sizes(),
             stream_object_bytes: context.config.stream_object_bytes,
             shards: &shards,
-            end,
+            end: input.end,
         };
         let written = checkpoint.write(&context.bucket, &lease, &input.batches);
         let written = context.bucket_check.check_during(written).await;
-        let written = written.expect("a shard is released only with all of its entries");
+        let tables = written.expect("a shard is released only with all of its entries");
+        WrittenCheckpoint { input, tables, lease }
+    }
 
+    /// Commits a checkpoint atomically with `command`. All earlier ones must have been committed.
+    pub(super) async fn commit(
+        &self,
+        WrittenCheckpoint { mut input, tables: written, lease }: WrittenCheckpoint,
+        command: Option<Command>,
+    ) -> LogPosition {
+        let Self { context, wal, committer, server, .. } = self;
+        let end = input.end;
         let mut guard = committer.lock().await;
         let old_trim_point = std::mem::replace(&mut *guard.trim_point, end);
         let covered_end = old_trim_point + input.batches.len() as u64;
@@ -123,6 +151,7 @@ impl Checkpointer {
             }
         });
         drop(guard);
+        drop(lease);
 
         context.host.note(Event::Checkpointed);
         self.gc.add_keys((old_trim_point.0..end.0).map(|slot| wal.keys.slot(BatchNo(slot))));

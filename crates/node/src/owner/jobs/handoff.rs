@@ -11,6 +11,7 @@ use freshet_host::Event;
 use freshet_meta::Commit;
 use freshet_storage::lsm::Manifest;
 
+use super::checkpoint_pipeline::CheckpointPipeline;
 use super::checkpointer::Checkpointer;
 use super::gc::GarbageCollector;
 use super::new_owner_wait::NewOwnerWait;
@@ -71,13 +72,14 @@ impl Handoff {
 
     /// Splits the shards for which that is planned. Both halves keep the parent's runs, and WAL
     /// entries name no shard, so no checkpoint is needed.
-    pub(super) async fn split_as_planned(&self) {
+    pub(super) async fn split_as_planned(&self, pipeline: &mut CheckpointPipeline) {
         let host = &self.context.host;
         let planned = self.shards_in_map().into_iter().filter(|it| it.plan == Some(Plan::Split));
         let splits: Vec<_> = planned.filter_map(|shard| shard.range.halves()).collect();
         if splits.is_empty() {
             return;
         }
+        pipeline.flush().await;
         let mut guard = self.committer.lock().await;
         let set = self.shards.current();
         let manifest = |id| &set.find(id).expect("only this task takes shards away").manifest;
@@ -114,7 +116,11 @@ impl Handoff {
 
     /// Releases the shards that are planned to move, or all shards if this node is draining, once
     /// their new owners are ready.
-    pub(super) async fn release_as_planned(&self, wait: &mut NewOwnerWait) {
+    pub(super) async fn release_as_planned(
+        &self,
+        pipeline: &mut CheckpointPipeline,
+        wait: &mut NewOwnerWait,
+    ) {
         let context = &self.context;
         let own_epoch = self.committer.epoch;
         let shards = self.shards_in_map();
@@ -137,15 +143,22 @@ impl Handoff {
             return;
         }
         if is_draining {
-            self.release(shards.iter().map(Shard::id).collect(), new_owners).await;
+            self.release(pipeline, shards.iter().map(Shard::id).collect(), new_owners).await;
         } else if !new_owners.is_empty() {
-            self.release(new_owners.iter().map(|to| to.shard).collect(), new_owners).await;
+            self.release(pipeline, new_owners.iter().map(|to| to.shard).collect(), new_owners)
+                .await;
         }
     }
 
     /// Closes the shards, and releases them with a checkpoint that reaches past their last entries.
-    async fn release(&self, shards: Vec<NameHash>, new_owners: Vec<NewOwner>) {
+    async fn release(
+        &self,
+        pipeline: &mut CheckpointPipeline,
+        shards: Vec<NameHash>,
+        new_owners: Vec<NewOwner>,
+    ) {
         let Self { context, wal, committer, server, gc, checkpointer, .. } = self;
+        pipeline.flush().await;
         self.commit_graces(&shards).await;
         self.shrink_backlog().await;
         server.change_shards(|set| {

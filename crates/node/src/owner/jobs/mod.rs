@@ -6,6 +6,7 @@
 
 mod adopter;
 mod checkpoint_loop;
+mod checkpoint_pipeline;
 mod checkpointer;
 mod compaction;
 mod compactor;
