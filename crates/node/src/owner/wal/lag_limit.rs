@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use freshet_host::Instant;
+use freshet_storage::timing::slow_transfer;
 
 use crate::timing::owner::{
     BACKPRESSURE_AFTER_LAG, BACKPRESSURE_HOLD, BACKPRESSURE_UPDATE_INTERVAL, WAL_TARGET_LAG,
@@ -20,7 +21,7 @@ const MIN_LIMIT_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct LagLimit {
-    /// When each recent batch became durable, and its bytes of entries.
+    /// When each recent batch became durable, and the bytes of entries that it counts for.
     drained: VecDeque<(Instant, usize)>,
     applies_until: Instant,
     updated_at: Instant,
@@ -30,8 +31,14 @@ pub(super) struct LagLimit {
 }
 
 impl LagLimit {
-    pub fn note_durable(&mut self, now: Instant, bytes: usize) {
-        self.drained.push_back((now, bytes));
+    /// Notes that a batch of so many `bytes`, which was cut at `cut_at`, is durable.
+    ///
+    /// A large batch that took little more than its transfer time has met no queue, so the store
+    /// could have taken more. It counts twice, as in TCP's slow start. Otherwise the limit would
+    /// measure only what the limit itself had let through, and outlast its cause.
+    pub fn note_durable(&mut self, now: Instant, cut_at: Instant, bytes: usize) {
+        let was_prompt = now - cut_at < 2 * slow_transfer(bytes);
+        self.drained.push_back((now, if was_prompt { 2 * bytes } else { bytes }));
     }
 
     /// Returns the most bytes of entries that may be waiting to become durable, if there is a
@@ -62,6 +69,18 @@ mod tests {
         let mut limit = LagLimit::default();
         let lags = (0..=updates).map(|update| gap * update);
         lags.fold(None, |_, lag| limit.update(Instant::default() + lag, lag, false))
+    }
+
+    #[test]
+    fn large_batches_that_meet_no_queue_raise_the_limit() {
+        let limit_if_batches_take = |milliseconds| {
+            let mut limit = LagLimit::default();
+            let now = Instant::default() + Duration::from_millis(milliseconds);
+            limit.note_durable(now, Instant::default(), 12 << 20);
+            limit.update(now, Duration::ZERO, true)
+        };
+        assert_eq!(limit_if_batches_take(750), Some(3 << 20));
+        assert_eq!(limit_if_batches_take(300), Some(6 << 20));
     }
 
     #[test]

@@ -231,9 +231,10 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let durable = self.window.durable();
         self.wal.set_durable(durable);
         self.wal.is_acknowledging.send_modify(|it| *it = true);
-        while let Some((_, mut batch)) = self.in_flight.pop_front_if(|(_, it)| it.number < durable)
+        while let Some((cut_at, mut batch)) =
+            self.in_flight.pop_front_if(|(_, it)| it.number < durable)
         {
-            self.lag_limit.note_durable(host.now(), batch.entry_bytes);
+            self.lag_limit.note_durable(host.now(), cut_at, batch.entry_bytes);
             if batch.number < object.slot {
                 host.note(Event::BatchCarried);
             }
