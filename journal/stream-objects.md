@@ -36,4 +36,5 @@ Creating 40 million streams of one record (`bench idle`) gave an amplification o
 for a GB; one stream of 1 GB (`bench replay`) gave 0.61 and 87.
 
 Small objects are joined once a stream has eight. Joining each to the last, as a binary counter does,
-would rewrite a byte six times on the way from 256 KiB to 16 MiB; this way it is about twice.
+would rewrite a byte six times on the way from 256 KiB to 16 MiB; this way it is about twice. Since
+[large records](large-records.md), only objects under 1 MiB are joined, so it is about once.
