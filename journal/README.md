@@ -15,6 +15,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Liveness](liveness.md): silence only starts a probe, on a thread that serves no client, so a busy node is not sealed.
 - [Many nodes at once](many-nodes-at-once.md): each node takes only its share of the recoveries. On busy machines this still misses.
 - [Sending a change again](sending-again.md): a relay may repeat a change unless the stream's name has been deleted since.
+- [Writers follow the load](writers.md): only as many nodes own shards as the load needs, and the others stand by.
 - [Placement](placement.md): shards move and split by a pure function of the cluster map and the heartbeats.
 
 ## Streams and their storage

@@ -1,0 +1,54 @@
+# Writers follow the load
+
+## The problem
+
+Eighty nodes carried the target load with 4,100 PUTs a second, which is $53,000 a month for data that costs $690 to keep. A WAL
+costs the same however little it holds, so the bill is the number of nodes that write one. And each node had 79 thin links, on
+which nearly every call was a packet of its own.
+
+## Two designs
+
+FIGURES
+
+## What a writer is
+
+**Nothing marks a writer but its shards.** We first sketched a set of writers in the cluster map, with a command to change it. But
+every use of it needed a fallback for when the set is stale, and that fallback was enough by itself: take the nodes with the most
+shards from each zone in turn. The choice then stays put while shards move to carry it out. Only the number lives in the coordinator,
+and a new coordinator counts the owners.
+
+**The number follows requests, not CPU.** A writer's CPU includes its share of relaying, which no move relieves, and on shared
+machines it says as much about the neighbours. But requests can understate the work, and under backpressure they stop rising just when
+more writers are needed. So ten seconds of backlog on over a third of the writers adds half as many again, for an hour.
+
+## What we got wrong
+
+| First version | What showed it | Now |
+|---|---|---|
+| A standby among four busy nodes | Two of 70 seeds of the peak suite recovered late. | Once the load needs half of the nodes, all write. None of 140 failed. |
+| The demand was read while shards split, when their halves have no load yet | A test's count stuck at 5 of 7. | Such samples are skipped. |
+| Writers were removed only if no half-second sample in two minutes needed them | On 80 machines samples ranged from 305,000 to 364,000 a second. 13 writers stayed for good, at $8,900. | Removal goes by the average. |
+| 16,000 requests a second for each thread | The target load is 317,000 requests, not 250,000: long-polls ask the owner too. Writers used 0.7 to 1.0 of their two cores. | 20,000 |
+| A failed writer's shards went to the other writers, which have links and only a few streams each to load | In the simulation of a lost zone, survivors took half as much again while twenty nodes stood idle. Requests were slow for up to 13 s. | They go to standbys, twice as many as there were writers. Of 12 seeds, none was slow after 6.6 s. |
+
+The simulation's writers take 160 requests a second. At 200, which is the real default scaled down as its cores are, they are
+saturated, and three seeds of ten had one stray request of over 2 s. Owning is a larger part of a request's cost there than on real nodes.
+
+    cargo run --profile sim -p freshet-sim -- --suite mass --seeds 24
+
+## A hole in the design: who is to blame for a partition
+
+Of two living nodes that cannot reach each other, the one in more such pairs was sealed. That assumes that all have the same links.
+With standbys, a healthy writer is in 27 broken pairs when a zone is cut off, and each standby of that zone in six. So the healthy writers
+would have been sealed. A writer is now blamed against a standby only if it has lost a majority, and every node keeps a link to every
+writer so that this majority exists when idle. A rule by each node's *fraction* of broken links fails when all writers are on the small side.
+
+The same rule covers an older fault. After a cut of 27 nodes had healed, they rejoined with complaints that were 20 s old, and got five or
+six healthy owners [sealed](many-nodes-at-once.md#on-separate-machines-it-got-worse).
+
+## The price
+
+- One failure touches a ninth of the streams, and not an eightieth.
+- A writer's WAL fills its memory nine times as fast while the database is down.
+- Only the writers' caches hold heads and blocks.
+- A failed writer's shards move twice.
