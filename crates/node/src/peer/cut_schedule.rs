@@ -19,7 +19,7 @@ pub(crate) struct CutSchedule {
     pub seed: u32,
 }
 
-/// A [`CutSchedule`] on its way to another node, which has another clock.
+/// A `CutSchedule` on its way to another node, which has another clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CutForecast {
     next_cut_in: Duration,
