@@ -33,9 +33,34 @@ The second set of columns is of 16 nodes at 16,000 appends/s, in two groups of f
 | 3. Two packets | 7,828 | 100.2 | 13,335 | 109.1 | 146 |
 | 4. One, then no waiting | 7,540 | 101.2 | 12,864 | 107.5 | 147 |
 
-The second saves the most, and costs 4 ms. The fourth costs no latency that we could measure, and was kept. On a paused clock, where
-nothing is noisy, it sends 1,000 appends at 333 a second in 285 to 298 packets instead of 1,015. An acknowledgement takes
+The second saves the most, and costs 4 ms. The fourth was kept. On a paused clock, where
+nothing is noisy, it sends 1,000 appends at 333 a second in 328 to 346 packets instead of 1,015. An acknowledgement takes
 10.4 to 10.8 ms on average with it, and 10.5 to 10.7 without (`crates/node/tests/cluster/packets.rs`).
+
+## On a quieter machine
+
+We had thought that the fourth option cost no latency. It cost 3 to 4 ms at p99. Eight nodes, three of them with weight, at 8,000 appends/s
+and 9,600 tailers, side by side with `59e74b5`, at load averages of 30 to 55. Each cell is before → after.
+
+| | Packets/s | CPU, µs | Delivery p50, ms | p99 |
+|---|---|---|---|---|
+| PUTs of 80 ms, three runs | 9,104 → 5,915 on average | 222 → 194, 232 → 207, 270 → 230 | 0.8 to 1.1 more | 121 → 124, 114 → 118, 109 → 114 |
+| The usual store | 8,364 → 4,440 | 238 → 188 | 87 → 88 | 147 → 151 |
+| The same with `--sse-percent 100` | 6,649 → 2,925 | 201 → 152 | 88 → 89 | 150 → 153 |
+| PUTs of 10 ms, every 5 ms | 12,488 → 11,990 | 353 → 345 | 20 → 21 | 35 → 38 |
+
+One cause was that the owner's timer fires about a millisecond late. Appends used to catch the cut in that time, and now waited for the next.
+In the one quiet run of four variants on six nodes, p99 was 110.3 ms without gathering and 114.3 with it. It was 111.9 if appends went at once
+until 1.5 ms past the cut, and 110.0 if the early packet also went 2 ms earlier, for 3% and 11% more packets. They now go at once until 1 ms
+past the cut. With that, and the usual store, at load averages of 64 to 98:
+
+| | Packets/s | CPU, µs | Delivery p50, ms | p99 |
+|---|---|---|---|---|
+| The three runs in which the load generator's p99 lag was at most 11 ms | 6,391 → 4,003, 7,307 → 4,599, 7,198 → 4,666 | 153 → 139, 196 → 174, 198 → 178 | 1.3 to 2.1 more | 161 → 164, 159 → 158, 165 → 165 |
+| The five in which it was 26 to 87 ms | | 160 → 148, 119 → 103, 111 → 112, 142 → 128, 128 → 126 | | **218 → 254, 290 → 603, 315 → 484, 215 → 376, 234 → 261** |
+
+The last row is **not explained**. The load averages were up to 360, and in each pair the new binary's generator lagged more. That binary has
+other changes too. When one binary ran with and without gathering on a starved machine, p99 was 183 to 210 ms with it, and 204 without.
 
 ## How a relay knows the time of a cut
 
@@ -53,4 +78,5 @@ which sent a packet with little in it. And a link no longer sets a timer after e
   long-poll. With `--sse-percent 100`, side by side, packets fell from 7,351 to 4,459, and from 6,705 to 4,728.
 - **A starved machine.** Once pings take most of an interval, nothing is gathered. At load averages of 80 to 95, side by side,
   packets fell by only 13 and 17%, CPU not at all, and delivery p99 was 211 and 218 ms against 185 and 207.
+- **Short intervals.** At 5 ms a link of 333 appends a second has fewer than two for each cut, so there is little to gather.
 - **A cold stream.** Its append needs a GET before it can join a batch, and on a busy link that GET begins up to 20 ms later.

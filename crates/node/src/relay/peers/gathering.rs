@@ -55,7 +55,8 @@ impl GatheringTimer {
             if until_cut > lead {
                 return Some((until_cut - lead).min(MAX_GATHERING_DELAY));
             }
-            if until_cut > round_trip / 2 {
+            // The owner's timer fires late too, so an append can catch a cut that is already due.
+            if now + round_trip / 2 < schedule.next_cut + TIMER_RESOLUTION {
                 return None;
             }
             schedule.advance();
@@ -88,6 +89,12 @@ mod tests {
         assert_eq!(delay(0), Some(Duration::from_millis(7)));
         assert_eq!(delay(4), Some(Duration::from_millis(3)));
         assert_eq!(delay(12), None);
+    }
+
+    #[test]
+    fn an_append_that_may_just_catch_the_cut_does_not_wait_for_the_next() {
+        assert_eq!(timer(0).delay(at(999), at(1000)), None);
+        assert!(timer(0).delay(at(999), at(1001)).is_some());
     }
 
     #[test]
