@@ -3,6 +3,8 @@
 //!
 //! These types are stored and sent as they are. `docs/formats.md` says how to change them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -17,6 +19,7 @@ use crate::{Seq, Timestamp};
 #[serde(try_from = "Bytes")]
 pub struct Bodies {
     count: u32,
+    record_bytes: u32,
     packed: Bytes,
 }
 
@@ -59,13 +62,17 @@ impl Bodies {
             codec::encode(&(NO_FLAGS, body.len()), &mut packed);
             packed.extend_from_slice(body);
         }
-        let count = u32::try_from(bodies.len())
-            .map_err(|_| RecordTooLarge { limit_bytes: Self::MAX_APPEND_BYTES })?;
-        Ok(Self { count, packed: packed.into() })
+        let too_large = |_| RecordTooLarge { limit_bytes: Self::MAX_APPEND_BYTES };
+        Self::try_from(Bytes::from(packed)).map_err(too_large)
     }
 
     pub fn count(&self) -> u64 {
         self.count.into()
+    }
+
+    /// The size of the records together, without their framing.
+    pub fn record_bytes(&self) -> usize {
+        self.record_bytes as usize
     }
 
     pub fn is_empty(&self) -> bool {
@@ -79,44 +86,72 @@ impl Bodies {
 
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let mut rest = &self.packed[..];
-        std::iter::from_fn(move || take_body(&mut rest).ok())
+        std::iter::from_fn(move || take_body(&mut rest))
     }
 
-    /// Keeps only the first `count` records.
-    fn take(self, count: u64) -> Self {
-        let rest = self.clone().skip(count);
-        let packed = self.packed.slice(..self.packed.len() - rest.packed.len());
-        Self { count: self.count - rest.count, packed }
+    /// Where the body of a record lies in the packed form, given the offset at which the record
+    /// begins. The first begins at 0, and each other where the one before it ends.
+    #[inline]
+    pub fn record_at(&self, offset: usize) -> Option<Range<usize>> {
+        let mut rest = self.packed.get(offset..)?;
+        let body = take_body(&mut rest)?;
+        let end = self.packed.len() - rest.len();
+        Some(end - body.len()..end)
     }
 
-    /// Drops the first `count` records.
-    fn skip(self, count: u64) -> Self {
-        let count = count.min(self.count()) as u32;
-        let mut rest = &self.packed[..];
-        for _ in 0..count {
-            take_body(&mut rest).expect("bodies are checked when they are made");
-        }
-        Self { count: self.count - count, packed: self.packed.slice_ref(rest) }
+    /// The same records in an allocation of their own, so that they keep no larger one alive.
+    pub fn copied(&self) -> Self {
+        Self { packed: Bytes::copy_from_slice(&self.packed), ..*self }
+    }
+
+    /// A copy of the records at these positions. A slice would keep the others in memory too,
+    /// where nothing accounts for them.
+    fn part(&self, records: Range<u64>) -> Self {
+        let offset_after = |offset, count| {
+            (0..count).fold(offset, |offset, _| self.record_at(offset).map_or(offset, |it| it.end))
+        };
+        let start = offset_after(0, records.start);
+        let end = offset_after(start, records.end - records.start);
+        let packed = Bytes::copy_from_slice(&self.packed[start..end]);
+        packed.try_into().expect("bodies are checked when they are made")
     }
 }
 
-fn take_body<'a>(packed: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
-    match codec::take(packed)? {
-        (NO_FLAGS, body) => Ok(body),
-        _ => Err(DecodeError::Malformed),
-    }
+/// Steps past the first record and returns its body, unless there is none or it is malformed.
+#[inline]
+fn take_body<'a>(packed: &mut &'a [u8]) -> Option<&'a [u8]> {
+    // A replay walks every record, so the lengths of small ones are decoded inline.
+    let (length, rest) = match **packed {
+        [NO_FLAGS, low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+        [NO_FLAGS, low, high @ ..0x80, ref rest @ ..] => {
+            (usize::from(low & 0x7f) | usize::from(high) << 7, rest)
+        }
+        [NO_FLAGS, ref rest @ ..] => {
+            let mut rest = rest;
+            (codec::take(&mut rest).ok()?, rest)
+        }
+        _ => return None,
+    };
+    let body;
+    (body, *packed) = rest.split_at_checked(length)?;
+    Some(body)
 }
 
 impl TryFrom<Bytes> for Bodies {
     type Error = DecodeError;
 
+    #[inline]
     fn try_from(packed: Bytes) -> Result<Self, DecodeError> {
-        let (mut rest, mut count) = (&packed[..], 0u32);
+        // Both counts are then small enough too.
+        u32::try_from(packed.len()).map_err(|_| DecodeError::Malformed)?;
+        let mut rest = &packed[..];
+        let mut count = 0;
+        let mut record_bytes = 0;
         while !rest.is_empty() {
-            take_body(&mut rest)?;
-            count = count.checked_add(1).ok_or(DecodeError::Malformed)?;
+            record_bytes += take_body(&mut rest).ok_or(DecodeError::Malformed)?.len() as u32;
+            count += 1;
         }
-        Ok(Self { count, packed })
+        Ok(Self { count, record_bytes, packed })
     }
 }
 
@@ -152,7 +187,7 @@ impl Span {
         (from < self.end()).then(|| Self {
             first: from,
             timestamp: self.timestamp,
-            bodies: self.bodies.skip(from - self.first),
+            bodies: self.bodies.part(from - self.first..self.bodies.count()),
         })
     }
 
@@ -161,7 +196,7 @@ impl Span {
         if end >= self.end() {
             return (!self.bodies.is_empty()).then_some(self);
         }
-        (end > self.first).then(|| Self { bodies: self.bodies.take(end - self.first), ..self })
+        (end > self.first).then(|| Self { bodies: self.bodies.part(0..end - self.first), ..self })
     }
 }
 
@@ -184,6 +219,24 @@ mod tests {
             let found: Vec<_> = rest.iter().flat_map(|span| span.bodies.iter()).collect();
             prop_assert_eq!(found, bodies.iter().skip(skip).collect::<Vec<_>>());
         }
+    }
+
+    #[test]
+    fn lengths_of_every_width_are_read_as_the_codec_wrote_them() {
+        let sizes = [0, 0x7f, 0x80, 0x3fff, 0x4000, 0x20_0000];
+        let bodies = Bodies::new(&sizes.map(|size| vec![0; size])).unwrap();
+        assert_eq!(Vec::from_iter(bodies.iter().map(<[u8]>::len)), sizes);
+        assert_eq!(bodies.record_bytes(), sizes.iter().sum::<usize>());
+        let cut_short = bodies.packed.slice(..bodies.packed.len() - 1);
+        assert_eq!(Bodies::try_from(cut_short), Err(DecodeError::Malformed));
+    }
+
+    #[test]
+    fn a_part_of_a_span_keeps_none_of_the_rest_in_memory() {
+        let bodies = Bodies::new(&["one", "two", "three"]).unwrap();
+        let span = Span { first: Seq(0), timestamp: Timestamp(1), bodies };
+        let _parts = [span.clone().starting_at(Seq(1)), span.clone().ending_at(Seq(1))];
+        assert!(span.bodies.packed.is_unique());
     }
 
     #[test]

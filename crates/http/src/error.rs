@@ -121,7 +121,7 @@ impl IntoResponse for ApiError {
     fn into_response(self) -> axum::response::Response {
         Response::<ResponseBody>::from(ResponseBuilder::from(self)).map(|content| match content {
             ResponseBody::Full(words) => words.into(),
-            ResponseBody::Streaming(_) => unreachable!("an error has a body of one line"),
+            _ => unreachable!("an error has a body of one line"),
         })
     }
 }

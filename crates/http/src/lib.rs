@@ -16,6 +16,7 @@ mod batch;
 mod compression;
 mod error;
 mod header;
+mod joined_records;
 mod notation;
 mod offset;
 mod openapi;

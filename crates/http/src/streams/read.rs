@@ -11,6 +11,7 @@ use http::header::{CACHE_CONTROL, ETAG, IF_NONE_MATCH};
 use http::request::Parts;
 use tokio::time::Instant;
 
+use super::format::ReadFormat;
 use super::query::{LiveMode, NOW, ReadQuery};
 use super::sse::EventId;
 use super::{cursor, sse};
@@ -18,7 +19,8 @@ use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
 use crate::header::*;
-use crate::response::ResponseBuilder;
+use crate::joined_records::JoinedRecords;
+use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::LONG_POLL_TIMEOUT;
 use crate::transport::RequestContext;
 
@@ -157,6 +159,9 @@ impl ReadRequest {
             .content_type(format.content_type(&chunk))
             .number(FRESHET_FIRST_SEQ, chunk.start.0)
             .number(FRESHET_RECORD_COUNT, chunk.end() - chunk.start);
+        if format == ReadFormat::Plain && !compresses && size >= JoinedRecords::MIN_BYTES {
+            return Ok(response.content(ResponseBody::Records(JoinedRecords::new(chunk).into())));
+        }
         let body = format.body(&chunk);
         drop(chunk);
         // Boxed, so that a reader who waits does not carry room for this.

@@ -2,6 +2,7 @@
 //! written to the socket.
 
 use std::convert::Infallible;
+use std::io::IoSlice;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::priority::SMALL_BODY_BYTES;
 use super::{EvictableMemory, RequestContext};
+use crate::joined_records::JoinedRecords;
 use crate::response::ResponseBody;
 
 /// A response body that charges each of its chunks to the request's tenant.
@@ -29,7 +31,7 @@ pub struct MeteredBody {
 
 impl MeteredBody {
     pub(super) fn new(content: ResponseBody, context: Arc<RequestContext>) -> Self {
-        if matches!(content, ResponseBody::Full(_)) {
+        if !matches!(content, ResponseBody::Streaming(_)) {
             context.end_tails();
         }
         Self { content, context: Some(context), written: None }
@@ -46,9 +48,14 @@ impl MeteredBody {
 
     /// The next chunk, or `None` at the end of the body.
     pub(super) fn poll_chunk(&mut self, task_context: &mut Context<'_>) -> Poll<Option<BodyChunk>> {
-        let next = match &mut self.content {
-            ResponseBody::Full(bytes) => (!bytes.is_empty()).then(|| std::mem::take(bytes)),
-            ResponseBody::Streaming(frames) => ready!(frames.poll_next_unpin(task_context)),
+        let next = match std::mem::take(&mut self.content) {
+            ResponseBody::Full(bytes) => (!bytes.is_empty()).then_some(ChunkBytes::Ready(bytes)),
+            ResponseBody::Records(records) => Some(ChunkBytes::Records(records)),
+            ResponseBody::Streaming(mut frames) => {
+                let frame = frames.poll_next_unpin(task_context);
+                self.content = ResponseBody::Streaming(frames);
+                ready!(frame).map(ChunkBytes::Ready)
+            }
         };
         let Some(context) = self.context.clone() else { return Poll::Ready(None) };
         if let Some(bytes) = next {
@@ -64,15 +71,15 @@ impl MeteredBody {
     }
 
     /// Wraps the next piece of the body, and charges it to the tenant.
-    fn meter(&mut self, bytes: Bytes, context: Arc<RequestContext>) -> BodyChunk {
+    fn meter(&mut self, bytes: ChunkBytes, context: Arc<RequestContext>) -> BodyChunk {
         context.connection().note_use();
         let is_prepaid_in_use = context.has_prepaid_chunk.load(Relaxed);
-        let memory = context.hold_response(bytes.len(), !is_prepaid_in_use);
+        let memory = context.hold_response(bytes.memory_bytes(), !is_prepaid_in_use);
         if memory.is_none() {
             context.has_prepaid_chunk.store(true, Relaxed);
         }
         let mut _on_written = None;
-        if context.is_multiplexed() && bytes.len() > SMALL_BODY_BYTES {
+        if context.is_multiplexed() && bytes.memory_bytes() > SMALL_BODY_BYTES {
             let (sender, receiver) = oneshot::channel();
             _on_written = Some(sender);
             self.written = Some(receiver);
@@ -99,6 +106,7 @@ impl Body for MeteredBody {
     fn size_hint(&self) -> SizeHint {
         match &self.content {
             ResponseBody::Full(bytes) => SizeHint::with_exact(bytes.len() as u64),
+            ResponseBody::Records(records) => SizeHint::with_exact(records.remaining() as u64),
             ResponseBody::Streaming(_) => SizeHint::default(),
         }
     }
@@ -106,7 +114,7 @@ impl Body for MeteredBody {
 
 /// A piece of a response body. It is accounted for until it has been written and is dropped.
 pub struct BodyChunk {
-    bytes: Bytes,
+    bytes: ChunkBytes,
     /// `None` for a small chunk that the request's own memory covers. A request has one such chunk
     /// at a time.
     memory: Option<Arc<EvictableMemory>>,
@@ -114,17 +122,45 @@ pub struct BodyChunk {
     _on_written: Option<oneshot::Sender<Infallible>>,
 }
 
+enum ChunkBytes {
+    Ready(Bytes),
+    Records(Box<JoinedRecords>),
+}
+
+impl ChunkBytes {
+    fn memory_bytes(&self) -> usize {
+        match self {
+            Self::Ready(bytes) => bytes.len(),
+            Self::Records(records) => records.memory_bytes(),
+        }
+    }
+
+    fn as_buf(&self) -> &dyn Buf {
+        match self {
+            Self::Ready(bytes) => bytes,
+            Self::Records(records) => records,
+        }
+    }
+}
+
 impl Buf for BodyChunk {
     fn remaining(&self) -> usize {
-        self.bytes.len()
+        self.bytes.as_buf().remaining()
     }
 
     fn chunk(&self) -> &[u8] {
-        &self.bytes
+        self.bytes.as_buf().chunk()
+    }
+
+    fn chunks_vectored<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
+        self.bytes.as_buf().chunks_vectored(slices)
     }
 
     fn advance(&mut self, count: usize) {
-        self.bytes.advance(count);
+        match &mut self.bytes {
+            ChunkBytes::Ready(bytes) => bytes.advance(count),
+            ChunkBytes::Records(records) => records.advance(count),
+        }
         self.memory.iter().for_each(|memory| memory.note_progress(count));
     }
 }

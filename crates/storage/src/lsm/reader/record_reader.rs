@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freshet_admission::{Flow, Tenant};
 use freshet_core::{NameHash, Seq, Span, StreamId, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
@@ -67,12 +68,25 @@ impl<'a> RecordReader<'a> {
 
         let mut spans = Vec::new();
         for ((_, extent), block) in now.iter().zip(try_join_all(fetches).await?) {
-            let wanted =
-                |span: &Span| span.timestamp >= self.since && span.first < self.records.end;
-            let found = decode_spans(extent, &block)?.into_iter().filter(wanted);
-            spans.extend(found.filter_map(|span| span.starting_at(self.records.start)));
+            spans.append(&mut self.wanted_spans(extent, &block)?);
         }
         Ok(spans)
+    }
+
+    /// The wanted spans of an extent. Whoever holds them is charged only for their own size, so
+    /// they share the block's memory only if they are nearly all of it.
+    fn wanted_spans(&self, extent: &Extent, block: &Bytes) -> Result<Vec<Span>, ReadError> {
+        let spans = decode_spans(extent, block)?;
+        let wants_all = self.records.start <= extent.records.start
+            && extent.records.end <= self.records.end
+            && spans.first().is_some_and(|span| span.timestamp >= self.since);
+        if wants_all && extent.bytes() >= block.len() / 8 * 7 {
+            return Ok(spans);
+        }
+        let is_wanted = |span: &Span| span.timestamp >= self.since && span.first < self.records.end;
+        let wanted = spans.into_iter().filter(is_wanted);
+        let wanted = wanted.filter_map(|span| span.starting_at(self.records.start));
+        Ok(wanted.map(|span| Span { bodies: span.bodies.copied(), ..span }).collect())
     }
 
     /// Waits until there is memory for the blocks at `addresses`, which hold the `extents`. A read
