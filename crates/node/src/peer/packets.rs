@@ -22,16 +22,16 @@ const MIN_READ_BYTES: usize = 16 << 10;
 /// must not starve the WAL writer, nor the link's own writing, which shares the reader's task.
 const YIELD_AFTER_BYTES: usize = 128 << 10;
 
-/// Encodes a packet. `is_last` says whether `slice` ends its bulk message, and `messages` appends
-/// the whole messages.
+/// Encodes a packet. `bytes_left` is how much of its bulk message follows `slice`, and `messages`
+/// appends the whole messages.
 pub(super) fn encode_packet(
     packet: &mut Vec<u8>,
     slice: &Bytes,
-    is_last: bool,
+    bytes_left: usize,
     messages: impl FnOnce(&mut Vec<u8>),
 ) {
     frame::write(packet, |payload| {
-        codec::encode(&(slice, is_last), payload);
+        codec::encode(&(slice, bytes_left), payload);
         messages(payload);
     });
 }
@@ -62,8 +62,11 @@ pub(crate) async fn read_packets<T: DeserializeOwned>(
         }
         let packet = frame::read(&buffer.split_to(size).freeze()).ok_or_else(malformed)?;
         let mut rest = &packet[..];
-        let (slice, is_last): (&[u8], bool) = codec::take(&mut rest).map_err(|_| malformed())?;
+        let (slice, bytes_left): (&[u8], usize) =
+            codec::take(&mut rest).map_err(|_| malformed())?;
+        bulk.reserve_exact(slice.len() + bytes_left.min(MAX_PACKET_BYTES));
         bulk.extend_from_slice(slice);
+        let is_last = !slice.is_empty() && bytes_left == 0;
         let whole = is_last.then(|| codec::decode(&std::mem::take(&mut bulk)));
         let whole = whole.transpose().map_err(|_| malformed())?;
         on_packet(&mut std::iter::from_fn(|| codec::take(&mut rest).ok()).chain(whole));

@@ -19,15 +19,18 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::packets::{MAX_KEPT_BUFFER_BYTES, MAX_PACKET_BYTES, encode_packet};
-use crate::timing::relay::{LINK_QUANTUM, PACKET_COALESCING_DELAY};
+use crate::timing::relay::{LINK_QUANTUM, PACKET_COALESCING_DELAY, PROMPT_WRITE};
 
 /// A backlog is cut into packets of about this size. A peer acts only on whole packets, so it would
 /// seem silent for as long as one huge packet took to arrive.
 const PACKET_BYTES: usize = 32 << 10;
 /// Gathering ends once this much is waiting. A fuller packet would save next to nothing.
 const GATHERED_BYTES: usize = 8 << 10;
-/// The most of a bulk message that goes into one packet.
+/// The most of a bulk message that goes into one packet, unless the link has proved to be fast.
 const SLICE_BYTES: usize = 16 << 10;
+/// While the link takes each slice at once, the next is twice as large, up to this size. Each
+/// packet costs a system call and a wake-up at both ends.
+const MAX_SLICE_BYTES: usize = 128 << 10;
 /// The largest answer to a read, in units of [`LINK_QUANTUM`]. On a slow link, a few whole chunks
 /// would otherwise keep the reads behind them waiting past their deadline.
 const QUANTA_PER_READ: usize = 4;
@@ -124,12 +127,14 @@ impl SendBufferState {
         self.memory.iter_mut().for_each(|memory| memory.resize(bytes));
     }
 
-    /// Takes the next slice of a bulk message, and says whether it ends its message.
-    fn take_slice(&mut self) -> (Bytes, bool) {
-        let Some((message, _)) = self.bulk.front_mut() else { return (Bytes::new(), false) };
-        let slice = message.split_to(message.len().min(SLICE_BYTES));
+    /// Takes the next slice of a bulk message, and says how many bytes of that message are left.
+    fn take_slice(&mut self, max_bytes: usize) -> (Bytes, usize) {
+        let Some((message, _)) = self.bulk.front_mut() else { return (Bytes::new(), 0) };
+        let slice = message.split_to(message.len().min(max_bytes));
+        let bytes_left = message.len();
         self.bulk_bytes -= slice.len();
-        (slice, self.bulk.pop_front_if(|(rest, _)| rest.is_empty()).is_some())
+        self.bulk.pop_front_if(|(rest, _)| rest.is_empty());
+        (slice, bytes_left)
     }
 }
 
@@ -158,7 +163,8 @@ impl SendBuffer {
 
     /// Sends a message that later ones may overtake, if it is longer than a slice.
     pub fn send_bulk(&self, message: &impl Serialize, memory: Option<MemoryPermit>) {
-        let mut bytes = Vec::new();
+        // The memory is about the message's size. A buffer that grew to it would be copied as it grew.
+        let mut bytes = Vec::with_capacity(memory.as_ref().map_or(0, MemoryPermit::bytes));
         codec::encode(message, &mut bytes);
         self.fill(|state| {
             if bytes.len() <= SLICE_BYTES {
@@ -234,6 +240,7 @@ impl SendBuffer {
         let mut messages = Vec::new();
         let mut packet = Vec::new();
         let mut last_write = Instant::default();
+        let mut slice_bytes = SLICE_BYTES;
         loop {
             self.until(Urgency::Gathering).await;
             self.until_or(Urgency::Urgent, gather(last_write)).await;
@@ -241,24 +248,30 @@ impl SendBuffer {
             if !coalescing.is_zero() {
                 self.until_or(Urgency::Backlogged, async { host.sleep(coalescing).await }).await;
             }
-            let (slice, is_last) = {
+            let (slice, bytes_left) = {
                 let mut state = self.state.lock();
                 if state.closed {
                     return Ok(());
                 }
                 state.take_messages(&mut messages);
                 state.update_memory();
-                state.take_slice()
+                state.take_slice(slice_bytes)
             };
-            encode_packet(&mut packet, &slice, is_last, |payload| {
+            encode_packet(&mut packet, &slice, bytes_left, |payload| {
                 payload.extend_from_slice(&messages);
                 trailer(payload);
             });
             last_write = host.now();
             writer.write_all(&packet).await?;
             writer.flush().await?;
+            let took = host.now() - last_write;
+            if took > PROMPT_WRITE {
+                slice_bytes = SLICE_BYTES;
+            } else if slice.len() == slice_bytes {
+                slice_bytes = MAX_SLICE_BYTES.min(2 * slice_bytes);
+            }
             if packet.len() >= MIN_MEASURED_BYTES {
-                let packets = LINK_QUANTUM.div_duration_f32(host.now() - last_write);
+                let packets = LINK_QUANTUM.div_duration_f32(took);
                 self.state.lock().quantum_bytes = Some((packet.len() as f32 * packets) as usize);
             }
             for buffer in [&mut messages, &mut packet] {

@@ -107,6 +107,8 @@ pub(crate) const PACKET_COALESCING_DELAY: Duration = Duration::from_micros(500);
 pub(crate) const MAX_GATHERING_DELAY: Duration = Duration::from_millis(20);
 /// How late a timer may fire on an idle machine.
 pub(crate) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// A packet that takes longer than this to write has had to wait for the link.
+pub(crate) const PROMPT_WRITE: Duration = Duration::from_millis(1);
 /// How long one message that is not sent as bulk should hold up the messages behind it.
 pub(crate) const LINK_QUANTUM: Duration = Duration::from_millis(100);
 
