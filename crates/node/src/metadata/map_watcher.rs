@@ -14,7 +14,9 @@ use tokio::sync::Notify;
 
 use super::retry::retry_until_answered;
 use crate::fatal::{Fatal, FatalSignal};
-use crate::timing::control::{SLOW_MAP_QUERY, idle_map_query_interval, map_query_interval};
+use crate::timing::control::{
+    SLOW_MAP_QUERY, hurried_map_query_interval, idle_map_query_interval, map_query_interval,
+};
 use crate::wait::until;
 
 pub(crate) struct MapWatcher {
@@ -26,6 +28,7 @@ pub(crate) struct MapWatcher {
     generation: watch::Sender<Generation>,
     queries: watch::Sender<MapQueries>,
     refresh_wanted: Notify,
+    hurry_wanted: Notify,
 }
 
 /// The progress of the queries, which are numbered from 1.
@@ -49,6 +52,7 @@ impl MapWatcher {
             generation: watch::Sender::default(),
             queries: watch::Sender::default(),
             refresh_wanted: Notify::new(),
+            hurry_wanted: Notify::new(),
         }
     }
 
@@ -76,6 +80,12 @@ impl MapWatcher {
     /// Asks for a query as soon as the [interval](Self::query_interval) allows.
     pub fn refresh_soon(&self) {
         self.refresh_wanted.notify_one();
+    }
+
+    /// Shortens the present [interval](Self::query_interval), or else the next, as far as the
+    /// cluster's limit on queries allows.
+    pub fn hurry(&self) {
+        self.hurry_wanted.notify_one();
     }
 
     /// Waits for the map to reach `position`, which the caller knows the command log to have
@@ -126,18 +136,34 @@ impl MapWatcher {
         })
     }
 
-    /// The least time between two queries.
+    /// The least time between two queries, unless the second is [hurried](Self::hurry).
     pub fn query_interval(&self) -> Duration {
         map_query_interval(self.peek(|map| map.members.len()))
     }
 
     pub async fn run_forever(&self) -> ! {
         loop {
+            let began = self.host.now();
             let interval = self.host.sleep(self.query_interval());
             self.catch_up().await;
-            interval.await;
+            tokio::select! {
+                biased;
+                () = interval => {}
+                () = self.wait_hurried_interval(began) => {}
+            }
             let idle_interval = idle_map_query_interval(self.query_interval());
             self.host.timeout(idle_interval, self.refresh_wanted.notified()).await;
+        }
+    }
+
+    /// Waits until somebody is in a hurry, and the shorter interval has passed since `began`.
+    async fn wait_hurried_interval(&self, began: Instant) {
+        self.hurry_wanted.notified().await;
+        let interval = hurried_map_query_interval(self.peek(|map| map.members.len()));
+        let left = (began + interval) - self.host.now();
+        // Even a sleep of no length lasts until the timer's next tick.
+        if !left.is_zero() {
+            self.host.sleep(left).await;
         }
     }
 

@@ -23,10 +23,16 @@ pub const MAP_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(4);
 /// WAL is the quicker way to confirm ownership.
 pub const SLOW_MAP_QUERY: Duration = Duration::from_millis(100);
 
-/// The least time between one node's queries of the command log. It holds the whole cluster to
-/// 10,000 queries a second, and one node to 250.
+/// The least time between one node's queries of the command log when a large answer waits for the
+/// next. It holds the whole cluster to 10,000 queries a second.
+pub const fn hurried_map_query_interval(nodes: usize) -> Duration {
+    Duration::from_micros(100).saturating_mul(nodes as u32)
+}
+
+/// The least time between them otherwise. It also holds one node to 250 a second, so that many
+/// small reads share the cost of each.
 pub const fn map_query_interval(nodes: usize) -> Duration {
-    longer(Duration::from_micros(100).saturating_mul(nodes as u32), Duration::from_millis(4))
+    longer(hurried_map_query_interval(nodes), Duration::from_millis(4))
 }
 
 /// The time between queries of the command log when nothing asks for one. It bounds how long a

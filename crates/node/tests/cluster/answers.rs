@@ -133,3 +133,20 @@ async fn a_batch_from_before_a_request_confirms_nothing_however_late_it_is_heard
     assert_eq!(deletion.await, Ok(Answer::Deleted));
     assert_eq!(inspection.await, Err(Refusal::Unavailable));
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_answers_hurry_the_ownership_check_and_small_ones_share_it() {
+    let rig = Rig::new();
+    let node = rig.start(1).await.remove(0);
+    let time_twenty_reads = async |stream, record_bytes| {
+        create(&node, &name(stream)).await;
+        append(&node, &name(stream), 0, &"x".repeat(record_bytes)).await;
+        let began = rig.host.now();
+        for _ in 0..20 {
+            read_all(&node, &name(stream)).await.unwrap();
+        }
+        rig.host.now() - began
+    };
+    assert!(time_twenty_reads(0, 1 << 20).await < Duration::from_millis(40));
+    assert!(time_twenty_reads(1, 100).await > Duration::from_millis(60));
+}

@@ -20,6 +20,10 @@ use crate::owner::wal::{OpenBatch, WalBuffer};
 use crate::peer::Caller;
 use crate::peer::wire::{CallKey, PeerResponse};
 
+/// An answer of this size is worth a check of its own. A replay would otherwise get only one chunk
+/// in each interval between checks.
+const LARGE_ANSWER_BYTES: usize = 1 << 20;
+
 pub(crate) struct ReadBarrier {
     context: Arc<NodeContext>,
     epoch: NodeEpoch,
@@ -42,6 +46,8 @@ impl ReadBarrier {
 
     /// Sends an answer once the next check has passed.
     pub fn send_after_check(&self, responder: Responder, outcome: Outcome) {
+        // The check for earlier answers may have to pass before this one's can begin.
+        self.hurry_if_large(&responder);
         let mut answers = self.answers.lock();
         answers.push((responder, outcome));
         if answers.len() == 1 {
@@ -77,11 +83,18 @@ impl ReadBarrier {
         }
     }
 
+    fn hurry_if_large(&self, responder: &Responder) {
+        if responder.memory.as_ref().is_some_and(|memory| memory.bytes() >= LARGE_ANSWER_BYTES) {
+            self.context.map_watcher.hurry();
+        }
+    }
+
     /// Runs checks until one shows that the epoch is sealed.
     pub async fn run(self: Arc<Self>) {
         loop {
             self.added.notified().await;
             let answers = std::mem::take(&mut *self.answers.lock());
+            answers.iter().for_each(|(responder, _)| self.hurry_if_large(responder));
             match self.context.map_watcher.current().await {
                 Some(map) if map.is_live(self.epoch) => {
                     answers.into_iter().for_each(|(responder, outcome)| responder.send(outcome));
