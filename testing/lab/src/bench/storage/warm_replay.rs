@@ -53,13 +53,13 @@ pub async fn run(options: WarmReplayOptions) -> Result<()> {
             for is_json in [false, true] {
                 let stream = KnownStream::new(rig.seed, is_json, record_size, size)?;
                 stream.write(&rig.client, append_size.0 as usize).await?;
-                streams.push(Arc::new(stream));
+                let owner = rig.cluster.pin_to_owner(stream.name.as_str()).await?;
+                streams.push((Arc::new(stream), owner));
             }
         }
         rig.settle().await?;
         let replays = Replays { readers, http2, duration };
-        for stream in streams {
-            let owner = rig.cluster.pin_to_owner(stream.name.as_str()).await?;
+        for (stream, owner) in streams {
             replays.measure(rig, &stream, owner, "at_owner").await?;
             replays.measure(rig, &stream, (owner + 1) % rig.nodes, "relayed").await?;
         }
