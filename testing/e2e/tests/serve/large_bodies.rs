@@ -2,10 +2,12 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::expect::Expect;
 use crate::solo::Solo;
-use crate::stream::{Version, numbers};
+use crate::stream::{VERSIONS, Version, numbers};
 
 const LARGEST: usize = 8 << 20;
 
@@ -48,4 +50,26 @@ async fn text_beyond_the_largest_record_becomes_several_under_one_producer_count
     let url = format!("http://{}/v1/batch", node.address());
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
     client.post(url).json(&batch).expect(413).await;
+}
+
+/// A large read gives hyper only the first of its bytes at a time, so nothing may be queued behind it.
+#[tokio::test]
+async fn large_reads_arrive_whole_over_either_version_and_when_pipelined() {
+    let node = Solo::start().await;
+    let sizes = [10, 20_000, 100, 100, 300_000].repeat(4);
+    let records = sizes.into_iter().zip('a'..).map(|(size, it)| it.to_string().repeat(size));
+    let body = Value::from_iter(records).to_string();
+    node.stream("s", Version::Http1).put(&body).expect(201).await;
+    for version in VERSIONS {
+        let response = node.stream("s", version).get("").expect(200).await;
+        assert!(response.text().await.unwrap() == body, "{version:?}");
+    }
+
+    let request = format!("GET /v1/stream/s HTTP/1.1\r\nhost: {}\r\n", node.address());
+    let requests = format!("{request}\r\n").repeat(7) + &request + "connection: close\r\n\r\n";
+    let mut socket = TcpStream::connect(node.address()).await.unwrap();
+    socket.write_all(requests.as_bytes()).await.unwrap();
+    let mut responses = String::new();
+    socket.read_to_string(&mut responses).await.unwrap();
+    assert_eq!(responses.matches(&body).count(), 8);
 }
