@@ -19,7 +19,6 @@ use crate::{Seq, Timestamp};
 #[serde(try_from = "Bytes")]
 pub struct Bodies {
     count: u32,
-    record_bytes: u32,
     packed: Bytes,
 }
 
@@ -62,17 +61,13 @@ impl Bodies {
             codec::encode(&(NO_FLAGS, body.len()), &mut packed);
             packed.extend_from_slice(body);
         }
-        let too_large = |_| RecordTooLarge { limit_bytes: Self::MAX_APPEND_BYTES };
-        Self::try_from(Bytes::from(packed)).map_err(too_large)
+        let count = u32::try_from(bodies.len())
+            .map_err(|_| RecordTooLarge { limit_bytes: Self::MAX_APPEND_BYTES })?;
+        Ok(Self { count, packed: packed.into() })
     }
 
     pub fn count(&self) -> u64 {
         self.count.into()
-    }
-
-    /// The size of the records together, without their framing.
-    pub fn record_bytes(&self) -> usize {
-        self.record_bytes as usize
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,16 +84,6 @@ impl Bodies {
         std::iter::from_fn(move || take_body(&mut rest))
     }
 
-    /// Where the body of a record lies in the packed form, given the offset at which the record
-    /// begins. The first begins at 0, and each other where the one before it ends.
-    #[inline]
-    pub fn record_at(&self, offset: usize) -> Option<Range<usize>> {
-        let mut rest = self.packed.get(offset..)?;
-        let body = take_body(&mut rest)?;
-        let end = self.packed.len() - rest.len();
-        Some(end - body.len()..end)
-    }
-
     /// The same records in an allocation of their own, so that they keep no larger one alive.
     pub fn copied(&self) -> Self {
         Self { packed: Bytes::copy_from_slice(&self.packed), ..*self }
@@ -107,14 +92,18 @@ impl Bodies {
     /// A copy of the records at these positions. A slice would keep the others in memory too,
     /// where nothing accounts for them.
     fn part(&self, records: Range<u64>) -> Self {
-        let offset_after = |offset, count| {
-            (0..count).fold(offset, |offset, _| self.record_at(offset).map_or(offset, |it| it.end))
-        };
-        let start = offset_after(0, records.start);
-        let end = offset_after(start, records.end - records.start);
-        let packed = Bytes::copy_from_slice(&self.packed[start..end]);
-        packed.try_into().expect("bodies are checked when they are made")
+        let from_start = skip_bodies(&self.packed, records.start);
+        let count = records.end - records.start;
+        let length = from_start.len() - skip_bodies(from_start, count).len();
+        Self { count: count as u32, packed: Bytes::copy_from_slice(&from_start[..length]) }
     }
+}
+
+fn skip_bodies(mut packed: &[u8], count: u64) -> &[u8] {
+    for _ in 0..count {
+        take_body(&mut packed).expect("bodies are checked when they are made");
+    }
+    packed
 }
 
 /// Steps past the first record and returns its body, unless there is none or it is malformed.
@@ -142,16 +131,13 @@ impl TryFrom<Bytes> for Bodies {
 
     #[inline]
     fn try_from(packed: Bytes) -> Result<Self, DecodeError> {
-        // Both counts are then small enough too.
-        u32::try_from(packed.len()).map_err(|_| DecodeError::Malformed)?;
         let mut rest = &packed[..];
-        let mut count = 0;
-        let mut record_bytes = 0;
+        let mut count = 0u32;
         while !rest.is_empty() {
-            record_bytes += take_body(&mut rest).ok_or(DecodeError::Malformed)?.len() as u32;
-            count += 1;
+            take_body(&mut rest).ok_or(DecodeError::Malformed)?;
+            count = count.checked_add(1).ok_or(DecodeError::Malformed)?;
         }
-        Ok(Self { count, record_bytes, packed })
+        Ok(Self { count, packed })
     }
 }
 
@@ -226,7 +212,6 @@ mod tests {
         let sizes = [0, 0x7f, 0x80, 0x3fff, 0x4000, 0x20_0000];
         let bodies = Bodies::new(&sizes.map(|size| vec![0; size])).unwrap();
         assert_eq!(Vec::from_iter(bodies.iter().map(<[u8]>::len)), sizes);
-        assert_eq!(bodies.record_bytes(), sizes.iter().sum::<usize>());
         let cut_short = bodies.packed.slice(..bodies.packed.len() - 1);
         assert_eq!(Bodies::try_from(cut_short), Err(DecodeError::Malformed));
     }

@@ -16,7 +16,6 @@ mod batch;
 mod compression;
 mod error;
 mod header;
-mod joined_records;
 mod notation;
 mod offset;
 mod openapi;
@@ -27,6 +26,7 @@ mod router;
 mod streams;
 mod timing;
 mod transport;
+mod vectored;
 
 pub use admin::AdminServer;
 pub use auth::{

@@ -1,6 +1,7 @@
 //! Splits a request's body into records, and joins records into a response's body.
 
 use std::fmt;
+use std::iter::once;
 
 use bytes::Bytes;
 use freshet_core::stream::{Chunk, ContentType, Op};
@@ -11,6 +12,7 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::error::ApiError;
+use crate::vectored::VectoredBytes;
 
 /// The most records in one body. Without a limit, splitting an array of one-digit numbers would
 /// take eight times its size in memory.
@@ -18,6 +20,9 @@ const MAX_RECORDS: usize = Bodies::MAX_APPEND_RECORDS;
 /// The most records in a response that gives each its own number or time. Without a limit, a full
 /// chunk of the smallest records would grow twentyfold.
 const MAX_NUMBERED_RECORDS: usize = 1 << 16;
+/// Records of this size on average are not copied into a response. Beside them, a slice of a
+/// vectored write for each costs little time or memory.
+const LARGE_RECORD_BYTES: usize = 8 << 10;
 
 /// Splits a body into records. A JSON array gives a record for each element. Any other body is one
 /// record, unless it is empty, or is not JSON and is larger than `record_bytes`.
@@ -134,6 +139,23 @@ pub fn join(chunk: &Chunk) -> Bytes {
     body.into()
 }
 
+/// Whether the chunk's records are large enough to [`share`] instead of copying them.
+pub fn are_large(chunk: &Chunk) -> bool {
+    let count = (chunk.end() - chunk.start) as usize;
+    size(chunk) / count.max(1) >= LARGE_RECORD_BYTES
+}
+
+/// The same bytes as [`join`] gives, in pieces that share the records' memory.
+pub fn share(chunk: &Chunk) -> VectoredBytes {
+    let is_json = chunk.info.settings.content_type.is_json();
+    let [open, comma, close] = if is_json { ["[", ",", "]"] } else { [""; 3] };
+    let records = chunk.spans.iter().flat_map(|Span { bodies, .. }| {
+        bodies.iter().map(|record| bodies.packed().slice_ref(record))
+    });
+    let separated = records.flat_map(|record| [comma.into(), record]).skip(1);
+    once(open.into()).chain(separated).chain(once(close.into())).collect()
+}
+
 #[cfg(test)]
 pub mod testing {
     use freshet_core::stream::{Info, Settings};
@@ -162,9 +184,19 @@ pub mod testing {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Buf;
     use http::StatusCode;
+    use proptest::prelude::*;
 
     use super::*;
+
+    proptest! {
+        #[test]
+        fn shared_records_read_the_same_as_joined_ones(chunk in testing::awkward_chunk()) {
+            let mut shared = share(&chunk);
+            prop_assert_eq!(shared.copy_to_bytes(shared.remaining()), join(&chunk));
+        }
+    }
 
     fn records(body: &[u8]) -> Result<Vec<String>, StatusCode> {
         match split(body, &ContentType::JSON, Bodies::MAX_RECORD_BYTES) {

@@ -7,8 +7,8 @@ use futures::stream::BoxStream;
 use http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 
-use crate::joined_records::JoinedRecords;
 use crate::offset::Offset;
+use crate::vectored::VectoredBytes;
 
 /// The initial capacity of a response's header map. It fits the response to any append, which then
 /// allocates the map only once.
@@ -18,8 +18,8 @@ const READ_HEADERS: usize = 16;
 
 pub enum ResponseBody {
     Full(Bytes),
-    /// A large body whose length is known, and whose bytes are put together as they are written.
-    Records(Box<JoinedRecords>),
+    /// A whole body that lies in several buffers. Boxed, to keep every other response small.
+    Vectored(Box<VectoredBytes>),
     /// A body that is produced over time. Each item is sent as one frame. It must not be silent for
     /// long, or its connection is closed as idle.
     Streaming(BoxStream<'static, Bytes>),

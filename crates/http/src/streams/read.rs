@@ -19,7 +19,7 @@ use crate::auth::Access;
 use crate::compression::{ContentCoding, MIN_COMPRESSED_BYTES, vary};
 use crate::error::ApiError;
 use crate::header::*;
-use crate::joined_records::JoinedRecords;
+use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::timing::LONG_POLL_TIMEOUT;
 use crate::transport::RequestContext;
@@ -159,8 +159,8 @@ impl ReadRequest {
             .content_type(format.content_type(&chunk))
             .number(FRESHET_FIRST_SEQ, chunk.start.0)
             .number(FRESHET_RECORD_COUNT, chunk.end() - chunk.start);
-        if format == ReadFormat::Plain && !compresses && size >= JoinedRecords::MIN_BYTES {
-            return Ok(response.content(ResponseBody::Records(JoinedRecords::new(chunk).into())));
+        if format == ReadFormat::Plain && !compresses && records::are_large(&chunk) {
+            return Ok(response.content(ResponseBody::Vectored(records::share(&chunk).into())));
         }
         let body = format.body(&chunk);
         drop(chunk);

@@ -15,8 +15,8 @@ use tokio::sync::oneshot;
 
 use super::priority::SMALL_BODY_BYTES;
 use super::{EvictableMemory, RequestContext};
-use crate::joined_records::JoinedRecords;
 use crate::response::ResponseBody;
+use crate::vectored::VectoredBytes;
 
 /// A response body that charges each of its chunks to the request's tenant.
 #[derive(Default)]
@@ -49,12 +49,14 @@ impl MeteredBody {
     /// The next chunk, or `None` at the end of the body.
     pub(super) fn poll_chunk(&mut self, task_context: &mut Context<'_>) -> Poll<Option<BodyChunk>> {
         let next = match std::mem::take(&mut self.content) {
-            ResponseBody::Full(bytes) => (!bytes.is_empty()).then_some(ChunkBytes::Ready(bytes)),
-            ResponseBody::Records(records) => Some(ChunkBytes::Records(records)),
+            ResponseBody::Full(bytes) => {
+                (!bytes.is_empty()).then_some(ChunkBytes::Contiguous(bytes))
+            }
+            ResponseBody::Vectored(pieces) => Some(ChunkBytes::Vectored(pieces)),
             ResponseBody::Streaming(mut frames) => {
                 let frame = frames.poll_next_unpin(task_context);
                 self.content = ResponseBody::Streaming(frames);
-                ready!(frame).map(ChunkBytes::Ready)
+                ready!(frame).map(ChunkBytes::Contiguous)
             }
         };
         let Some(context) = self.context.clone() else { return Poll::Ready(None) };
@@ -72,14 +74,15 @@ impl MeteredBody {
 
     /// Wraps the next piece of the body, and charges it to the tenant.
     fn meter(&mut self, bytes: ChunkBytes, context: Arc<RequestContext>) -> BodyChunk {
+        let size = bytes.as_buf().remaining();
         context.connection().note_use();
         let is_prepaid_in_use = context.has_prepaid_chunk.load(Relaxed);
-        let memory = context.hold_response(bytes.memory_bytes(), !is_prepaid_in_use);
+        let memory = context.hold_response(size, !is_prepaid_in_use);
         if memory.is_none() {
             context.has_prepaid_chunk.store(true, Relaxed);
         }
         let mut _on_written = None;
-        if context.is_multiplexed() && bytes.memory_bytes() > SMALL_BODY_BYTES {
+        if context.is_multiplexed() && size > SMALL_BODY_BYTES {
             let (sender, receiver) = oneshot::channel();
             _on_written = Some(sender);
             self.written = Some(receiver);
@@ -106,7 +109,7 @@ impl Body for MeteredBody {
     fn size_hint(&self) -> SizeHint {
         match &self.content {
             ResponseBody::Full(bytes) => SizeHint::with_exact(bytes.len() as u64),
-            ResponseBody::Records(records) => SizeHint::with_exact(records.remaining() as u64),
+            ResponseBody::Vectored(pieces) => SizeHint::with_exact(pieces.remaining() as u64),
             ResponseBody::Streaming(_) => SizeHint::default(),
         }
     }
@@ -123,22 +126,15 @@ pub struct BodyChunk {
 }
 
 enum ChunkBytes {
-    Ready(Bytes),
-    Records(Box<JoinedRecords>),
+    Contiguous(Bytes),
+    Vectored(Box<VectoredBytes>),
 }
 
 impl ChunkBytes {
-    fn memory_bytes(&self) -> usize {
-        match self {
-            Self::Ready(bytes) => bytes.len(),
-            Self::Records(records) => records.memory_bytes(),
-        }
-    }
-
     fn as_buf(&self) -> &dyn Buf {
         match self {
-            Self::Ready(bytes) => bytes,
-            Self::Records(records) => records,
+            Self::Contiguous(bytes) => bytes,
+            Self::Vectored(pieces) => pieces,
         }
     }
 }
@@ -158,8 +154,8 @@ impl Buf for BodyChunk {
 
     fn advance(&mut self, count: usize) {
         match &mut self.bytes {
-            ChunkBytes::Ready(bytes) => bytes.advance(count),
-            ChunkBytes::Records(records) => records.advance(count),
+            ChunkBytes::Contiguous(bytes) => bytes.advance(count),
+            ChunkBytes::Vectored(pieces) => pieces.advance(count),
         }
         self.memory.iter().for_each(|memory| memory.note_progress(count));
     }

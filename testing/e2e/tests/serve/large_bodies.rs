@@ -52,9 +52,8 @@ async fn text_beyond_the_largest_record_becomes_several_under_one_producer_count
     client.post(url).json(&batch).expect(413).await;
 }
 
-/// A large read gives hyper only the first of its bytes at a time, so nothing may be queued behind it.
 #[tokio::test]
-async fn large_reads_arrive_whole_over_either_version_and_when_pipelined() {
+async fn large_records_arrive_whole_over_either_version_and_when_pipelined() {
     let node = Solo::start().await;
     let sizes = [10, 20_000, 100, 100, 300_000].repeat(4);
     let records = sizes.into_iter().zip('a'..).map(|(size, it)| it.to_string().repeat(size));
