@@ -115,7 +115,7 @@ impl Replays {
         let case = format!("{}_{route}", stream.name);
         rig.note(format!("{case}_gb_per_s"), gigabytes / took.as_secs_f64());
         rig.note(format!("{case}_cpu_s_per_gb"), cpu.as_secs_f64() / gigabytes);
-        // Unless this is about 0, the stream did not fit in the cache.
+        // Unless this is about 0, the replay was not wholly warm.
         rig.note(format!("{case}_mb_from_store"), fetched as f64 / 1e6);
         Ok(())
     }
