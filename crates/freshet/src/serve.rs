@@ -1,8 +1,6 @@
 //! `freshet serve`: starts a node, joins the cluster, serves, and leaves without a client noticing.
 
-use std::cell::Cell;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use freshet_host::{Host, Network, RealMachine, ThreadPool};
@@ -18,28 +16,11 @@ use crate::listen::{listen, use_all_allowed_files};
 use crate::security::PortKind;
 use crate::store::{self, StoreUser};
 
-thread_local! {
-    static PARKED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
-    /// Whether this thread's last sleep was shorter than a nap.
-    static WAS_WOKEN_SOON: Cell<bool> = const { Cell::new(false) };
-}
-
 pub fn run(flags: ServeFlags) -> anyhow::Result<()> {
     use_all_allowed_files();
-    let nap = std::env::var("FRESHET_NAP_US").map_or(Ok(0), |micros| micros.parse())?;
-    let nap = Duration::from_micros(nap);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(flags.threads())
         .thread_name("live")
-        .on_thread_park(move || {
-            if WAS_WOKEN_SOON.get() {
-                std::thread::sleep(nap);
-            }
-            PARKED_AT.set(Some(Instant::now()));
-        })
-        .on_thread_unpark(move || {
-            WAS_WOKEN_SOON.set(PARKED_AT.get().is_some_and(|at| at.elapsed() < nap));
-        })
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(run_node(flags));
