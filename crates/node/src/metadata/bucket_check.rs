@@ -5,7 +5,6 @@
 //! be on a volume that is no longer mounted. The right bucket is the one with the database's claim.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
@@ -57,24 +56,31 @@ impl BucketCheck {
     /// Repeats both checks, whenever the `durable` prefix of the node's WAL has grown. So an idle
     /// node makes no requests.
     pub async fn check_forever(&self, node: NodeEpoch, durable: impl Fn() -> BatchNo) -> ! {
-        let bucket = self.repeat_forever(BUCKET_CHECK_INTERVAL, &durable, || self.check());
-        let conditions =
-            self.repeat_forever(CONDITION_CHECK_INTERVAL, &durable, || self.check_conditions(node));
-        join(bucket, conditions).await.0
+        join(self.check_bucket_forever(&durable), self.check_conditions_forever(node, &durable))
+            .await
+            .0
     }
 
-    async fn repeat_forever<F: Future<Output = ()>>(
-        &self,
-        interval: Duration,
-        durable: impl Fn() -> BatchNo,
-        check: impl Fn() -> F,
-    ) -> ! {
+    async fn check_bucket_forever(&self, durable: impl Fn() -> BatchNo) -> ! {
         let mut checked = BatchNo(0);
         loop {
-            self.host.sleep(interval).await;
+            self.host.sleep(BUCKET_CHECK_INTERVAL).await;
             if durable() > checked {
                 checked = durable();
-                check().await;
+                self.check().await;
+            }
+        }
+    }
+
+    /// The long pause follows each test, so a node that begins to write is tested promptly, and one
+    /// that has stopped writing sends no late PUT.
+    async fn check_conditions_forever(&self, node: NodeEpoch, durable: impl Fn() -> BatchNo) -> ! {
+        loop {
+            let before = durable();
+            self.host.sleep(BUCKET_CHECK_INTERVAL).await;
+            if durable() > before {
+                self.check_conditions(node).await;
+                self.host.sleep(CONDITION_CHECK_INTERVAL - BUCKET_CHECK_INTERVAL).await;
             }
         }
     }

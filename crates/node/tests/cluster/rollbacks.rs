@@ -148,13 +148,14 @@ async fn a_running_node_stops_once_its_store_begins_to_ignore_conditions() {
         append(&node, &name(0), counter, "busy").await;
         rig.host.sleep(Duration::from_secs(1)).await;
     }
+    let while_busy = tests() - at_start;
+    assert!((6..=7).contains(&while_busy), "{while_busy} tests in a busy minute");
     rig.host.sleep(Duration::from_secs(600)).await;
-    let since_start = tests() - at_start;
-    assert!((6..=7).contains(&since_start), "{since_start} in a busy minute and ten idle ones");
+    assert_eq!(tests() - at_start, while_busy);
 
     faults.ignore_conditions();
     append(&node, &name(0), 60, "last").await;
-    let stopped = rig.host.timeout(Duration::from_secs(11), node.stopped()).await;
+    let stopped = rig.host.timeout(Duration::from_secs(2), node.stopped()).await;
     assert_eq!(stopped, Some(Fatal::Unconditional));
 }
 
