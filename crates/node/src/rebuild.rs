@@ -58,7 +58,7 @@ pub enum RebuildError {
     Gap(String),
     #[error("a write-ahead log was written by another release: {0}")]
     Format(#[from] DecodeError),
-    #[error("another process changed the database meanwhile; run this again")]
+    #[error("another process has taken the bucket or the database meanwhile; run this again")]
     Overtaken,
 }
 
@@ -83,6 +83,11 @@ pub async fn rebuild(
     report("Claiming the bucket".to_owned());
     let claim = take_bucket(&bucket).await?;
     let (markers, roots) = read_roots(&bucket).await?;
+    // A later rebuild has taken the bucket, and these roots may be the running nodes of its database.
+    // Otherwise any later rebuild begins its log no earlier, so that this one cannot replace it.
+    if markers.iter().any(|marker| marker.generation > claim.generation) {
+        return Err(RebuildError::Overtaken);
+    }
 
     let mut by_node = BTreeMap::<NodeEpoch, Vec<Root>>::new();
     roots.all().iter().for_each(|root| by_node.entry(root.node).or_default().push(root.clone()));

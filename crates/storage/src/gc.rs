@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch};
-use freshet_meta::MetadataSnapshot;
+use freshet_meta::{EpochRow, MetadataSnapshot};
 use futures::future::{join_all, join3};
 
 use crate::keys::{self, WalKeys};
@@ -55,7 +55,9 @@ impl Inventory {
     /// inventory, and `map` and `roots` must be at least as recent as `snapshot`.
     pub fn orphans(&self, snapshot: &MetadataSnapshot, map: &ClusterMap, roots: &Roots) -> Orphans {
         let mut orphans = Orphans::default();
-        self.find_orphaned_slots(snapshot, map, roots, &mut orphans);
+        let possible_roots = self.possible_roots(map, roots);
+        let kept_logs = &map.kept_logs() | &possible_roots;
+        self.find_orphaned_slots(snapshot, &kept_logs, roots, &mut orphans);
 
         let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
         for listed in &self.runs {
@@ -68,22 +70,44 @@ impl Inventory {
             }
         }
 
-        let is_superseded = |marker: &ProgressMarker| {
-            self.markers.iter().any(|other| other != marker && other.covers(marker))
-        };
         let obsolete = self
             .markers
             .iter()
-            .filter(|marker| snapshot.epoch(marker.node).is_none() || is_superseded(marker))
-            .filter(|marker| !roots.need_marker(marker));
+            .filter(|marker| snapshot.epoch(marker.node).is_none() || self.supersede(marker))
+            .filter(|marker| !roots.need_marker(marker) && !possible_roots.contains(&marker.node));
         orphans.delete.extend(obsolete.map(ProgressMarker::to_string));
         orphans
+    }
+
+    /// Whether a later marker of the same node was listed.
+    fn supersede(&self, marker: &ProgressMarker) -> bool {
+        self.markers.iter().any(|other| other != marker && other.covers(marker))
+    }
+
+    /// The nodes that may be roots although `roots` does not show it. Their latest marker could not be
+    /// read, or was torn and may yet be written whole.
+    fn possible_roots(&self, map: &ClusterMap, roots: &Roots) -> BTreeSet<NodeEpoch> {
+        if roots.are_up_to(map) {
+            return BTreeSet::new();
+        }
+        let unread = self.markers.iter().filter(|it| it.shards > 0 && !roots.have_read(it));
+        unread.filter(|marker| !self.supersede(marker)).map(|marker| marker.node).collect()
+    }
+
+    /// The batch before which no marker of a live node, not even one on its way, needs its WAL.
+    fn marked_trim_point(&self, row: &EpochRow, roots: &Roots) -> BatchNo {
+        // A marker without shards is not read, but its key says which commits it has seen.
+        let shows_row = |marker: &ProgressMarker| {
+            marker.node == row.node && marker.shards == 0 && marker.commits >= row.commits
+        };
+        let without_shards = || self.markers.iter().any(shows_row).then_some(row.trim);
+        roots.trim_point_of(row.node).or_else(without_shards).unwrap_or_default()
     }
 
     fn find_orphaned_slots(
         &self,
         snapshot: &MetadataSnapshot,
-        map: &ClusterMap,
+        kept_logs: &BTreeSet<NodeEpoch>,
         roots: &Roots,
         orphans: &mut Orphans,
     ) {
@@ -93,15 +117,14 @@ impl Inventory {
                 logs.entry(log).or_default().push((slot, listed));
             }
         }
-        let needed = map.kept_logs();
-        for (log, slots) in logs.into_iter().filter(|(log, _)| !needed.contains(&log.node)) {
+        for (log, slots) in logs.into_iter().filter(|(log, _)| !kept_logs.contains(&log.node)) {
             let key = |(_, listed): &(BatchNo, &ListedObject)| listed.key.clone();
-            let root_trim = roots.need_wal_from(log.node);
-            let row_trim = snapshot.epoch(log.node).map(|row| row.trim);
-            if root_trim.is_some() || row_trim.is_some() {
-                // A node that is no root may be about to become one, from a batch that is not known.
-                let marked = root_trim.unwrap_or_default();
-                let trimmed = slots.iter().filter(|(slot, _)| *slot < row_trim.unwrap_or(marked));
+            let trim_points = match snapshot.epoch(log.node) {
+                Some(row) => Some((row.trim, self.marked_trim_point(row, roots))),
+                None => roots.need_wal_from(log.node).map(|marked| (marked, marked)),
+            };
+            if let Some((committed, marked)) = trim_points {
+                let trimmed = slots.iter().filter(|(slot, _)| *slot < committed);
                 let (delete, held): (Vec<_>, Vec<_>) =
                     trimmed.partition(|(slot, _)| *slot < marked);
                 orphans.delete.extend(delete.into_iter().map(key));

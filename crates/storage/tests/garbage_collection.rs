@@ -110,10 +110,13 @@ async fn slots_from_the_trim_point_on_stay_until_the_seal_is_finished() {
     for (serial, (marked, deleted)) in [(0, 0), (2, 2), (3, 3), (5, 3)].into_iter().enumerate() {
         mark(&bucket, serial as u64, BatchNo(marked)).await;
         for epoch in [LIVE, SEALED] {
-            let Orphans { mut delete, empty, held } = orphans(&bucket, Some(epoch), &[]).await;
-            delete.retain(|key| !key.starts_with(keys::MARKERS));
-            assert_eq!((&delete[..], &held[..]), slots()[..3].split_at(deleted));
-            assert!(empty.is_empty());
+            let mut markers = ProgressMarker::list(&bucket).await;
+            markers.pop();
+            let mut delete = slots()[..deleted].to_vec();
+            delete.extend(markers.iter().map(ProgressMarker::to_string));
+            let expected =
+                Orphans { delete, empty: Vec::new(), held: slots()[deleted..3].to_vec() };
+            assert_eq!(orphans(&bucket, Some(epoch), &[]).await, expected);
         }
     }
 }
@@ -126,6 +129,52 @@ async fn a_finished_node_keeps_what_a_rebuild_needs_while_it_is_the_last_to_have
     let Orphans { delete, empty, held } = orphans(&bucket, None, &[]).await;
     assert_eq!(delete, [&slots()[..2], &runs[..2]].concat());
     assert_eq!((empty, held), (Vec::new(), runs[2..].to_vec()));
+}
+
+#[tokio::test]
+async fn slots_of_a_node_without_shards_stay_only_until_a_marker_shows_their_commit() {
+    let bucket = bucket_with(&slots()).await;
+    for (commits, deleted) in [(0, 0), (LIVE.commits, 3)] {
+        let marker = ProgressMarker { node: NODE, serial: commits, commits, ..Default::default() };
+        marker.save(&bucket, &MarkerBody::default()).await;
+        let Orphans { mut delete, held, .. } = orphans(&bucket, Some(LIVE), &[]).await;
+        delete.retain(|key| !key.starts_with(keys::MARKERS));
+        assert_eq!((&delete[..], &held[..]), slots()[..3].split_at(deleted));
+    }
+}
+
+#[tokio::test]
+async fn a_run_that_the_database_has_let_go_of_stays_while_a_root_refers_to_it() {
+    let (bucket, map) = (bucket_with(&[]).await, ClusterMap::default());
+    let (name, change) = (StreamName::new("s").unwrap(), Change::Touch { at: Timestamp(0) });
+    let batches = [vec![Entry { name, stream: StreamId::default(), change }]];
+    let (seed, sizes, end) = (HashSeed(0), TableSizes::default(), BatchNo(4));
+    let checkpoint =
+        Checkpoint { seed, sizes, stream_object_bytes: usize::MAX, shards: map.shards(), end };
+    let earlier_owner = ObjectIdAllocator::new(NodeEpoch(3)).lease();
+    let table = checkpoint.write(&bucket, &earlier_owner, &batches).await.unwrap().remove(0).table;
+    let key = [keys::run_object(table.object)];
+
+    let (adopted_under, epoch) = (Generation(1), StreamEpoch(1));
+    let shard = MarkedShard { range: HashRange::ALL, adopted_under, epoch, tables: vec![table] };
+    let marker = ProgressMarker { node: NODE, shards: 1, ..ProgressMarker::default() };
+    marker.save(&bucket, &MarkerBody { shards: vec![shard], ..MarkerBody::default() }).await;
+    assert_eq!(orphans(&bucket, Some(LIVE), &[]).await.held, key);
+    mark(&bucket, 1, end).await;
+    assert_eq!(orphans(&bucket, Some(LIVE), &[]).await.delete[..1], key);
+}
+
+#[tokio::test]
+async fn an_adoption_that_the_database_lost_is_no_root_once_its_epoch_is_used_again() {
+    let bucket = bucket_with(&[]).await;
+    let manifest = Manifest { range: HashRange::ALL, runs: Vec::new() };
+    for (node, generation, epoch) in [(7, 1, 5), (8, 2, 4), (9, 1, 4)] {
+        let shards = vec![MarkedShard::new(&manifest, Generation(generation), StreamEpoch(epoch))];
+        let marker = ProgressMarker { node: NodeEpoch(node), shards: 1, ..Default::default() };
+        marker.save(&bucket, &MarkerBody { shards, ..MarkerBody::default() }).await;
+    }
+    let roots = Roots::read(&bucket).await;
+    assert_eq!(Vec::from_iter(roots.all().iter().map(|root| root.node)), [NodeEpoch(8)]);
 }
 
 #[tokio::test]

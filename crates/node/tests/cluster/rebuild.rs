@@ -1,20 +1,34 @@
 //! The bucket is enough: a lost database is rebuilt from it, with every acknowledged record.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Plan;
 use freshet_core::stream::{Op, Refusal};
+use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::Event;
-use freshet_meta::Backup;
-use freshet_node::{RebuildConsent, RebuildError, rebuild};
+use freshet_meta::{Backup, Database, Wanted};
+use freshet_node::{Node, RebuildConsent, RebuildError, rebuild};
+use freshet_storage::markers::{ProgressMarker, Roots};
+use freshet_storage::{Put, RetryingStore, StoreError};
 
-use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, read_all, stamped};
+use crate::faults::Faults;
+use crate::rig::{
+    Rig, append, create, is_behind, name, name_at, owns, plan_shard, read_all, stamped,
+};
 
 const REPLACE: RebuildConsent = RebuildConsent { replace: true, accept_loss: false };
 
 async fn try_rebuild(rig: &Rig, consent: RebuildConsent) -> Result<(), RebuildError> {
     let Rig { host, store, database, config, .. } = rig;
     rebuild(host.clone(), store.clone(), database.clone(), config.clone(), consent, drop).await
+}
+
+/// Runs a rebuild whose calls pass through `faults`.
+async fn rebuild_through(rig: &Rig, faults: &Arc<Faults>) -> Result<(), RebuildError> {
+    rebuild(rig.host.clone(), faults.clone(), faults.clone(), rig.config.clone(), REPLACE, drop)
+        .await
 }
 
 async fn lose_and_rebuild(rig: &Rig) {
@@ -91,10 +105,22 @@ async fn a_shard_is_kept_between_its_release_and_its_adoption() {
 
 #[tokio::test(start_paused = true)]
 async fn a_dead_nodes_wal_is_not_swept_before_its_shards_are_adopted() {
+    sweep_after_the_only_owner_has_died(|_| {}).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_root_that_the_sweeper_cannot_read_is_not_swept() {
+    let denied = StoreError::Denied("403 AccessDenied".to_owned());
+    sweep_after_the_only_owner_has_died(|faults| faults.fail_reads("marks/", denied)).await;
+}
+
+async fn sweep_after_the_only_owner_has_died(hinder_sweeper: impl FnOnce(&Faults)) {
     let mut rig = Rig::new();
     rig.config.sweep_every = Duration::from_secs(1);
     rig.config.weight = 0;
-    let sweeper = rig.try_start().await.unwrap();
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let sweeper = rig.try_start_with(faults.clone(), faults.clone()).await.unwrap();
+    hinder_sweeper(&faults);
     rig.config.weight = 1;
     let owner = rig.start(1).await;
     create(&owner[0], &name(0)).await;
@@ -162,4 +188,161 @@ async fn a_bucket_that_lacks_a_shards_marker_is_not_rebuilt_without_that_shard()
     drop(nodes);
     rig.store.delete(&rig.keys("marks/").await[..1]).await.unwrap();
     assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::NoRoot(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_marker_is_passed_over_and_a_corrupt_one_is_not() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    let root = rig.keys("marks/").await.pop().unwrap();
+    let body = rig.store.get(&root, None).await.unwrap();
+    let root = ProgressMarker::parse(&root).unwrap();
+    let put = async |marker: ProgressMarker, body: Vec<u8>| {
+        rig.store.put(&marker.to_string(), vec![body.into()], Put::Overwrite).await.unwrap();
+    };
+
+    // The upload broke off, and the sweep has taken the markers of its node that came before it.
+    let lone = ProgressMarker { node: NodeEpoch(root.node.0 + 1), ..root };
+    for length in [3, body.len() / 2] {
+        put(lone, body[..length].to_vec()).await;
+        try_rebuild(&rig, REPLACE).await.unwrap();
+    }
+
+    // An earlier marker is no substitute. The first of these bytes is in the length of the frame.
+    for damaged in [2, body.len() - 1] {
+        let mut body = body.to_vec();
+        body[damaged] ^= 1;
+        put(ProgressMarker { serial: root.serial + 1, ..root }, body).await;
+        assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::Marker(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_rebuild_leaves_alone_the_cluster_that_another_has_rebuilt() {
+    let rig = Rig::new();
+    drop(rig.start(1).await);
+    rig.database.restore(Backup::default());
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let reading = faults.hold("get marks/");
+    let rival = async {
+        reading.caught(1).await;
+        try_rebuild(&rig, RebuildConsent::default()).await.unwrap();
+        let node = rig.start(1).await.remove(0);
+        create(&node, &name(0)).await;
+        drop(reading);
+        node
+    };
+    let (slow, node) = tokio::join!(rebuild_through(&rig, &faults), rival);
+    assert!(matches!(slow, Err(RebuildError::Overtaken)), "{slow:?}");
+    assert_eq!(faults.calls("put log/"), [""; 0]);
+    assert!(rig.host.timeout(Duration::from_secs(30), node.stopped()).await.is_none());
+    append(&node, &name(0), 0, "x").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_gives_way_to_a_node_that_claims_the_bucket_just_before_its_marker() {
+    let rig = Rig::new();
+    let (node, node_faults) = rig.start_faulty().await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let (pause, marker) = (node_faults.hold("sql snapshot"), faults.hold("put marks/"));
+    let claims = rig.host.count(Event::BucketClaimed);
+    let resume = async {
+        marker.caught(1).await;
+        drop(pause);
+        rig.until("a claim", async || rig.host.count(Event::BucketClaimed) > claims).await;
+        drop(marker);
+    };
+    let (outcome, ()) = tokio::join!(rebuild_through(&rig, &faults), resume);
+    assert!(matches!(outcome, Err(RebuildError::BucketInUse)), "{outcome:?}");
+    create(&node, &name(0)).await;
+    rig.until_trimmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_epoch_is_used_again_though_its_first_marker_has_not_landed() {
+    let rig = Rig::new();
+    let first = rig.start(1).await;
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let marker = faults.hold("put marks/");
+    tokio::select! {
+        biased;
+        _ = rig.try_start_with(faults.clone(), faults.clone()) => unreachable!(),
+        () = marker.caught(1) => drop(first),
+    }
+    let end = async || rig.database.metadata_snapshot(&Wanted::Epochs).await.unwrap().end;
+    let lost_end = end().await;
+    lose_and_rebuild(&rig).await;
+    assert!(end().await >= lost_end);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_roots_hold_the_manifests_that_the_database_has() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    create(node, &name(0)).await;
+    rig.until_trimmed().await;
+
+    let roots = Roots::read(&RetryingStore::new(rig.store.clone(), rig.host.clone())).await;
+    let marked = roots
+        .all()
+        .iter()
+        .flat_map(|root| root.shard().tables.iter().map(|table| table.row(root.range.start)));
+    let rows = rig.database.metadata_snapshot(&Wanted::Everything).await.unwrap().tables;
+    assert_eq!((rows.len(), Vec::from_iter(marked)), (1, rows));
+}
+
+/// Returns three names in different shards of `node`, and the key of a run object. The first two
+/// streams have been created, and have their tables in that object.
+async fn share_an_object(rig: &Rig, node: &Node) -> ([StreamName; 3], String) {
+    let shard_of = |name: &_| node.map().shard_of(node.seed().hash(name)).id();
+    let own = (0..1000).map(name).filter(|name| owns(node, name));
+    let mut by_shard = BTreeMap::from_iter(own.map(|name| (shard_of(&name), name))).into_values();
+    let names = std::array::from_fn(|_| by_shard.next().unwrap());
+    tokio::join!(create(node, &names[0]), create(node, &names[1]));
+    rig.until_trimmed().await;
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let [object] = rig.keys("runs/").await.try_into().unwrap();
+    (names, object)
+}
+
+async fn move_shard(rig: &Rig, name: &StreamName, to: &Node) {
+    plan_shard(to, name, Plan::Move(to.epoch().unwrap())).await;
+    rig.until("the move", async || owns(to, name)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_object_stays_until_both_nodes_have_marked_their_compactions() {
+    let mut rig = Rig::new();
+    rig.config.tuning.compaction_fan_in = 2;
+    rig.config.sweep_every = Duration::from_secs(2);
+    let (new, (old, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let ([stays, moves, _], shared) = share_an_object(&rig, &old).await;
+    move_shard(&rig, &moves, &new).await;
+
+    let markers = faults.hold("put marks/");
+    for (name, compactions) in [(stays, 1), (moves, 2)] {
+        append(&new, &name, 0, "x").await;
+        rig.until("a compaction", async || rig.host.count(Event::Compacted) == compactions).await;
+    }
+    rig.host.sleep(Duration::from_secs(10)).await;
+    assert!(rig.verify().await.unreferenced.contains(&shared));
+    drop(markers);
+    rig.until("the deletion", async || !rig.keys("runs/").await.contains(&shared)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_marker_of_an_idle_node_does_not_keep_garbage_for_ever() {
+    let mut rig = Rig::new();
+    rig.config.tuning.compaction_fan_in = 2;
+    rig.config.sweep_every = Duration::from_secs(2);
+    let nodes = rig.start(2).await;
+    let (busy, idle) = (&nodes[0], &nodes[1]);
+    let ([stays, moves, third], shared) = share_an_object(&rig, idle).await;
+
+    // Other shards still refer to both inputs of this compaction, so it leaves no garbage.
+    tokio::join!(append(idle, &stays, 0, "x"), create(idle, &third));
+    rig.until("a compaction", async || rig.host.count(Event::Compacted) > 0).await;
+    move_shard(&rig, &moves, busy).await;
+    append(busy, &moves, 0, "x").await;
+    rig.until("the deletion", async || !rig.keys("runs/").await.contains(&shared)).await;
 }

@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
-use freshet_core::LogPosition;
 use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
+use freshet_core::{LogPosition, NodeEpoch, ObjectId};
 use freshet_host::Event;
 use freshet_meta::{Backup, Database, Wanted};
 use freshet_node::{Fatal, Node};
+use freshet_storage::{Put, keys};
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, soon};
@@ -78,7 +79,11 @@ async fn a_sweep_deletes_nothing_for_a_commit_that_no_marker_shows() {
     create(&owner, &name_at(&owner)).await;
     let wal = rig.keys("log/").await;
     rig.until("a checkpoint", async || rig.host.count(Event::Checkpointed) > 0).await;
+    // The loss of this orphan shows that a sweep has deleted all that it would.
+    let orphan = keys::run_object(ObjectId { node: NodeEpoch(999), serial: 0 });
+    rig.store.put(&orphan, Vec::new(), Put::Overwrite).await.unwrap();
     rig.host.sleep(Duration::from_secs(30)).await;
+    assert!(!rig.keys("runs/").await.contains(&orphan));
     assert!(!wal.is_empty() && rig.keys("log/").await == wal);
 
     drop(collection);

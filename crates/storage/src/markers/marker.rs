@@ -85,6 +85,13 @@ impl MarkerBody {
         frame::write(&mut bytes, |payload| payload.extend(self.to_bytes()));
         bytes.into()
     }
+
+    /// Whether `framed` ends too early. A whole body whose frame has a corrupt length does not.
+    fn is_torn(framed: &[u8]) -> bool {
+        frame::size(framed).is_none_or(|size| {
+            framed.len() < size && Self::from_bytes(&framed[frame::HEADER_BYTES..]).is_err()
+        })
+    }
 }
 
 impl fmt::Display for ProgressMarker {
@@ -121,15 +128,25 @@ impl ProgressMarker {
         bucket.put(&self.to_string(), &[body.framed()], Put::Overwrite).await;
     }
 
-    pub(super) async fn read(&self, bucket: &RetryingStore) -> Result<MarkerBody, ReadError> {
+    /// Reads the body. `None` means that the upload was torn, so that no node has acted on the marker.
+    pub(super) async fn read(
+        &self,
+        bucket: &RetryingStore,
+    ) -> Result<Option<MarkerBody>, ReadError> {
         let key = self.to_string();
         let bucket = bucket.with_priority(StorePriority::GarbageCollection);
+        let mut is_torn = false;
         for _ in 0..READS_BEFORE_DAMAGE {
             let found = bucket.try_get(&key, 0, None).await?;
-            let payload = frame::read(&found.ok_or_else(|| ReadError::Gone(key.clone()))?);
-            if let Some(body) = payload.and_then(|it| MarkerBody::from_bytes(&it).ok()) {
-                return Ok(body);
+            let found = found.ok_or_else(|| ReadError::Gone(key.clone()))?;
+            if let Some(body) = frame::read(&found).and_then(|it| MarkerBody::from_bytes(&it).ok())
+            {
+                return Ok(Some(body));
             }
+            is_torn = MarkerBody::is_torn(&found);
+        }
+        if is_torn {
+            return Ok(None);
         }
         Err(ReadError::Damaged(format!("{key} fails its checksum, or is of another release")))
     }

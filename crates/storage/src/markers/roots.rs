@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use freshet_core::cluster::ClusterMap;
 use freshet_core::{BatchNo, HashRange, NodeEpoch, ObjectId};
 use futures::future::join_all;
 
@@ -16,8 +17,10 @@ pub struct Roots {
     roots: Vec<Root>,
     /// The objects that the roots' manifests refer to.
     objects: BTreeSet<ObjectId>,
-    /// The markers that are the root of some range, by their nodes.
+    /// Each node's latest marker, if that has shards.
     markers: BTreeMap<NodeEpoch, (ProgressMarker, Arc<MarkerBody>)>,
+    /// The nodes whose marker is the root of some range.
+    nodes: BTreeSet<NodeEpoch>,
     /// Markers that cannot be read, and that might be roots.
     damaged: Vec<ReadError>,
 }
@@ -83,8 +86,7 @@ impl Roots {
             }
         }
         choose(HashRange::ALL, candidates.iter().collect(), &mut this.roots);
-        let nodes = BTreeSet::from_iter(this.roots.iter().map(|root| root.node));
-        this.markers.retain(|node, _| nodes.contains(node));
+        this.nodes = this.roots.iter().map(|root| root.node).collect();
         let tables = this.roots.iter().flat_map(|root| &root.shard().tables);
         this.objects = tables.map(|table| table.object).collect();
         this
@@ -107,26 +109,49 @@ impl Roots {
     pub fn need_object(&self, object: ObjectId) -> bool {
         !self.damaged.is_empty()
             || self.objects.contains(&object)
-            || self.markers.get(&object.node).is_some_and(|(_, body)| object.serial >= body.floor)
+            || self.root_of(object.node).is_some_and(|(_, body)| object.serial >= body.floor)
     }
 
     pub fn need_marker(&self, marker: &ProgressMarker) -> bool {
-        self.markers
-            .get(&marker.node)
-            .is_some_and(|(root, _)| !root.covers(marker) || root == marker)
+        self.root_of(marker.node).is_some_and(|(root, _)| !root.covers(marker) || root == marker)
+    }
+
+    /// Whether `marker`, or a later one of its node, was whole and could be read.
+    pub fn have_read(&self, marker: &ProgressMarker) -> bool {
+        self.markers.get(&marker.node).is_some_and(|(latest, _)| latest.covers(marker))
     }
 
     /// The first batch of this node's WAL that a rebuild would replay, if it would replay any.
     pub fn need_wal_from(&self, node: NodeEpoch) -> Option<BatchNo> {
+        Some(self.root_of(node)?.1.trim)
+    }
+
+    /// The trim point in the latest marker of `node`, if that has shards. No later one has less.
+    pub fn trim_point_of(&self, node: NodeEpoch) -> Option<BatchNo> {
         Some(self.markers.get(&node)?.1.trim)
     }
 
     /// Whether all of `shard` has been adopted again since, so that it is the root of nothing.
     pub fn supersede(&self, shard: &MarkedShard) -> bool {
-        let first = self.roots.partition_point(|root| root.range.last < shard.range.start);
-        let parts = self.roots[first..].iter().take_while(|it| it.range.start <= shard.range.last);
-        let later = parts.filter(|root| root.shard().adoption() > shard.adoption());
-        later.map(|root| root.range.count()).sum::<u128>() >= shard.range.count()
+        self.cover(shard.range, |root| root.adoption() > shard.adoption())
+    }
+
+    /// Whether the latest adoption of every shard in `map` is among the roots. Until then, a marker
+    /// that was unreadable or torn may turn out to be a root.
+    pub fn are_up_to(&self, map: &ClusterMap) -> bool {
+        map.shards().iter().all(|shard| self.cover(shard.range, |root| root.epoch >= shard.epoch))
+    }
+
+    fn root_of(&self, node: NodeEpoch) -> Option<&(ProgressMarker, Arc<MarkerBody>)> {
+        self.markers.get(&node).filter(|_| self.nodes.contains(&node))
+    }
+
+    /// Whether every hash in `range` has a root that `is_wanted`.
+    fn cover(&self, range: HashRange, is_wanted: impl Fn(&MarkedShard) -> bool) -> bool {
+        let first = self.roots.partition_point(|root| root.range.last < range.start);
+        let parts = self.roots[first..].iter().take_while(|it| it.range.start <= range.last);
+        let wanted = parts.filter(|root| is_wanted(root.shard()));
+        wanted.map(|root| root.range.count()).sum::<u128>() >= range.count()
     }
 }
 
@@ -134,16 +159,15 @@ impl Roots {
 type LatestMarker = Option<(ProgressMarker, Arc<MarkerBody>)>;
 
 /// Reads the latest of one node's `markers`. If that is torn, its upload has not succeeded yet, so the
-/// one before it is still there and still holds.
+/// one before it still holds. That one is still there if it is a root.
 async fn read_latest(
     bucket: &RetryingStore,
     mut markers: Vec<ProgressMarker>,
 ) -> Result<LatestMarker, ReadError> {
     markers.sort_by_key(|marker| (marker.generation, marker.serial));
     while let Some(marker) = markers.pop().filter(|marker| marker.shards > 0) {
-        match marker.read(bucket).await {
-            Err(ReadError::Damaged(_)) if !markers.is_empty() => {}
-            body => return Ok(Some((marker, Arc::new(body?)))),
+        if let Some(body) = marker.read(bucket).await? {
+            return Ok(Some((marker, Arc::new(body))));
         }
     }
     Ok(None)

@@ -99,6 +99,10 @@ impl GarbageCollector {
         let Garbage { mut keys, mut run_objects } = std::mem::take(&mut *self.garbage.lock());
         run_objects.extend(held);
         if keys.is_empty() && run_objects.is_empty() {
+            // Other nodes may have garbage that only this node's marker holds.
+            if self.markers.is_behind() {
+                self.prepare_deletion(BTreeSet::new()).await;
+            }
             return run_objects;
         }
         loop {
@@ -151,6 +155,10 @@ impl GarbageCollector {
         let mut schedule = SweepSchedule::new(&self.context);
         loop {
             let due = schedule.tick().await;
+            // Not every commit leaves garbage here, and nothing else would start a round for it.
+            if self.markers.is_behind() {
+                self.added.notify_one();
+            }
             for shard in self.shards.current().shards.iter().filter(|it| due.includes(it.id())) {
                 self.sweep(shard).await;
             }

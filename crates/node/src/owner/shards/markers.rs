@@ -17,8 +17,15 @@ pub(crate) struct Markers {
     shards: Arc<OwnedShards>,
     /// The latest marker whose saving has begun.
     begun: Mutex<ProgressMarker>,
-    /// The latest marker that is known to be in the bucket, and the set of shards that it shows.
-    latest: Mutex<Option<(ProgressMarker, Weak<ShardSet>)>>,
+    /// The latest marker that is known to be in the bucket.
+    latest: Mutex<Option<SavedMarker>>,
+}
+
+struct SavedMarker {
+    marker: ProgressMarker,
+    floor: u64,
+    /// The set of shards that the marker shows.
+    set: Weak<ShardSet>,
 }
 
 impl Markers {
@@ -40,11 +47,12 @@ impl Markers {
     /// marker belongs to the bucket claim in `decided_on`, the snapshot on which the node will act.
     pub async fn save(&self, decided_on: &MetadataSnapshot) -> ProgressMarker {
         let (marker, floor, set) = self.next(decided_on);
-        if let Some((latest, shown)) = &*self.latest.lock()
-            && (ProgressMarker { serial: latest.serial, ..marker }) == *latest
-            && shown.as_ptr() == Arc::as_ptr(&set)
+        if let Some(latest) = &*self.latest.lock()
+            && (ProgressMarker { serial: latest.marker.serial, ..marker }) == latest.marker
+            && latest.floor == floor
+            && latest.set.as_ptr() == Arc::as_ptr(&set)
         {
-            return *latest;
+            return latest.marker;
         }
         let owned = set.shards.iter().map(OwnedShard::as_marked);
         let body = MarkerBody {
@@ -58,15 +66,23 @@ impl Markers {
 
         // Concurrent saves can end in any order, so this marker may be the superseded one.
         let mut latest = self.latest.lock();
-        let superseded = match *latest {
-            Some((other, _)) if other.covers(&marker) => Some(marker),
-            _ => latest.replace((marker, Arc::downgrade(&set))).map(|(earlier, _)| earlier),
+        let saved = SavedMarker { marker, floor, set: Arc::downgrade(&set) };
+        let superseded = match &*latest {
+            Some(other) if other.marker.covers(&marker) => Some(marker),
+            _ => latest.replace(saved).map(|earlier| earlier.marker),
         };
         if let Some(superseded) = superseded {
             let bucket = self.context.bucket.clone();
             self.context.host.detach(async move { bucket.delete(&[superseded.to_string()]).await });
         }
         marker
+    }
+
+    /// Whether the latest marker lacks a commit or has a lower floor, and so holds on to more objects
+    /// than a new one would.
+    pub fn is_behind(&self) -> bool {
+        let now = (self.committer.commits(), self.committer.object_ids.floor());
+        self.latest.lock().as_ref().is_some_and(|it| (it.marker.commits, it.floor) != now)
     }
 
     /// The next marker, with the floor and the shards for its body. They are read under one lock, so
