@@ -50,8 +50,47 @@ The new database is one transaction, so there is no half-built state to describe
 closes 2. Eight in a hundred of the simulation's seeds lose the database in mid-storm, and rebuild it while the old nodes still
 acknowledge appends. A third of those rebuilds are killed and run again. `freshet-lab chaos sql-lost` does it with real processes.
 
+The simulation also checks two things at every change to the bucket, in `testing/sim/src/world/roots.rs` and `stale.rs`. No root may
+go back to an earlier adoption or lose a run object or a WAL slot, whatever happens to the database. And when an object is deleted, the
+last state of the database that needed it must be refused by some marker. At the end of a seed, all run objects and slots that are garbage
+must be collected.
+
+## What an attack on it found
+
+Each of these failed a test or a seed before it was mended.
+
+| Fault | Mended by |
+|---|---|
+| The sweeper took a marker that it could not read for no root, and deleted it with its node's WAL. The rebuild then found no cluster. | A node whose latest marker is unreadable or torn keeps its markers and WAL, until every shard's latest adoption is among the roots. |
+| A slow rebuild read the roots of the cluster that a later one had rebuilt, fenced its WALs, and replaced its database. | A rebuild stops at a marker of a later claim. If it sees none, its log position is too low to replace a later database. |
+| A torn marker stopped the rebuild if it was its node's only one, as it is after a sweep. And a corrupt one was passed over for an earlier one. | A body that ends too early is torn, and is passed over. Any other that cannot be read is damage. |
+| A compaction whose inputs other shards still use leaves no garbage, so no marker followed it. An idle node's root then held those inputs for ever, with any deleted records in them. | A marker follows every commit, by the next tick of the sweep schedule at the latest. |
+| A slot that landed late, in the WAL of a live node that is no root, was never swept. | The node's marker gives its trim point, whether or not it is a root. |
+
+No way was found for a stale database to pass the markers.
+
+Each rule was then broken in turn:
+
+| Rule that was broken | Seeds of 200 that failed |
+|---|---|
+| A released shard stays in the markers | 61 |
+| A root keeps its manifest's objects; in an owner's own collection | 87; 66 |
+| A root keeps the objects from its floor on | 11, all by the check for a stale database |
+| A root keeps a finished node's WAL; a live node's WAL; its own marker | 10; 53; 12 |
+| Adoptions are ordered by stream epoch; by generation first | 76; none |
+| A rebuild makes a claim | 15 |
+| It waits to be outbid, saves a marker, looks again, stops at a later marker; the margin of positions | none |
+| An unreadable marker may be a root; a commit without garbage is marked | none |
+
+The rules that no seed notices have tests of their own, which `testing/mutations.toml` names.
+
 ## Left
 
-- A root that is lost, while an older marker of the same shard is still there, would pass unnoticed if all of the older one's objects
+- The simulation's checks at each change do not look into tables, so they miss stream objects. Only the seeds that rebuild cover those.
+- A marker can be a minute late. Suppose that its node has been recovered or the database rebuilt by then, and that nobody has adopted its
+  shard since. It then becomes a root after the sweep has decided that it is none. It may lack an object of a deferred replay, or its WAL may
+  be half swept. No record depends on it while the database lasts, but a rebuild before the shard's next adoption could be short of
+  that object, or report a gap. This comes from reasoning, and no seed has shown it.
+- A root that is lost or cut short, while an older marker of the same shard is still there, would pass unnoticed if all of the older one's objects
   were there too. A range with no marker at all stops the rebuild.
 - A marker holds all of its node's manifests, and the new database is written in one statement. Both grow with the bytes stored.

@@ -35,7 +35,7 @@ fn copy_of(cluster: &Cluster) -> Arc<Audit> {
     copy.memory.restore(cluster.audit.memory.backup());
     restart_database(&copy);
     *copy.objects.lock() = cluster.audit.objects.lock().clone();
-    copy.suspend();
+    copy.suspend_all();
     copy
 }
 

@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use freshet_checker::OUTAGE_LIMIT;
 use freshet_core::stream::{Answer, Append, Op, Outcome, Refusal, Start};
-use freshet_node::Environment;
+use freshet_node::{Environment, Verification};
+use freshet_storage::keys;
 use futures::future::join_all;
 
 use crate::clients::{Stream, Workload};
 use crate::cluster::Cluster;
 use crate::world::executor::{Process, sleep, timeout};
 use crate::world::{Machine, dice};
+
+/// How many periods of the sweep garbage may last, each counted as 5 s at least.
+const SWEEPS_TO_COLLECT: usize = 8;
 
 /// Within the promised time, every stream takes an append and answers a read, through nodes on any
 /// machine but `spared`.
@@ -75,15 +79,32 @@ pub async fn release(workload: &Arc<Workload>) -> Result<(), String> {
     .await
 }
 
+/// An idle cluster collects its garbage, so no progress marker holds any for ever.
+pub async fn collection(cluster: &Cluster) -> Result<(), String> {
+    let mut garbage = verification(cluster).await?.unreferenced;
+    // No marker holds a stream object, but a manifest may until its next compaction.
+    garbage.retain(|key| !key.starts_with(keys::STREAMS));
+    for _ in 0..SWEEPS_TO_COLLECT {
+        if garbage.is_empty() {
+            break;
+        }
+        sleep(cluster.plan.config.sweep_every.max(Duration::from_secs(5))).await;
+        let bucket = cluster.audit.objects.lock();
+        // The last slots of a WAL are emptied, and stay as fences.
+        garbage.retain(|key| bucket.get(key).is_some_and(|body| !body.is_empty()));
+    }
+    garbage.is_empty().then_some(()).ok_or(format!("{garbage:?} were never collected"))
+}
+
 /// `freshet verify`, run beside the cluster, finds nothing wrong.
-pub async fn verification(cluster: &Cluster) -> Result<(), String> {
+pub async fn verification(cluster: &Cluster) -> Result<Verification, String> {
     let machine = Machine::new("verify".into(), 0);
     let Environment { host, store, database, .. } =
         cluster.world(cluster.spare_machine(), &machine);
     match freshet_node::verify(host, store, database, &cluster.plan.config.bucket_name, |_| {})
         .await
     {
-        Ok(verification) if verification.clean => Ok(()),
+        Ok(verification) if verification.clean => Ok(verification),
         Ok(verification) => Err(format!("verification found {:?}", verification.problems)),
         Err(fatal) => Err(format!("verification stopped: {fatal}")),
     }

@@ -10,6 +10,7 @@ use freshet_meta::Backup;
 use freshet_node::{Environment, RebuildConsent, RebuildError, rebuild};
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::wal::Contents;
+use futures::future::try_join;
 
 use crate::cluster::Cluster;
 use crate::tally::{self, Fault};
@@ -18,7 +19,7 @@ use crate::world::{Machine, Place, dice, with_flipped_bit};
 
 /// Loses or corrupts some objects.
 pub fn damage(cluster: &Cluster) {
-    cluster.audit.suspend();
+    cluster.audit.suspend_all();
     let mut objects = cluster.audit.objects.lock();
     let folder = dice::pick(&[keys::LOG, keys::LOG, keys::RUNS, keys::STREAMS]);
     let exposed = objects.iter().filter(|(key, body)| key.starts_with(folder) && !body.is_empty());
@@ -79,28 +80,38 @@ pub async fn lose_and_rebuild(cluster: &Cluster) -> Result<(), String> {
     // Requests that were on their way still arrive.
     sleep(dice::millis(1..3000)).await;
     cluster.audit.memory.restore(Backup::default());
-    loop {
-        let machine = Machine::new("rebuild".into(), 0);
-        let Environment { host, store, database, .. } =
-            cluster.world(cluster.spare_machine(), &machine);
-        let config = cluster.plan.config.clone();
-        let consent = RebuildConsent { replace: true, accept_loss: false };
-        let run = machine.process.ask(rebuild(host, store, database, config, consent, drop));
-        let limit =
-            if dice::percent(30) { dice::millis(1..6000) } else { Duration::from_secs(600) };
-        let outcome = executor::timeout(limit, run).await;
-        machine.process.kill();
-        match outcome.map(|outcome| outcome.expect("only this kills it")) {
-            Some(Ok(())) => break,
-            // An earlier run, or a node that still had the database, has made a claim meanwhile.
-            Some(Err(RebuildError::BucketInUse | RebuildError::Overtaken)) => {}
-            Some(Err(error)) => return Err(format!("the rebuild failed: {error}")),
-            None => tally::count(Fault::RebuildKilled),
-        }
+    if dice::percent(30) {
+        let rival = async {
+            sleep(dice::millis(1..6000)).await;
+            try_to_rebuild(cluster).await
+        };
+        try_join(try_to_rebuild(cluster), rival).await?;
     }
+    while !try_to_rebuild(cluster).await? {}
     tally::count(Fault::DatabaseRebuilt);
     cluster.weather.mend(&cuts);
     Ok(())
+}
+
+/// Runs `freshet rebuild` once, and may kill it. Returns whether it got to its end.
+async fn try_to_rebuild(cluster: &Cluster) -> Result<bool, String> {
+    let machine = Machine::new("rebuild".into(), 0);
+    let Environment { host, store, database, .. } =
+        cluster.world(cluster.spare_machine(), &machine);
+    let config = cluster.plan.config.clone();
+    let consent = RebuildConsent { replace: true, accept_loss: false };
+    let run = machine.process.ask(rebuild(host, store, database, config, consent, drop));
+    let limit = if dice::percent(30) { dice::millis(1..6000) } else { Duration::from_secs(600) };
+    let outcome = executor::timeout(limit, run).await;
+    machine.process.kill();
+    match outcome.map(|outcome| outcome.expect("only this kills it")) {
+        Some(Ok(())) => return Ok(true),
+        // Another run, or a node that still had the database, has made a claim meanwhile.
+        Some(Err(RebuildError::BucketInUse | RebuildError::Overtaken)) => {}
+        Some(Err(error)) => return Err(format!("the rebuild failed: {error}")),
+        None => tally::count(Fault::RebuildKilled),
+    }
+    Ok(false)
 }
 
 /// Stops the cluster, and waits until no request of the dead can land any more.

@@ -104,6 +104,7 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
         if plan.forks_percent > 0 {
             demands::release(workload).await?;
         }
+        demands::collection(cluster).await?;
     }
     Ok(calm)
 }

@@ -8,10 +8,15 @@ use bytes::Bytes;
 use freshet_core::cluster::{ClusterMap, Command};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
-use freshet_meta::{Answered, Database, MemoryDatabase, Pairing, TableRow, Wanted};
+use freshet_meta::{
+    Answered, Commit, Database, MemoryDatabase, MetadataSnapshot, Pairing, TableRow, Wanted,
+};
 use freshet_storage::keys::{self, WalKeys};
 use futures::FutureExt;
 use parking_lot::Mutex;
+
+use super::roots::RootAudit;
+use super::stale::StaleAudit;
 
 /// What the store and the database hold.
 pub struct Audit {
@@ -27,15 +32,33 @@ struct State {
     final_slots: BTreeSet<String>,
     /// After a disaster, the bucket and the database need not agree.
     suspended: bool,
+    /// `None` once objects have been damaged. No disaster to the database excuses the roots.
+    roots: Option<RootAudit>,
+    stale: StaleAudit,
 }
 
 impl Audit {
     pub fn new(memory: MemoryDatabase) -> Arc<Self> {
-        Arc::new(Self { objects: Mutex::default(), memory, state: Mutex::default() })
+        let state = State { roots: Some(RootAudit::default()), ..State::default() };
+        Arc::new(Self { objects: Mutex::default(), memory, state: state.into() })
     }
 
+    /// Ends the checks that compare the bucket with the database.
     pub fn suspend(&self) {
         self.state.lock().suspended = true;
+    }
+
+    /// Ends the checks of the roots too, before the bucket is changed behind the store's back.
+    pub fn suspend_all(&self) {
+        self.suspend();
+        self.state.lock().roots = None;
+    }
+
+    /// An object has been written or deleted.
+    pub(super) fn changed(&self, key: &str) {
+        if let Some(roots) = &mut self.state.lock().roots {
+            roots.changed(key, &self.objects.lock());
+        }
     }
 
     pub(super) fn putting(&self, key: &str, body: &Bytes) {
@@ -49,12 +72,15 @@ impl Audit {
     /// An object is about to be deleted, or if not `for_good`, replaced.
     pub(super) fn removing(&self, key: &str, for_good: bool) {
         let state = self.state.lock();
+        if let Some(roots) = &state.roots {
+            roots.removing(key);
+        }
         if state.suspended {
             return;
         }
+        state.stale.removing(key, &self.objects.lock());
         if let Some((log, slot)) = WalKeys::parse_slot(key) {
-            let snapshot = at_once(self.memory.metadata_snapshot(&Wanted::Epochs));
-            let needed = snapshot.epoch(log.node).is_some_and(|row| slot >= row.trim);
+            let needed = self.epochs().epoch(log.node).is_some_and(|row| slot >= row.trim);
             assert!(!needed, "{key} was removed, and is not before its log's trim point");
             assert!(!for_good || !state.final_slots.contains(key), "final slot {key} was deleted");
         } else if let Some(object) = keys::parse_run_object(key) {
@@ -75,8 +101,31 @@ impl Audit {
         }
     }
 
+    /// An owner's commit has reached the database, whose state was `before`.
+    pub(super) fn owner_committed(&self, commit: &Commit, before: MetadataSnapshot) {
+        self.committed(&commit.add);
+        let mut state = self.state.lock();
+        if state.suspended || self.epochs().epoch(commit.node) == before.epoch(commit.node) {
+            return;
+        }
+        state.stale.committed(commit, before);
+        // A deferred replay is committed, with a command, before its shard is marked.
+        if let (Some(roots), None) = (&state.roots, &commit.command) {
+            commit.add.iter().for_each(|row| roots.checkpointed(commit.node, row.key.shard));
+        }
+    }
+
+    /// The seal of `node` has been finished in a database whose state was `before`.
+    pub(super) fn let_go_of_wal(&self, node: NodeEpoch, before: MetadataSnapshot) {
+        self.state.lock().stale.trimmed(node, before.into());
+    }
+
+    pub(super) fn epochs(&self) -> MetadataSnapshot {
+        at_once(self.memory.metadata_snapshot(&Wanted::Epochs))
+    }
+
     pub fn pairing(&self) -> Pairing {
-        at_once(self.memory.metadata_snapshot(&Wanted::Epochs)).pairing
+        self.epochs().pairing
     }
 
     /// The cluster as the database has it.

@@ -81,8 +81,9 @@ impl Database for Sql {
     async fn commit(&self, seen: LogPosition, commit: &Commit) -> Answered<WriteOutcome> {
         let (commit, audit) = (commit.clone(), self.audit.clone());
         self.call(async move |memory| {
+            let before = audit.epochs();
             let written = memory.commit(seen, &commit).await;
-            audit.committed(&commit.add);
+            audit.owner_committed(&commit, before);
             written
         })
         .await
@@ -107,10 +108,12 @@ impl Database for Sql {
         let (tables, audit) = (tables.to_vec(), self.audit.clone());
         self.call(async move |memory| {
             let at_stake = audit.log_at_stake(epoch.node);
+            let before = audit.epochs();
             let written = memory.finish(seen, epoch, &tables, command).await;
             audit.committed(&tables);
             if let (Ok(WriteOutcome::Done(_)), Some(log)) = (&written, at_stake) {
                 audit.finished(log);
+                audit.let_go_of_wal(log.node, before);
             }
             written
         })

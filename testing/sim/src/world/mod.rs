@@ -9,6 +9,8 @@ pub mod executor;
 mod machine;
 mod network;
 mod remote;
+mod roots;
+mod stale;
 mod store;
 pub mod trace;
 mod weather;

@@ -83,7 +83,8 @@ impl Store for RetryingStore {
                 audit.objects.lock().insert(key, body.slice(..1 + dice::below(body.len() - 1)));
                 return Err(StoreError::Failed("the upload broke off".into()));
             }
-            audit.objects.lock().insert(key, body);
+            audit.objects.lock().insert(key.clone(), body);
+            audit.changed(&key);
             Ok(())
         })
         .await
@@ -142,6 +143,7 @@ impl Store for RetryingStore {
                 if audit.objects.lock().remove(&key).is_some() {
                     tracing::trace!(key, "deleted");
                     audit.removing(&key, true);
+                    audit.changed(&key);
                 }
             }
             Ok(())
