@@ -57,7 +57,9 @@ pub async fn partition(trial: &mut Trial) -> Result<()> {
 
 pub async fn mass_failure(trial: &mut Trial) -> Result<()> {
     let writers = trial.cluster.writers().await?;
-    let mut victims = BTreeSet::from_iter(writers.into_iter().take(trial.nodes().len() / 2));
+    let standbys = trial.nodes().filter(|node| !writers.contains(node));
+    let writers_first = writers.iter().copied().chain(standbys);
+    let mut victims = BTreeSet::from_iter(writers_first.take(trial.nodes().len() / 2));
     // The coordinator is the oldest node, so it is among them already unless it is a standby.
     victims.insert(trial.cluster.coordinator().await?);
     trial.phase("kill half of the nodes");
