@@ -63,6 +63,7 @@ Each of these failed a test or a seed before it was mended.
 |---|---|
 | The sweeper took a marker that it could not read for no root, and deleted it with its node's WAL. The rebuild then found no cluster. | A node whose latest marker is unreadable or torn keeps its markers and WAL, until every shard's latest adoption is among the roots. |
 | A slow rebuild read the roots of the cluster that a later one had rebuilt, fenced its WALs, and replaced its database. | A rebuild stops at a marker of a later claim. If it sees none, its log position is too low to replace a later database. |
+| A rebuild never caught up with a busy old node, so never fenced it. One seed in 10,000 showed it, on a store with a long tail. | A writer whose database is silent looks for a rebuild's marker each second, and then ends its epoch. Fences far ahead of the writer would also stop it, but the sweep keeps only a WAL's last slots, and would take them for the real ones. |
 | A torn marker stopped the rebuild if it was its node's only one, as it is after a sweep. And a corrupt one was passed over for an earlier one. | A body that ends too early is torn, and is passed over. Any other that cannot be read is damage. |
 | A compaction whose inputs other shards still use leaves no garbage, so no marker followed it. An idle node's root then held those inputs for ever, with any deleted records in them. | A marker follows every commit, by the next tick of the sweep schedule at the latest. |
 | A slot that landed late, in the WAL of a live node that is no root, was never swept. | The node's marker gives its trim point, whether or not it is a root. |

@@ -146,7 +146,7 @@ async fn take_bucket(bucket: &RetryingStore) -> Result<BucketClaim, RebuildError
         if claim::is_superseded(bucket, generation).await {
             return Err(RebuildError::BucketInUse);
         }
-        let marker = ProgressMarker { generation, ..ProgressMarker::default() };
+        let marker = ProgressMarker::of_rebuild(generation);
         marker.save(bucket, &MarkerBody::default()).await;
         if !claim::is_superseded(bucket, generation).await {
             return Ok(last);

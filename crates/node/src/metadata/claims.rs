@@ -19,6 +19,7 @@ use freshet_core::{Generation, NodeEpoch};
 use freshet_host::{Event, Host};
 use freshet_meta::{BucketClaim, MetadataSnapshot, Pairing, Wanted};
 use freshet_storage::claim::{self, LastClaim};
+use freshet_storage::markers::ProgressMarker;
 use freshet_storage::{RetryingStore, keys};
 use futures::future::join;
 use parking_lot::Mutex;
@@ -118,6 +119,15 @@ impl BucketClaims {
     /// missing object as lost, since the nodes of that database may rightly have deleted it.
     pub async fn check_not_deposed(&self) {
         self.reclaim_if_superseded(self.pairing().claim.generation).await;
+    }
+
+    /// Whether the last claim in the bucket is that of a rebuild which no longer gives way. This makes
+    /// no call to the database.
+    pub async fn is_taken_by_rebuild(&self) -> bool {
+        let own = self.pairing().claim;
+        let last = claim::last(&self.bucket, own).await.generation;
+        last > own.generation
+            && ProgressMarker::list(&self.bucket).await.contains(&ProgressMarker::of_rebuild(last))
     }
 
     /// Claims the bucket again if it has a claim later than `generation`. Returns whether it had.

@@ -32,6 +32,7 @@ use self::serve::{Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::WalBuffer;
 use crate::context::NodeContext;
+use crate::timing::control::BUCKET_CHECK_INTERVAL;
 use crate::timing::owner::BEHIND_AFTER_LAG;
 
 /// The number of concurrent cold loads above which they queue for the store.
@@ -112,6 +113,7 @@ impl Owner {
             host.spawn(Requests, self.compactor.clone().run()),
             host.spawn(Requests, gc.clone().run()),
             host.spawn(Background, gc.clone().run_sweeps()),
+            host.spawn(Background, wait_for_rebuild(context.clone(), self.wal.clone())),
         ];
         tokio::select! {
             biased;
@@ -134,4 +136,18 @@ impl Owner {
 /// Notices a store that is emptied or swapped while the WAL is being written to it.
 async fn run_bucket_checks(context: Arc<NodeContext>, epoch: NodeEpoch, wal: Arc<WalBuffer>) {
     context.bucket_check.check_forever(epoch, || wal.durable()).await
+}
+
+/// Returns, and so ends the epoch, once a rebuild has taken the bucket while the database is silent.
+/// The rebuild must read the WAL to its end to fence it, and might never catch up with a busy writer.
+async fn wait_for_rebuild(context: Arc<NodeContext>, wal: Arc<WalBuffer>) {
+    loop {
+        let before = wal.durable();
+        context.host.sleep(BUCKET_CHECK_INTERVAL).await;
+        let is_writing_alone =
+            wal.durable() > before && context.map_watcher.silence() >= BUCKET_CHECK_INTERVAL;
+        if is_writing_alone && context.claims.is_taken_by_rebuild().await {
+            return tracing::warn!("the database is being rebuilt; taking no more appends");
+        }
+    }
 }

@@ -85,6 +85,31 @@ async fn a_node_that_still_runs_has_its_appends_kept_or_not_acknowledged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_still_runs_stops_writing_before_the_rebuild_has_caught_up_with_it() {
+    let rig = Rig::new();
+    let (old, old_faults) = rig.start_faulty().await;
+    create(&old, &name(0)).await;
+    let _outage = old_faults.hold("sql");
+    let faults = Faults::new(rig.store.clone(), rig.database.clone());
+    let reading = faults.hold("get log/");
+    let appends = async {
+        let mut acknowledged = 0;
+        while old.call(name(0), stamped(acknowledged, "x")).await.is_ok() {
+            acknowledged += 1;
+            assert!(acknowledged < 100, "the node has gone on for 10 s");
+            rig.host.sleep(Duration::from_millis(100)).await;
+        }
+        drop(reading);
+        acknowledged as usize
+    };
+    let (acknowledged, outcome) = tokio::join!(appends, rebuild_through(&rig, &faults));
+    outcome.unwrap();
+
+    let found = read_all(&rig.start(1).await[0], &name(0)).await.unwrap();
+    assert!(acknowledged > 20 && found.len() >= acknowledged);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_is_kept_between_its_release_and_its_adoption() {
     let rig = Rig::new();
     let (old, (new, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);

@@ -103,6 +103,11 @@ impl fmt::Display for ProgressMarker {
 }
 
 impl ProgressMarker {
+    /// The marker with which a rebuild, under its claim, has every earlier database refused.
+    pub fn of_rebuild(generation: Generation) -> Self {
+        Self { generation, ..Self::default() }
+    }
+
     pub fn parse(key: &str) -> Option<Self> {
         let mut parts = key.strip_prefix(keys::MARKERS)?.split('-');
         let mut number = || parts.next()?.parse().ok();
