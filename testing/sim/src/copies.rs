@@ -26,7 +26,8 @@ pub fn restart_database(audit: &Audit) {
 /// Both stores as they are at this moment. `None` if they are no pair yet, since an unused database
 /// may rightly pair with any bucket, or if the plot may make them stop being one.
 fn copy_of_pair(cluster: &Cluster) -> Option<Arc<Audit>> {
-    let stays_a_pair = !matches!(cluster.plan.plot, Plot::RestoreWhileUp | Plot::Rival);
+    let stays_a_pair =
+        !matches!(cluster.plan.plot, Plot::RestoreWhileUp | Plot::Rival | Plot::Rebuild);
     (stays_a_pair && cluster.audit.pairing().has_bucket()).then(|| copy_of(cluster))
 }
 

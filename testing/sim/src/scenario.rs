@@ -104,7 +104,10 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
         if plan.forks_percent > 0 {
             demands::release(workload).await?;
         }
-        demands::collection(cluster).await?;
+        // Those two keep the default period of the sweep, which is longer than a seed may last.
+        if !matches!(plan.plot, Plot::Peak(_) | Plot::Mass(_)) {
+            demands::collection(cluster).await?;
+        }
     }
     Ok(calm)
 }
