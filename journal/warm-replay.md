@@ -1,6 +1,6 @@
 # Warm replay
 
-The target was to replay cached records twice as fast. It is met for several readers at the owner. It is missed for one reader, and
+The target was to replay cached records twice as fast. It is met for several readers at the owner, in most runs. It is missed for one reader, and
 for relayed reads.
 
 ```
@@ -71,6 +71,10 @@ GB/s, and then CPU-seconds per GB, at a load average of 64 to 75. In the runs ma
 | 100 B, JSON, relayed | 0.30; 2.43 | 0.39; 1.95 | 0.61; 2.53 | 0.67; 2.27 * |
 | 64 KB, binary, relayed | 0.36; 2.06 | 0.44; 1.65 | 0.75; 2.20 | 1.10; 1.63 |
 | 64 KB, JSON, relayed | 0.37; 2.38 | 0.51; 1.99 | 0.74; 2.06 | 1.20; 1.65 |
+
+At a load average of 30, four readers at the owner went from 1.14 and 1.19 GB/s to 2.92 and 4.41 for 100 B, and from 1.30 and 1.56 to
+2.61 and 6.97 for 64 KB. With `--http2` they went from between 1.15 and 1.46 to between 2.70 and 3.73. The small records above were appended 100 at a
+time. With one in each append (`--append-size 100B`), binary ones went from 0.85; 1.60 to 1.67; 1.37.
 
 At the owner, the largest costs of large records are now the kernel's: its copy to the socket, and waking the reader. Small records add
 about 14% for walking the block to count them, and 17% for joining them. A cached block is neither checked nor decompressed again.
