@@ -9,6 +9,7 @@ use freshet_core::cluster::failure_detector::{
     Observer, SealCause, dead_after_refusals, heartbeat_interval, late_nodes, suspects,
 };
 use freshet_core::cluster::{ClusterMap, Heartbeats};
+use freshet_core::timing::late_after;
 use freshet_host::{Event, Instant};
 use parking_lot::Mutex;
 
@@ -161,7 +162,13 @@ impl FailureDetector {
         }
     }
 
+    /// Nodes whose heartbeats are late are passed over. After a restart of all, the oldest members are
+    /// the dead ones, and nobody else would be quick to seal them.
     fn is_coordinator_candidate(&self, map: &ClusterMap) -> bool {
-        map.live().take(COORDINATOR_CANDIDATES).any(|(node, _)| node == self.own)
+        let heartbeats = self.heartbeats();
+        let late_after = late_after(map.members.len());
+        let is_late = |node| heartbeats.get(&node).is_some_and(|it| it.age > late_after);
+        let heartbeating = map.live().filter(|&(node, _)| node == self.own || !is_late(node));
+        heartbeating.take(COORDINATOR_CANDIDATES).any(|(node, _)| node == self.own)
     }
 }

@@ -84,3 +84,21 @@ async fn a_restart_of_all_comes_back_with_the_writers_that_it_had() {
     assert_eq!(count_writers(&nodes[0]), 9);
     assert_eq!(rig.host.count(Event::ShardReleased), released, "shards moved twice");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_standbys_of_before_a_restart_are_sealed_as_soon_as_they_count_as_silent() {
+    let rig = rig();
+    let nodes = rig.start(40).await;
+    let old = Vec::from_iter(nodes.iter().map(|node| node.epoch().unwrap()));
+    // Their addresses fall silent, as those of machines without power do.
+    let _silent = Vec::from_iter(
+        nodes.iter().map(|node| rig.intercept(node, &format!("{:?}", node.epoch()))),
+    );
+    drop(nodes);
+    rig.host.sleep(Duration::from_secs(1)).await;
+    let nodes = join_all((0..40).map(async |_| rig.try_start().await.unwrap())).await;
+    let started = rig.host.now();
+    rig.until("the seals", async || old.iter().all(|&node| !nodes[0].map().is_live(node))).await;
+    let took = rig.host.now() - started;
+    assert!(took < Duration::from_millis(2300), "{took:?}");
+}
