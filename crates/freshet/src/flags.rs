@@ -189,7 +189,7 @@ fn default_writer_load(threads: usize) -> u32 {
     20_000 * threads.min(2) as u32
 }
 
-fn memory_limit_bytes() -> u64 {
+pub fn memory_limit_bytes() -> u64 {
     let mut system = System::new();
     system.refresh_memory();
     system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)

@@ -5,7 +5,7 @@ use clap::Args;
 use freshet_host::{Host, RealMachine};
 use freshet_node::{NodeConfig, RebuildConsent};
 
-use crate::flags::LocationFlags;
+use crate::flags::{LocationFlags, memory_limit_bytes};
 use crate::store::{self, StoreUser};
 
 #[derive(Args)]
@@ -27,7 +27,9 @@ pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
     let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
     let host = Host::new(RealMachine::on_current_runtime());
-    let config = NodeConfig { bucket_name, ..NodeConfig::default() };
+    // Of this, the recoveries get the same small share as in a node.
+    let memory_bytes = memory_limit_bytes().try_into()?;
+    let config = NodeConfig { bucket_name, memory_bytes, ..NodeConfig::default() };
     let consent = RebuildConsent { replace, accept_loss };
     freshet_node::rebuild(host, store, database, config, consent, |step| eprintln!("{step}"))
         .await?;

@@ -78,6 +78,8 @@ events! {
     OrphanCollected,
     /// A cold stream's head was read from the runs.
     StreamLoaded,
+    /// A head was fetched for a call that waited for its shard to be adopted.
+    HeadPrefetched,
     StreamEvicted,
     StreamExpired,
     /// A producer's row was read from the runs, for an append that had to wait for it.

@@ -9,7 +9,9 @@ use freshet_core::cluster::{
 };
 use freshet_host::Instant;
 
-use crate::timing::control::{BALANCE_PAUSE_AFTER_FAILOVER, LONGEST_BALANCE_PAUSE};
+use crate::timing::control::{
+    BALANCE_PAUSE_AFTER_FAILOVER, GATHER_SHARDS_AFTER_FAILOVER, LONGEST_BALANCE_PAUSE,
+};
 
 /// The most shards that have a plan at one time. Every node reads every plan, and the commands that
 /// carry it out, from the one database. A cluster that starts large has many times this to do, and
@@ -120,16 +122,19 @@ impl BalancePause {
         self.last_growth = Some(now);
     }
 
-    /// Removes the changes that are postponed.
+    /// Removes the changes that are postponed, in a cluster that should have so many `writers`.
     pub fn apply(
         &mut self,
         map: &ClusterMap,
         heartbeats: &Heartbeats,
+        writers: usize,
         now: Instant,
         changes: &mut Vec<PlanChange>,
     ) {
-        let is_failing_over =
-            self.last_failover.is_some_and(|at| now - at < BALANCE_PAUSE_AFTER_FAILOVER);
+        let is_spread = map.owners().len() > writers;
+        let pause =
+            if is_spread { GATHER_SHARDS_AFTER_FAILOVER } else { BALANCE_PAUSE_AFTER_FAILOVER };
+        let is_failing_over = self.last_failover.is_some_and(|at| now - at < pause);
         if !is_failing_over && self.last_growth.is_some_and(|at| now - at < LONGEST_BALANCE_PAUSE) {
             return;
         }

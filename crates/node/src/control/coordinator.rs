@@ -93,9 +93,9 @@ impl Coordinator {
             return Some(command);
         }
         let heartbeats = self.failure_detector.heartbeats();
-        let mut changes =
-            balancer::rebalance(map, &heartbeats, self.context.config.writers(wanted))?;
-        pause.apply(map, &heartbeats, now, &mut changes);
+        let writers = self.context.config.writers(wanted);
+        let mut changes = balancer::rebalance(map, &heartbeats, writers)?;
+        pause.apply(map, &heartbeats, writers, now, &mut changes);
         balancer::limit_rate(map, &heartbeats, &mut changes);
         (!changes.is_empty()).then_some(Command::ChangePlans(changes))
     }

@@ -6,10 +6,14 @@
 use freshet_core::NodeEpoch;
 use freshet_core::cluster::failover::expected_nodes;
 use freshet_core::cluster::failure_detector::cluster_size;
+use freshet_core::cluster::writers::FAILOVER_SPREAD;
 use freshet_core::cluster::{ClusterMap, Heartbeats};
 use freshet_core::timing::NEXT_RESTART_EXPECTED_WITHIN;
 use freshet_host::Instant;
 use parking_lot::Mutex;
+
+/// About how many shards the balancer leaves a writer with.
+const SHARDS_PER_WRITER: usize = 13;
 
 #[derive(Default)]
 pub(super) struct ExpectedNodes(Mutex<ClusterSize>);
@@ -32,6 +36,11 @@ impl ExpectedNodes {
         if !is_failing_over || size.nodes == 0 {
             size.nodes = cluster_size(map, heartbeats);
             size.writers = map.owners().len();
+            // A rebuilt map has no members, but its shards tell how many writers there have been.
+            if size.writers == 0 {
+                size.writers = map.shards().len() / SHARDS_PER_WRITER;
+                size.nodes = size.nodes.max(size.writers * FAILOVER_SPREAD);
+            }
         }
         if let Some(&youngest) = map.members.keys().next_back().filter(|&&it| it > size.last_join.0)
         {

@@ -158,6 +158,9 @@ const _: () = assert!(
 pub const BACKUP_COORDINATOR_DELAY: Duration = Duration::from_millis(500);
 /// How long moves for balance wait after a failover, so that the new owners can report their loads.
 pub const BALANCE_PAUSE_AFTER_FAILOVER: Duration = Duration::from_secs(1);
+/// How long the standbys that took a failover's shards keep them. The backlog waits in relays and
+/// clients, where no owner reports it, and took ten seconds to clear after the loss of a zone.
+pub const GATHER_SHARDS_AFTER_FAILOVER: Duration = Duration::from_secs(15);
 /// The longest that moves for balance wait. A node that stays behind may need to give up shards.
 pub const LONGEST_BALANCE_PAUSE: Duration = Duration::from_secs(20);
 /// The wait before each sweep of the bucket, so that its listing does not compete with the failover

@@ -64,6 +64,22 @@ async fn a_head_is_fetched_while_the_marker_is_saved_and_is_not_used_until_then(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_that_waits_for_its_shard_prefetches_once_however_often_the_shards_change() {
+    let rig = Rig::new();
+    let (owner, (new_owner, faults)) = (rig.start(1).await.remove(0), rig.start_faulty().await);
+    let (moving, staying) = (name_at(&owner), name_at(&new_owner));
+    let marker = faults.hold("put marks/");
+    plan_shard(&new_owner, &moving, Plan::Move(new_owner.epoch().unwrap())).await;
+    marker.caught(1).await;
+    let _waiting = Vec::from_iter((0..100).map(|_| new_owner.call(moving.clone(), Op::Inspect)));
+
+    let checkpoints = rig.host.count(Event::Checkpointed);
+    create(&new_owner, &staying).await;
+    rig.until("a checkpoint", async || rig.host.count(Event::Checkpointed) > checkpoints).await;
+    assert_eq!(rig.host.count(Event::HeadPrefetched), 100);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_that_is_to_move_is_served_while_the_backlog_of_an_outage_is_worked_off() {
     let mut rig = Rig::new();
     rig.config.tuning.checkpoint_bytes = 1024;

@@ -31,7 +31,7 @@ async fn rebuild_through(rig: &Rig, faults: &Arc<Faults>) -> Result<(), RebuildE
         .await
 }
 
-async fn lose_and_rebuild(rig: &Rig) {
+pub async fn lose_and_rebuild(rig: &Rig) {
     rig.database.restore(Backup::default());
     try_rebuild(rig, RebuildConsent::default()).await.unwrap();
 }

@@ -102,3 +102,16 @@ async fn the_standbys_of_before_a_restart_are_sealed_as_soon_as_they_count_as_si
     let took = rig.host.now() - started;
     assert!(took < Duration::from_millis(2300), "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuilt_cluster_starts_with_about_the_writers_that_it_had() {
+    let mut rig = Rig::new();
+    drop(rig.start(9).await);
+    crate::rebuild::lose_and_rebuild(&rig).await;
+    rig.config.writer_load = NonZero::new(100);
+    let first = rig.try_start().await.unwrap();
+    rig.host.sleep(Duration::from_secs(1)).await;
+    assert!(first.gauges().shards < first.map().shards().len() / 4);
+    let _others = rig.start(19).await;
+    assert!((8..=12).contains(&count_writers(&first)));
+}

@@ -48,7 +48,7 @@ impl Sequencer {
         stream: &mut ResidentStream,
         pending: PendingCall,
     ) -> Option<RunRead> {
-        let PendingCall { call, mut responder, may_wait_for_predecessor } = pending;
+        let PendingCall { call, mut responder, may_wait_for_predecessor, has_prefetched } = pending;
         let Call { id, name, epoch, first_sent, class, kind } = call;
         let host = &self.context.host;
         if matches!(kind, CallKind::Unsubscribe) {
@@ -136,7 +136,8 @@ impl Sequencer {
                 let stamp = append.stamp.clone().expect("only a stamp puts an append in order");
                 let kind = CallKind::Do(Op::Append(append));
                 let call = Call { id, name, epoch, first_sent, class, kind };
-                let pending = PendingCall { call, responder, may_wait_for_predecessor };
+                let pending =
+                    PendingCall { call, responder, may_wait_for_predecessor, has_prefetched };
                 self.wait_for_predecessor(stream, stamp, pending);
             }
         }

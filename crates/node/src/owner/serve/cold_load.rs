@@ -13,14 +13,20 @@ use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
 use freshet_storage::lsm::StreamRef;
 use futures::future::join_all;
+use tokio::sync::Semaphore;
 
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
+
+/// The most heads that are being prefetched at once. Prefetches share threads with the adoption that
+/// they are to shorten, so after a long outage one for each waiting call would starve it.
+const MAX_PREFETCHES: usize = 2048;
 
 pub(super) struct ColdLoader {
     context: Arc<NodeContext>,
     shards: Arc<OwnedShards>,
     heads_in_flight: AtomicUsize,
+    prefetches: Arc<Semaphore>,
 }
 
 /// The result of a load for which a stream's calls have been waiting.
@@ -36,7 +42,12 @@ pub(super) enum Loaded {
 
 impl ColdLoader {
     pub fn new(context: &Arc<NodeContext>, shards: &Arc<OwnedShards>) -> Self {
-        Self { context: context.clone(), shards: shards.clone(), heads_in_flight: 0.into() }
+        Self {
+            context: context.clone(),
+            shards: shards.clone(),
+            heads_in_flight: 0.into(),
+            prefetches: Arc::new(Semaphore::new(MAX_PREFETCHES)),
+        }
     }
 
     pub fn heads_in_flight(&self) -> usize {
@@ -103,14 +114,27 @@ impl ColdLoader {
         Loaded::Producers { rows, unreadable }
     }
 
-    /// Fetches a stream's head into the cache, if its shard is being adopted.
-    pub fn prefetch_head(&self, tenant: Tenant, set: &ShardSet, name: &StreamName, hash: NameHash) {
-        let Some(manifest) = set.arriving.iter().find(|it| it.range.contains(hash)) else { return };
+    /// Starts to fetch a stream's head into the cache, if its shard is being adopted and there is room
+    /// for another prefetch. Returns whether it has.
+    pub fn prefetch_head(
+        &self,
+        tenant: Tenant,
+        set: &ShardSet,
+        name: &StreamName,
+        hash: NameHash,
+    ) -> bool {
+        let Some(manifest) = set.arriving.iter().find(|it| it.range.contains(hash)) else {
+            return false;
+        };
+        let Ok(permit) = self.prefetches.clone().try_acquire_owned() else { return false };
         let run_reader = self.context.run_reader.clone();
         let manifest = manifest.clone();
         let name = name.clone();
-        let prefetch =
-            async move { run_reader.prefetch_head(tenant, &manifest, &name, hash).await };
-        self.context.host.detach(prefetch);
+        self.context.host.note(Event::HeadPrefetched);
+        self.context.host.detach(async move {
+            run_reader.prefetch_head(tenant, &manifest, &name, hash).await;
+            drop(permit);
+        });
+        true
     }
 }

@@ -15,6 +15,8 @@ pub(crate) struct PendingCall {
     pub responder: Responder,
     /// Whether the call may wait in the reorder buffer. It is false once that wait has timed out.
     pub may_wait_for_predecessor: bool,
+    /// Whether its stream's head has been prefetched, while the call waited for its shard to arrive.
+    pub has_prefetched: bool,
 }
 
 impl PendingCall {

@@ -95,7 +95,8 @@ impl StreamServer {
             is_tail: matches!(call.kind, CallKind::Subscribe(_)),
             memory: None,
         };
-        let pending = PendingCall { call, responder, may_wait_for_predecessor: true };
+        let pending =
+            PendingCall { call, responder, may_wait_for_predecessor: true, has_prefetched: false };
         self.dispatch(&mut self.streams.lock(hash), pending);
     }
 
@@ -144,8 +145,9 @@ impl StreamServer {
             // The relay knows of a handoff to this node that is not complete yet.
             _ => {
                 self.context.map_watcher.refresh_soon();
-                let Some(pending) = self.reserve_or_refuse(pending) else { return };
-                self.loader.prefetch_head(tenant, shard_set, &pending.call.name, hash);
+                let Some(mut pending) = self.reserve_or_refuse(pending) else { return };
+                pending.has_prefetched = pending.has_prefetched
+                    || self.loader.prefetch_head(tenant, shard_set, &pending.call.name, hash);
                 return awaiting_shard.push(pending);
             }
         };
