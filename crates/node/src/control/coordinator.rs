@@ -39,8 +39,7 @@ impl Coordinator {
         loop {
             let map = context.map_watcher.wait_for(|map| map.coordinator() == Some(self.own)).await;
             self.save_map_if_due(&map, &mut last_saved).await;
-            let writers =
-                writers.get_or_insert_with(|| WriterCount::new(self.expected_nodes.writers()));
+            let writers = writers.get_or_insert_with(|| self.count_writers(&map));
             self.follow_load(&map, writers, &mut pause);
             if let Some(command) = self.next_placement(&map, writers.wanted(), &mut pause) {
                 context.metadata.propose_and_wait(&command).await;
@@ -61,6 +60,14 @@ impl Coordinator {
             self.context.host.note(Event::SnapshotSaved);
             *last_saved = map.position;
         }
+    }
+
+    /// The number of writers with which this coordinator begins: as many as there have been.
+    fn count_writers(&self, map: &ClusterMap) -> WriterCount {
+        // A cluster's first node is the coordinator before its failure detector has seen any map.
+        let heartbeats = self.failure_detector.heartbeats();
+        self.expected_nodes.observe(map, &heartbeats, self.context.host.now());
+        WriterCount::new(self.expected_nodes.writers())
     }
 
     /// Adjusts the number of writers to the load.

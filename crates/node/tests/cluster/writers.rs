@@ -113,5 +113,6 @@ async fn a_rebuilt_cluster_starts_with_about_the_writers_that_it_had() {
     rig.host.sleep(Duration::from_secs(1)).await;
     assert!(first.gauges().shards < first.map().shards().len() / 4);
     let _others = rig.start(19).await;
-    assert!((8..=12).contains(&count_writers(&first)));
+    rig.host.sleep(Duration::from_secs(60)).await;
+    assert!((8..=12).contains(&count_writers(&first)), "{}", count_writers(&first));
 }
