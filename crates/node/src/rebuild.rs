@@ -58,6 +58,10 @@ pub enum RebuildError {
     Gap(String),
     #[error("a write-ahead log was written by another release: {0}")]
     Format(#[from] DecodeError),
+    #[error(
+        "the store ignores If-None-Match, so old nodes cannot be fenced; see `freshet check-store`"
+    )]
+    Unconditional,
     #[error("another process has taken the bucket or the database meanwhile; run this again")]
     Overtaken,
 }
@@ -133,6 +137,9 @@ async fn take_bucket(bucket: &RetryingStore) -> Result<BucketClaim, RebuildError
     let host = bucket.host();
     if !ProgressMarker::list(bucket).await.iter().any(|marker| marker.shards > 0) {
         return Err(RebuildError::NoCluster);
+    }
+    if !bucket.honours_conditions(NodeEpoch(0)).await {
+        return Err(RebuildError::Unconditional);
     }
     let mut last = BucketClaim::default();
     loop {

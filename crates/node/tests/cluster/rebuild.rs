@@ -371,3 +371,13 @@ async fn the_marker_of_an_idle_node_does_not_keep_garbage_for_ever() {
     append(busy, &moves, 0, "x").await;
     rig.until("the deletion", async || !rig.keys("runs/").await.contains(&shared)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_cannot_fence_is_not_rebuilt_from() {
+    let mut rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    drop(node);
+    faults.ignore_conditions();
+    rig.store = faults;
+    assert!(matches!(try_rebuild(&rig, REPLACE).await, Err(RebuildError::Unconditional)));
+}
