@@ -110,10 +110,6 @@ pub struct ServeFlags {
     /// Write-ahead objects a second while busy. More lowers latency and raises the store's bill
     #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N", default_value = "50")]
     log_puts_per_s: NonZeroU32,
-    /// The most write-ahead objects a second from all nodes together, down to one each. Give
-    /// every node the same
-    #[arg(long, env = "FRESHET_CLUSTER_LOG_PUTS_PER_S", value_name = "N")]
-    cluster_log_puts_per_s: Option<NonZeroU32>,
     /// The time between checkpoints, which bounds the work of a failover
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
@@ -172,7 +168,6 @@ impl ServeFlags {
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,
             log_puts_per_s: self.log_puts_per_s.get(),
-            cluster_log_puts_per_s: self.cluster_log_puts_per_s.map(NonZeroU32::get),
             checkpoint_every: self.checkpoint_every,
             stream_object_bytes: self.stream_object_size.0.try_into()?,
             reclaim_within: self.reclaim_within,

@@ -38,8 +38,6 @@ pub struct NodeConfig {
     pub max_record_bytes: usize,
     /// The most PUTs a second to this node's WAL.
     pub log_puts_per_s: u32,
-    /// The most PUTs a second to all nodes' WALs, shared evenly among the writers.
-    pub cluster_log_puts_per_s: Option<u32>,
     /// The interval between checkpoints.
     pub checkpoint_every: Duration,
     /// The size at which a compaction moves a stream's records into an object of their own.
@@ -90,7 +88,6 @@ impl Default for NodeConfig {
             memory_bytes: 2 << 30,
             max_record_bytes: Bodies::MAX_RECORD_BYTES,
             log_puts_per_s: 50,
-            cluster_log_puts_per_s: None,
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,
             reclaim_within: DEFAULT_RECLAIM_WITHIN,

@@ -28,12 +28,12 @@ async def logs_metrics_and_the_bill_are_as_described(node):
         while now() < until:
             await node.send("POST", "confidential", [0], CREATE)
 
-    await node.start("--log-format=json", "--cluster-log-puts-per-s=10")
+    await node.start("--log-format=json", "--log-puts-per-s=10")
     await node.batch({"create": {"stream": "confidential"}})
     t0, before = now(), await log_puts()
     await asyncio.gather(*(write(t0 + 5) for _ in range(20)))
     rate = (await log_puts() - before) / (now() - t0)
-    node.claim("--cluster-log-puts-per-s caps the PUTs", 0 < rate < 11 or rate)
+    node.claim("--log-puts-per-s caps the PUTs", 0 < rate < 11 or rate)
     await asyncio.sleep(1)
     before = await log_puts()
     await asyncio.sleep(5)

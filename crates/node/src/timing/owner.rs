@@ -11,11 +11,9 @@ pub const WAL_HEDGE_AFTER: Duration = Duration::from_millis(200);
 /// The shortest interval between batches when the store has no room for carry. An append then waits
 /// for the slowest of the PUTs ahead of it, so more PUTs would make it no quicker.
 pub const WAL_INTERVAL_WITHOUT_CARRY: Duration = Duration::from_millis(35);
-/// The longest interval between batches that the cluster's cap on PUTs may impose. Tailing readers
-/// are promised their records within 2 s, which matters more than the store's bill.
+/// The interval between batches at the lowest `--log-puts-per-s`, which is 1. Tailing readers are
+/// promised their records within 2 s, which matters more than the store's bill.
 pub const WAL_MAX_INTERVAL: Duration = Duration::from_secs(1);
-/// The period to which the configured rates of WAL PUTs refer.
-pub const WAL_PUT_RATE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a written WAL object adds its size to the carry budget. It is short, so that the budget
 /// follows the store's present bandwidth.
 pub const CARRY_CREDIT_LIFETIME: Duration = Duration::from_secs(1);

@@ -23,7 +23,7 @@ use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
     BACKPRESSURE_UPDATE_INTERVAL, WAL_HEDGE_AFTER, WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL,
-    WAL_PUT_RATE_PERIOD, WAL_TARGET_LAG,
+    WAL_TARGET_LAG,
 };
 
 /// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
@@ -215,13 +215,9 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
             (self.busy_cuts >= STEADY_AFTER_CUTS).then_some(self.schedule);
     }
 
-    /// The interval between batches that keeps to this node's rate of PUTs, and to the cluster's.
+    /// The interval between batches that keeps to the configured rate of PUTs.
     fn configured_interval(&self) -> Duration {
-        let config = &self.context.config;
-        let own = WAL_PUT_RATE_PERIOD / config.log_puts_per_s.max(1);
-        let Some(cap) = config.cluster_log_puts_per_s else { return own };
-        let writers = self.context.map_watcher.peek(|map| map.owners().len());
-        own.max((WAL_PUT_RATE_PERIOD * writers as u32 / cap.max(1)).min(WAL_MAX_INTERVAL))
+        WAL_MAX_INTERVAL / self.context.config.log_puts_per_s.max(1)
     }
 
     /// Acknowledges the batches that have become durable now that `object` is in the bucket.
