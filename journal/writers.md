@@ -8,7 +8,33 @@ which nearly every call was a packet of its own.
 
 ## Two designs
 
-FIGURES
+Either few nodes write at full speed, or all write less often. The second was the flag `--cluster-log-puts-per-s`, which is in
+the history up to the commit that removes it. Both ran on the same 80 machines of 4 cores, at `908b7f6` with LTO, with 40 million
+streams. Each figure is one run, over the same 60 s of this load, shared by ten generators:
+
+    freshet serve --threads 2 --zone ZONE ...
+    freshet-lab bench steady --urls ... --rate 250000 --tailers 300000 --streams 2000000 --zipf 0.6 --sizes mixed --warm-up 40s
+
+| | `4c988f6` | All write, 500 PUTs a second between them | **Writers follow the load (kept)** | Target |
+|---|---|---|---|---|
+| Writers | 80 | 80 | 10, then 9 | |
+| Requests a month | $53,660 | $8,157 | $6,847; $6,364 with nine | $7,000 |
+| Delivery p50 and p99, ms | 106; 196 | 191; 328 | 112; 216 | |
+| That p99 over a bare PUT's | 1.26 | 2.07 | **1.38**; 1.29 with nine | 1.25 |
+| CPU-seconds per million appends | 206 | 185 | **152** | 137 |
+| TCP segments per append, in and out, with those of the machines' tunnel | 14.8; 17.2 | 10.6; 11.8 | 6.4; 7.8 | |
+| Healthy nodes sealed | 0 | 4 | 0 | 0 |
+
+Writing less often also pays for 80 nodes' checkpoints and markers. Its four seals were each of one node as isolated, and we did not
+find out why. Bytes between zones cost $3,743 a month besides, at 289 bytes for each append.
+
+Two targets are missed. The standbys take 118 of the 152 CPU-seconds, so what is left is [the port](cost-of-the-port.md) at 3,000
+requests a second, where little is batched. The p99 is the baseline's or a little worse. Its worst second was the move of the tenth
+writer's shards.
+
+On one busy machine, a tenth of the load on 24 nodes took 143 PUTs a second from three writers:
+
+    freshet-lab bench steady --nodes 24 --rate 25000 --tailers 30000 --streams 200000 -- --threads 2
 
 ## What a writer is
 
@@ -52,3 +78,5 @@ six healthy owners [sealed](many-nodes-at-once.md#on-separate-machines-it-got-wo
 - A writer's WAL fills its memory nine times as fast while the database is down.
 - Only the writers' caches hold heads and blocks.
 - A failed writer's shards move twice.
+- A slow store counts as a backlog too, and adds writers that cannot help.
+- The number does not rise while some shard's load is unmeasured, as when its adoption hangs.
