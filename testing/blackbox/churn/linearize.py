@@ -1,5 +1,6 @@
 """Looks for one order of a family's operations that respects real time and in which the model gives every answer."""
 
+from heapq import heappop, heappush
 from math import inf
 
 from churn.model import outcomes
@@ -60,22 +61,26 @@ def moves(steps, left, family):
 
 
 def objection(steps):
-    """None if there is such an order. Otherwise the step that no order gets past, and the family just before it."""
+    """None if there is such an order. Otherwise the step that no order gets past, and the family just before it.
+
+    Orders in which fewer unknown changes take effect are tried first, since most have none and their subsets are many.
+    Among equals the search goes depth first.
+    """
     steps = list(prepare(steps))
-    stack = [(list(range(len(steps))), {})]
+    queue = [(0, 0, list(range(len(steps))), {})]
     seen, furthest = set(), ({"t1": -inf}, None)
-    while stack and len(seen) < BUDGET:
-        left, family = stack.pop()
+    while queue and len(seen) < BUDGET:
+        unknowns, _, left, family = heappop(queue)
         due = min((steps[index] for index in left), key=lambda step: step["t1"], default={"t1": inf})
         if due["t1"] == inf:
             return None
         if due["t1"] > furthest[0]["t1"]:
             furthest = due, family
-        for _, after, rest in moves(steps, left, family):
+        for step, after, rest in moves(steps, left, family):
             if (key := (tuple(rest), frozenset(after.items()))) not in seen:
                 seen.add(key)
-                stack.append((rest, after))
-    return ("undecided" if stack else "impossible", *furthest)
+                heappush(queue, (unknowns + (step["t1"] == inf), -len(seen), rest, after))
+    return ("undecided" if queue else "impossible", *furthest)
 
 
 def story(steps):

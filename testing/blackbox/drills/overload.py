@@ -90,7 +90,7 @@ async def no_tenant_locks_another_out_with_what_it_leaves_idle(node):
     for tenants in (hogs[:1], hogs):
         for what, count, request in (
             ("idle connections", 1300, ("HEAD", path("large"))),
-            ("tails", 1300, ("GET", path("large", "offset=now&live=sse"))),
+            ("tails", 3000, ("GET", path("large", "offset=now&live=sse"))),
             ("stalled uploads", 80, ("POST", path("large"), bytes(MIB // 2))),
             ("responses", 40, ("GET", path("large"))),
         ):

@@ -2,8 +2,6 @@
 
 import asyncio
 import signal
-import subprocess
-from contextlib import suppress
 from time import monotonic as now
 
 from rig.cluster import NODES, Cluster
@@ -40,13 +38,15 @@ class RebuiltCluster(Cluster):
         await self.sql(f"create database {database}")
         await self.sql(dump.text, database)
 
-    async def rebuild(self, database, *flags, patience=60):
-        """The command's exit code. If it outlasts `patience` seconds it is killed, and has the code -9."""
-        with open(self.out / "rebuild.log", "a") as log:
-            print(f"== {now():.2f}", database, *flags, file=log, flush=True)
+    async def rebuild(self, database, *flags, kill_at=None):
+        """The command's exit code. It is killed, and has the code -9, once it prints the words `kill_at`, or after 60 s."""
+        async def is_over():
+            return process.poll() is not None or kill_at and kill_at in output.read_text()
+
+        output = self.out / f"rebuild-{now():.2f}.log"
+        with open(output, "w") as log:
             process = self.freshet("rebuild", 0, *flags, database=database, stdout=log)
-        with suppress(subprocess.TimeoutExpired):
-            await asyncio.to_thread(process.wait, patience)
+        await until(is_over, 60)
         process.kill()
         return process.wait()
 
@@ -94,18 +94,22 @@ class Losses:
         await self.replace_nodes()
 
     async def under_paused_nodes(self):
-        """The rebuild goes over an old backup, and is killed twice: while it waits for objections, and just after."""
+        """The rebuild goes over an old backup, and is first killed at each of three steps."""
         def signal_old_nodes(number):
             for node in LEFT_RUNNING:
                 self.cluster.nodes[node].send_signal(number)
 
+        def wake_old_nodes():
+            self.claim("the paused nodes are there to be woken", all(self.cluster.nodes[node].poll() is None for node in LEFT_RUNNING))
+            signal_old_nodes(signal.SIGCONT)
+
         lost = await self.lose_database()
         signal_old_nodes(signal.SIGSTOP)
         self.claim("a backup is not overwritten without --replace", await self.cluster.rebuild("backup"), 1)
-        for seconds in (1.5, 4):
-            self.note("interruption", code=await self.cluster.rebuild("backup", "--replace", patience=seconds))
+        for words in ("Claiming the bucket", "logs to recover", "Recovered 1 of"):
+            self.note("interruption", code=await self.cluster.rebuild("backup", "--replace", kill_at=words))
         await self.rebuild("backup", lost, "--replace")
-        await self.replace_nodes(wake=lambda: signal_old_nodes(signal.SIGCONT))
+        await self.replace_nodes(wake=wake_old_nodes)
 
     async def with_late_uploads(self):
         """The database is lost during a failover, and the old nodes' last PUTs arrive when new nodes are serving."""
