@@ -4,10 +4,10 @@ The other checks were written with the server in view. `scripts/promise-check` w
 README, `docs/`, `--help` and the protocol alone, in Python's standard library, with curl and its libnghttp2 for HTTP/2,
 OpenSSL for signatures, and the AWS CLI for the restore drill. It takes about seven minutes after the build, and exits with 1 if anything is
 broken. It has found 23 faults in the server or its documents: [Findings](#findings) says what became of each.
-The latest run, the 40th, held in every check. None has found a lost or wrong record: see [Runs](#runs).
+The latest whole run, the 41st, broke no promise, but one drill's control had to be made heavier. No run has found a lost or wrong record: see [Runs](#runs).
 `--only` picks a stage, `--drill` some drills, `--judge` judges a saved record again, and `FRESHET_BIN` names a server that is already built.
 
-Seven stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
+Eight stages run at once. In every cluster each of four nodes is behind proxies of its own, and the store
 takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them late.
 
 - **Outages.** About 450 appends and 200 reads a second, and 108 tails (SSE, long-poll, `/v1/tail`). The node with
@@ -33,6 +33,10 @@ takes 30-150 ms and fails 1% of PUTs. A cut holds its bytes, and delivers them l
   After 25 s nodes are killed, paused, cut off and terminated.
 - **Copies.** Beside the steady load, the restore drill is taken out of `docs/operating.md` and run, with only its ports
   changed. Then nodes and `adopt-copy` are given each mix of originals and copies, before and after the copies are adopted.
+- **Rebuilds.** The steady load, the crowd of producers and the families. The database is dropped three times, and `freshet rebuild`
+  runs 5 s later. Two nodes then start afresh, and clients use them beside two old ones. The first time, the old nodes just run on.
+  The second time they are paused, and the rebuild goes over an old backup and is killed at three steps. The third time a node has
+  just died, and the old nodes' last PUTs arrive once the new ones serve. Four more rebuilds, beside a working cluster, must do nothing.
 - **Drills.** Single nodes on SQLite and a directory, for what needs a special set-up or would ruin a cluster.
 
 Each check says how many cases it judged, and runs twice: on the record, and on a copy doctored to
@@ -85,6 +89,9 @@ of 96 forks, 99 of 100 creates and 85 of 100 appends. A write that is deleted be
 | 38 | `332e7cf` | 7-48 | Findings 18 to 22, in seven checks. The other 221 hold. |
 | 39 | `f275ca3` | 7-25 | Finding 18, in three checks, and finding 23. The other 224 hold. Finding 23's drill failed again by itself. |
 | 40 | `1eb4270`, a release build without LTO | 3-12 | **Nothing**, in 228 checks. The machine was quieter than in the runs before. |
+| 41 | `d89f76e`, a release build without LTO, as are the next two; the first seven stages | 4-16 | No promise, but **a drill's control failed**: see below. The other 227 checks hold. |
+| 42 | `d89f76e`; only the new rebuilds, during run 41 | 4-13 | **The check itself failed**: it left 4 of 360 families undecided. Judged again with a better search, all 31 checks hold. |
+| 43 | `d89f76e`; the rebuilds, four new drills, and the drill that failed in run 41 | 2-5 | **Nothing**, in 36 checks |
 
 Runs 1 to 8 had only the outages. Run 2 added the reads of still streams, run 3 the steward's death, and run 9
 the orders. No bound or workload of that stage was ever loosened.
@@ -111,6 +118,16 @@ documents were as in run 23. No append waited over 0.52 s in the outages' SIGTER
 run 23. But the load is light, and nothing builds up a backlog on purpose before a move, or measures memory. So the run
 shows that the promises still hold, not that either change does what it is for. Reading the documents again added the
 last four entries under "Not checked".
+
+**Runs 41 to 43.** In run 41, 1,300 SSE readers no longer filled a node's share for connections, so none was refused, and the control
+that shows a full share failed. The documents now count 16 KiB for such a reader, where they counted 36. The drill now opens 3,000.
+
+In run 42 the two paused nodes died of a SIGHUP, just as the shell that had started the check in the background exited, which is the likely cause.
+So they never woke, and the stage now demands that they do. Their clients left up to 24 unknown changes in one family, and the search for an order
+ran out of its budget among the subsets of those. It now tries the orders with the fewest unknown changes first, under the same model and
+budget. That finds an order for every family of run 42, and the 54 checks of run 41's churn still hold and catch their forgeries.
+Run 42's two kills of a rebuild both came while it was claiming the bucket, so run 43 kills it by what it prints.
+No run has had all eight stages at once yet.
 
 **The check's own mistakes.** In runs 1 and 2 it created its TTL streams just as the first node was killed, so
 some never existed. Run 2 recorded that; for run 1's single 404 it is inferred. An earlier start formed no cluster,
@@ -419,6 +436,21 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
 | What is idle is taken back | D: the same; stalled uploads get 429 | Finding 20; now holds |
 | A tail ends with its token while it waits for the store | D | Finding 21; now holds |
 
+### Promised since `40d21bb`
+
+*R* is the rebuilds, which are held to the same promises of safety. No old node can reach a copy of the database there, so no stale read is excused.
+
+| Promise | How it is checked | Found |
+|---|---|---|
+| P1, P2 and P5 hold across a rebuild; records, producers, forks and deletions are as they were | R: in run 43, 16,787 appends were acknowledged without a database, 21,819 retries crossed a rebuild, and 360 families each had one order | Holds |
+| Old nodes are fenced, and acknowledge nothing more | R: 836 appends to nodes that ran on, woke up, or had their PUTs delivered late | Holds |
+| A rebuild gives way to a working cluster | R: into an empty database, and with `--replace` over the working one. It exits with 1, no epoch ends, no request fails, and a node can still start. | Holds |
+| A backup needs `--replace`; a rebuild can be interrupted and run again | R: killed as it claims the bucket, before the first WAL is recovered, and after it | Holds. Each whole rebuild took 6 to 7 s. |
+| A rebuild stops at a gap and names the object; `--accept-loss` goes on; the old database is then refused | D | Holds |
+| A light load has three writers, spread over the zones | R: four nodes in three zones; the status shows one standby | Holds |
+| `check-store` fails a store that overwrites, leaves no key, and is safe beside a cluster | D: with a sound store as the control | Holds |
+| An HTTP/1.1 connection can be used again after SSE. HTTP promises this, and the documents make no exception. | D: three responses on one connection, each followed by a read | Holds |
+
 ### Not checked
 
 - **They need what the check does not have:** real S3, its policies and its credentials, a small disk for the 507, Docker and Kubernetes, a
@@ -439,6 +471,11 @@ The counts are the cases of run 24, summed over the stages. *O* is the outages, 
   bounds the process and a recovery; a store that throttles; the pace of moves; a node that hangs for 4 s but still beats;
   quarantine of a compaction, and in a cluster; an overdue adoption; the loss of a zone, and a restart of more than four nodes; that compaction goes on around damage, how
   much a salvage may lose, and a salvage in a cluster; the copies that cannot be told apart, and `--store-name`; a failover of PostgreSQL behind PgBouncer.
+- **Of the promises since `40d21bb`, these were left out:** a rebuild while old nodes can reach a copy of the old database, two rebuilds at once, or one
+  during a split; that a rebuild forgets weights, pins and quarantines, and that its time does not depend on the number of streams; that writers are
+  added and removed with the load or a backlog; `cross_zone_bytes_total` and the writers' metrics; the other rules of `check-store` on a store that
+  breaks them; the test of conditional writes every 10 s; `password_file`; Google Cloud Storage and Azure; the memory of an SSE reader; checkpoints in
+  parallel parts; and the new exceptions to the promised times: clusters of over 500 nodes, a peer link that dies silently, and the 1.5 s after a slow upload.
 
 The forgeries show that the checks can fail, not that this load would provoke every bug. `d7a51e1` fixed a listing that
 failed on a source that had just expired, which runs 9 to 13 had missed because they listed no such stream.
