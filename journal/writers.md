@@ -36,6 +36,11 @@ On one busy machine, a tenth of the load on 24 nodes took 143 PUTs a second from
 
     freshet-lab bench steady --nodes 24 --rate 25000 --tailers 30000 --streams 200000 -- --threads 2
 
+A thousand nodes fit on one machine with the load and `--writer-load` both cut to a 125th. They had eight writers and sent 318 PUTs a
+second, as 40 nodes sent 321. When 100 were killed at once, one writer among them, no stream was unavailable for over 2.0 s. That is one run.
+
+    freshet-lab bench scale --nodes 1000 --rate-per-node 2 --duration 16s -- --writer-load 320
+
 ## What a writer is
 
 **Nothing marks a writer but its shards.** We first sketched a set of writers in the cluster map, with a command to change it. But
