@@ -107,3 +107,24 @@ not finish in its 45 s. We have not found out why. Large answers that fill the l
 
 A stock stream that is unavailable for 20 s is not refused. We believe that it waits in its client, behind the other streams of its
 connection: at twice the capacity for a minute, half a minute of work has to wait somewhere.
+
+### At `fd92cb3`
+
+Each run had a machine of 8 cores to itself. No healthy node was sealed, and no record that was read was wrong.
+
+| `freshet-lab chaos` | Runs | Result | Target |
+|---|---|---|---|
+| All 13 of `all`; `surge`; `bursts --clients batching`; `third-lost`; `short-store`, `throttled` and `failovers` | 1 to 6 each | pass | |
+| `bursts --clients stock`: longest unavailable; requests refused | 4 | **13 to 31 s; 1 to 5,625** | 10 s; none |
+| `bursts`, the mix: the same | 4 | **14 to 57 s; 0 to 1,067** | 10 s; none |
+| `bursts --clients impatient`: offered over capacity at 3x | 2 | **2.2 and 2.6** | 2.7 |
+| `failure-at-peak --variant busy` | 5 | **4.4 to 7.0 s** | 4 s |
+| `nearly-full`; latency did not return to normal in either | 2 | 9.9 and **13.9 s** | 10 s |
+| The same with `--clients impatient` | 1 | **65 s** | 26 s |
+| `short-store`: `narrow`'s return to normal; `too-narrow`'s p99 | 1 each | **12 s; 2.8 s** | 10 s; 2 s |
+| `noisy-neighbour`: others' requests that failed under five subjects | 1 | **12,139** | none |
+| `resize`: p99 over quiet while growing | 1 | **28**; 6.7 at `908b7f6` | 1.5 |
+
+Three runs of the mix did not finish reading back in their 45 s, so not all of their records were checked. Six more were given 150 s, as a
+diagnosis. They read everything back right, in 38 to 71 s. Letting [cold reads share their memory](many-cold-reads.md) had been our best guess
+at the refusals, and did not end them. `resize` may have got worse: one run of each cannot tell.

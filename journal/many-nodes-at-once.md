@@ -125,10 +125,34 @@ cannot tell how much is a regression.** The next run needs larger machines, and 
 - **After the restart, adoptions starved.** No node had over 7 recoveries, but the median one took 13 and 23 s. Calls to the
   database timed out while it was a third busy, and the seals that followed prolonged the outage.
 
+## With writers and standbys
+
+The same load and faults ran twice more, on machines of 4 cores that had time to spare, with [nine or ten writers](writers.md) and
+`--clients mix`. Each power loss was made silent by dropping the machine's packets. One run each:
+
+| Longest unavailable | Target | `908b7f6`, with LTO | `fd92cb3`, without |
+|---|---|---|---|
+| A writer loses power | | 7.3 s | 5.1 s |
+| A zone of 27 is cut off | 10 s | **15.2 s** | 9.8 s |
+| All 80 lose power; counted from their start | 15 s | **54 s** | **19 s** |
+| Healthy nodes sealed | 0 | **4**, after the restart | 0 |
+| Records that stock producers dropped on a refusal | | 1.2 million | 14,294 |
+| Acknowledged records that were lost or wrong, of 49 million | 0 | 0 | 0 |
+
+**What starved the adoptions was a prefetch.** A call that waits for its shard fetches its stream's head meanwhile. Each change of a
+node's shards dispatched all waiting calls again, and each began that lookup again, in a task that nothing bounded or cancelled.
+A profile showed both request threads doing nothing else, 15 s after the last client had left. Our guesses had been the machines, the
+database and the store. The simulation could not show it, since a lookup costs no time there. A call now prefetches once, and 2,048 at most
+are in flight.
+
+Two smaller causes were mended with it. The balancer began to gather a failover's shards a second later, in the midst of a backlog that
+waits in clients, where no owner reports it. It now waits 15 s. And after a restart the oldest members were dead standbys, to which
+nobody had a link, so they were sealed only after 5 s.
+
+What is left of the restart is its backlog. All logs were recovered 4 s after the start, and three quarters of the shards adopted after 5.
+Twenty writers then took until 20 s to work off the appends of the outage, at up to 615,000 a second.
+
 ## Open
 
-- **No false seal was reproduced on one machine,** even with the nodes starved. The guess is that the first nodes, with all of the clients
-  and shards, had no turn for 4 s or could not answer probes.
-- **Seed 4 of the mass suite fails** in the step that all plots end with. One node replaces all 30 and must read back 3,000
-  cold streams within 10 s, and it now waits for the others for the first five. Three other seeds pass that step.
 - A node counts as behind by its threads, its log and its cold loads. Clients that queue in admission do not count yet.
+- The run of eight nodes at 65% of their CPU has not been made.

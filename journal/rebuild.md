@@ -85,6 +85,22 @@ Each rule was then broken in turn:
 
 The rules that no seed notices have tests of their own, which `testing/mutations.toml` names.
 
+## At full size
+
+On 80 machines with 40 million streams, the database was stopped under the target load, and the command was run 10 s later on a machine
+of 8 cores. Then every node was restarted. One run each:
+
+| | `908b7f6` | `782f011` | Target |
+|---|---|---|---|
+| The command | **84.8 s** | 24.5 s | 60 s |
+| Longest unavailable, the command included | **No recovery in 230 s** | 80 s | |
+| Healthy nodes sealed afterwards | **31** | **1** | 0 |
+| The load's records | Not read back | 15.1 million, all right | |
+
+The first run chased the old writers, with a node's small budget of memory. Its cluster then began with three writers, and
+[prefetches](many-nodes-at-once.md#with-writers-and-standbys) starved them. In the second, six writers adopted the 128 shards where
+the code seems to want nine or more. We do not know why, and the one with the most was sealed.
+
 ## Left
 
 - The simulation's checks at each change do not look into tables, so they miss stream objects. Only the seeds that rebuild cover those.
