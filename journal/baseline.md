@@ -88,7 +88,7 @@ them as a hint, and not as a race.
 | Freshet, at 50 log PUTs a second | 88 / 152, 91 / 149, 90 / 147 ms | 120,000 with producer IDs, none taking over 268 ms |
 
 Freshet's are from `freshet-lab bench steady --nodes 1 --tailers 0 --rate 1000 --put-failure-rate 0.005
---duration 20s -- --threads 4`, three runs, and from [runs at `--rate 120000`](../docs/benchmarks.md#from-append-to-delivery).
+--duration 20s -- --threads 4`, three runs, and from [runs at `--rate 120000`](benchmark-runs.md#from-append-to-delivery).
 
 ## Without huge pages
 
