@@ -35,6 +35,11 @@ The load generator's p99 lag was at most 13 ms.
 It is the same with LTO and the whole machine. With `--workers 12`, at 50,000 and 100,000, `4c988f6` gave 153 and 262 ms. `3c7b183` gave 161 and
 **5,050**, and then 165 and **5,198**.
 
+One more run, at `fd92cb3`, gives a lead. In the collapse one request thread was fully busy and the other three 40% so. The WAL lagged by
+only 76 ms and no memory pool was near its limit, but 56,000 appends had waited for their predecessors within the first seconds, and clients
+retried 181,000 that had overtaken another. So something reorders a producer's appends under load, and the retries keep that going.
+A profile of another run was flat. Admission was rebuilt after the baseline too, so that is a suspect as well.
+
 ### Warm replay
 
 GB/s of binary streams, without LTO. JSON streams were about as fast.

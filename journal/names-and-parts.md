@@ -24,6 +24,11 @@ part of a *watch*. In `node`, 12 modules formed one import cycle, and `Owner` ha
 `freshet-sim --seeds 2000 --digests` gave the same digests at `3968155` and `74779ce`, and so did 28 seeds of the peak suite.
 That covers the node and all below it. It says nothing of `http`, the SQL drivers or the command, which the simulation does not run.
 
+CPU per append did not measurably change. In three alternating runs without LTO it was 84.1, 88.4 and 84.4 CPU-seconds per million before,
+and 83.9, 89.4 and 88.8 after, at a delivery p99 of 156 to 159 ms:
+
+    freshet-lab bench steady --warm-up 3s --duration 12s --rate 93750 --tailers 112500 --streams 750000 --workers 8 -- --threads 4
+
 A digest takes in the `Debug` text of each client's operation, so **renaming a type that appears there changes nearly every digest.**
 `Stamp` was renamed to `ProducerStamp`, and then back (`50a4866`), since the comparison was worth more than the name.
 
