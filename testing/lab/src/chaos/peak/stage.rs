@@ -33,6 +33,7 @@ pub struct Stage {
     pub(super) cores_per_node: f64,
     /// For everything but pinned nodes.
     other_cores: Cores,
+    users_flags: Vec<String>,
 }
 
 impl Stage {
@@ -90,6 +91,7 @@ impl Stage {
             idle_streams: idle_streams * nodes as u64,
             cores_per_node,
             other_cores,
+            users_flags: options.node_flags.clone(),
         };
         stage.set_default_flag("--threads=1");
         stage.set_default_flag(size.pick("--memory=1GiB", "--memory=4GiB"));
@@ -99,7 +101,8 @@ impl Stage {
     /// Gives every node a `--name=value`, unless the user has given it a value already.
     pub fn set_default_flag(&mut self, flag: &str) {
         let (name, _) = flag.split_once('=').expect("a flag with its value");
-        if !self.cluster.node_flags.iter().any(|given| given.starts_with(name)) {
+        if !self.users_flags.iter().any(|given| given.starts_with(name)) {
+            self.cluster.node_flags.retain(|earlier| !earlier.starts_with(name));
             self.cluster.node_flags.push(flag.to_owned());
         }
     }

@@ -1,6 +1,7 @@
 //! The scenarios at peak load, and the nodes that each of them needs.
 
 mod bursts;
+mod database_failover;
 mod failure;
 mod many_nodes;
 mod neighbour;
@@ -60,6 +61,8 @@ pub enum PeakScenario {
         #[command(flatten)]
         options: PeakOptions,
     },
+    /// The database is down for 120 s, while each node takes a writer's share of the target load.
+    DatabaseFailover(PeakOptions),
     /// One tenant floods the nodes in one way after another. No other may have a request refused.
     NoisyNeighbour {
         /// The floods to run, separated by commas [default: all]
@@ -80,6 +83,7 @@ impl PeakScenario {
             Self::Resize(options()),
             Self::Surge { writer_load: None, options: options() },
             Self::ManyNodes { variant: None, options: options() },
+            Self::DatabaseFailover(options()),
             Self::NoisyNeighbour { floods: Vec::new(), options: options() },
         ]
     }
@@ -121,6 +125,11 @@ impl PeakScenario {
                     tell(stage.run(async move |stage| variant.run(stage).await).await?)?;
                 }
                 Ok(())
+            }
+            Self::DatabaseFailover(options) => {
+                let nodes = Nodes::Unpinned(database_failover::NODES);
+                let stage = Stage::new("database-failover", size, nodes, &options, logs)?;
+                tell(stage.run(database_failover::run).await?)
             }
             Self::NoisyNeighbour { floods, options } => {
                 let floods =
