@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use freshet_admission::Admission;
 use freshet_core::cluster::ClusterMap;
@@ -118,6 +119,11 @@ impl NodeContext {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.map_watcher.map()
+    }
+
+    /// For how long the database has not answered this node's reads, heartbeats or commits.
+    pub fn database_silence(&self) -> Duration {
+        self.map_watcher.silence().max(self.metadata.write_silence())
     }
 
     pub fn hash(&self, name: &StreamName) -> NameHash {

@@ -179,8 +179,7 @@ impl Node {
     /// For how long the database has not answered this node's reads, heartbeats or commits. It does
     /// not affect readiness: appends go on without the database, and an outage affects every node.
     pub fn database_silence(&self) -> Duration {
-        let context = &self.supervisor.context;
-        context.map_watcher.silence().max(context.metadata.write_silence())
+        self.supervisor.context.database_silence()
     }
 
     /// Whether every node is fit, and no shard is waiting to be placed, moved or split.

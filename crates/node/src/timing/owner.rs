@@ -79,6 +79,9 @@ pub const SHARD_LOAD_AVERAGE_WINDOW: Duration = Duration::from_secs(15);
 /// How long a planned move waits for the new owner to fill its caches. After that the shard is
 /// released anyway, so that a slow node cannot hold up a drain.
 pub const NEW_OWNER_READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the database must have been silent before planned moves and splits are put off. They
+/// could not be committed, and would hold up the checkpoints that keep memory free.
+pub const DEFER_HANDOFFS_AFTER_SILENCE: Duration = Duration::from_millis(500);
 
 // An average that is inherited from the last owner is reported at once.
 const _: () = assert!(SHARD_LOAD_MIN_SAMPLE.as_millis() <= SHARD_LOAD_AVERAGE_WINDOW.as_millis());

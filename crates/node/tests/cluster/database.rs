@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use freshet_core::StreamName;
 use freshet_core::stream::{Refusal, Shortage};
+use freshet_host::Event;
 use freshet_meta::{Database, Wanted};
+use freshet_node::Node;
 use futures::future::join_all;
 
+use crate::rebuild::lose_and_rebuild;
 use crate::rig::{Rig, append, create, name, read_all, stamped};
 
 #[tokio::test(start_paused = true)]
@@ -30,7 +33,7 @@ async fn neither_the_database_nor_a_start_grows_with_the_streams() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn without_the_database_an_owner_serves_until_its_memory_is_spent() {
+async fn without_the_database_an_owner_takes_more_than_its_memory_holds_but_not_for_ever() {
     let mut rig = Rig::new();
     rig.config.memory_bytes = 16 << 20;
     let (node, faults) = rig.start_faulty().await;
@@ -44,15 +47,66 @@ async fn without_the_database_an_owner_serves_until_its_memory_is_spent() {
             Ok(_) => stored += 1,
             Err(refusal) => break refusal,
         }
-        assert!(stored as usize * body.len() < rig.config.memory_bytes, "it never pushed back");
+        let gauges = node.gauges();
+        assert!(gauges.uncheckpointed_bytes <= gauges.uncheckpointed_limit_bytes + 2 * body.len());
+        assert!(stored as usize * body.len() < 4 * rig.config.memory_bytes, "it never pushed back");
     };
     assert_eq!(refusal, Refusal::Overloaded(Shortage::Log));
-    assert!(stored > 20, "it pushed back after {stored} appends");
+    let stored_bytes = stored as usize * body.len();
+    assert!(stored_bytes > rig.config.memory_bytes, "it pushed back after {stored} appends");
+    assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), stored as usize);
     assert_eq!(read_all(&node, &name(1)).await.unwrap(), ["small"]);
 
     drop(outage);
     rig.until_trimmed().await;
     append(&node, &name(0), stored, "last").await;
+}
+
+/// Appends a record to stream 0 in each of ten checkpoint intervals, and returns the records.
+async fn append_through_ten_checkpoints(rig: &Rig, node: &Node) -> Vec<String> {
+    let records = Vec::from_iter((0..10).map(|counter| format!("record {counter}")));
+    for (counter, record) in (0..).zip(&records) {
+        append(node, &name(0), counter, record).await;
+        rig.until("a checkpoint", async || node.gauges().uncheckpointed_bytes == 0).await;
+    }
+    records
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_dies_with_uncommitted_checkpoints_loses_nothing() {
+    for is_database_lost in [false, true] {
+        let rig = Rig::new();
+        let (node, faults) = rig.start_faulty().await;
+        create(&node, &name(0)).await;
+        let _outage = faults.hold("sql commit");
+        let records = append_through_ten_checkpoints(&rig, &node).await;
+        drop(node);
+
+        if is_database_lost {
+            lose_and_rebuild(&rig).await;
+        }
+        assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), records);
+        assert!(rig.verify().await.clean);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncommitted_checkpoints_are_not_compacted_and_share_one_commit() {
+    let mut rig = Rig::new();
+    rig.config.tuning.compaction_fan_in = 2;
+    let (node, faults) = rig.start_faulty().await;
+    let outage = faults.hold("sql commit");
+    create(&node, &name(0)).await;
+    let records = append_through_ten_checkpoints(&rig, &node).await;
+    assert_eq!(node.gauges().compactions_due, 0);
+
+    drop(outage);
+    rig.until_trimmed().await;
+    assert_eq!(rig.host.count(Event::Checkpointed), 2, "the first, and then all the others");
+    rig.until("a compaction", async || rig.host.count(Event::Compacted) > 0).await;
+    drop(node);
+    assert_eq!(read_all(&rig.start(1).await[0], &name(0)).await.unwrap(), records);
+    assert!(rig.verify().await.clean);
 }
 
 #[tokio::test(start_paused = true)]

@@ -88,11 +88,15 @@ async fn a_shard_that_is_to_move_is_served_while_the_backlog_of_an_outage_is_wor
     create(&owner, &name).await;
     rig.until_trimmed().await;
 
-    let mut commit = faults.hold("sql commit");
+    let outage = faults.hold("put runs/");
     for counter in 0..20 {
         append(&owner, &name, counter, &"x".repeat(5000)).await;
     }
     plan_shard(&owner, &name, Plan::Move(new_owner.epoch().unwrap())).await;
+    rig.host.sleep(Duration::from_millis(500)).await;
+    let mut commit = faults.hold("sql commit");
+    drop(outage);
+    commit.caught(1).await;
     for _ in 0..3 {
         let upload = faults.hold("put runs/");
         drop(commit);

@@ -8,7 +8,7 @@ use super::checkpointer::Checkpointer;
 use super::handoff::Handoff;
 use super::new_owner_wait::NewOwnerWait;
 use crate::context::NodeContext;
-use crate::timing::owner::CHECKPOINT_POLL_INTERVAL;
+use crate::timing::owner::{CHECKPOINT_POLL_INTERVAL, DEFER_HANDOFFS_AFTER_SILENCE};
 
 pub(crate) async fn run_checkpoint_loop(
     context: Arc<NodeContext>,
@@ -19,10 +19,13 @@ pub(crate) async fn run_checkpoint_loop(
     let mut maps = context.map_watcher.maps();
     let mut new_owner_wait = NewOwnerWait::default();
     loop {
-        handoff.commit_graces(&[]).await;
-        handoff.split_as_planned(&mut pipeline).await;
-        handoff.release_as_planned(&mut pipeline, &mut new_owner_wait).await;
+        // These steps wait for the database, and no checkpoint is started meanwhile.
+        if context.database_silence() < DEFER_HANDOFFS_AFTER_SILENCE {
+            handoff.commit_graces(&[]).await;
+            handoff.split_as_planned(&mut pipeline).await;
+            handoff.release_as_planned(&mut pipeline, &mut new_owner_wait).await;
+        }
         pipeline.start_due();
-        pipeline.commit_next(context.host.timeout(CHECKPOINT_POLL_INTERVAL, maps.changed())).await;
+        pipeline.advance(context.host.timeout(CHECKPOINT_POLL_INTERVAL, maps.changed())).await;
     }
 }

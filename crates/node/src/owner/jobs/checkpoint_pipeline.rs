@@ -1,20 +1,29 @@
-//! The checkpoints that are being written. Under a heavy load several overlap, so that one is
-//! compressed while another waits for the store. They are committed one at a time, in order.
+//! The checkpoints that are being written or committed. Under a heavy load several writes overlap,
+//! so that one is compressed while another waits for the store. They are installed in order, and each
+//! commit takes all that have been installed since the last.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::{Task, ThreadPool};
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesOrdered;
 
-use super::checkpointer::{Checkpointer, WrittenCheckpoint};
+use super::checkpointer::{Checkpointer, InstalledCheckpoint, WrittenCheckpoint};
 use crate::context::NodeContext;
+
+/// The most checkpoints that wait for a commit, as they do while the database is down. Each adds a
+/// run to every shard, which nothing compacts, and lengthens the WAL that a recovery would replay.
+const MAX_UNCOMMITTED: usize = 64;
 
 pub(super) struct CheckpointPipeline {
     context: Arc<NodeContext>,
     checkpointer: Arc<Checkpointer>,
     writes: FuturesOrdered<Task<WrittenCheckpoint>>,
+    /// The checkpoints for the next commit, oldest first.
+    uncommitted: Vec<InstalledCheckpoint>,
+    commit: Option<Task<()>>,
     /// How long a durable batch waits for the next checkpoint, unless many bytes do.
     interval: Duration,
 }
@@ -26,12 +35,17 @@ impl CheckpointPipeline {
             interval: checkpointer.random_interval(),
             checkpointer,
             writes: FuturesOrdered::new(),
+            uncommitted: Vec::new(),
+            commit: None,
         }
     }
 
     /// Whether to start a checkpoint. One joins others only if it is of the largest size: smaller
     /// ones would mean more runs, and fewer streams large enough for objects of their own.
     fn is_due(&self) -> bool {
+        if self.writes.len() + self.uncommitted.len() >= MAX_UNCOMMITTED {
+            return false;
+        }
         if self.writes.is_empty() {
             return self.checkpointer.is_due(self.interval);
         }
@@ -50,21 +64,29 @@ impl CheckpointPipeline {
         }
     }
 
-    /// Waits until the oldest checkpoint is written, and commits it. Returns without doing so if
-    /// `interruption` comes before it is written.
-    pub async fn commit_next(&mut self, interruption: impl Future) {
-        let written = tokio::select! {
+    /// Waits until the oldest write or the commit ends, or `interruption` comes, and then takes the
+    /// next step.
+    pub async fn advance(&mut self, interruption: impl Future) {
+        tokio::select! {
             biased;
-            Some(written) = self.writes.next() => written,
-            _ = interruption => return,
-        };
-        self.checkpointer.commit(written, None).await;
+            Some(()) = OptionFuture::from(self.commit.as_mut()) => self.commit = None,
+            Some(written) = self.writes.next() => {
+                self.uncommitted.push(self.checkpointer.install(written));
+            }
+            _ = interruption => {}
+        }
+        if self.commit.is_none() && !self.uncommitted.is_empty() {
+            let checkpointer = self.checkpointer.clone();
+            let checkpoints = std::mem::take(&mut self.uncommitted);
+            let commit = async move { _ = checkpointer.commit(checkpoints, None).await };
+            self.commit = Some(self.context.host.spawn(ThreadPool::Compute, commit));
+        }
     }
 
     /// Commits every checkpoint that has been started.
     pub async fn flush(&mut self) {
-        while let Some(written) = self.writes.next().await {
-            self.checkpointer.commit(written, None).await;
+        while self.commit.is_some() || !self.writes.is_empty() {
+            self.advance(std::future::pending::<()>()).await;
         }
     }
 }

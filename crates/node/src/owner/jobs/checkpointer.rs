@@ -1,14 +1,19 @@
 //! Checkpoints, which are the LSM tree's memtable flushes. Each writes durable batches into a run
-//! for each shard, and commits those runs together with the WAL's new trim point.
+//! for each shard. It is then *installed*: reads use its runs, and its batches leave memory. Last, its
+//! runs are committed together with the WAL's new trim point.
+//!
+//! Installing needs no database, so appends go on through an outage of it. That is safe because the
+//! WAL holds the same entries until the commit.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::Command;
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition};
-use freshet_host::Event;
-use freshet_meta::Commit;
+use freshet_host::{Event, Instant};
+use freshet_meta::{Commit, TableRow};
 use freshet_storage::ObjectIdLease;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Run, WrittenTable};
@@ -16,7 +21,7 @@ use freshet_storage::lsm::{Run, WrittenTable};
 use super::gc::GarbageCollector;
 use crate::context::NodeContext;
 use crate::owner::serve::StreamServer;
-use crate::owner::shards::{Committer, OwnedShards};
+use crate::owner::shards::{Committer, OwnedShards, ShardSet};
 use crate::owner::wal::{CheckpointInput, WalBuffer};
 
 pub(crate) struct Checkpointer {
@@ -28,11 +33,19 @@ pub(crate) struct Checkpointer {
     gc: Arc<GarbageCollector>,
 }
 
-/// A checkpoint that is in the bucket, and has yet to be committed.
+/// A checkpoint that is in the bucket, and has yet to be installed.
 pub(super) struct WrittenCheckpoint {
     input: CheckpointInput,
     tables: Vec<WrittenTable>,
     /// Keeps garbage collection away from its objects.
+    lease: Arc<ObjectIdLease>,
+}
+
+/// A checkpoint whose runs are being read, and have yet to be committed.
+pub(super) struct InstalledCheckpoint {
+    batches: Range<BatchNo>,
+    rows: Vec<TableRow>,
+    oldest_durable_at: Option<Instant>,
     lease: Arc<ObjectIdLease>,
 }
 
@@ -76,8 +89,7 @@ impl Checkpointer {
         self.wal.backlog().is_some_and(|(_, bytes)| bytes >= largest)
     }
 
-    /// Takes the batches for the next checkpoint. A large backlog, such as an outage of the
-    /// database leaves, is taken in parts.
+    /// Takes the batches for the next checkpoint. A large backlog is taken in parts.
     pub(super) fn next_input(&self) -> CheckpointInput {
         self.wal.take_checkpoint_input(self.context.config.largest_checkpoint_bytes())
     }
@@ -98,7 +110,8 @@ impl Checkpointer {
         input: CheckpointInput,
         command: Option<Command>,
     ) -> LogPosition {
-        self.commit(self.write(input).await, command).await
+        let installed = self.install(self.write(input).await);
+        self.commit(vec![installed], command).await
     }
 
     pub(super) async fn write(&self, input: CheckpointInput) -> WrittenCheckpoint {
@@ -120,19 +133,50 @@ impl Checkpointer {
         WrittenCheckpoint { input, tables, lease }
     }
 
-    /// Commits a checkpoint atomically with `command`. All earlier ones must have been committed.
+    /// Adds a checkpoint's runs to the manifests in memory, and frees its batches. All earlier ones
+    /// must have been installed.
+    pub(super) fn install(
+        &self,
+        WrittenCheckpoint { mut input, tables, lease }: WrittenCheckpoint,
+    ) -> InstalledCheckpoint {
+        let Self { context, wal, shards, server, .. } = self;
+        let batches = shards.current().checkpointed..input.end;
+        let covered_end = batches.start + input.batches.len() as u64;
+        assert_eq!(covered_end, input.end, "checkpoints must leave out no batch");
+        let rows = tables.iter().map(|it| it.table.row(it.table.hashes.start)).collect();
+        tables.iter().for_each(|written| context.run_reader.admit(written));
+        server.change_shards(|set| {
+            set.checkpointed = input.end;
+            for table in tables.into_iter().map(|written| written.table) {
+                let manifest = &mut set.get_mut(table.hashes.start).manifest;
+                *manifest = Arc::new(manifest.with(&[], Run::new(vec![table])));
+            }
+        });
+        let oldest_durable_at = input.oldest_durable_at;
+        server.streams.free_checkpointed(&mut input.keys, input.end);
+        wal.free_checkpointed(input);
+        InstalledCheckpoint { batches, rows, oldest_durable_at, lease }
+    }
+
+    /// Commits `checkpoints` atomically with `command`. All earlier ones must have been committed.
     pub(super) async fn commit(
         &self,
-        WrittenCheckpoint { mut input, tables: written, lease }: WrittenCheckpoint,
+        checkpoints: Vec<InstalledCheckpoint>,
         command: Option<Command>,
     ) -> LogPosition {
         let Self { context, wal, committer, server, .. } = self;
-        let end = input.end;
         let mut guard = committer.lock().await;
-        let old_trim_point = std::mem::replace(&mut *guard.trim_point, end);
-        let covered_end = old_trim_point + input.batches.len() as u64;
-        assert_eq!(covered_end, end, "the trim point may pass only batches that are checkpointed");
-        let add = written.iter().map(|it| it.table.row(it.table.hashes.start)).collect();
+        let old_trim_point = *guard.trim_point;
+        let oldest_durable_at = checkpoints.iter().find_map(|it| it.oldest_durable_at);
+        let mut add = Vec::new();
+        let mut leases = Vec::new();
+        for InstalledCheckpoint { batches, rows, lease, .. } in checkpoints {
+            assert_eq!(batches.start, *guard.trim_point, "checkpoints must be committed in order");
+            *guard.trim_point = batches.end;
+            add.extend(rows);
+            leases.push(lease);
+        }
+        let trim_point = *guard.trim_point;
         if matches!(command, Some(Command::Release { .. })) {
             // Once a release is sent, the next owner may be taking appends, so reads must stop
             // here.
@@ -140,23 +184,18 @@ impl Checkpointer {
         }
         let command = command.as_ref().map(Command::to_bytes);
         let position = guard.commit(Commit { add, command, ..Commit::default() }).await;
-        written.iter().for_each(|written| context.run_reader.admit(written));
-        server.change_shards(|set| {
-            set.checkpointed = end;
+        // Calls are decided without these two fields, so the server's copies need not change.
+        let show_commit = |set: &mut ShardSet| {
+            set.trim_point = trim_point;
             set.checkpoint_lag =
-                input.oldest_durable_at.map(|at| context.host.now() - at).unwrap_or_default();
-            for table in written.into_iter().map(|written| written.table) {
-                let manifest = &mut set.get_mut(table.hashes.start).manifest;
-                *manifest = Arc::new(manifest.with(&[], Run::new(vec![table])));
-            }
-        });
+                oldest_durable_at.map(|at| context.host.now() - at).unwrap_or_default();
+        };
+        self.shards.change(show_commit, |_| {});
         drop(guard);
-        drop(lease);
+        drop(leases);
 
         context.host.note(Event::Checkpointed);
-        self.gc.add_keys((old_trim_point.0..end.0).map(|slot| wal.keys.slot(BatchNo(slot))));
-        server.streams.free_checkpointed(&mut input.keys, end);
-        wal.free_checkpointed(input);
+        self.gc.add_keys((old_trim_point.0..trim_point.0).map(|slot| wal.keys.slot(BatchNo(slot))));
         position
     }
 }

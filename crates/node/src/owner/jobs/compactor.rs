@@ -82,7 +82,7 @@ impl Compactor {
         let mut reserved = Vec::<RunReservation>::new();
         let mut stagger = Stagger::default();
         loop {
-            let set = sets.borrow_and_update().clone();
+            let set = sets.borrow_and_update().committed();
             shards
                 .damage
                 .lock()

@@ -176,10 +176,8 @@ impl GarbageCollector {
         }
         // If the epoch is still live after the listing, no later owner has written what was listed.
         self.committer.checked_snapshot(Wanted::Objects(epoch, Vec::new())).await;
-        let Some(manifest) = self.shards.current().find_same(shard).map(|it| it.manifest.clone())
-        else {
-            return;
-        };
+        let set = self.shards.current().committed();
+        let Some(manifest) = set.find_same(shard).map(|it| it.manifest.clone()) else { return };
         let orphans =
             orphaned_stream_objects(run_reader, identity.seed, &manifest, listed, (epoch, floor));
         match orphans.await {

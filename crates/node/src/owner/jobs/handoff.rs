@@ -221,7 +221,8 @@ impl Handoff {
         self.wal.flush().await;
         let mut guard = self.committer.lock().await;
         let mut add = Vec::new();
-        for shard in self.shards.current().shards.iter().filter(|it| due.contains(&it.id())) {
+        let committed = self.shards.current().committed();
+        for shard in committed.shards.iter().filter(|it| due.contains(&it.id())) {
             let tables =
                 shard.manifest.tables().filter(|it| matches!(it.tailed, TailState::Until(_)));
             add.extend(tables.map(|table| table.row(shard.id())));

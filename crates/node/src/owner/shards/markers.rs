@@ -91,7 +91,7 @@ impl Markers {
         let mut begun = self.begun.lock();
         // The floor is read first, so that the set shows every commit of an object below it.
         let floor = self.committer.object_ids.floor();
-        let set = self.shards.current();
+        let set = self.shards.current().committed();
         let map = self.context.map();
         *begun = ProgressMarker {
             generation: decided_on.generation().max(begun.generation),

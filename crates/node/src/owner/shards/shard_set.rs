@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::cluster::{Ownership, Shard};
-use freshet_core::{BatchNo, Generation, HashRange, NameHash, NodeEpoch, StreamEpoch};
+use freshet_core::{BatchNo, Generation, HashRange, LogicalTime, NameHash, NodeEpoch, StreamEpoch};
 use freshet_host::{Host, Instant};
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::MarkedShard;
@@ -25,7 +25,9 @@ pub(crate) struct ShardSet {
     pub also_marked: Vec<MarkedShard>,
     /// The manifests hold the entries of every batch before this one.
     pub checkpointed: BatchNo,
-    /// How long the last checkpoint's oldest batch had been waiting for it.
+    /// The same for the manifests in the database, which lack the checkpoints that await a commit.
+    pub trim_point: BatchNo,
+    /// How long the last checkpoint's oldest batch had been waiting for its commit.
     pub checkpoint_lag: Duration,
 }
 
@@ -93,6 +95,21 @@ impl OwnedShard {
 }
 
 impl ShardSet {
+    /// The set as the database has it, without the runs of uncommitted checkpoints. Those vanish if
+    /// this epoch is sealed, so they serve reads alone: no commit, marker or deletion may rest on them.
+    pub fn committed(self: &Arc<Self>) -> Arc<Self> {
+        let mut set = self.clone();
+        if self.trim_point < self.checkpointed {
+            let set = Arc::make_mut(&mut set);
+            set.checkpointed = self.trim_point;
+            for shard in &mut set.shards {
+                let newest = LogicalTime { epoch: shard.epoch, batch: self.trim_point };
+                Arc::make_mut(&mut shard.manifest).runs.retain(|run| run.rank() <= newest);
+            }
+        }
+        set
+    }
+
     fn index_of(&self, hash: NameHash) -> Option<usize> {
         let index = self.shards.partition_point(|shard| shard.range().last < hash);
         self.shards.get(index)?.range().contains(hash).then_some(index)

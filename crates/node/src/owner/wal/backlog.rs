@@ -1,4 +1,4 @@
-//! The durable batches that no committed checkpoint holds yet.
+//! The durable batches that no installed checkpoint holds yet.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

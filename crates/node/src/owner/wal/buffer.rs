@@ -230,7 +230,7 @@ impl WalBuffer {
         until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
     }
 
-    /// The entries that no committed checkpoint holds, up to at least the last acknowledged one.
+    /// The entries that no installed checkpoint holds, up to at least the last acknowledged one.
     pub async fn uncheckpointed_entries(&self) -> NumberedEntries {
         let end = self.durable();
         until(&self.backlog, |it| (it.end >= end).then(|| it.uncheckpointed.clone())).await
@@ -253,7 +253,7 @@ impl WalBuffer {
         input
     }
 
-    /// Frees the batches of a checkpoint that has been committed.
+    /// Frees the batches of a checkpoint that has been installed.
     pub fn free_checkpointed(&self, input: CheckpointInput) {
         self.backlog.send_modify(|it| drop(it.uncheckpointed.drain(..input.batches.len())));
         self.uncheckpointed_bytes.fetch_sub(input.bytes, Ordering::Relaxed);
