@@ -1,6 +1,6 @@
 //! The database in memory, for the simulation. It is also the shortest statement of the contract.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -242,6 +242,10 @@ impl Database for MemoryDatabase {
             }
             Wanted::Objects(node, objects) => {
                 (only(node), state.tables_where(|key| objects.contains(&key.object)))
+            }
+            Wanted::References(objects) => {
+                let objects = BTreeSet::from_iter(objects);
+                (all(), state.tables_where(|key| objects.contains(&key.object)))
             }
             Wanted::Epochs => (all(), Vec::new()),
             Wanted::Everything => (all(), state.tables_where(|_| true)),

@@ -75,8 +75,11 @@ pub enum Wanted {
     Shards(NodeEpoch, Vec<NameHash>),
     /// This epoch's row, and the references to these objects.
     Objects(NodeEpoch, Vec<ObjectId>),
+    /// Every epoch, and the references to these objects.
+    References(Vec<ObjectId>),
     /// Every epoch, and no tables.
     Epochs,
+    /// Every epoch and every table. It grows with the bytes stored, so it is only for tests.
     Everything,
 }
 

@@ -32,6 +32,15 @@ impl<S: Store> Store for Metered<S> {
         attempt("list", folder, self.0.list(folder, keys)).await
     }
 
+    async fn list_first(
+        &self,
+        folder: &str,
+        keys: Range<&str>,
+        limit: usize,
+    ) -> Result<Vec<ListedObject>, StoreError> {
+        attempt("list", folder, self.0.list_first(folder, keys, limit)).await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         attempt("delete", keys.first().map_or("", String::as_str), self.0.delete(keys)).await
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshet_admission::ClientMemory;
 use freshet_core::Bodies;
 use freshet_core::cluster::writers::FEWEST_WRITERS;
+use freshet_storage::gc::STREAM_OBJECTS_PER_PAGE;
 use freshet_storage::lsm::compaction::Tiers;
 use freshet_storage::lsm::{CacheSizes, TableSizes};
 
@@ -73,6 +74,10 @@ pub struct Tuning {
     pub lowest_tier_bytes: u64,
     /// The number of commands between snapshots of the cluster map.
     pub snapshot_every: u64,
+    /// The most run objects that a sweep lists, and asks the database about, at once.
+    pub runs_per_sweep_page: usize,
+    /// The most stream objects that the sweep of a shard holds at once.
+    pub stream_objects_per_sweep_page: usize,
 }
 
 impl Default for NodeConfig {
@@ -111,6 +116,8 @@ impl Default for Tuning {
             compaction_fan_in: 6,
             lowest_tier_bytes: 256 << 10,
             snapshot_every: 500,
+            runs_per_sweep_page: 5_000,
+            stream_objects_per_sweep_page: STREAM_OBJECTS_PER_PAGE,
         }
     }
 }

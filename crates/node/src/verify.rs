@@ -1,17 +1,18 @@
 //! `freshet verify`: checks a whole bucket against its database.
 //!
-//! It changes nothing, and may run beside a cluster.
+//! It changes nothing, and may run beside a cluster. It holds the manifests of a few shards and one
+//! page of each listing at a time.
 
 use std::sync::Arc;
 
-use freshet_core::HashRange;
 use freshet_core::cluster::ClusterMap;
+use freshet_core::{HashRange, NodeEpoch};
 use freshet_host::{Host, ThreadPool};
-use freshet_meta::{Database, MetadataSnapshot, Wanted};
-use freshet_storage::gc::{Inventory, list_stream_objects};
+use freshet_meta::{Database, Wanted};
+use freshet_storage::gc::InventoryPages;
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::Roots;
-use freshet_storage::verify::{self, ShardVerification};
+use freshet_storage::verify::{self, Findings};
 use freshet_storage::wal::audit;
 use freshet_storage::{ReadError, Store};
 use futures::{StreamExt, stream};
@@ -57,20 +58,12 @@ pub async fn verify(
 }
 
 async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verification {
-    let (inventory, stream_objects) = futures::join!(
-        Inventory::take(&context.bucket),
-        list_stream_objects(&context.bucket, HashRange::ALL)
-    );
-    let (map, snapshot) = consistent_snapshot(context).await;
-    context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
-
-    let mut findings = ShardVerification::default();
-    let manifests = manifests(context, &map, &snapshot, HashRange::ALL).await;
-    let checks = stream::iter(manifests).map(|manifest| {
-        let share = manifest.range.share();
-        let check =
-            context.host.spawn(ThreadPool::Compute, verify_shard(context.clone(), manifest));
-        async move { (check.await, share) }
+    let mut findings = verify_inventory(context).await;
+    let map = context.map();
+    let ranges = Vec::from_iter(map.shards().iter().map(|shard| shard.range));
+    let checks = stream::iter(ranges).map(|range| {
+        let check = context.host.spawn(ThreadPool::Compute, verify_range(context.clone(), range));
+        async move { (check.await, range.share()) }
     });
     let mut checks = checks.buffer_unordered(PARALLEL_SHARDS);
     while let Some((found, share)) = checks.next().await {
@@ -85,64 +78,62 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
     for log in map.unaudited_logs() {
         findings.problems.extend(audit(&context.bucket, log).await);
     }
-
-    let stored_bytes =
-        inventory.bytes() + stream_objects.iter().map(|object| object.bytes).sum::<u64>();
     let roots = Roots::read(&context.bucket).await;
     findings.problems.extend(roots.damaged().iter().map(ToString::to_string));
-    let orphans = inventory.orphans(&snapshot, &map, &roots);
-    let mut unreferenced = [orphans.delete, orphans.held].concat();
-    let stream_objects = stream_objects.into_iter().map(|object| object.key);
-    unreferenced.extend(stream_objects.filter(|key| !findings.stream_objects.contains(key)));
-    let ShardVerification { streams, records, live_bytes, problems, .. } = findings;
-    Verification {
-        clean: problems.is_empty(),
-        streams,
-        records,
-        live_bytes,
-        stored_bytes,
-        problems,
-        unreferenced,
-    }
+
+    let Findings { streams, records, live_bytes, stored_bytes, problems, unreferenced } = findings;
+    let clean = problems.is_empty();
+    Verification { clean, streams, records, live_bytes, stored_bytes, problems, unreferenced }
 }
 
-/// Reads the map and a snapshot of all rows, both as of one position of the command log.
-async fn consistent_snapshot(context: &NodeContext) -> (Arc<ClusterMap>, MetadataSnapshot) {
-    loop {
-        let snapshot = context.metadata.snapshot(&Wanted::Everything).await;
+/// Goes through the WALs and the run objects as a sweep does.
+async fn verify_inventory(context: &NodeContext) -> Findings {
+    let mut findings = Findings::default();
+    let mut pages = InventoryPages::new(&context.bucket, context.config.tuning.runs_per_sweep_page);
+    while let Some(inventory) = pages.next().await {
+        let snapshot = context.metadata.snapshot(&inventory.wanted()).await;
         let map = context.map_watcher.reach_snapshot(&snapshot).await;
-        if map.position == snapshot.end {
-            return (map, snapshot);
+        context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
+        findings.stored_bytes += inventory.bytes();
+        if !inventory.is_all_in_use(&snapshot) {
+            let orphans = inventory.orphans(&snapshot, &map, &Roots::read(&context.bucket).await);
+            findings.unreferenced.extend(orphans.delete.into_iter().chain(orphans.held));
+        }
+    }
+    findings
+}
+
+/// The current manifests of the shard that had this range, or of those that it has split into.
+async fn manifests(context: &NodeContext, range: HashRange) -> Vec<Manifest> {
+    let parts = |map: &ClusterMap| {
+        Vec::from_iter(map.shards().iter().map(|it| it.range).filter(|it| range.contains(it.start)))
+    };
+    loop {
+        let ranges = parts(&context.map());
+        let wanted = Wanted::Shards(NodeEpoch(0), ranges.iter().map(|it| it.start).collect());
+        let snapshot = context.metadata.snapshot(&wanted).await;
+        let map = context.map_watcher.reach_snapshot(&snapshot).await;
+        if parts(&map) == ranges {
+            let manifests = ranges.iter().map(|&it| Manifest::from_rows(it, &snapshot.tables));
+            return context.fatal.unwrap_or_stop(manifests.collect::<Result<_, _>>()).await;
         }
     }
 }
 
-async fn manifests(
-    context: &NodeContext,
-    map: &ClusterMap,
-    snapshot: &MetadataSnapshot,
-    within: HashRange,
-) -> Vec<Manifest> {
-    let shards = map.shards().iter().filter(|shard| within.contains(shard.id()));
-    let manifests = shards.map(|shard| Manifest::from_rows(shard.range, &snapshot.tables));
-    context.fatal.unwrap_or_stop(manifests.collect::<Result<_, _>>()).await
-}
-
 /// Checks one shard. Starts again from its new manifest if a compaction deletes an object meanwhile.
-async fn verify_shard(context: Arc<NodeContext>, manifest: Manifest) -> ShardVerification {
-    let mut findings = ShardVerification::default();
-    let mut unchecked = vec![manifest];
+async fn verify_range(context: Arc<NodeContext>, range: HashRange) -> Findings {
+    let NodeContext { run_reader, identity, .. } = &*context;
+    let mut findings = Findings::default();
+    let mut unchecked = manifests(&context, range).await;
     while let Some(manifest) = unchecked.pop() {
-        let error = match verify::shard(&context.run_reader, context.identity.seed, &manifest).await
-        {
+        let error = match verify::shard(run_reader, identity.seed, &manifest).await {
             Ok(found) => {
                 findings.add(found);
                 continue;
             }
             Err(error) => error,
         };
-        let (map, snapshot) = consistent_snapshot(&context).await;
-        let current = manifests(&context, &map, &snapshot, manifest.range).await;
+        let current = manifests(&context, manifest.range).await;
         let was_compacted = !current.iter().all(|now| now.runs.starts_with(&manifest.runs));
         match error {
             ReadError::Gone(_) if was_compacted => unchecked.extend(current),

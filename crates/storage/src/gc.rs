@@ -6,21 +6,59 @@
 //! the bucket first and reads the metadata afterwards, so every listed object is older than the
 //! metadata that it is checked against. Keys are never reused, so a deletion is safe however late
 //! it lands.
+//!
+//! A sweep goes through the bucket a page at a time, and does all of that for each page. So each
+//! object is still judged from one snapshot, which has the references to it and its writer's floor.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_core::cluster::ClusterMap;
-use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch};
-use freshet_meta::{EpochRow, MetadataSnapshot};
-use futures::future::{join_all, join3};
+use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, ObjectId};
+use freshet_meta::{EpochRow, MetadataSnapshot, Wanted};
+use futures::future::{OptionFuture, join_all, join3};
 
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
 use crate::markers::{ProgressMarker, Roots};
-use crate::{ListedObject, Put, ReadError, RetryingStore, StorePriority};
+use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority};
 
-/// A listing of the bucket's markers, WAL slots and run objects. Each shard's owner lists that
-/// shard's stream objects, with [`list_stream_objects`].
+/// The most stream objects that a sweep holds. Each page costs a scan of its shard's directories.
+pub const STREAM_OBJECTS_PER_PAGE: usize = 100_000;
+/// The most WAL slots in a page. A page that ends within a finished WAL keeps more fences than it
+/// needs to, so it is far more than the two windows that each of those keeps.
+const SLOTS_PER_PAGE: usize = 10_000;
+
+/// A sweep's way through the bucket's WAL slots and run objects. Each shard's owner lists that
+/// shard's stream objects, with [`stream_object_pages`].
+pub struct InventoryPages {
+    bucket: RetryingStore,
+    slots: ListingPages,
+    runs: ListingPages,
+    runs_per_page: usize,
+}
+
+impl InventoryPages {
+    pub fn new(bucket: &RetryingStore, runs_per_page: usize) -> Self {
+        let bucket = bucket.with_priority(StorePriority::GarbageCollection);
+        let slots = bucket.all_pages(keys::LOG);
+        let runs = bucket.all_pages(keys::RUNS);
+        Self { bucket, slots, runs, runs_per_page }
+    }
+
+    pub async fn next(&mut self) -> Option<Inventory> {
+        let has_slots = !self.slots.has_ended();
+        if !has_slots && self.runs.has_ended() {
+            return None;
+        }
+        let markers = OptionFuture::from(has_slots.then(|| ProgressMarker::list(&self.bucket)));
+        let slots = self.slots.next(SLOTS_PER_PAGE);
+        let (markers, slots, runs) =
+            join3(markers, slots, self.runs.next(self.runs_per_page)).await;
+        Some(Inventory { markers: markers.unwrap_or_default(), slots, runs })
+    }
+}
+
+/// One page of a sweep: some run objects, and some WAL slots with all markers.
 pub struct Inventory {
     pub markers: Vec<ProgressMarker>,
     slots: Vec<ListedObject>,
@@ -39,35 +77,34 @@ pub struct Orphans {
 }
 
 impl Inventory {
-    pub async fn take(bucket: &RetryingStore) -> Self {
-        let bucket = &bucket.with_priority(StorePriority::GarbageCollection);
-        let slots = bucket.list_all(keys::LOG);
-        let runs = bucket.list_all(keys::RUNS);
-        let (markers, slots, runs) = join3(ProgressMarker::list(bucket), slots, runs).await;
-        Self { markers, slots, runs }
+    /// What to ask the database, for the snapshot that this page is judged from.
+    pub fn wanted(&self) -> Wanted {
+        let objects = self.runs.iter().filter_map(|listed| keys::parse_run_object(&listed.key));
+        Wanted::References(objects.collect())
+    }
+
+    /// Whether the snapshot alone shows that the page has no orphan, so that no root need be read.
+    pub fn is_all_in_use(&self, snapshot: &MetadataSnapshot) -> bool {
+        let has_only_runs = self.markers.is_empty() && self.slots.is_empty();
+        has_only_runs && self.unreferenced_runs(snapshot).next().is_none()
     }
 
     pub fn bytes(&self) -> u64 {
         self.slots.iter().chain(&self.runs).map(|listed| listed.bytes).sum()
     }
 
-    /// Finds the orphans among the listed objects. `snapshot` must be complete and taken after the
-    /// inventory, and `map` and `roots` must be at least as recent as `snapshot`.
+    /// Finds the orphans among the listed objects. `snapshot` must have what is
+    /// [`wanted`](Self::wanted) and be taken after the listing, and `map` and `roots` must be at least as recent as `snapshot`.
     pub fn orphans(&self, snapshot: &MetadataSnapshot, map: &ClusterMap, roots: &Roots) -> Orphans {
         let mut orphans = Orphans::default();
         let possible_roots = self.possible_roots(map, roots);
         let kept_logs = &map.kept_logs() | &possible_roots;
         self.find_orphaned_slots(snapshot, &kept_logs, roots, &mut orphans);
 
-        let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
-        for listed in &self.runs {
-            let Some(object) = keys::parse_run_object(&listed.key) else { continue };
-            let settled = snapshot.epoch(object.node).is_none_or(|row| object.serial < row.floor);
-            if settled && !referenced.contains(&object) {
-                let list =
-                    if roots.need_object(object) { &mut orphans.held } else { &mut orphans.delete };
-                list.push(listed.key.clone());
-            }
+        for (object, key) in self.unreferenced_runs(snapshot) {
+            let list =
+                if roots.need_object(object) { &mut orphans.held } else { &mut orphans.delete };
+            list.push(key.clone());
         }
 
         let obsolete = self
@@ -77,6 +114,19 @@ impl Inventory {
             .filter(|marker| !roots.need_marker(marker) && !possible_roots.contains(&marker.node));
         orphans.delete.extend(obsolete.map(ProgressMarker::to_string));
         orphans
+    }
+
+    /// The run objects that no commit refers to, and no future commit can, with their keys.
+    fn unreferenced_runs(
+        &self,
+        snapshot: &MetadataSnapshot,
+    ) -> impl Iterator<Item = (ObjectId, &String)> {
+        let referenced: BTreeSet<_> = snapshot.tables.iter().map(|row| row.key.object).collect();
+        self.runs.iter().filter_map(move |listed| {
+            let object = keys::parse_run_object(&listed.key)?;
+            let settled = snapshot.epoch(object.node).is_none_or(|row| object.serial < row.floor);
+            (settled && !referenced.contains(&object)).then_some((object, &listed.key))
+        })
     }
 
     /// Whether a later marker of the same node was listed.
@@ -134,7 +184,7 @@ impl Inventory {
             // The last slots fence out a writer that resumes at any later time, so they are kept
             // for ever. Two windows are kept, since a recovery that misread an object, and then
             // lost the race to commit, may have fenced up to one window further. A listing that is
-            // older than the fences only keeps more.
+            // older than the fences, or a page with only a part of the log, only keeps more.
             let kept = 2 * usize::from(log.window);
             let (obsolete, last) = slots.split_at(slots.len().saturating_sub(kept));
             orphans.delete.extend(obsolete.iter().map(key));
@@ -158,15 +208,14 @@ impl Orphans {
     }
 }
 
-/// Lists the stream objects of the shard with this range.
-pub async fn list_stream_objects(bucket: &RetryingStore, range: HashRange) -> Vec<ListedObject> {
+/// Begins a listing of the stream objects of the shard with this range.
+pub fn stream_object_pages(bucket: &RetryingStore, range: HashRange) -> ListingPages {
     let start = format!("{}{}", keys::STREAMS, range.start);
     let end = format!("{}{}{}", keys::STREAMS, range.last, keys::END);
-    let bucket = bucket.with_priority(StorePriority::GarbageCollection);
-    bucket.list(keys::STREAMS, start.as_str()..end.as_str()).await
+    bucket.with_priority(StorePriority::GarbageCollection).pages(keys::STREAMS, start..end)
 }
 
-/// Finds the orphans among a shard's `listed` stream objects.
+/// Finds the orphans among some `listed` stream objects of a shard, by a scan of its directories.
 ///
 /// `owner` must have held the shard, with this manifest, at some moment after the listing, and
 /// `floor` must be its [floor](crate::ObjectIdAllocator::floor) from before the listing. Then only

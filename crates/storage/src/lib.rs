@@ -23,4 +23,6 @@ pub use store::backend::ObjectStoreBackend;
 pub use store::contract;
 pub use store::directory::DirectoryStore;
 pub use store::interface::{ListedObject, Put, Space, Store, StoreError};
-pub use store::retrying::{LogCapacity, ReadError, RetryingStore, StorePriority, Unreadable};
+pub use store::retrying::{
+    ListingPages, LogCapacity, ReadError, RetryingStore, StorePriority, Unreadable,
+};

@@ -1,68 +1,76 @@
 //! Reading all of one shard, to see that every checksum holds and no stream has a gap.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use freshet_core::stream::Origin;
-use freshet_core::{HashSeed, Seq};
+use freshet_core::{HashSeed, NodeEpoch, Seq};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::gc::{STREAM_OBJECTS_PER_PAGE, orphaned_stream_objects, stream_object_pages};
 use crate::lsm::{Manifest, RunReader, Scan, ScannedStream, decode_spans, load};
 use crate::{ReadError, RetryingStore};
 
 const PARALLEL_STREAMS: usize = 32;
 
+/// What the check of some streams or objects has found.
 #[derive(Debug, Default)]
-pub struct ShardVerification {
+pub struct Findings {
     pub streams: u64,
     pub records: u64,
     /// The bodies of the records that can be read, if only by forks, before compression.
     pub live_bytes: u64,
+    pub stored_bytes: u64,
     pub problems: Vec<String>,
-    /// The stream objects that the shard refers to.
-    pub stream_objects: BTreeSet<String>,
+    /// The keys of objects that nothing refers to.
+    pub unreferenced: Vec<String>,
 }
 
-impl ShardVerification {
+impl Findings {
     pub fn add(&mut self, mut other: Self) {
         self.streams += other.streams;
         self.records += other.records;
         self.live_bytes += other.live_bytes;
+        self.stored_bytes += other.stored_bytes;
         self.problems.append(&mut other.problems);
-        self.stream_objects.extend(other.stream_objects);
+        self.unreferenced.append(&mut other.unreferenced);
     }
 }
 
-/// Fails with [`ReadError::Gone`] if a compaction gets in the way.
+/// Reads all of a shard's records, and lists its stream objects. Fails with [`ReadError::Gone`] if a
+/// compaction gets in the way.
 pub async fn shard(
     run_reader: &RunReader,
     seed: HashSeed,
     manifest: &Manifest,
-) -> Result<ShardVerification, ReadError> {
+) -> Result<Findings, ReadError> {
     let scan = Scan::open(run_reader, seed, manifest.range, &manifest.runs, true).await?;
     let streams = stream::try_unfold(scan, |mut scan| async move {
         Ok(scan.next().await?.map(|stream| (stream, scan)))
     });
     let checks = streams.map_ok(|stream| check(run_reader.bucket(), stream));
     let mut checks = checks.try_buffer_unordered(PARALLEL_STREAMS).boxed();
-    let mut verification = ShardVerification::default();
+    let mut findings = Findings::default();
     while let Some(found) = checks.try_next().await? {
-        verification.add(found);
+        findings.add(found);
     }
-    Ok(verification)
+    let mut pages = stream_object_pages(run_reader.bucket(), manifest.range);
+    while !pages.has_ended() {
+        let listed = pages.next(STREAM_OBJECTS_PER_PAGE).await;
+        findings.stored_bytes += listed.iter().map(|object| object.bytes).sum::<u64>();
+        let no_owner = (NodeEpoch(0), 0);
+        let orphans = orphaned_stream_objects(run_reader, seed, manifest, listed, no_owner).await?;
+        findings.unreferenced.extend(orphans);
+    }
+    Ok(findings)
 }
 
-async fn check(
-    bucket: &RetryingStore,
-    stream: ScannedStream,
-) -> Result<ShardVerification, ReadError> {
-    let stream_objects = stream.object_keys().into_iter().chain(stream.superseded).collect();
-    let mut verification = ShardVerification { stream_objects, ..ShardVerification::default() };
+async fn check(bucket: &RetryingStore, stream: ScannedStream) -> Result<Findings, ReadError> {
+    let mut findings = Findings::default();
     let ScannedStream { name, hash, head, sources, .. } = stream;
     match head.origin {
-        Origin::Created { .. } => verification.streams = (!head.is_soft_deleted()).into(),
-        Origin::Deleted { .. } => return Ok(verification),
-        Origin::Earlier => verification.problems.push(format!("{name} was never created")),
+        Origin::Created { .. } => findings.streams = (!head.is_soft_deleted()).into(),
+        Origin::Deleted { .. } => return Ok(findings),
+        Origin::Earlier => findings.problems.push(format!("{name} was never created")),
     }
     // A fork's earlier records are its source's to show, and a source may have gaps between
     // fork references.
@@ -85,16 +93,15 @@ async fn check(
         for span in decode_spans(&extent, &block)?.into_iter().flat_map(|span| kept.parts_of(span))
         {
             if span.first != next || span.timestamp < latest {
-                verification.problems.push(format!("{name} is out of order at record {next}"));
+                findings.problems.push(format!("{name} is out of order at record {next}"));
             }
             (next, latest) = (due_from(span.end()), span.timestamp);
-            verification.records += span.bodies.count();
-            verification.live_bytes +=
-                span.bodies.iter().map(|body| body.len() as u64).sum::<u64>();
+            findings.records += span.bodies.count();
+            findings.live_bytes += span.bodies.iter().map(|body| body.len() as u64).sum::<u64>();
         }
     }
     if next != head.next {
-        verification.problems.push(format!("{name} ends at {next}, and should at {}", head.next));
+        findings.problems.push(format!("{name} ends at {next}, and should at {}", head.next));
     }
-    Ok(verification)
+    Ok(findings)
 }

@@ -12,7 +12,7 @@ use freshet_core::{
 };
 use freshet_host::{Host, RealMachine};
 use freshet_meta::{EpochRow, MetadataSnapshot, TableKey, TableRow};
-use freshet_storage::gc::{self, Inventory, Orphans};
+use freshet_storage::gc::{self, InventoryPages, Orphans};
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{CacheSizes, Manifest, RunReader, TableSizes};
@@ -41,11 +41,16 @@ async fn orphans(
         |&object| TableRow { key: TableKey { shard: NameHash(0), object }, table: Bytes::new() };
     let (epochs, tables) = (Vec::from_iter(epoch), referred.iter().map(row).collect());
     let snapshot = MetadataSnapshot { epochs, tables, ..MetadataSnapshot::default() };
-    Inventory::take(bucket).await.orphans(
-        &snapshot,
-        &ClusterMap::default(),
-        &Roots::read(bucket).await,
-    )
+    let mut orphans = Orphans::default();
+    let mut pages = InventoryPages::new(bucket, 2);
+    while let Some(page) = pages.next().await {
+        let found = page.orphans(&snapshot, &ClusterMap::default(), &Roots::read(bucket).await);
+        assert!(!page.is_all_in_use(&snapshot) || found == Orphans::default());
+        orphans.delete.extend(found.delete);
+        orphans.empty.extend(found.empty);
+        orphans.held.extend(found.held);
+    }
+    orphans
 }
 
 /// Saves a marker in which the node has one empty shard for all hashes, and a floor of 2.
@@ -76,7 +81,7 @@ async fn a_run_stays_while_a_manifest_or_a_future_commit_can_refer_to_it() {
 async fn a_stream_object_stays_while_a_compaction_of_its_owner_can_commit_it() {
     let keys = objects().map(|id| keys::stream_object(NameHash(1), StreamId::default(), id));
     let bucket = bucket_with(&keys).await;
-    let listed = gc::list_stream_objects(&bucket, HashRange::ALL).await;
+    let listed = gc::stream_object_pages(&bucket, HashRange::ALL).next(3).await;
     let [index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes] = [1 << 20; 5];
     let sizes = CacheSizes { index_bytes, block_bytes, fresh_bytes, reading_bytes, window_bytes };
     let run_reader = RunReader::new(bucket, sizes);
@@ -187,4 +192,16 @@ async fn the_last_two_windows_of_a_finished_log_stay_for_ever_as_fences() {
     );
     first.clear(&bucket).await;
     assert_eq!(orphans(&bucket, None, &[]).await.count(), 0);
+}
+
+#[tokio::test]
+async fn a_finished_log_that_is_cut_by_the_end_of_a_page_keeps_its_fences() {
+    let log = WalKeys { node: NODE, window: 4 };
+    let slots = Vec::from_iter((0..10_003).map(|slot| log.slot(BatchNo(slot))));
+    let bucket = bucket_with(&slots).await;
+    for kept in [8 + 3, 8] {
+        orphans(&bucket, None, &[]).await.clear(&bucket).await;
+        let left = bucket.all_pages(keys::LOG).next(usize::MAX).await;
+        assert_eq!(Vec::from_iter(left.into_iter().map(|it| it.key)), slots[slots.len() - kept..]);
+    }
 }

@@ -268,6 +268,8 @@ fn config() -> NodeConfig {
             compaction_fan_in: 2 + dice::below(4),
             lowest_tier_bytes: dice::pick(&[128, 1024, 256 << 10]),
             snapshot_every: dice::scale(2..100),
+            runs_per_sweep_page: dice::pick(&[5, 30, 5000]),
+            stream_objects_per_sweep_page: dice::pick(&[5, 30, 5000]),
         },
         writer_load: NonZero::new(dice::pick(&[0, 2, 20, 40_000])),
         ..NodeConfig::default()

@@ -176,6 +176,7 @@ impl Database for Postgres {
         let (node, shards, objects) = match wanted {
             Wanted::Shards(node, shards) => (Some(count(node.0)), &shards[..], &[][..]),
             Wanted::Objects(node, objects) => (Some(count(node.0)), &[][..], &objects[..]),
+            Wanted::References(objects) => (None, &[][..], &objects[..]),
             Wanted::Epochs | Wanted::Everything => (None, &[][..], &[][..]),
         };
         let shards: Vec<_> = shards.iter().map(|shard| shard.0.cast_signed()).collect();

@@ -212,16 +212,18 @@ impl Database for Sqlite {
     async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
         let (wanted, file_id) = (wanted.clone(), self.file_id);
         let work = move |sql: &Connection| {
-            let (mut only, mut found) = (None, Vec::new());
+            let only = match wanted {
+                Wanted::Shards(node, _) | Wanted::Objects(node, _) => Some(node),
+                _ => None,
+            };
+            let mut found = Vec::new();
             match wanted {
-                Wanted::Shards(node, shards) => {
-                    only = Some(node);
+                Wanted::Shards(_, shards) => {
                     for shard in BTreeSet::from_iter(shards) {
                         found.extend(tables(sql, "shard = ?", [shard.0.cast_signed()])?);
                     }
                 }
-                Wanted::Objects(node, objects) => {
-                    only = Some(node);
+                Wanted::Objects(_, objects) | Wanted::References(objects) => {
                     for object in BTreeSet::from_iter(objects) {
                         let id = [object.node.0, object.serial].map(u64::cast_signed);
                         found.extend(tables(sql, "node = ? and serial = ?", id)?);

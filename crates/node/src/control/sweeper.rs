@@ -8,8 +8,7 @@ use std::sync::Arc;
 use freshet_core::NameHash;
 use freshet_core::cluster::ClusterMap;
 use freshet_host::Event;
-use freshet_meta::Wanted;
-use freshet_storage::gc::Inventory;
+use freshet_storage::gc::{Inventory, InventoryPages};
 use freshet_storage::markers::Roots;
 
 use crate::context::NodeContext;
@@ -50,25 +49,44 @@ impl BucketSweeper {
 
     async fn sweep(&self) {
         let context = &self.context;
-        let inventory = context.bucket_check.check_during(Inventory::take(&context.bucket)).await;
-        let (snapshot, map) = context.claims.trusted_snapshot(&Wanted::Everything).await;
+        let runs_per_page = context.config.tuning.runs_per_sweep_page;
+        let mut pages = InventoryPages::new(&context.bucket, runs_per_page);
+        let began = context.host.now();
+        let mut objects = 0;
+        while let Some(inventory) = context.bucket_check.check_during(pages.next()).await {
+            let Some(cleared) = self.sweep_page(&inventory).await else { return };
+            objects += cleared;
+        }
+        if objects > 0 {
+            tracing::info!(objects, took = ?context.host.now() - began, "swept the bucket");
+        }
+    }
+
+    /// Returns how many orphans it has cleared, or `None` if this node may no longer clear any.
+    async fn sweep_page(&self, inventory: &Inventory) -> Option<usize> {
+        let context = &self.context;
+        let (snapshot, map) = context.claims.trusted_snapshot(&inventory.wanted()).await;
         context.rollback_check.check(&inventory.markers, &snapshot, &map).await;
-        let orphans = inventory.orphans(&snapshot, &map, &Roots::read(&context.bucket).await);
         // A sealed node would count its own progress marker as an orphan, and that may be the last.
-        if orphans.count() == 0
-            || snapshot.epoch(self.owner.epoch).is_none_or(|own| own.is_sealed())
-        {
-            return;
+        if snapshot.epoch(self.owner.epoch).is_none_or(|own| own.is_sealed()) {
+            return None;
+        }
+        if inventory.is_all_in_use(&snapshot) {
+            return Some(0);
+        }
+        let orphans = inventory.orphans(&snapshot, &map, &Roots::read(&context.bucket).await);
+        if orphans.count() == 0 {
+            return Some(0);
         }
         // The marker goes first, so that no database that still needs the orphans can use the bucket.
         // Other nodes' commits are in the roots, or else what they let go of is no orphan yet.
         self.owner.markers.save(&snapshot).await;
         context.bucket_check.check().await;
         if !context.claims.is_still_held(&snapshot).await {
-            return;
+            return None;
         }
         orphans.clear(&context.bucket).await;
         (0..orphans.count()).for_each(|_| context.host.note(Event::OrphanCollected));
-        tracing::info!(objects = orphans.count(), "swept the bucket");
+        Some(orphans.count())
     }
 }

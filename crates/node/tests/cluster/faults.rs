@@ -225,7 +225,13 @@ impl Database for Faults {
     }
 
     async fn metadata_snapshot(&self, wanted: &Wanted) -> Answered<MetadataSnapshot> {
-        self.pass("sql snapshot", self.database.metadata_snapshot(wanted)).await
+        let call = match wanted {
+            Wanted::References(objects) => format!("sql snapshot references {}", objects.len()),
+            Wanted::Shards(_, shards) => format!("sql snapshot shards {}", shards.len()),
+            Wanted::Everything => "sql snapshot everything".to_owned(),
+            _ => "sql snapshot".to_owned(),
+        };
+        self.pass(&call, self.database.metadata_snapshot(wanted)).await
     }
 
     async fn write_heartbeat(&self, node: NodeEpoch, report: Bytes) -> Answered<()> {

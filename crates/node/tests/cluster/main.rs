@@ -11,6 +11,7 @@ mod deadlines;
 mod faults;
 mod fingerprints;
 mod forks;
+mod growth;
 mod handoffs;
 mod in_doubt_writes;
 mod large_records;

@@ -21,6 +21,18 @@ pub trait Store: Send + Sync + 'static {
     /// The objects in `folder` whose keys lie strictly between the ends of `keys`, in order.
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError>;
 
+    /// The first `limit` of those objects. A store that may hold millions must not list the rest.
+    async fn list_first(
+        &self,
+        folder: &str,
+        keys: Range<&str>,
+        limit: usize,
+    ) -> Result<Vec<ListedObject>, StoreError> {
+        let mut listed = self.list(folder, keys).await?;
+        listed.truncate(limit);
+        Ok(listed)
+    }
+
     /// Deletes the objects. A key that is absent is no error.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
 

@@ -147,7 +147,9 @@ pub async fn a_snapshot_selects_by_shard_and_by_object_with_all_64_bits(rig: &Ri
     assert_eq!(select(shards).await?, (vec![epochs[1]], rows[1..3].to_vec()));
     let objects = Wanted::Objects(first, [u64::MAX, 5, u64::MAX].map(object).into());
     let shared = vec![rows[0].clone(), rows[3].clone()];
-    assert_eq!(select(objects).await?, (vec![epochs[0]], shared));
+    assert_eq!(select(objects.clone()).await?, (vec![epochs[0]], shared));
+    let references = Wanted::References([u64::MAX, 5, u64::MAX].map(object).into());
+    assert_eq!(select(references).await?, (epochs.into(), select(objects).await?.1));
     assert_eq!(select(Wanted::Shards(NodeEpoch(7), vec![])).await?, (vec![], vec![]));
     Ok(())
 }

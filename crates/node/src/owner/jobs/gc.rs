@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use freshet_core::ObjectId;
 use freshet_host::Event;
 use freshet_meta::{MetadataSnapshot, Wanted};
-use freshet_storage::gc::{list_stream_objects, orphaned_stream_objects};
+use freshet_storage::gc::{orphaned_stream_objects, stream_object_pages};
 use freshet_storage::keys;
 use freshet_storage::markers::Roots;
 use parking_lot::Mutex;
@@ -167,25 +167,28 @@ impl GarbageCollector {
 
     /// Queues the deletion of the shard's orphaned stream objects, such as a crash leaves behind.
     async fn sweep(&self, shard: &OwnedShard) {
-        let NodeContext { host, bucket, run_reader, identity, .. } = &*self.context;
+        let NodeContext { host, bucket, run_reader, identity, config, .. } = &*self.context;
         let epoch = self.committer.epoch;
-        let floor = self.committer.object_ids.floor();
-        let listed = list_stream_objects(bucket, shard.range()).await;
-        if listed.is_empty() {
-            return;
-        }
-        // If the epoch is still live after the listing, no later owner has written what was listed.
-        self.committer.checked_snapshot(Wanted::Objects(epoch, Vec::new())).await;
-        let set = self.shards.current().committed();
-        let Some(manifest) = set.find_same(shard).map(|it| it.manifest.clone()) else { return };
-        let orphans =
-            orphaned_stream_objects(run_reader, identity.seed, &manifest, listed, (epoch, floor));
-        match orphans.await {
-            Ok(orphans) => {
-                orphans.iter().for_each(|_| host.note(Event::OrphanCollected));
-                self.add_keys(orphans);
+        let mut pages = stream_object_pages(bucket, shard.range());
+        loop {
+            let floor = self.committer.object_ids.floor();
+            let listed = pages.next(config.tuning.stream_objects_per_sweep_page).await;
+            if listed.is_empty() {
+                return;
             }
-            Err(error) => tracing::debug!(%error, "a sweep is left for next time"),
+            // If the epoch is still live after the listing, no later owner has written what was listed.
+            self.committer.checked_snapshot(Wanted::Objects(epoch, Vec::new())).await;
+            let set = self.shards.current().committed();
+            let Some(manifest) = set.find_same(shard).map(|it| it.manifest.clone()) else { return };
+            let seed = identity.seed;
+            match orphaned_stream_objects(run_reader, seed, &manifest, listed, (epoch, floor)).await
+            {
+                Ok(orphans) => {
+                    orphans.iter().for_each(|_| host.note(Event::OrphanCollected));
+                    self.add_keys(orphans);
+                }
+                Err(error) => tracing::debug!(%error, "a page of a sweep is left for next time"),
+            }
         }
     }
 }

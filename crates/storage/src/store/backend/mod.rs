@@ -112,15 +112,26 @@ impl Store for ObjectStoreBackend {
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.list_first(folder, keys, usize::MAX).await
+    }
+
+    async fn list_first(
+        &self,
+        folder: &str,
+        keys: Range<&str>,
+        limit: usize,
+    ) -> Result<Vec<ListedObject>, StoreError> {
         let found = self.objects.list_with_offset(Some(&folder.into()), &keys.start.into());
+        let start = keys.start.to_owned();
         let end = keys.end.to_owned();
         let found = found
             .map_ok(|object| ListedObject { key: object.location.into(), bytes: object.size })
             .try_take_while(move |listed| future::ok(listed.key < end))
+            // Some stores ignore the key to start after, as Azure's emulator does.
+            .try_filter(move |listed| future::ready(start < listed.key))
+            .take(limit)
             .map_err(errors::of_request);
         let mut found: Vec<_> = self.run(found.try_collect()).await?;
-        // Some stores ignore the key to start after, as Azure's emulator does.
-        found.retain(|listed| keys.start < listed.key.as_str() && listed.key.as_str() < keys.end);
         found.sort();
         Ok(found)
     }

@@ -73,6 +73,8 @@ pub async fn listing(scratch: &ScratchSpace) -> Result<String, BrokenRule> {
     require(all == objects, otherwise)?;
     let some = scratch.list(&key(500), &key(600)).await?;
     require(some == objects[501..600], "the objects between two keys were listed wrongly")?;
+    let page = scratch.list_first(&key(500), 99).await?;
+    require(page == some, "the first objects after a key were listed wrongly")?;
     Ok(format!("{LISTED_OBJECTS} new objects are listed at once, and from any key"))
 }
 

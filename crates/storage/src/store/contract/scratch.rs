@@ -115,6 +115,16 @@ impl ScratchSpace {
         self.retry(list).await.map_err(|error| failed("listing", error))
     }
 
+    /// Lists the first `limit` objects after a key.
+    pub async fn list_first(
+        &self,
+        start: &str,
+        limit: usize,
+    ) -> Result<Vec<ListedObject>, BrokenRule> {
+        let list = || self.in_time(self.store.list_first(keys::CHECKS, start..keys::END, limit));
+        self.retry(list).await.map_err(|error| failed("listing", error))
+    }
+
     pub async fn delete(&self, keys: &[String]) -> Result<(), BrokenRule> {
         for keys in keys.chunks(KEYS_PER_DELETE) {
             let delete = || self.in_time(self.store.delete(keys));

@@ -8,6 +8,7 @@ mod missing;
 mod space;
 mod staging;
 
+use std::collections::BinaryHeap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -56,7 +57,8 @@ impl DirectoryStore {
     pub async fn maintain(&self) -> Result<(), StoreError> {
         self.run(|files| {
             files.staging.delete_abandoned()?;
-            let run_bytes = || Ok(files.list(keys::RUNS)?.iter().map(|run| run.bytes).sum());
+            let runs = || files.list(keys::RUNS, keys::RUNS..keys::END, usize::MAX);
+            let run_bytes = || Ok(runs()?.iter().map(|run| run.bytes).sum());
             files.space.update(run_bytes)
         })
         .await
@@ -87,19 +89,27 @@ impl DirectoryFiles {
         Ok(Some(bytes.into()))
     }
 
-    /// Every object below `folder`, which ends in a slash, in no order.
-    fn list(&self, folder: &str) -> io::Result<Vec<ListedObject>> {
-        let mut found = Vec::new();
+    /// The first `limit` objects below `folder`, which ends in a slash, between the two `keys`.
+    fn list(&self, folder: &str, keys: Range<&str>, limit: usize) -> io::Result<Vec<ListedObject>> {
+        let mut found = BinaryHeap::<ListedObject>::new();
         for entry in unless_missing(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
             let entry = entry?;
             let key = format!("{folder}{}", entry.file_name().display());
-            match unless_missing(entry.metadata())? {
-                Some(file) if file.is_dir() => found.extend(self.list(&format!("{key}/"))?),
-                Some(file) => found.push(ListedObject { key, bytes: file.len() }),
-                None => {}
+            let last = found.peek().filter(|_| found.len() == limit);
+            let end = last.map_or(keys.end, |last| &last.key);
+            if unless_missing(entry.file_type())?.is_some_and(|kind| kind.is_dir()) {
+                found.extend(self.list(&format!("{key}/"), keys.start..end, limit)?);
+            } else if keys.start < key.as_str()
+                && key.as_str() < end
+                && let Some(file) = unless_missing(entry.metadata())?
+            {
+                found.push(ListedObject { key, bytes: file.len() });
+            }
+            while found.len() > limit {
+                found.pop();
             }
         }
-        Ok(found)
+        Ok(found.into_sorted_vec())
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
@@ -122,11 +132,18 @@ impl Store for DirectoryStore {
     }
 
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.list_first(folder, keys, usize::MAX).await
+    }
+
+    async fn list_first(
+        &self,
+        folder: &str,
+        keys: Range<&str>,
+        limit: usize,
+    ) -> Result<Vec<ListedObject>, StoreError> {
         let folder = folder.to_owned();
-        let mut found = self.run(move |files| files.list(&folder)).await?;
-        found.retain(|listed| keys.start < listed.key.as_str() && listed.key.as_str() < keys.end);
-        found.sort();
-        Ok(found)
+        let keys = keys.start.to_owned()..keys.end.to_owned();
+        self.run(move |files| files.list(&folder, &keys.start..&keys.end, limit)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

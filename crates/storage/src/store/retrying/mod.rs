@@ -3,6 +3,7 @@
 mod congestion;
 mod error;
 mod failing;
+mod pages;
 mod priority;
 mod read;
 mod retry;
@@ -22,6 +23,7 @@ pub use self::congestion::LogCapacity;
 pub(crate) use self::congestion::Requesters;
 pub use self::error::{ReadError, Unreadable};
 use self::failing::FailingKeys;
+pub use self::pages::ListingPages;
 pub use self::priority::StorePriority;
 pub(crate) use self::read::READS_BEFORE_DAMAGE;
 use crate::{Space, Store, StoreError, timing};

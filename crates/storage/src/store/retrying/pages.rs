@@ -1,0 +1,54 @@
+//! Listing a folder a page at a time, for folders that grow with the bytes stored.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::RetryingStore;
+use super::congestion::StoreRequest;
+use crate::{ListedObject, Store, keys};
+
+/// The most keys that one request asks for, which is what S3 returns at once.
+const KEYS_PER_LIST: usize = 1000;
+
+/// A listing that is under way. It is no snapshot, but it has each object that exists throughout.
+pub struct ListingPages {
+    bucket: RetryingStore,
+    folder: &'static str,
+    /// The keys that have yet to be listed lie strictly between these. `None` at the end.
+    unlisted: Option<Range<String>>,
+}
+
+impl RetryingStore {
+    /// Begins a listing of the objects in `folder` whose keys lie strictly between `keys`.
+    pub fn pages(&self, folder: &'static str, keys: Range<String>) -> ListingPages {
+        ListingPages { bucket: self.clone(), folder, unlisted: Some(keys) }
+    }
+
+    pub fn all_pages(&self, folder: &'static str) -> ListingPages {
+        self.pages(folder, folder.to_owned()..keys::END.to_owned())
+    }
+}
+
+impl ListingPages {
+    pub fn has_ended(&self) -> bool {
+        self.unlisted.is_none()
+    }
+
+    /// The next `limit` objects, in order. There are fewer only at the end.
+    pub async fn next(&mut self, limit: usize) -> Vec<ListedObject> {
+        let folder = self.folder;
+        let mut page = Vec::new();
+        while let Some(unlisted) = self.unlisted.clone().filter(|_| page.len() < limit) {
+            let asked = KEYS_PER_LIST.min(limit - page.len());
+            let call = |store: Arc<dyn Store>| {
+                let Range { start, end } = unlisted.clone();
+                async move { store.list_first(folder, &start..&end, asked).await }
+            };
+            let listed = self.bucket.retry_forever(folder, StoreRequest::Bulk, call).await;
+            let last = listed.last().filter(|_| listed.len() == asked);
+            self.unlisted = last.map(|last| last.key.clone()..unlisted.end);
+            page.extend(listed);
+        }
+        page
+    }
+}
