@@ -15,6 +15,7 @@ mod peak;
 mod plan;
 #[cfg(test)]
 mod regressions;
+pub mod sandbox;
 mod scenario;
 mod tally;
 mod world;

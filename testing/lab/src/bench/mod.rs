@@ -1,5 +1,6 @@
 //! `freshet-lab bench`: puts a cluster under a checked load, and reports latency and cost.
 
+mod aged;
 mod bare_server;
 mod batched;
 mod cpu;
@@ -66,6 +67,10 @@ pub enum Bench {
     Producers(producers::ProducersOptions),
     /// A long run with creates, deletes and expiry, and what the store's bill comes to
     Soak(soak::SoakOptions),
+    /// A year of the target's life, reduced, on a simulated clock: what grows, and what it costs
+    Aged(aged::AgedOptions),
+    /// Months of the same life on real processes, to check that reduction
+    AgedCluster(aged::real::AgedClusterOptions),
     /// How fast one node takes large records, and replays them straight afterwards
     Large(LargeOptions),
     /// What large records do to small appends on their node, and to its failover
@@ -143,6 +148,8 @@ impl Bench {
             Self::WarmReplay(options) => warm_replay::run(options).await,
             Self::Producers(options) => producers::run(options).await,
             Self::Soak(options) => soak::run(options).await,
+            Self::Aged(options) => aged::run(options),
+            Self::AgedCluster(options) => aged::real::run(options).await,
             Self::Large(options) => large::run_ingest(options).await,
             Self::LargeFailover(options) => large::run_failover(options).await,
             Self::Merge { files, output } => output.publish(&merge(&files)?, Figures::new()),

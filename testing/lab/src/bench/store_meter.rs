@@ -27,7 +27,7 @@ pub struct StoreUse {
 }
 
 /// Requests by kind.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Requests {
     pub put: f64,
     pub get: f64,
@@ -37,6 +37,12 @@ pub struct Requests {
 }
 
 impl Requests {
+    pub fn times(self, factor: f64) -> Self {
+        let Self { put, get, head, list, delete } = self;
+        let [put, get, head, list, delete] = [put, get, head, list, delete].map(|it| it * factor);
+        Self { put, get, head, list, delete }
+    }
+
     /// What this many requests cost at S3's list prices, under which deleting is free.
     pub fn dollars(self) -> f64 {
         ((self.put + self.list) * 5.0 + (self.get + self.head) * 0.4) / 1e6

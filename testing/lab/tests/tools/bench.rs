@@ -108,6 +108,12 @@ fn a_stream_with_many_producers_refuses_their_duplicates_after_a_failover() {
 }
 
 #[test]
+fn a_month_of_the_targets_life_is_read_back_and_leaves_no_dead_record_behind() {
+    let year = bench("aged --streams=400 --shrink=32 --months=1 --close-up-streams=0 --json");
+    assert_positive(&year["months"][0], &["records_read_back", "million_stream_objects"]);
+}
+
+#[test]
 fn deleted_expired_and_trimmed_records_leave_the_bucket_without_being_touched() {
     let soak = "soak --duration=12s --scale=0.02 --churn=100 --lifetime=3s --reclaim-within=10s";
     let figures = bench_storage(soak);

@@ -7,7 +7,7 @@ mod churn;
 pub mod idle;
 pub mod probe;
 pub mod producers;
-mod progress;
+pub mod progress;
 pub mod replay;
 mod rig;
 mod shelf;

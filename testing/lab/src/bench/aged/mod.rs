@@ -1,0 +1,178 @@
+//! `bench aged`: a year of the target's life on real nodes, with a simulated clock and store.
+//!
+//! The year has fewer streams than the target, they are smaller, and it makes a checkpoint only once
+//! an hour. So it misses the compactions of each record's first hour. The *close-up* measures those: it
+//! lives through one day twice, with a checkpoint every 5 s and with one every hour, and the
+//! difference is added to each month.
+
+mod life;
+mod month;
+mod population;
+mod projection;
+pub mod real;
+mod reduction;
+mod remains;
+mod report;
+mod simulated;
+mod store;
+mod stream;
+
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::{Args, value_parser};
+use freshet_node::NodeConfig;
+use freshet_sim::sandbox;
+use serde::{Deserialize, Serialize};
+
+use self::month::Month;
+use self::population::Population;
+use self::projection::Bill;
+use self::reduction::Reduction;
+use self::simulated::SimulatedCluster;
+use super::storage::progress::progress;
+
+/// Long enough that the store's latency is a small part of an hour.
+const SIMULATED_DAY: Duration = Duration::from_secs(240);
+const REAL_DAY: Duration = Duration::from_secs(86_400);
+
+#[derive(Args, Clone, Debug)]
+pub struct AgedOptions {
+    /// The streams that exist at any time, of the target's 40 million
+    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(20..))]
+    streams: u32,
+    /// Make each stream, and the sizes of its blocks and objects, this many times smaller
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u32).range(1..=4096))]
+    shrink: u32,
+    #[arg(long, default_value_t = 12, value_parser = value_parser!(u32).range(1..))]
+    months: u32,
+    /// The streams of the close-up, which have their full size. With 0 there is none
+    #[arg(long, default_value_t = 20_000)]
+    close_up_streams: u32,
+    /// The nodes' --stream-object-size, at full size
+    #[arg(long)]
+    stream_object_size: Option<ByteSize>,
+    /// How many runs of one tier a compaction combines
+    #[arg(long, value_parser = value_parser!(u8).range(2..))]
+    fan_in: Option<u8>,
+    /// The same seed gives the same figures
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Plot each figure by month, as an SVG image
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+    /// Also plot the figures in this file, which holds the last line of a run with --json
+    #[arg(long, value_name = "FILE", requires = "plot")]
+    baseline: Option<PathBuf>,
+    /// End with the figures as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Year {
+    /// Each month's bill includes the `first_hour`.
+    months: Vec<Month>,
+    first_hour: Bill,
+}
+
+pub fn run(options: AgedOptions) -> Result<()> {
+    let mut config = NodeConfig::default();
+    if let Some(size) = options.stream_object_size {
+        config.stream_object_bytes = size.0 as usize;
+    }
+    if let Some(fan_in) = options.fan_in {
+        config.tuning.compaction_fan_in = fan_in.into();
+    }
+    let AgedOptions { streams, shrink, seed, close_up_streams, .. } = options;
+    let reduction = Reduction { streams, shrink, day: SIMULATED_DAY, steps_per_day: 24 };
+    let hourly = Reduction { streams: close_up_streams, shrink: 1, ..reduction };
+    let steps_per_day = REAL_DAY.div_duration_f64(config.checkpoint_every) as u32;
+    let real_pace = Reduction { day: REAL_DAY, steps_per_day, ..hourly };
+
+    let year = simulate(seed, live_months(config.clone(), reduction, seed, options.months));
+    let close_up = (close_up_streams > 0).then(|| {
+        [real_pace, hourly].map(|it| simulate(seed, live_a_day(config.clone(), it, seed)))
+    });
+    let first_hour = match close_up {
+        Some([real_pace, hourly]) => real_pace()?.plus(-1.0, &hourly()?),
+        None => Bill::default(),
+    };
+    let mut months = year()?;
+    months.iter_mut().for_each(|month| month.bill = month.bill.plus(1.0, &first_hour));
+    publish(&options, &Year { months, first_hour })
+}
+
+/// Starts a simulation on a thread of its own, and returns the function that waits for it.
+fn simulate<T: Send + 'static>(
+    seed: u64,
+    main: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl FnOnce() -> Result<T> {
+    let thread = thread::spawn(move || sandbox::run(seed, main));
+    || thread.join().ok().context("the simulation panicked")?
+}
+
+async fn live_months(
+    config: NodeConfig,
+    reduction: Reduction,
+    seed: u64,
+    count: u32,
+) -> Result<Vec<Month>> {
+    let bar = progress("Living through the months", count.into());
+    let mut cluster = SimulatedCluster::start(reduction.scale(&config)).await?;
+    let mut population = Population::new(reduction, seed, &cluster);
+    let mut months = Vec::new();
+    for _ in 0..count {
+        months.push(Month::live(&mut cluster, &mut population, reduction).await?);
+        bar.inc(1);
+    }
+    population.list_all(&cluster).await?;
+    population.read_back(&cluster, f64::INFINITY).await?;
+    Ok(months)
+}
+
+/// The bill for a month of first days.
+async fn live_a_day(config: NodeConfig, reduction: Reduction, seed: u64) -> Result<Bill> {
+    let mut cluster = SimulatedCluster::start(reduction.scale(&config)).await?;
+    let mut population = Population::new(reduction, seed, &cluster);
+    // The first step creates every stream.
+    population.step(&cluster).await?;
+    sandbox::sleep(reduction.step()).await;
+    let appended_before = population.appended_bytes;
+    cluster.begin_counting();
+    population.live(&cluster, 1).await?;
+    // By then each shard is one run, whatever its tiers held when the day ended.
+    sandbox::sleep(cluster.node().config().reclaim_within).await;
+    let usage = cluster.usage(population.appended_bytes - appended_before);
+    population.read_back(&cluster, f64::INFINITY).await?;
+    Ok(usage.project(reduction, 1))
+}
+
+fn publish(options: &AgedOptions, year: &Year) -> Result<()> {
+    print!("{}", report::table(&year.months));
+    println!("A bare GET's p99 is {:.0} ms.", store::BARE_GET_P99_MS);
+    let last = &year.months[year.months.len() - 1].bill;
+    for (what, Bill { amplification, dollars, .. }) in
+        [("In the last month", last), ("Of that, by the close-up", &year.first_hour)]
+    {
+        println!(
+            "{what}: amplification {amplification:.2?} for records in runs, directories and stream objects;"
+        );
+        println!("    dollars {dollars:.0?} for stream objects, runs, cold streams and the rest.");
+    }
+    if let Some(file) = &options.plot {
+        let baseline = match &options.baseline {
+            Some(baseline) => serde_json::from_slice::<Year>(&fs::read(baseline)?)?.months,
+            None => Vec::new(),
+        };
+        fs::write(file, report::plots(&year.months, &baseline))
+            .with_context(|| format!("writing {}", file.display()))?;
+    }
+    if options.json {
+        println!("{}", serde_json::to_string(year)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! A store in memory on the simulated clock, which answers in 30 to 150 ms and counts its use.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_sim::sandbox;
+use freshet_storage::{ListedObject, Put, Store, StoreError, keys};
+use parking_lot::Mutex;
+
+use super::projection::Usage;
+use super::remains::record_bytes;
+
+const LATENCY_MS: Range<u64> = 30..150;
+pub const BARE_GET_P99_MS: f64 =
+    LATENCY_MS.start as f64 + (LATENCY_MS.end - LATENCY_MS.start) as f64 * 0.99;
+const KEYS_PER_LIST: f64 = 1000.0;
+
+#[derive(Default)]
+pub struct CountingStore {
+    pub objects: Mutex<BTreeMap<String, Bytes>>,
+    pub usage: Mutex<Usage>,
+}
+
+async fn round_trip() {
+    sandbox::sleep(Duration::from_millis(sandbox::random_within(LATENCY_MS))).await;
+}
+
+#[async_trait]
+impl Store for CountingStore {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        round_trip().await;
+        let body = Bytes::from(body.concat());
+        let mut usage = self.usage.lock();
+        if key.starts_with(keys::STREAMS) {
+            usage.streams.put += 1.0;
+            usage.stream_object_bytes += body.len() as f64;
+        } else if key.starts_with(keys::RUNS) {
+            let records = record_bytes(&body);
+            usage.run_record_bytes += records as f64;
+            usage.directory_bytes += (body.len() - records) as f64;
+        } else if !key.starts_with(keys::LOG) {
+            usage.others.put += 1.0;
+        }
+        let mut objects = self.objects.lock();
+        if mode == Put::IfAbsent && objects.contains_key(key) {
+            return Err(StoreError::Exists);
+        }
+        objects.insert(key.to_owned(), body);
+        Ok(())
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        round_trip().await;
+        let mut usage = self.usage.lock();
+        if key.starts_with(keys::STREAMS) {
+            usage.streams.get += 1.0;
+        } else if key.starts_with(keys::RUNS) {
+            usage.run_gets += 1.0;
+        } else if !key.starts_with(keys::LOG) {
+            usage.others.get += 1.0;
+        }
+        let object = self.objects.lock().get(key).cloned().ok_or(StoreError::NotFound)?;
+        let within = |at: u64| object.len().min(at as usize);
+        let range = range.unwrap_or(0..u64::MAX);
+        Ok(object.slice(within(range.start)..within(range.end)))
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        round_trip().await;
+        let objects = self.objects.lock();
+        let found = objects.range::<str, _>((Bound::Excluded(keys.start), Bound::Unbounded));
+        let found = found.take_while(|(key, _)| key.as_str() < keys.end && key.starts_with(folder));
+        let describe = |(key, body): (&String, &Bytes)| ListedObject {
+            key: key.clone(),
+            bytes: body.len() as u64,
+        };
+        let listed = Vec::from_iter(found.map(describe));
+        let mut usage = self.usage.lock();
+        if folder == keys::STREAMS {
+            // At full size the pages are full.
+            usage.streams.list += listed.len() as f64 / KEYS_PER_LIST;
+        } else {
+            usage.others.list += 1.0;
+        }
+        Ok(listed)
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        round_trip().await;
+        let mut objects = self.objects.lock();
+        keys.iter().for_each(|key| drop(objects.remove(key)));
+        Ok(())
+    }
+}
