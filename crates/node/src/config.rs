@@ -167,6 +167,12 @@ impl NodeConfig {
         self.share(memory::WAL).min(1 << 30)
     }
 
+    /// The most bytes of WAL in checkpoints that wait for a commit. They take no memory, but a
+    /// recovery would have to replay them, at a speed that follows its node's memory.
+    pub(crate) fn uncommitted_bytes(&self) -> usize {
+        4 * self.log_bytes()
+    }
+
     pub(crate) fn waiting_bytes(&self) -> usize {
         self.share(memory::WAITING_CALLS)
     }

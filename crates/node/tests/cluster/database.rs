@@ -33,7 +33,7 @@ async fn neither_the_database_nor_a_start_grows_with_the_streams() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn without_the_database_an_owner_takes_more_than_its_memory_holds_but_not_for_ever() {
+async fn without_the_database_an_owner_takes_more_than_its_wal_buffer_holds_but_not_for_ever() {
     let mut rig = Rig::new();
     rig.config.memory_bytes = 16 << 20;
     let (node, faults) = rig.start_faulty().await;
@@ -49,11 +49,14 @@ async fn without_the_database_an_owner_takes_more_than_its_memory_holds_but_not_
         }
         let gauges = node.gauges();
         assert!(gauges.uncheckpointed_bytes <= gauges.uncheckpointed_limit_bytes + 2 * body.len());
-        assert!(stored as usize * body.len() < 4 * rig.config.memory_bytes, "it never pushed back");
+        assert!(stored as usize * body.len() < rig.config.memory_bytes, "it never pushed back");
     };
     assert_eq!(refusal, Refusal::Overloaded(Shortage::Log));
-    let stored_bytes = stored as usize * body.len();
-    assert!(stored_bytes > rig.config.memory_bytes, "it pushed back after {stored} appends");
+    let buffer_bytes = node.gauges().uncheckpointed_limit_bytes;
+    assert!(
+        stored as usize * body.len() > 4 * buffer_bytes,
+        "it pushed back after {stored} appends"
+    );
     assert_eq!(read_all(&node, &name(0)).await.unwrap().len(), stored as usize);
     assert_eq!(read_all(&node, &name(1)).await.unwrap(), ["small"]);
 

@@ -2,6 +2,7 @@
 //! so that one is compressed while another waits for the store. They are installed in order, and each
 //! commit takes all that have been installed since the last.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use super::checkpointer::{Checkpointer, InstalledCheckpoint, WrittenCheckpoint};
 use crate::context::NodeContext;
 
 /// The most checkpoints that wait for a commit, as they do while the database is down. Each adds a
-/// run to every shard, which nothing compacts, and lengthens the WAL that a recovery would replay.
+/// run to every shard, which nothing compacts.
 const MAX_UNCOMMITTED: usize = 64;
 
 pub(super) struct CheckpointPipeline {
@@ -22,8 +23,11 @@ pub(super) struct CheckpointPipeline {
     checkpointer: Arc<Checkpointer>,
     writes: FuturesOrdered<Task<WrittenCheckpoint>>,
     /// The checkpoints for the next commit, oldest first.
-    uncommitted: Vec<InstalledCheckpoint>,
-    commit: Option<Task<()>>,
+    installed: Vec<InstalledCheckpoint>,
+    /// The commit in flight, which returns the number of its checkpoints.
+    commit: Option<Task<usize>>,
+    /// The WAL bytes of each checkpoint that has been started and not committed, oldest first.
+    uncommitted_bytes: VecDeque<usize>,
     /// How long a durable batch waits for the next checkpoint, unless many bytes do.
     interval: Duration,
 }
@@ -35,15 +39,19 @@ impl CheckpointPipeline {
             interval: checkpointer.random_interval(),
             checkpointer,
             writes: FuturesOrdered::new(),
-            uncommitted: Vec::new(),
+            installed: Vec::new(),
             commit: None,
+            uncommitted_bytes: VecDeque::new(),
         }
     }
 
     /// Whether to start a checkpoint. One joins others only if it is of the largest size: smaller
     /// ones would mean more runs, and fewer streams large enough for objects of their own.
     fn is_due(&self) -> bool {
-        if self.writes.len() + self.uncommitted.len() >= MAX_UNCOMMITTED {
+        if self.uncommitted_bytes.len() >= MAX_UNCOMMITTED
+            || self.uncommitted_bytes.iter().sum::<usize>()
+                >= self.context.config.uncommitted_bytes()
+        {
             return false;
         }
         if self.writes.is_empty() {
@@ -58,6 +66,7 @@ impl CheckpointPipeline {
         while self.is_due() {
             let checkpointer = self.checkpointer.clone();
             let input = checkpointer.next_input();
+            self.uncommitted_bytes.push_back(input.bytes);
             let write = async move { checkpointer.write(input).await };
             self.writes.push_back(self.context.host.spawn(ThreadPool::Compute, write));
             self.interval = self.checkpointer.random_interval();
@@ -69,16 +78,23 @@ impl CheckpointPipeline {
     pub async fn advance(&mut self, interruption: impl Future) {
         tokio::select! {
             biased;
-            Some(()) = OptionFuture::from(self.commit.as_mut()) => self.commit = None,
+            Some(count) = OptionFuture::from(self.commit.as_mut()) => {
+                self.commit = None;
+                self.uncommitted_bytes.drain(..count);
+            }
             Some(written) = self.writes.next() => {
-                self.uncommitted.push(self.checkpointer.install(written));
+                self.installed.push(self.checkpointer.install(written));
             }
             _ = interruption => {}
         }
-        if self.commit.is_none() && !self.uncommitted.is_empty() {
+        if self.commit.is_none() && !self.installed.is_empty() {
             let checkpointer = self.checkpointer.clone();
-            let checkpoints = std::mem::take(&mut self.uncommitted);
-            let commit = async move { _ = checkpointer.commit(checkpoints, None).await };
+            let checkpoints = std::mem::take(&mut self.installed);
+            let commit = async move {
+                let count = checkpoints.len();
+                checkpointer.commit(checkpoints, None).await;
+                count
+            };
             self.commit = Some(self.context.host.spawn(ThreadPool::Compute, commit));
         }
     }

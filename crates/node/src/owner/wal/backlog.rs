@@ -43,7 +43,7 @@ pub(crate) struct CheckpointInput {
     pub end: BatchNo,
     /// When the oldest batch became durable.
     pub oldest_durable_at: Option<Instant>,
-    pub(super) bytes: usize,
+    pub bytes: usize,
     memory: Vec<MemoryPermit>,
 }
 

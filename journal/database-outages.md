@@ -1,0 +1,28 @@
+# Appends through a long outage of the database
+
+A managed PostgreSQL can take 120 s to fail over. Appends need no database, but checkpoints did: a batch of the WAL stayed in
+memory until a checkpoint of it was committed in SQL. That memory is 12% of `--memory`, and at most 1 GiB. At a writer's share
+of the target load, 28,000 appends a second, it is full after 25 s with `--memory 2GiB` and after 109 s at best.
+
+## The options
+
+1. **More memory for the WAL.** It moves the limit only for large machines, and takes from the caches on every other day. It is
+   what the old code does with a large `--memory`, so it is measured below.
+2. **Commit checkpoints to the bucket** while the database is down. A recovery could then start from the last one, however long
+   the outage was. But there would be two authorities on what a shard holds, and sweeps, rebuilds and backups would have to
+   consult both. Not built.
+3. **Use a checkpoint before it is committed.** Writing its runs needs only the store. Once they are written, reads use them and
+   the batches leave memory: the checkpoint is *installed*. The WAL keeps the same entries until the commit, so if the node dies,
+   recovery replays them as ever, and the runs are swept as orphans.
+
+We chose the third. It has one rule: only reads may rely on an installed run. Commits, progress markers, compactions and sweeps
+see `ShardSet::committed()`. When the database is back, one commit takes all the checkpoints that wait. Planned moves and splits
+are put off while the database is silent, because they would wait for it in the loop that starts checkpoints.
+
+## A wrong guess
+
+The first version bounded only the number of waiting checkpoints, at 64. That forgot who pays: the WAL that a recovery must
+replay grows with them, and a recovery's speed follows its node's memory. `one_node_recovers_every_log_of_an_outage_within_its_memory`
+fills seven nodes of 256 MiB until they refuse, kills them all, and has one node recover every WAL. After its limit of 60 s that
+node had finished one of the seven. So the waiting checkpoints now hold at most four times the WAL's memory, and an outage can be
+five times as long as before, on a node of any size.
