@@ -37,7 +37,7 @@ class Pipes(Workload):
 
     async def pipe(self):
         stream, fate, t0 = f"pipe/{next(self.numbers)}", random.choice(list(FATES)), now()
-        if (await freshet("create", stream, *self.servers())).code:
+        if (await freshet("create", stream, "--type", "text", *self.servers())).code:
             return
         reader = await begin("tail", stream, "--from", 0, *self.servers())
         tail = self.spawn(finish(reader))

@@ -43,7 +43,7 @@ async def the_command_line_prints_and_exits_as_described(node):
     for step in (
         ("append raw --create --type binary", 0, None, anything),
         ("read raw", 0, anything),
-        ("append text --create", 0, None, anything),
+        ("append text --create --type text", 0, None, anything),
         ("read text", 0, anything),
         ("append j --create --type json", 0, None, b"[1,\n2] 3\n4 5"),
         ("read j --from 1 --limit 2", 0, b"3\n4\n"),
@@ -63,7 +63,7 @@ async def the_command_line_prints_and_exits_as_described(node):
         ("info j", 4),
         ("ls", 0, b"f\nraw\ntext\n"),
         ("ls --after f --limit 1", 0, b"raw\n"),
-        ("append n --create --close", 0, None, b"".join(b"%d\n" % n for n in range(20))),
+        ("append n --create --type text --close", 0, None, b"".join(b"%d\n" % n for n in range(20))),
         ("tail n", 0, b"".join(b"%d\n" % n for n in range(10, 20))),
         ("append n", 4, None, b"more\n"),
         ("read absent", 3),

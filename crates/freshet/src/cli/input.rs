@@ -33,7 +33,10 @@ pub fn values(input: impl BufRead, mut take: impl FnMut(Vec<u8>) -> bool) -> any
         let value: Box<str> = match value {
             Ok(value) if value.get().len() <= MAX_BYTES => value.into(),
             Err(error) if error.is_io() && !spent => bail!("cannot read the input: {error}"),
-            Err(error) if !spent => bail!("this stream takes only JSON; fix the input: {error}"),
+            Err(error) if !spent => bail!(
+                "this stream takes only JSON; fix the input, or create a stream with --type text: \
+                 {error}"
+            ),
             _ => {
                 bail!("a value is larger than a record's 8 MiB; split it, perhaps with `jq '.[]'`")
             }

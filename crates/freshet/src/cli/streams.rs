@@ -51,7 +51,7 @@ fn name(text: &str) -> anyhow::Result<StreamName> {
 #[derive(Args)]
 #[group(id = "settings")]
 pub struct SettingsFlags {
-    /// text, json, binary, or any media type [default: text]
+    /// json, text, binary, or any media type [default: json]
     #[arg(long = "type", value_name = "TYPE", value_parser = content_type)]
     content_type: Option<ContentType>,
     /// Delete the stream once nobody has read or written it for this long, such as 7d
@@ -69,7 +69,7 @@ impl SettingsFlags {
     pub fn settings(&self) -> Settings {
         let idle = self.ttl.map(|ttl| Expiry::Idle { seconds: whole_seconds(ttl) });
         Settings {
-            content_type: self.content_type.clone().unwrap_or(ContentType::TEXT),
+            content_type: self.content_type.clone().unwrap_or(ContentType::JSON),
             expiry: idle.or(self.expires_at.map(Expiry::At)).unwrap_or_default(),
             retention: self.retention,
         }

@@ -52,7 +52,7 @@ async fn a_drained_node_only_relays_until_it_is_weighed_again() {
     let nodes = cluster.state().nodes;
     let (drained, other) = (&nodes[0].url, &nodes[1].url);
     shell.text(&format!("cluster move a/b?c --to {drained}")).await;
-    succeeded(shell.feed("append a/b?c --create", "kept\n").await);
+    succeeded(shell.feed("append a/b?c --create --type text", "kept\n").await);
 
     shell.text(&format!("cluster drain {drained}")).await;
     let status = shell.text("cluster status").await;

@@ -19,7 +19,7 @@ async fn any_bytes_come_back_as_they_went_in() {
 #[tokio::test]
 async fn every_line_is_stored_and_tailed_once_though_the_owner_is_killed() {
     let (mut cluster, shell) = start(3).await;
-    shell.text("create log").await;
+    shell.text("create log --type text").await;
     let nodes = cluster.state().nodes;
     shell.text(&format!("cluster move log --to {}", nodes[0].url)).await;
     // The commands are given only the node that will die.
@@ -50,7 +50,7 @@ async fn every_line_is_stored_and_tailed_once_though_the_owner_is_killed() {
 #[tokio::test]
 async fn a_command_ends_quietly_when_its_reader_leaves() {
     let (cluster, shell) = start(1).await;
-    succeeded(shell.feed("append s --create", "a line\n".repeat(100_000)).await);
+    succeeded(shell.feed("append s --create --type text", "a line\n".repeat(100_000)).await);
     // The first has much more to write, and the second nothing.
     for command in ["read s", "tail s --last 1"] {
         let mut child = shell.spawn(command);
@@ -65,7 +65,7 @@ async fn a_command_ends_quietly_when_its_reader_leaves() {
 #[tokio::test]
 async fn an_append_does_not_wait_for_the_end_of_its_input_to_store_or_to_fail() {
     let (cluster, shell) = start(1).await;
-    shell.text("create s").await;
+    shell.text("create s --type text").await;
     let mut append = shell.spawn("append s");
     let mut stdin = append.stdin.take().unwrap();
     stdin.write_all(b"one\n").await.unwrap();

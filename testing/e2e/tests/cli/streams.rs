@@ -8,7 +8,7 @@ use crate::shell::{Shell, failed, start, succeeded};
 #[tokio::test]
 async fn a_stream_goes_from_its_creation_to_its_deletion() {
     let (cluster, shell) = start(2).await;
-    let created = shell.json("create chats/1 --type json --ttl 1h --retention 2h").await;
+    let created = shell.json("create chats/1 --ttl 1h --retention 2h").await;
     assert_eq!(created["retention"], 7200);
     assert_eq!(
         (&created["content_type"], &created["ttl"]),
@@ -45,7 +45,7 @@ async fn a_listing_runs_over_many_pages_and_can_be_fed_to_rm() {
         op: Op::Create(Create::default()),
     };
     assert!(client.batch(names.iter().map(create)).await.iter().all(Result::is_ok));
-    succeeded(shell.feed("append b --create --close", "x\n").await);
+    succeeded(shell.feed("append b --create --type text --close", "x\n").await);
 
     let listed = shell.text("ls a/").await;
     assert!(listed.lines().eq(&names));
@@ -86,7 +86,7 @@ async fn each_refusal_has_its_code_and_says_what_to_do() {
     assert_eq!(shell.text("read s").await, "1\n2\n");
     assert_eq!(shell.json("info s").await["closed"], false);
 
-    shell.refuses("create s", 4, "`freshet info`").await;
+    shell.refuses("create s --type text", 4, "`freshet info`").await;
     shell.text("trim s --before 1").await;
     shell.refuses("read s --from 0", 4, "--from 1").await;
     shell.refuses("read s --from 9", 4, "next record is 2").await;
@@ -107,7 +107,7 @@ async fn each_refusal_has_its_code_and_says_what_to_do() {
 #[tokio::test]
 async fn a_habit_from_other_tools_works_or_is_told_what_to_type() {
     let (cluster, shell) = start(1).await;
-    succeeded(shell.feed("append a/s --create --close", "x\n").await);
+    succeeded(shell.feed("append a/s --create --type text --close", "x\n").await);
     assert_eq!(shell.text("cat a/s").await, "x\n");
     assert_eq!(shell.text("tail -f a/s").await, "x\n");
     assert_eq!(shell.text("list").await, "a/s\n");

@@ -36,7 +36,7 @@ async fn the_commands_bring_their_token_and_authority_to_both_ports_or_say_which
     let (tenant, operator) = (vault.token("--write a/"), vault.token("--admin"));
     for (line, right, wrong) in [
         (format!("cluster status --admin {}", url("admin_url")), &operator, &tenant),
-        (format!("append a/s --create --server {}", url("url")), &tenant, &operator),
+        (format!("append a/s --create --type text --server {}", url("url")), &tenant, &operator),
     ] {
         let trusting = format!("{line} --ca ca.pem");
         eventually(async || run(&trusting, right).await.0 == 0).await;
