@@ -86,7 +86,7 @@ impl ClientRouter {
 
 fn route(head: &Parts, access: &Access, is_encrypted: bool) -> Result<ParsedRequest, ApiError> {
     match head.uri.path() {
-        path if let Some(name) = path.strip_prefix("/v1/stream/") => {
+        path if let Some(name) = streams::name_in(path) => {
             streams::StreamRequest::parse(name, head, access, is_encrypted)
                 .map(ParsedRequest::Stream)
         }
@@ -119,7 +119,7 @@ fn call_kind(head: &Parts) -> RequestKind {
     match (&head.method, head.uri.path()) {
         (&Method::POST, "/v1/batch") => RequestKind::Batch,
         (&Method::POST, "/v1/tail") => RequestKind::Live,
-        (_, path) if !path.starts_with("/v1/stream/") => RequestKind::Other,
+        (_, path) if streams::name_in(path).is_none() => RequestKind::Other,
         (&Method::POST, _) => RequestKind::Append,
         (&Method::PUT, _) => RequestKind::Create,
         (&Method::GET, _) if is_live() => RequestKind::Live,

@@ -5,6 +5,7 @@ use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Expiry, Op, Outcome, Refusal};
 use freshet_node::{Node, Streams};
 
+use super::path::name_in;
 use super::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
@@ -34,7 +35,7 @@ pub fn parse(fields: &WriteHeaders, access: &Access) -> Result<Option<Box<Fork>>
 }
 
 fn source_name(path: &[u8]) -> Result<StreamName, ApiError> {
-    let name = str::from_utf8(path).ok().and_then(|path| path.strip_prefix("/v1/stream/"));
+    let name = str::from_utf8(path).ok().and_then(name_in);
     let advice = "give Stream-Forked-From the source's path, such as /v1/stream/chat";
     let name = name.ok_or_else(|| ApiError::bad_request(advice))?;
     StreamName::new(&notation::unescape(name)?).map_err(ApiError::bad_request)

@@ -10,6 +10,7 @@ mod describe;
 mod fork;
 pub mod format;
 mod list;
+mod path;
 mod query;
 mod read;
 mod sse;
@@ -25,6 +26,7 @@ use http::request::Parts;
 use http::{Method, StatusCode};
 
 pub use self::list::ListStreamsRequest;
+pub use self::path::name_in;
 use self::write::WriteHeaders;
 use crate::auth::{Access, Right};
 use crate::error::ApiError;
@@ -51,7 +53,7 @@ enum StreamOperation {
 }
 
 impl StreamRequest {
-    /// Parses a request. `name` is the part of the path after `/v1/stream/`, still percent-encoded.
+    /// Parses a request. `name` is what [`name_in`] found in its path.
     pub fn parse(
         name: &str,
         head: &Parts,

@@ -216,3 +216,25 @@ async fn numbered_records_come_in_bounded_parts_and_none_is_skipped() -> Result<
     assert!(events.lines().rev().nth(1).unwrap().contains(&offset(70_000)));
     api.cluster.stop().await
 }
+
+/// Makes each kind of request that `@durable-streams/proxy` 0.1.6 makes. The package itself is not
+/// on npm, so no test can install it.
+#[tokio::test]
+async fn a_stream_is_also_served_under_the_plural_path() -> Result<()> {
+    let api = Api::start().await?;
+    let plural = |method| api.ask(method, "streams/s");
+    let bytes = |method| plural(method).header("content-type", "application/octet-stream");
+    expect(201, bytes(Method::PUT).header("stream-ttl", 86400)).await?;
+    expect(204, bytes(Method::POST).body("hello")).await?;
+    expect(204, plural(Method::POST).header("stream-closed", "true")).await?;
+    expect(200, plural(Method::HEAD)).await?;
+    let events = expect(200, api.ask(Method::GET, "streams/s?offset=-1&live=sse")).await?;
+    assert!(events.text().await?.contains("aGVsbG8="));
+    assert_eq!(expect(200, api.get("")).await?.text().await?, "hello");
+
+    let fork = api.ask(Method::PUT, "streams/f").header("stream-forked-from", "/v1/streams/s");
+    expect(201, fork).await?;
+    expect(204, plural(Method::DELETE)).await?;
+    expect(410, api.get("")).await?;
+    api.cluster.stop().await
+}

@@ -21,6 +21,8 @@ const CLIENT_ROUTES: &[Route] = &[
     ("POST /v1/stream/a/s 2", WRITE, 204),
     ("HEAD /v1/stream/a/s", READ, 200),
     ("GET /v1/stream/a/s", READ, 200),
+    ("GET /v1/streams/a/s", READ, 200),
+    ("POST /v1/streams/a/s 3", WRITE, 204),
     ("GET /v1/stream/a/s?offset=-1&live=long-poll", READ, 200),
     ("GET /v1/stream/a/s?offset=-1&live=sse", READ, 200),
     (r#"POST /v1/batch [{"create":{"stream":"a/t"}}]"#, WRITE, 200),
