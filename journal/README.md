@@ -69,6 +69,8 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Event IDs](event-ids.md): each SSE data event has an ID, so that an `EventSource` resumes by itself.
 - [Stock producers](stock-producers.md): the protocol's own producers get a small `fetch` wrapper that retries.
 - [The Rust client's producer](client-producer.md): each outbox of unacknowledged records takes a new producer epoch.
+- [Clients for TypeScript and Python](other-languages.md): both follow the Rust client over the JSON batch calls, and plain Python runs the asyncio client on a thread.
+- [Fitting in](fitting-in.md): HAProxy needs `http-no-delay` and nginx no buffering, streams have a second path, and JSON is the one default type.
 - [First use](first-use.md): what got in the way of a newcomer was mostly words, and those were changed.
 
 ## CPU, memory and scale

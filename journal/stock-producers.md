@@ -19,7 +19,7 @@ With `@durable-streams/client` 0.2.7, 200 records, and a proxy that answers one 
 | **Retry 429, 5xx and broken connections, and return all else** | All 200, once and in order, also with seven more faults, and through a kill. |
 
 Holding early batches for longer would only move the limit, and a node that seldom refuses still dies. So the cure is in
-the client: [one file](../examples/producers/retrying-fetch.mjs), which the chat example imports too. The tests cut the
+the client: [one file](../examples/producers/retrying-fetch.mjs). The tests cut the
 code that uses it out of `docs/protocol.md` and run that, because it was the page's code that was wrong.
 `testing/conformance/clients/refusals.js` keeps the first two rows as tests, so it will say when the package no longer needs this.
 

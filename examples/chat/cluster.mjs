@@ -1,6 +1,6 @@
 // Three Freshet nodes for the example, with a SQLite file and a directory for their database and bucket.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -13,6 +13,7 @@ const STAYS_DEAD_MS = 5000;
 export class Cluster {
   #home = mkdtempSync(join(tmpdir(), "freshet-chat-"));
   #nodes = [{}, {}, {}];
+  #adminToken;
 
   constructor(program) {
     this.program = program;
@@ -23,11 +24,18 @@ export class Cluster {
   }
 
   async start() {
+    this.#run("key", "new");
+    this.#adminToken = this.#run("token", "--admin", "--expires-in=30d");
     for (const node of this.#nodes) await this.#launch(node);
   }
 
   urls() {
-    return this.#nodes.filter((node) => node.isUp).map((node) => node.url);
+    return this.#nodes.map((node) => node.url);
+  }
+
+  // A real application would sign its own with a JWT library, as docs/security.md shows.
+  token(...rights) {
+    return this.#run("token", ...rights, "--expires-in=5m");
   }
 
   // For the page's diagram. A real application does not care which node owns what.
@@ -38,7 +46,7 @@ export class Cluster {
 
   async killOwner(stream) {
     const node = await this.#owner(stream);
-    if (!node?.isUp || this.urls().length === 1) return;
+    if (!node?.isUp || this.#nodes.filter((node) => node.isUp).length === 1) return;
     node.isUp = false;
     node.child.kill("SIGKILL");
     sleep(STAYS_DEAD_MS).then(() => this.#launch(node));
@@ -57,13 +65,21 @@ export class Cluster {
   }
 
   #admin(path, request) {
-    return fetch(`${this.#nodes.find((node) => node.isUp).adminUrl}/${path}`, request);
+    const { adminUrl } = this.#nodes.find((node) => node.isUp);
+    const headers = { Authorization: `Bearer ${this.#adminToken}` };
+    return fetch(`${adminUrl}/${path}`, { ...request, headers });
   }
 
-  // The node takes any free ports, and its log says which.
+  #run(...args) {
+    return `${execFileSync(this.program, args, { cwd: this.#home, env: {}, stdio: "pipe" })}`.trim();
+  }
+
+  // The node takes any free ports, and its log says which. After a kill it has its old URL again.
   async #launch(node) {
-    const ports = ["--listen", "--admin-listen", "--peer-listen"].map((it) => `${it}=127.0.0.1:0`);
+    const ports = ["--admin-listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0"];
+    ports.push(`--listen=${node.url ? new URL(node.url).host : "127.0.0.1:0"}`);
     const flags = ["--sql=sqlite:meta.db", "--store=bucket", "--threads=2", "--log-format=json"];
+    flags.push("--auth-keys=auth-keys.json");
     const options = { cwd: this.#home, env: {}, stdio: ["ignore", "ignore", "pipe"] };
     node.child = spawn(this.program, ["serve", ...flags, ...ports], options);
     const log = createInterface(node.child.stderr).on("line", (line) => {

@@ -18,9 +18,24 @@ If you have read this far and no word is missing or doubled, it worked.`;
 
 export const answerTo = (question) => `You asked: “${question}” ${SPEECH}`;
 
-export async function* speak(question) {
-  for (const word of answerTo(question).match(/\S+\s*/g)) {
+async function* speak(question) {
+  yield { type: "text-start", id: "0" };
+  for (const delta of answerTo(question).match(/\S+\s*/g)) {
     await sleep(90);
-    yield word;
+    yield { type: "text-delta", id: "0", delta };
   }
+  yield { type: "text-end", id: "0" };
+  const usage = { inputTokens: {}, outputTokens: {} };
+  yield { type: "finish", finishReason: { unified: "stop" }, usage };
 }
+
+/** A model as the AI SDK knows them. Any provider's can take its place. */
+export const model = {
+  specificationVersion: "v3",
+  provider: "example",
+  modelId: "script",
+  supportedUrls: {},
+  doStream: async ({ prompt }) => ({
+    stream: ReadableStream.from(speak(prompt.at(-1).content[0].text)),
+  }),
+};

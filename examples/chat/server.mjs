@@ -2,63 +2,62 @@
 
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
-import { text } from "node:stream/consumers";
+import { json } from "node:stream/consumers";
+import { fileURLToPath } from "node:url";
+import { convertToModelMessages, streamText } from "ai";
+import { build } from "esbuild";
+import { Freshet } from "freshet-client";
+import { storeAnswer } from "freshet-client/ai";
 
 import { Cluster } from "./cluster.mjs";
-import { speak } from "./model.mjs";
-import { writer } from "./writer.mjs";
+import { model } from "./model.mjs";
 
+const page = (file) => fileURLToPath(new URL(`page/${file}`, import.meta.url));
+const bundle = await build({ entryPoints: [page("chat.js")], bundle: true, format: "esm", write: false });
 const FILES = {
-  "/": ["index.html", "text/html; charset=utf-8"],
-  "/chat.js": ["chat.js", "text/javascript"],
-  "/reader.js": ["reader.js", "text/javascript"],
-  "/style.css": ["style.css", "text/css"],
+  "/": [await readFile(page("index.html")), "text/html; charset=utf-8"],
+  "/chat.js": [bundle.outputFiles[0].text, "text/javascript"],
+  "/style.css": [await readFile(page("style.css")), "text/css"],
 };
 
+for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, () => process.exit());
 const cluster = new Cluster(process.argv[2]);
+await cluster.start();
+const freshet = new Freshet({ url: cluster.urls(), token: () => cluster.token("--write=chats/") });
+const producer = freshet.producer({ create: true });
 
-async function create(stream) {
-  const request = { method: "PUT", headers: { "Content-Type": "application/json" } };
-  const response = await fetch(`${cluster.urls()[0]}/v1/stream/${stream}`, request);
-  if (!response.ok) throw new Error(await response.text());
-  if (response.status === 201) await cluster.pin(stream);
-}
-
-async function ask(stream, question) {
-  const append = writer(() => cluster.urls(), stream);
-  const turn = crypto.randomUUID();
-  await append({ turn, question });
-  for await (const word of speak(question)) await append({ turn, word });
-  await append({ turn, done: true });
+async function ask(stream, messages) {
+  const result = streamText({ model, messages: await convertToModelMessages(messages) });
+  const answer = result.toUIMessageStream();
+  const { response, stored } = await storeAnswer({ producer, stream, message: messages.at(-1), answer });
+  // The answer goes on being written, whether or not anybody is still there to read it.
+  stored.catch(console.error);
+  return response;
 }
 
 async function serve(request, response) {
   if (request.url in FILES) {
-    const [file, type] = FILES[request.url];
-    const body = await readFile(new URL(`page/${file}`, import.meta.url));
+    const [body, type] = FILES[request.url];
     return response.setHeader("Content-Type", type).end(body);
   }
-  const [, stream, action] = request.url.match(/^\/(chats\/[\w-]{1,64})(\/\w+)?$/) ?? [];
-  switch (stream && `${request.method} ${action ?? ""}`.trim()) {
-    case "PUT":
-      await create(stream);
-      return response.end();
+  // A real application would check here that the chat is this user's.
+  const [, stream, action] = request.url.match(/^\/(chats\/[\w-]{1,64})(\/\w+)$/) ?? [];
+  switch (`${request.method} ${action}`) {
     case "POST /ask":
-      // The answer goes on being written, whether or not anybody is still there to read it.
-      ask(stream, await text(request)).catch(console.error);
-      return response.writeHead(202).end();
+      return response.end(await (await ask(stream, (await json(request)).messages)).text());
+    case "GET /token":
+      return response.end(cluster.token(`--read=${stream}`));
     case "GET /nodes":
       return response.end(JSON.stringify(await cluster.describe(stream)));
+    case "POST /pin":
+      return response.end(await cluster.pin(stream));
     case "POST /kill":
-      await cluster.killOwner(stream);
-      return response.end();
+      return response.end(await cluster.killOwner(stream));
     default:
       return response.writeHead(404).end();
   }
 }
 
-for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) process.on(signal, () => process.exit());
-await cluster.start();
 const server = createServer((request, response) =>
   serve(request, response).catch((error) => response.writeHead(503).end(error.message)),
 );

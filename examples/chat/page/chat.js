@@ -1,53 +1,65 @@
 // The page keeps nothing but the chat's name, in its address. All that it shows is the stream.
 
-import { follow } from "./reader.js";
+import { Freshet } from "freshet-client";
+import { FreshetChatTransport } from "freshet-client/ai";
+
+import { PlainChat } from "./plain-chat.js";
 
 if (!location.hash) history.replaceState(null, "", `#${crypto.randomUUID()}`);
 addEventListener("hashchange", () => location.reload());
-const stream = `chats/${location.hash.slice(1)}`;
-const [messages, form] = [document.querySelector("main"), document.querySelector("form")];
-const answers = new Map();
-let readingFrom;
+const id = location.hash.slice(1);
+const stream = `chats/${id}`;
+const main = document.querySelector("main");
+const form = document.querySelector("form");
 
 const element = (tag, className, textContent) =>
   Object.assign(document.createElement(tag), { className, textContent });
 
-function show({ turn, question, word, done }) {
-  if (question !== undefined) {
-    answers.set(turn, element("p", "answer unfinished", ""));
-    messages.append(element("p", "question", question), answers.get(turn));
-  }
-  if (word) answers.get(turn).append(word);
-  if (done) answers.get(turn).classList.remove("unfinished");
-  messages.scrollTop = messages.scrollHeight;
+function showMessages() {
+  const isBusy = chat.status === "submitted" || chat.status === "streaming";
+  const paragraph = (message) => {
+    const text = message.parts.map((part) => part.text ?? "").join("");
+    if (message.role === "user") return element("p", "question", text);
+    return element("p", isBusy && message === chat.lastMessage ? "answer unfinished" : "answer", text);
+  };
+  main.replaceChildren(...chat.messages.map(paragraph));
+  if (chat.error) main.append(element("p", "dead", chat.error.message));
+  main.scrollTop = main.scrollHeight;
+  form.querySelector("button").disabled = isBusy;
 }
 
 async function showNodes() {
   const nodes = await (await fetch(`${stream}/nodes`)).json();
-  const chip = ({ url, up, owns }, index) => {
-    const roles = up ? [owns && "owns this chat", url === readingFrom && "read here"] : ["killed"];
-    const label = [`Node ${index + 1}`, ...roles].filter(Boolean).join(" · ");
-    return element("li", up ? (owns ? "owner" : "") : "dead", label);
+  const chip = ({ up, owns }, index) => {
+    const label = [`Node ${index + 1}`, up ? owns && "owns this chat" : "killed"];
+    return element("li", up ? (owns ? "owner" : "") : "dead", label.filter(Boolean).join(" · "));
   };
   document.querySelector("ul").replaceChildren(...nodes.map(chip));
-  return nodes.filter((node) => node.up);
+  return nodes;
 }
 
-// Any node would do. The owner is preferred so that killing it cuts this page off as well.
-async function chooseNode() {
-  const nodes = await showNodes();
-  return (readingFrom = (nodes.find((node) => node.owns) ?? nodes[0]).url);
+// Any node would do. The owner comes first so that killing it cuts this page off as well.
+await fetch(`${stream}/pin`, { method: "POST" });
+const url = (await showNodes()).sort((a, b) => b.owns - a.owns).map((node) => node.url);
+setInterval(showNodes, 400);
+
+async function token() {
+  const response = await fetch(`${stream}/token`);
+  if (!response.ok) throw new Error(await response.text());
+  return response.text();
 }
+
+const client = new Freshet({ url, token });
+const transport = new FreshetChatTransport({ client, api: `${stream}/ask` });
+const messages = await transport.loadMessages(id);
+const chat = new PlainChat({ id, transport, messages, onChange: showMessages });
+showMessages();
+chat.resumeStream();
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  fetch(`${stream}/ask`, { method: "POST", body: form.question.value });
+  chat.sendMessage({ text: form.question.value });
   form.question.value = "";
 });
 document.querySelector("#reload").onclick = () => location.reload();
 document.querySelector("#kill").onclick = () => fetch(`${stream}/kill`, { method: "POST" });
-
-await fetch(stream, { method: "PUT" });
-form.querySelector("button").disabled = false;
-setInterval(showNodes, 400);
-follow(stream, chooseNode, show);

@@ -15,22 +15,29 @@ const TOKEN_LIFETIME_S: u64 = 7 * 86_400;
 
 pub struct Issuer {
     key: EncodingKey,
+    key_der: Vec<u8>,
     public_keys: NamedTempFile,
 }
 
 impl Issuer {
     pub fn new() -> Result<Self> {
-        let key = EncodingKey::from_ed_der(Ed25519KeyPair::generate()?.to_pkcs8v1()?.as_ref());
+        let key_der = Ed25519KeyPair::generate()?.to_pkcs8v1()?.as_ref().to_vec();
+        let key = EncodingKey::from_ed_der(&key_der);
         let mut public = Jwk::from_encoding_key(&key, Algorithm::EdDSA)?;
         public.common.key_id = Some(KEY_ID.to_owned());
         let mut public_keys = NamedTempFile::with_prefix("freshet-keys-")?;
         public_keys.write_all(&serde_json::to_vec(&JwkSet { keys: vec![public] })?)?;
-        Ok(Self { key, public_keys })
+        Ok(Self { key, key_der, public_keys })
     }
 
     /// Makes `freshet serve` ask for this issuer's tokens.
     pub fn node_flag(&self) -> String {
         format!("--auth-keys={}", self.public_keys.path().display())
+    }
+
+    /// The private key, as PKCS #8 in hexadecimal.
+    pub fn signing_key(&self) -> String {
+        self.key_der.iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
     /// A token with which `subject` may read and write every stream.

@@ -20,6 +20,10 @@ pub struct State {
     /// For the admin ports, if the nodes ask for tokens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub admin_token: Option<String>,
+    /// The key that signs those tokens, for a test that mints its own: PKCS #8 in hexadecimal, with
+    /// the ID `lab`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signing_key: Option<String>,
 }
 
 impl State {

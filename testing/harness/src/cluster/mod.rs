@@ -141,6 +141,7 @@ impl Cluster {
             balancer_url: self.balancer.as_ref().map(Balancer::url),
             tokens: self.tokens.clone(),
             admin_token: self.admin_token.clone(),
+            signing_key: self.issuer.as_ref().map(Issuer::signing_key),
         }
     }
 

@@ -1,0 +1,22 @@
+"""A client for Freshet: `AsyncFreshet` for asyncio, and `Freshet` for plain Python."""
+
+from ._client import AsyncFreshet, AsyncProducer
+from ._dispatcher import ProducerOptions
+from ._error import FreshetError
+from ._plain import Freshet, Producer
+from ._records import ListedStream, Record, StreamInfo, StreamSettings
+from ._tail import Start
+
+__all__ = [
+    "AsyncFreshet",
+    "AsyncProducer",
+    "Freshet",
+    "FreshetError",
+    "ListedStream",
+    "Producer",
+    "ProducerOptions",
+    "Record",
+    "Start",
+    "StreamInfo",
+    "StreamSettings",
+]

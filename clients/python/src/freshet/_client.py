@@ -1,0 +1,214 @@
+"""The client for asyncio, which is also what the plain client runs."""
+
+import asyncio
+from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterable, Sequence
+from contextlib import AsyncExitStack, aclosing, suppress
+from functools import partial
+from typing import Any, Self, Unpack
+from urllib.parse import urlencode
+
+import httpx
+
+from . import _tail, _timing
+from ._batch import send_item
+from ._cluster import Cluster, Request, Token
+from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
+from ._error import FreshetError
+from ._records import (
+    ListedStream,
+    Record,
+    StreamInfo,
+    StreamSettings,
+    decode_info,
+    decode_listed,
+    encode_settings,
+    stream_path,
+)
+from ._stream_queue import QueuedRecord
+from ._tail import Delivery, OnEnd, Start, TailSources
+
+_ABSENT = ("not_found", "gone")
+
+
+class AsyncProducer:
+    """Appends records to any number of streams, each once and in order."""
+
+    def __init__(self, dispatcher: Dispatcher) -> None:
+        self._dispatcher = dispatcher
+
+    async def append(self, stream: str, value: Any) -> asyncio.Future[int]:
+        """Queues a record behind the earlier ones of its stream, waiting only for room to do so.
+
+        The future gives the record's number once it is durable. If a record fails, so do those that
+        are queued behind it then. Later ones start afresh.
+        """
+        receipt = asyncio.get_running_loop().create_future()
+        on_settled = partial(self._dispatcher.resolve, receipt)
+        await self._enqueue(self._dispatcher.encode(stream, value, on_settled))
+        return receipt
+
+    async def append_all(self, stream: str, values: Iterable[Any] | AsyncIterable[Any]) -> None:
+        """Appends values as they come, and returns once all are durable.
+
+        It stops at the first failure, so what is stored is always a beginning of the values.
+        """
+        sequence = RecordSequence()
+        async for value in values if isinstance(values, AsyncIterable) else _iterate(values):
+            if sequence.failure:
+                break
+            record = self._dispatcher.encode(stream, value, sequence.on_settled)
+            await self._enqueue(record, sequence)
+        await self._dispatcher.finish(sequence)
+
+    async def flush(self) -> None:
+        """Waits for every record so far, and raises the first failed `append` since the last flush."""
+        await self._dispatcher.flush()
+
+    async def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
+        while not self._dispatcher.try_reserve(record):
+            await self._dispatcher.wait_for_room()
+        self._dispatcher.enqueue(record, sequence)
+
+
+class AsyncFreshet:
+    """A client for one cluster. Use it with `async with`, or call `aclose`.
+
+    `url` is a load balancer, or some nodes. `token` is a token, or a function that gets one, which is
+    called again whenever a node refuses the last. A call or a broken tail is retried for `patience`
+    seconds. `transport` takes httpx's settings for TLS and proxies.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        *,
+        token: Token | None = None,
+        patience: float = _timing.DEFAULT_PATIENCE,
+        transport: httpx.AsyncBaseTransport | None = None,
+    ) -> None:
+        self._cluster = Cluster(url, token, patience, transport)
+        self._on_close = AsyncExitStack()
+        self._on_close.push_async_callback(self._cluster.aclose)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+    async def aclose(self) -> None:
+        """Flushes the client's producers, and closes its connections."""
+        await self._on_close.aclose()
+
+    def producer(self, **options: Unpack[ProducerOptions]) -> AsyncProducer:
+        """Makes a producer. Streams remember the producers that wrote to them, so keep one."""
+        return AsyncProducer(self._dispatcher(options))
+
+    async def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
+        """Creates a stream. It is no error if the stream exists with the same settings."""
+        # The node rejects a misspelt setting, so that is passed on as it is.
+        item = {"create": {"stream": stream, **settings, **encode_settings(settings)}}
+        return decode_info(stream, await send_item(self._cluster, item, "idempotent"))
+
+    async def fork(self, stream: str, *, source: str, before: int | None = None) -> None:
+        """Creates a stream that begins with the records of `source`, or those below `before`.
+
+        No record is copied. It is no error if the same fork exists.
+        """
+        headers = {"stream-forked-from": stream_path(source)}
+        if before is not None:
+            headers["stream-fork-offset"] = f"{before:016}_{0:016}"
+        await self._cluster.call_with_retries(Request("PUT", stream_path(stream), headers=headers))
+
+    async def info(self, stream: str) -> StreamInfo:
+        item = {"inspect": {"stream": stream}}
+        return decode_info(stream, await send_item(self._cluster, item, "none"))
+
+    async def list(self, prefix: str = "") -> AsyncGenerator[ListedStream, None]:
+        """Yields the streams whose names begin with `prefix`, in the order of their names."""
+        async for page in self._list_pages(prefix):
+            for stream in page:
+                yield stream
+
+    def read(self, stream: str, **start: Unpack[Start]) -> AsyncGenerator[Record, None]:
+        """Yields a stream's records, and ends when it has caught up."""
+        return _unpack(_tail.read(self._cluster, stream, start))
+
+    def tail(
+        self, streams: TailSources, *, on_end: OnEnd | None = None, **start: Unpack[Start]
+    ) -> AsyncGenerator[Record, None]:
+        """Yields the records of up to 10,000 streams, and waits for more until all are closed.
+
+        It resumes by itself after a failure, and repeats and misses nothing. `on_end` is called when
+        one stream ends, with its error if it has one. Without it, such an error ends the whole tail.
+        """
+        return _unpack(_tail.tail(self._cluster, streams, start), on_end)
+
+    async def close_stream(self, stream: str) -> None:
+        """Ends a stream for good. Records that a producer has not yet stored are refused."""
+
+        async def is_closed() -> bool:
+            return (await self.info(stream)).closed
+
+        await self._destroy({"close": {"stream": stream}}, is_closed)
+
+    async def trim(self, stream: str, *, before: int) -> None:
+        """Drops the records that are numbered below `before`."""
+
+        async def is_trimmed() -> bool:
+            return (await self.info(stream)).first >= before
+
+        await self._destroy({"trim": {"stream": stream, "before": before}}, is_trimmed)
+
+    async def delete(self, stream: str) -> None:
+        """Deletes a stream. It is no error if there is none."""
+
+        async def is_deleted() -> bool:
+            try:
+                await self.info(stream)
+            except FreshetError as error:
+                return error.code in _ABSENT
+            return False
+
+        try:
+            await self._destroy({"delete": {"stream": stream}}, is_deleted)
+        except FreshetError as error:
+            if error.code not in _ABSENT:
+                raise
+
+    async def _destroy(self, item: dict[str, Any], is_done: Callable[[], Awaitable[bool]]) -> None:
+        """Makes a change that is unsafe to send twice. If its outcome is unknown, asks `is_done`."""
+        try:
+            await send_item(self._cluster, item, "destructive")
+        except FreshetError as error:
+            with suppress(FreshetError):
+                if error.code == "unknown" and await is_done():
+                    return
+            raise
+
+    def _dispatcher(self, options: ProducerOptions) -> Dispatcher:
+        dispatcher = Dispatcher(self._cluster, options)
+        self._on_close.push_async_callback(dispatcher.flush)
+        return dispatcher
+
+    async def _list_pages(self, prefix: str) -> AsyncGenerator[Iterable[ListedStream], None]:
+        after = ""
+        while after is not None:
+            path = f"/v1/streams?{urlencode({'prefix': prefix, 'after': after})}"
+            page = await self._cluster.call_with_retries(Request("GET", path))
+            yield map(decode_listed, page["streams"])
+            after = page["next_after"]
+
+
+async def _iterate(values: Iterable[Any]) -> AsyncGenerator[Any, None]:
+    for value in values:
+        yield value
+
+
+async def _unpack(
+    deliveries: AsyncGenerator[Delivery, None], on_end: OnEnd | None = None
+) -> AsyncGenerator[Record, None]:
+    async with aclosing(deliveries):
+        async for delivery in deliveries:
+            for record in delivery.unpack(on_end):
+                yield record

@@ -1,0 +1,233 @@
+"""What is behind a producer: a queue for each stream, and the batch calls that send those.
+
+It has a window of calls in flight, like Kafka's `max.in.flight.requests.per.connection`. Records
+stay in their streams' queues until a call has room. So the longer a node takes, the more streams
+share a call and the more records share an append.
+"""
+
+import asyncio
+import concurrent.futures
+import json
+import re
+import secrets
+import threading
+from collections import OrderedDict
+from collections.abc import Callable, Coroutine
+from time import monotonic
+from typing import Any
+
+from . import _timing
+from ._batch import send_batch
+from ._cluster import Cluster
+from ._error import FreshetError
+from ._records import StreamSettings, check_name, encode_record, encode_settings
+from ._stream_queue import Append, Outcome, QueuedRecord, StreamQueue
+
+# The items and the bytes at which a call is full. Several small calls use more of a node's cores.
+_CALL_ITEMS = 1024
+_CALL_BYTES = 1 << 20
+# The narrowest window. With a second call in flight, a node has work while one awaits the store.
+_MIN_WINDOW = 2
+# The memory charged for a queued record besides its body.
+_RECORD_OVERHEAD_BYTES = 1024
+
+
+class ProducerOptions(StreamSettings, total=False):
+    """The settings other than `content_type` are for the streams that the producer creates."""
+
+    create: bool
+    """Create a stream with its first record, if it does not exist."""
+    linger: float
+    """How many seconds a record waits for others to share its call: 0.005 by default."""
+    max_in_flight: int
+    """The most calls in flight: 32 by default."""
+    slow_call: float
+    """A call that takes more seconds than this halves the calls in flight: 0.5 by default."""
+    buffer_bytes: int
+    """How much may be unacknowledged before `append` waits: 64 MiB by default."""
+
+
+class RecordSequence:
+    """The records of one `append_all`, none of which may be stored after one that has failed."""
+
+    def __init__(self) -> None:
+        self.failure: FreshetError | None = None
+        self.last: QueuedRecord | None = None
+
+    def on_settled(self, outcome: Outcome) -> None:
+        if isinstance(outcome, FreshetError) and self.failure is None:
+            self.failure = outcome
+
+
+class Dispatcher:
+    """Any thread may call `encode` and `try_reserve`. All else runs on the event loop."""
+
+    def __init__(self, cluster: Cluster, options: ProducerOptions) -> None:
+        if unknown := options.keys() - ProducerOptions.__optional_keys__:
+            raise TypeError(f"a producer has no option {unknown.pop()}")
+        self._cluster = cluster
+        self._options = options
+        content_type = options.get("content_type", "application/json")
+        self._is_json = bool(re.match(r"application/json\s*(;|$)", content_type, re.IGNORECASE))
+        shared_fields = {"create": options.get("create", False), **encode_settings(options)}
+        self._shared_fields = json.dumps(shared_fields)[1:-1]
+        self._id = secrets.token_hex(10)
+        self._last_epoch = 0
+        self._queues: dict[str, StreamQueue] = {}
+        # The queues that may have something to send, in the order of their turns.
+        self._due: OrderedDict[StreamQueue, None] = OrderedDict()
+        self._unsettled: set[QueuedRecord] = set()
+        self._free_bytes = max(options.get("buffer_bytes", 64 << 20), 1)
+        self._free_bytes_lock = threading.Lock()
+        self._first_failure: FreshetError | None = None
+        self._max_window = max(options.get("max_in_flight", 32), 1)
+        self._window = self._max_window
+        self._calls_in_flight = 0
+        self._is_lingering = False
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._call_finished = asyncio.Event()
+
+    def encode(
+        self, stream: str, value: Any, on_settled: Callable[[Outcome], None]
+    ) -> QueuedRecord:
+        check_name(stream)
+        return QueuedRecord(stream, encode_record(value, self._is_json), on_settled)
+
+    def resolve(
+        self, receipt: asyncio.Future[int] | concurrent.futures.Future[int], outcome: Outcome
+    ) -> None:
+        """Settles the future that `append` returned, and keeps the first failure for `flush`."""
+        if isinstance(outcome, FreshetError):
+            self._first_failure = self._first_failure or outcome
+        if receipt.cancelled():
+            return
+        if isinstance(outcome, FreshetError):
+            receipt.set_exception(outcome)
+        else:
+            receipt.set_result(outcome)
+
+    def try_reserve(self, record: QueuedRecord) -> bool:
+        """Takes the record's share of the buffer, unless that is full."""
+        with self._free_bytes_lock:
+            if self._free_bytes <= 0:
+                return False
+            self._free_bytes -= len(record.json) + _RECORD_OVERHEAD_BYTES
+            return True
+
+    async def wait_for_room(self) -> None:
+        while self._free_bytes <= 0:
+            await self._call_finished.wait()
+
+    def enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
+        """Queues a record that has its share of the buffer."""
+        if sequence:
+            sequence.last = record
+            if sequence.failure:
+                self._settle(record, sequence.failure)
+                self._wake_waiters()
+                return
+        queue = self._queues.get(record.stream)
+        if queue is None:
+            self._last_epoch += 1
+            queue = self._queues[record.stream] = StreamQueue(record.stream, self._last_epoch)
+        queue.records.append(record)
+        self._unsettled.add(record)
+        self._due[queue] = None
+        if not self._is_lingering:
+            self._is_lingering = True
+            self._spawn(self._linger())
+
+    async def finish(self, sequence: RecordSequence) -> None:
+        """Waits for the last record of a sequence. It can be stored only if all the others are."""
+        while sequence.last in self._unsettled:
+            await self._call_finished.wait()
+        if sequence.failure:
+            raise sequence.failure
+
+    async def flush(self) -> None:
+        awaited = set(self._unsettled)
+        while awaited := awaited & self._unsettled:
+            await self._call_finished.wait()
+        failure, self._first_failure = self._first_failure, None
+        if failure:
+            raise failure
+
+    def _settle(self, record: QueuedRecord, outcome: Outcome) -> None:
+        with self._free_bytes_lock:
+            self._free_bytes += len(record.json) + _RECORD_OVERHEAD_BYTES
+        self._unsettled.discard(record)
+        record.on_settled(outcome)
+
+    def _wake_waiters(self) -> None:
+        self._call_finished.set()
+        self._call_finished.clear()
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task[None]) -> None:
+        """Fails every record if a task has not run to its end, as when the event loop stops first."""
+        self._tasks.discard(task)
+        cause = "it was not flushed" if task.cancelled() else task.exception()
+        if cause is None:
+            return
+        error = FreshetError("unknown", f"the producer was interrupted: {cause!r}")
+        while self._queues:
+            for record in self._queues.popitem()[1].drain():
+                self._settle(record, error)
+        self._is_lingering = False
+        self._wake_waiters()
+
+    async def _linger(self) -> None:
+        await asyncio.sleep(self._options.get("linger", _timing.DEFAULT_LINGER))
+        self._is_lingering = False
+        self._fill_window()
+
+    def _fill_window(self) -> None:
+        while self._calls_in_flight < self._window and (items := self._next_call()):
+            self._calls_in_flight += 1
+            self._spawn(self._send(items))
+
+    def _next_call(self) -> list[tuple[StreamQueue, Append, str]]:
+        """Takes an append from each stream in turn, until they make a full call."""
+        items: list[tuple[StreamQueue, Append, str]] = []
+        size = 0
+        while self._due and len(items) < _CALL_ITEMS and size < _CALL_BYTES:
+            queue, _ = self._due.popitem(last=False)
+            if append := queue.next_append():
+                self._due[queue] = None
+                text = self._encode_item(queue, append)
+                items.append((queue, append, text))
+                size += len(text)
+        return items
+
+    def _encode_item(self, queue: StreamQueue, append: Append) -> str:
+        producer = f'{{"id":"{self._id}","epoch":{queue.epoch},"seq":{append.counter}}}'
+        bodies = ",".join(record.json for record in append.records)
+        return (
+            f'{{"append":{{"stream":{json.dumps(queue.stream)},"producer":{producer},'
+            f'"{"records" if self._is_json else "base64"}":[{bodies}],{self._shared_fields}}}}}'
+        )
+
+    async def _send(self, items: list[tuple[StreamQueue, Append, str]]) -> None:
+        sent_at = monotonic()
+        try:
+            results = await send_batch(self._cluster, [text for *_, text in items], "idempotent")
+        finally:
+            self._calls_in_flight -= 1
+        for (queue, append, _), result in zip(items, results):
+            for record, outcome in queue.finish(append, result):
+                self._settle(record, outcome)
+            if not queue.is_empty:
+                self._due[queue] = None
+            elif self._queues.get(queue.stream) is queue:
+                del self._queues[queue.stream]
+
+        # The window follows the latency by additive increase and multiplicative decrease, like TCP's.
+        was_slow = monotonic() - sent_at > self._options.get("slow_call", _timing.DEFAULT_SLOW_CALL)
+        window = self._window // 2 if was_slow else self._window + 1
+        self._window = min(max(window, _MIN_WINDOW), self._max_window)
+        self._fill_window()
+        self._wake_waiters()

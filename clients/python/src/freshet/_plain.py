@@ -1,0 +1,161 @@
+"""The client for plain Python: the asyncio client, run on a thread of its own.
+
+Records are encoded on the caller's thread, and are read a page at a time, so that no thread waits
+for the other over a single record. The methods are documented at `AsyncFreshet` and `AsyncProducer`.
+"""
+
+import asyncio
+import atexit
+import threading
+from collections.abc import AsyncGenerator, Coroutine, Generator, Iterable, Sequence
+from concurrent.futures import Future
+from functools import partial
+from typing import Any, Self, TypeVar, Unpack
+
+import httpx
+
+from . import _tail, _timing
+from ._client import AsyncFreshet
+from ._cluster import Token
+from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
+from ._records import ListedStream, Record, StreamInfo, StreamSettings
+from ._stream_queue import QueuedRecord
+from ._tail import OnEnd, Start, TailSources
+
+T = TypeVar("T")
+
+
+class _LoopThread:
+    """An event loop on a thread of its own, and blocking calls into it."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._serve, name="freshet", daemon=True)
+        self._stopping = asyncio.Event()
+        self._thread.start()
+
+    def _serve(self) -> None:
+        # The runner cancels what is left at the end, which wakes the threads that wait for it.
+        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
+            runner.run(self._stopping.wait())
+
+    def stop(self) -> None:
+        self.loop.call_soon_threadsafe(self._stopping.set)
+        self._thread.join()
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(work, self.loop)
+        try:
+            return future.result()
+        finally:
+            # After Ctrl-C, the work is still going on.
+            future.cancel()
+
+    def iterate(self, items: AsyncGenerator[T, None]) -> Generator[T, None, None]:
+        """Yields the items. If they are dropped unfinished, the event loop closes their generator."""
+
+        async def next_item() -> T | None:
+            return await anext(items, None)
+
+        while (item := self.run(next_item())) is not None:
+            yield item
+
+
+class Producer:
+    """Appends records to any number of streams, each once and in order. Threads may share it."""
+
+    def __init__(self, thread: _LoopThread, dispatcher: Dispatcher) -> None:
+        self._thread = thread
+        self._dispatcher = dispatcher
+
+    def append(self, stream: str, value: Any) -> Future[int]:
+        """Queues a record. The future gives its number once it is durable."""
+        receipt: Future[int] = Future()
+        receipt.set_running_or_notify_cancel()
+        on_settled = partial(self._dispatcher.resolve, receipt)
+        self._enqueue(self._dispatcher.encode(stream, value, on_settled))
+        return receipt
+
+    def append_all(self, stream: str, values: Iterable[Any]) -> None:
+        sequence = RecordSequence()
+        for value in values:
+            if sequence.failure:
+                break
+            self._enqueue(self._dispatcher.encode(stream, value, sequence.on_settled), sequence)
+        self._thread.run(self._dispatcher.finish(sequence))
+
+    def flush(self) -> None:
+        self._thread.run(self._dispatcher.flush())
+
+    def _enqueue(self, record: QueuedRecord, sequence: RecordSequence | None = None) -> None:
+        while not self._dispatcher.try_reserve(record):
+            self._thread.run(self._dispatcher.wait_for_room())
+        self._thread.loop.call_soon_threadsafe(self._dispatcher.enqueue, record, sequence)
+
+
+class Freshet:
+    """A client for one cluster, which threads may share. Use it with `with`, or call `close`."""
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        *,
+        token: Token | None = None,
+        patience: float = _timing.DEFAULT_PATIENCE,
+        transport: httpx.AsyncBaseTransport | None = None,
+    ) -> None:
+        self._client = AsyncFreshet(url, token=token, patience=patience, transport=transport)
+        self._thread = _LoopThread()
+        # The thread is a daemon, so without this the end of the program would drop queued records.
+        atexit.register(self.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Flushes the client's producers, and closes its connections."""
+        if self._thread.loop.is_closed():
+            return
+        atexit.unregister(self.close)
+        try:
+            self._thread.run(self._client.aclose())
+        finally:
+            self._thread.stop()
+
+    def producer(self, **options: Unpack[ProducerOptions]) -> Producer:
+        return Producer(self._thread, self._client._dispatcher(options))
+
+    def create(self, stream: str, **settings: Unpack[StreamSettings]) -> StreamInfo:
+        return self._thread.run(self._client.create(stream, **settings))
+
+    def fork(self, stream: str, *, source: str, before: int | None = None) -> None:
+        self._thread.run(self._client.fork(stream, source=source, before=before))
+
+    def info(self, stream: str) -> StreamInfo:
+        return self._thread.run(self._client.info(stream))
+
+    def list(self, prefix: str = "") -> Generator[ListedStream, None, None]:
+        for page in self._thread.iterate(self._client._list_pages(prefix)):
+            yield from page
+
+    def read(self, stream: str, **start: Unpack[Start]) -> Generator[Record, None, None]:
+        for delivery in self._thread.iterate(_tail.read(self._client._cluster, stream, start)):
+            yield from delivery.unpack()
+
+    def tail(
+        self, streams: TailSources, *, on_end: OnEnd | None = None, **start: Unpack[Start]
+    ) -> Generator[Record, None, None]:
+        for delivery in self._thread.iterate(_tail.tail(self._client._cluster, streams, start)):
+            yield from delivery.unpack(on_end)
+
+    def close_stream(self, stream: str) -> None:
+        self._thread.run(self._client.close_stream(stream))
+
+    def trim(self, stream: str, *, before: int) -> None:
+        self._thread.run(self._client.trim(stream, before=before))
+
+    def delete(self, stream: str) -> None:
+        self._thread.run(self._client.delete(stream))

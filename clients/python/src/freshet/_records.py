@@ -1,0 +1,124 @@
+"""Names, settings and records, to and from the JSON of the batch calls."""
+
+import json
+import re
+from base64 import b64decode, b64encode
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, TypedDict
+from urllib.parse import quote
+
+from ._error import FreshetError
+
+_MAX_NAME_BYTES = 512
+_MAX_RECORD_BYTES = 8 << 20
+# A control character, half of a surrogate pair, an empty, `.` or `..` segment, or `__ds`.
+_BAD_NAME = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]|(^|/)\.{0,2}(/|$)|^__ds(/|$)")
+_to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
+
+
+class StreamSettings(TypedDict, total=False):
+    """What is fixed when a stream is created."""
+
+    content_type: str
+    """`application/json` by default."""
+    ttl: int
+    """The stream expires once nobody has read or written it for this many seconds."""
+    expires_at: datetime
+    retention: int
+    """Each record is trimmed once it is this many seconds old."""
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    stream: str
+    seq: int
+    """The record's number in its stream, from 0."""
+    timestamp_ms: int
+    """When the record was stored, by its owner's clock, in milliseconds since 1970."""
+    value: Any
+    """The parsed value in a JSON stream, and `bytes` in any other."""
+
+
+@dataclass(frozen=True, slots=True)
+class ListedStream:
+    name: str
+    content_type: str
+    first: int
+    """The number of the oldest record that is kept."""
+    next: int
+    """The number that the next record will get."""
+    closed: bool
+
+
+@dataclass(frozen=True, slots=True)
+class StreamInfo(ListedStream):
+    id: str
+    """Differs between two streams that had the same name."""
+    ttl: int | None
+    expires_at: datetime | None
+    retention: int | None
+
+
+def check_name(name: str) -> None:
+    """Raises if a node would refuse the name, which would fail every other item of its call too."""
+    if _BAD_NAME.search(name) or len(name.encode()) > _MAX_NAME_BYTES:
+        raise FreshetError("invalid", f"{name!r} is not a stream's name; give one such as chats/42")
+
+
+def stream_path(name: str) -> str:
+    check_name(name)
+    return f"/v1/stream/{quote(name)}"
+
+
+def encode_time(time: datetime | None) -> str | None:
+    return time.astimezone().isoformat() if time else None
+
+
+def encode_settings(settings: StreamSettings) -> dict[str, Any]:
+    fields = {
+        "content_type": settings.get("content_type"),
+        "ttl": settings.get("ttl"),
+        "expires_at": encode_time(settings.get("expires_at")),
+        "retention": settings.get("retention"),
+    }
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def encode_record(value: Any, is_json: bool) -> str:
+    """A record as an element of `records` if its stream is JSON, and of `base64` otherwise."""
+    body = _to_json(value) if is_json else value
+    if isinstance(body, str):
+        body = body.encode()
+    if not isinstance(body, bytes | bytearray):
+        raise TypeError("give str or bytes, or use a producer of JSON")
+    if not 0 < len(body) <= _MAX_RECORD_BYTES:
+        raise FreshetError("invalid", "give a record of 1 byte to 8 MiB")
+    return body.decode() if is_json else f'"{b64encode(body).decode()}"'
+
+
+def decode_records(stream: str, page: dict[str, Any]) -> list[Record]:
+    values = page["records"] if "records" in page else map(b64decode, page["base64"])
+    stamped = enumerate(zip(page["timestamps_ms"], values), page["first"])
+    return [Record(stream, seq, timestamp_ms, value) for seq, (timestamp_ms, value) in stamped]
+
+
+def decode_listed(fields: dict[str, Any]) -> ListedStream:
+    return ListedStream(
+        fields["name"], fields["content_type"], fields["first"], fields["next"], fields["closed"]
+    )
+
+
+def decode_info(name: str, fields: dict[str, Any]) -> StreamInfo:
+    expires_at = fields.get("expires_at")
+    return StreamInfo(
+        name=name,
+        content_type=fields["content_type"],
+        first=fields["first"],
+        next=fields["next"],
+        closed=fields["closed"],
+        id=fields["id"],
+        ttl=fields.get("ttl"),
+        expires_at=datetime.fromisoformat(expires_at) if expires_at else None,
+        retention=fields.get("retention"),
+    )

@@ -1,0 +1,65 @@
+"""When a call is sent again: exponential backoff for each call, and a retry budget for the client.
+
+The budget ties retries to successes, as Finagle's `RetryBudget` does, so that they cannot keep an
+overloaded cluster overloaded. It delays a retry instead of failing its call.
+"""
+
+import asyncio
+import random
+from time import monotonic
+
+from . import _timing
+
+# The tokens that a retry takes. A success earns one.
+_RETRY_TOKENS = 10
+# The most tokens that can be saved, which is what a client starts with.
+_MAX_TOKENS = 100 * _RETRY_TOKENS
+
+
+class RetryBudget:
+    """A token bucket that all of a client's retries draw from."""
+
+    def __init__(self) -> None:
+        self._tokens = _MAX_TOKENS
+        self._next_free_retry_at = 0.0
+
+    def deposit(self, tokens: int) -> None:
+        self._tokens = min(self._tokens + tokens, _MAX_TOKENS)
+
+    def try_withdraw(self) -> bool:
+        """Pays for one retry, if it may go now."""
+        if self._tokens >= _RETRY_TOKENS:
+            self._tokens -= _RETRY_TOKENS
+            return True
+        if monotonic() < self._next_free_retry_at:
+            return False
+        self._next_free_retry_at = monotonic() + _timing.FREE_RETRY_EVERY
+        return True
+
+
+class Backoff:
+    """The waits between the attempts of one call."""
+
+    def __init__(self, budget: RetryBudget, patience: float) -> None:
+        self._budget = budget
+        self._deadline = monotonic() + patience
+        self._pause = _timing.FIRST_RETRY_PAUSE
+        self._has_retried = False
+
+    async def pause(self) -> bool:
+        """Waits until the next attempt may go, or returns False if the patience has run out.
+
+        A call that still lacks budget at its deadline makes a last attempt anyway.
+        """
+        if monotonic() >= self._deadline:
+            return False
+        self._has_retried = True
+        while True:
+            await asyncio.sleep(self._pause * random.uniform(0.5, 1.5))
+            self._pause = min(self._pause * 2, _timing.LONGEST_RETRY_PAUSE)
+            if self._budget.try_withdraw() or monotonic() >= self._deadline:
+                return True
+
+    def succeed(self) -> None:
+        """Credits the budget. A retry that succeeds is refunded, so only failures are rationed."""
+        self._budget.deposit(1 + _RETRY_TOKENS if self._has_retried else 1)

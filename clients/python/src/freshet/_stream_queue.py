@@ -1,0 +1,122 @@
+"""One stream's unsettled records in a producer: what may be sent next, and what each result means.
+
+A queue lasts only while it has records, and each gets a producer epoch above all before it. So
+counters start at 0 every time, and a producer keeps nothing about a stream that is idle.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from ._batch import Result
+from ._error import FreshetError, stream_replaced
+
+# The most appends in flight to a stream, which remembers the record numbers of this many.
+_MAX_APPENDS = 32
+# The size and the count of records at which an append is full.
+_APPEND_BYTES = 256 << 10
+_APPEND_RECORDS = 10_000
+
+# A record's number, or its failure.
+Outcome = int | FreshetError
+
+
+@dataclass(slots=True, eq=False)
+class QueuedRecord:
+    stream: str
+    json: str
+    """The record as JSON text, in ASCII."""
+    on_settled: Callable[[Outcome], None]
+
+
+@dataclass(slots=True, eq=False)
+class Append:
+    """An append that has a counter. Its records never change, as the stream deduplicates by that."""
+
+    counter: int
+    records: list[QueuedRecord]
+    state: Literal["due", "sent", "overtook", "stored"] | FreshetError = "due"
+    """`overtook` means that it was refused for arriving before its predecessor. A failure takes
+    effect only once it is the oldest, since an earlier append may yet succeed."""
+    was_oldest: bool = False
+    """Whether every earlier append had been acknowledged when this one was sent."""
+
+
+class StreamQueue:
+    def __init__(self, stream: str, epoch: int) -> None:
+        self.stream = stream
+        self.epoch = epoch
+        # The records that are not yet part of an append.
+        self.records: list[QueuedRecord] = []
+        # The appends from the oldest that is not settled.
+        self._appends: list[Append] = []
+        self._next_counter = 0
+
+    @property
+    def is_empty(self) -> bool:
+        return not self.records and not self._appends
+
+    def next_append(self) -> Append | None:
+        """The append that is to be sent now, if any may be."""
+        append = next((it for it in self._appends if it.state == "due"), None)
+        append = append or self._join_records()
+        if append:
+            append.state = "sent"
+            append.was_oldest = append is self._appends[0]
+        return append
+
+    def _join_records(self) -> Append | None:
+        """Makes a new append of as many waiting records as fit. A larger record goes alone."""
+        if not self.records or len(self._appends) >= _MAX_APPENDS:
+            return None
+        if any(it.state not in ("sent", "stored") for it in self._appends):
+            return None
+        count = 0
+        size = 0
+        for record in self.records:
+            size += len(record.json)
+            if count > 0 and (size > _APPEND_BYTES or count == _APPEND_RECORDS):
+                break
+            count += 1
+        self._appends.append(Append(self._next_counter, self.records[:count]))
+        self._next_counter += 1
+        del self.records[:count]
+        return self._appends[-1]
+
+    def finish(self, append: Append, result: Result) -> Iterator[tuple[QueuedRecord, Outcome]]:
+        """Takes an append's result, and yields the records that it settles.
+
+        Once the oldest append has failed, all later records fail with it.
+        """
+        if append not in self._appends:
+            return
+        if isinstance(result, FreshetError):
+            append.state = result
+            if result.code in ("producer_gap", "epoch_starts_late"):
+                # Only a later stream of the same name can have forgotten what was acknowledged.
+                append.state = stream_replaced() if append.was_oldest else "overtook"
+        elif result["first"] is None:
+            append.state = FreshetError("unknown", "the record's number is lost")
+        else:
+            append.state = "stored"
+            for seq, record in enumerate(append.records, result["first"]):
+                yield record, seq
+            append.records = []
+
+        while self._appends and self._appends[0].state == "stored":
+            del self._appends[0]
+        oldest = self._appends[0].state if self._appends else None
+        if oldest == "overtook":
+            for later in self._appends:
+                if later.state == "overtook":
+                    later.state = "due"
+        elif isinstance(oldest, FreshetError):
+            for record in self.drain():
+                yield record, oldest
+
+    def drain(self) -> list[QueuedRecord]:
+        """Removes every record that is not settled."""
+        records = [record for append in self._appends for record in append.records] + self.records
+        self._appends = []
+        self.records = []
+        return records

@@ -1,0 +1,155 @@
+"""Reads and tails, which resume at each stream's position after a failure."""
+
+import json
+from collections.abc import AsyncGenerator, Callable, Iterable, Iterator, Mapping
+from contextlib import aclosing
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, TypedDict
+
+from ._batch import Result, send_batch
+from ._cluster import Cluster, Request, parse_json
+from ._error import FreshetError, parse_error, stream_replaced
+from ._records import Record, decode_records, encode_time
+
+
+class Start(TypedDict, total=False):
+    """Where to begin: at most one of these. By default, at the oldest record."""
+
+    from_seq: int
+    """At the record with this number."""
+    last: int
+    """This many records before the end. 0 gives only new records."""
+    since: datetime
+    """At the first record that was stored then or later."""
+
+
+# One name, several names, or names that each have a start of their own.
+TailSources = str | Iterable[str] | Mapping[str, Start]
+OnEnd = Callable[[str, FreshetError | None], object]
+
+
+@dataclass(slots=True)
+class Delivery:
+    """What one answer says about one stream."""
+
+    stream: str
+    records: list[Record]
+    is_last: bool
+    error: FreshetError | None = None
+
+    def unpack(self, on_end: OnEnd | None = None) -> Iterator[Record]:
+        """Yields the records, and then reports the stream's end, if this is it."""
+        yield from self.records
+        if self.is_last and on_end:
+            on_end(self.stream, self.error)
+        elif self.error:
+            raise self.error
+
+
+class _Cursor:
+    """How far one stream has been read."""
+
+    def __init__(self, stream: str, start: Start) -> None:
+        if unknown := start.keys() - Start.__optional_keys__:
+            raise TypeError(f"give from_seq, last or since, not {unknown.pop()}")
+        self._stream = stream
+        self._stream_id: str | None = None
+        # The item that reads on from here.
+        self.position: dict[str, Any] = {
+            "stream": stream,
+            "from": start.get("from_seq"),
+            "last": start.get("last"),
+            "since": encode_time(start.get("since")),
+        }
+
+    def advance(self, page: Result) -> Delivery:
+        # Since the last request, the name may have passed to a later stream.
+        if self._stream_id is not None and self._is_of_another_stream(page):
+            page = stream_replaced()
+        if isinstance(page, FreshetError):
+            return Delivery(self._stream, [], is_last=True, error=page)
+        self._stream_id = page["id"]
+        self.position = {"stream": self._stream, "from": page["next"]}
+        return Delivery(self._stream, decode_records(self._stream, page), is_last=page["closed"])
+
+    def _is_of_another_stream(self, page: Result) -> bool:
+        if isinstance(page, FreshetError):
+            return page.code == "beyond_tail"
+        return bool(page["id"] != self._stream_id)
+
+
+async def read(cluster: Cluster, stream: str, start: Start) -> AsyncGenerator[Delivery, None]:
+    cursor = _Cursor(stream, start)
+    while True:
+        [page] = await send_batch(cluster, [json.dumps({"read": cursor.position})], "none")
+        yield cursor.advance(page)
+        if isinstance(page, FreshetError) or page["up_to_date"]:
+            return
+
+
+async def tail(
+    cluster: Cluster, sources: TailSources, start: Start
+) -> AsyncGenerator[Delivery, None]:
+    if not isinstance(sources, Mapping):
+        sources = dict.fromkeys([sources] if isinstance(sources, str) else sources, start)
+    cursors = {stream: _Cursor(stream, own_start) for stream, own_start in sources.items()}
+    if not cursors:
+        return
+
+    def request() -> Request:
+        return Request("POST", "/v1/tail", json.dumps([it.position for it in cursors.values()]))
+
+    async with aclosing(resuming_lines(cluster, request)) as lines:
+        async for line in lines:
+            page = parse_error(line["error"]) if "error" in line else line["read"]
+            delivery = cursors[line["stream"]].advance(page)
+            if delivery.is_last:
+                del cursors[delivery.stream]
+            if delivery.records or delivery.is_last:
+                yield delivery
+            if not cursors:
+                return
+
+
+async def resuming_lines(
+    cluster: Cluster, request: Callable[[], Request]
+) -> AsyncGenerator[dict[str, Any], None]:
+    """Yields the lines of a response that should not end.
+
+    When it does end, or a line has a transient error, this asks again with a new `request()`.
+    """
+    # The backoff lasts from a failure until the next line.
+    backoff = None
+    while True:
+        try:
+            async with aclosing(_split_lines(cluster.open(request()))) as texts:
+                async for text in texts:
+                    line = parse_json(text)
+                    if "error" in line and parse_error(line["error"]).is_transient:
+                        raise parse_error(line["error"])
+                    if backoff:
+                        backoff.succeed()
+                    backoff = None
+                    yield line
+            raise FreshetError("unavailable", "the node ended its response")
+        except FreshetError as error:
+            backoff = backoff or cluster.backoff()
+            if not error.is_transient or not await backoff.pause():
+                raise
+
+
+async def _split_lines(pieces: AsyncGenerator[bytes, None]) -> AsyncGenerator[bytes, None]:
+    """Yields whole lines, without the empty ones that keep a tail alive.
+
+    httpx's own `aiter_lines` would also split at U+2028 and its like, which a JSON string may hold.
+    """
+    unfinished = bytearray()
+    async with aclosing(pieces):
+        async for piece in pieces:
+            *ends, rest = piece.split(b"\n")
+            for end in ends:
+                if line := bytes(unfinished) + end:
+                    yield line
+                unfinished.clear()
+            unfinished += rest

@@ -1,0 +1,19 @@
+"""The client's timers, in seconds. They are the same as the Rust client's."""
+
+# How long a call is retried by default. It outlasts several failovers in a row.
+DEFAULT_PATIENCE = 60.0
+# How long a record waits for others to share its call. It is small beside a write to the bucket.
+DEFAULT_LINGER = 0.005
+# The latency beyond which a call shows a backlog. It is well above an append's usual latency.
+DEFAULT_SLOW_CALL = 0.5
+# The timeout for getting a connection. Nothing has been sent yet, so another node can be tried.
+CONNECT_TIMEOUT = 2.0
+# The timeout for the head of a response, and for each later part of it. A node may hold a request
+# for 10 s, and sends something on a tail every 5 s.
+RESPONSE_TIMEOUT = 15
+# The pause before a call's first retry, which doubles with each further one.
+FIRST_RETRY_PAUSE = 0.02
+# The cap on that pause, so that a call goes through soon after a failover has ended.
+LONGEST_RETRY_PAUSE = 1.0
+# How often one retry may go although the retry budget is empty.
+FREE_RETRY_EVERY = 0.1

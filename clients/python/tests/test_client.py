@@ -1,0 +1,272 @@
+"""The client's calls against a real cluster, with faults put between the two."""
+
+import asyncio
+import itertools
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
+from unittest import IsolatedAsyncioTestCase, TestCase
+
+import httpx
+import rig
+from rig import URL, FaultyTransport, mint
+
+from freshet import AsyncFreshet, Freshet, FreshetError
+
+
+@contextmanager
+def fails_with(code):
+    try:
+        yield
+    except FreshetError as error:
+        assert error.code == code, error
+    else:
+        raise AssertionError(f"there was no {code}")
+
+
+def values(records):
+    return [record.value for record in records]
+
+
+class Plain(TestCase):
+    def setUp(self):
+        self.network = FaultyTransport()
+        self.client = self.enterContext(Freshet(URL, token=mint, transport=self.network))
+
+    def test_a_stream_goes_from_its_creation_to_its_deletion(self):
+        client = self.client
+        name = "life/a b%?é#+"
+        expiry = datetime(2999, 1, 1, tzinfo=UTC)
+        created = client.create(name, expires_at=expiry, retention=7200)
+        self.assertEqual(created.content_type, "application/json")
+        self.assertEqual((created.expires_at, created.retention), (expiry, 7200))
+        with fails_with("exists"):
+            client.create(name)
+
+        records = [{"a": "\u2028\n"}, [1, 2], None, "\ud83d"]
+        producer = client.producer()
+        receipts = [producer.append(name, record) for record in records]
+        self.assertEqual([receipt.result() for receipt in receipts], [0, 1, 2, 3])
+        self.assertEqual(values(client.read(name)), records)
+        self.assertEqual(values(client.read(name, last=1)), records[3:])
+        self.assertEqual(values(client.read(name, since=expiry)), [])
+
+        client.fork("life/fork", source=name, before=2)
+        client.trim(name, before=1)
+        with fails_with("trimmed"):
+            values(client.read(name, from_seq=0))
+        client.close_stream(name)
+        self.assertEqual(values(client.tail(name)), records[1:])
+        client.delete(name)
+        client.delete(name)
+        self.assertEqual(values(client.read("life/fork")), records[:2])
+
+    def test_bytes_and_large_records_come_back_as_they_went_in(self):
+        large = bytes(range(256)) * (32 << 10)
+        producer = self.client.producer(create=True, content_type="application/octet-stream")
+        producer.append_all("bytes", ["é", large, large])
+        self.client.close_stream("bytes")
+        self.assertTrue(values(self.client.tail("bytes")) == ["é".encode(), large, large])
+
+    def test_a_line_separator_from_another_client_does_not_split_a_tails_line(self):
+        headers = {"authorization": f"Bearer {mint()}", "stream-closed": "true"}
+        headers["content-type"] = "application/json"
+        httpx.put(f"{URL}/v1/stream/separators", headers=headers, content='"a\u2028b\x85c"')
+        self.assertEqual(values(self.client.tail("separators")), ["a\u2028b\x85c"])
+
+    def test_threads_share_a_producer_with_a_small_buffer(self):
+        producer = self.client.producer(create=True, buffer_bytes=100_000)
+        names = [f"threads/{number}" for number in range(8)]
+        with ThreadPoolExecutor(8) as threads:
+            list(threads.map(lambda name: producer.append_all(name, range(100)), names))
+        for name in names:
+            self.assertEqual(values(self.client.read(name)), list(range(100)))
+
+    def test_one_records_mistake_fails_no_other_stream_and_is_not_silent(self):
+        self.client.create("mistakes/good")
+        producer = self.client.producer()
+        with fails_with("invalid"):
+            producer.append("mistakes//bad", 1)
+        with self.assertRaises(ValueError):
+            producer.append("mistakes/good", float("nan"))
+        producer.append("mistakes/missing", 1)
+        self.assertEqual(producer.append("mistakes/good", 1).result(), 0)
+        with fails_with("not_found"):
+            self.client.close()
+
+    def test_append_all_stores_nothing_after_a_record_that_has_failed(self):
+        self.client.create("halted")
+        self.network.plan += [rig.no_fault, rig.forbid]
+
+        def slowly():
+            for number in itertools.count():
+                yield number
+                while len(self.network.plan) > max(1 - number, 0):
+                    time.sleep(0.01)
+
+        with fails_with("forbidden"):
+            self.client.producer().append_all("halted", slowly())
+        self.assertEqual(values(self.client.read("halted")), [0])
+
+    def test_a_deletion_in_doubt_is_looked_up_and_never_sent_again(self):
+        self.client.create("doomed")
+        self.network.plan.append(rig.lose_request)
+        with fails_with("unknown"):
+            self.client.delete("doomed")
+        self.network.plan.append(rig.lose_response)
+        self.client.delete("doomed")
+        self.assertEqual(sum(b"delete" in body for body in self.network.requests), 2)
+
+    def test_one_streams_end_leaves_the_others_of_a_tail_going(self):
+        self.client.producer(create=True).append_all("ends/open", [0, 1])
+        ends = []
+
+        def on_end(stream, error):
+            ends.append((stream, error and error.code))
+            self.client.close_stream("ends/open")
+
+        sources = {"ends/missing": {}, "ends/open": {"from_seq": 1}}
+        self.assertEqual(values(self.client.tail(sources, on_end=on_end)), [1])
+        self.assertEqual(ends, [("ends/missing", "not_found"), ("ends/open", None)])
+
+    def test_a_tail_does_not_resume_in_a_later_stream_of_the_same_name(self):
+        async def first_line_only(forward):
+            line = await anext((await forward()).aiter_lines())
+            return httpx.Response(200, content=line + "\n")
+
+        producer = self.client.producer(create=True)
+        producer.append("reborn", "old").result()
+        self.network.plan.append(first_line_only)
+        tail = self.client.tail("reborn")
+        self.assertEqual(next(tail).value, "old")
+        self.client.delete("reborn")
+        producer.append_all("reborn", ["new", "newer"])
+        with fails_with("not_found"):
+            next(tail)
+
+    def test_closing_the_client_wakes_a_thread_that_tails(self):
+        self.client.create("quiet")
+
+        def tail():
+            with suppress(Exception):
+                next(self.client.tail("quiet"))
+
+        reader = threading.Thread(target=tail, daemon=True)
+        reader.start()
+        while len(self.network.requests) < 2:
+            time.sleep(0.01)
+        self.client.close()
+        reader.join(60)
+        self.assertFalse(reader.is_alive())
+
+    def test_a_program_that_ends_without_flushing_stores_its_records_or_says_so(self):
+        def run(script):
+            client = f"import asyncio, freshet; url, token = {URL!r}, {mint()!r}\n"
+            command = [sys.executable, "-c", client + script]
+            return subprocess.run(command, check=True, capture_output=True, text=True).stderr
+
+        run("freshet.Freshet(url, token=token).producer(create=True).append('unflushed', 1)")
+        self.assertEqual(values(self.client.read("unflushed")), [1])
+        errors = run(
+            "asyncio.run(freshet.AsyncFreshet(url, token=token).producer().append('x', 1))"
+        )
+        self.assertIn("not flushed", errors)
+
+
+class Asyncio(IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)
+        self.network = FaultyTransport()
+        self.client = await self.connect(token=mint())
+
+    async def connect(self, **options):
+        return await self.enterAsyncContext(AsyncFreshet(URL, transport=self.network, **options))
+
+    async def read(self, stream):
+        return [record.value async for record in self.client.read(stream)]
+
+    async def test_thousands_of_streams_share_a_few_calls_one_tail_and_a_listing(self):
+        names = [f"many/{number:04}" for number in range(2500)]
+        producer = self.client.producer(create=True)
+        for name in names:
+            await producer.append(name, name)
+        await producer.flush()
+        self.assertEqual(len(self.network.requests), 3)
+
+        unseen = set(names)
+        async for record in self.client.tail(names):
+            unseen.remove(record.value)
+            if not unseen:
+                break
+        self.assertEqual([stream.name async for stream in self.client.list("many/")], names)
+
+    async def test_a_producer_stores_each_record_once_and_in_order_through_every_fault(self):
+        self.network.plan += [rig.hold_request, rig.no_fault, rig.lose_response, rig.refuse]
+        self.network.plan += [rig.no_fault, rig.lose_request, rig.cut_response, rig.lose_response]
+        producer = self.client.producer(create=True, linger=0.001)
+        receipts = []
+        for number in range(100):
+            receipts += [await producer.append(name, number) for name in ("faulty/a", "faulty/b")]
+            await asyncio.sleep(0.003)
+        self.assertEqual(await asyncio.gather(*receipts), [place // 2 for place in range(200)])
+        self.assertEqual(self.network.plan, [])
+        self.assertEqual(await self.read("faulty/a"), list(range(100)))
+        self.assertEqual(await self.read("faulty/b"), list(range(100)))
+
+    async def test_a_failure_says_whether_the_record_may_be_stored(self):
+        producer = (await self.connect(token=mint(), patience=0.1)).producer(create=True)
+        self.network.plan += [rig.refuse] * 50
+        with fails_with("overloaded"):
+            await producer.append_all("doubt", [1])
+        self.network.plan.insert(0, rig.lose_response)
+        with fails_with("unknown"):
+            await producer.append_all("doubt", [2])
+
+    async def test_a_full_buffer_holds_the_writer_back(self):
+        numbers = iter(range(30))
+
+        async def count_those_left(forward):
+            self.left = numbers.__length_hint__()
+            return await forward()
+
+        self.network.plan.append(count_those_left)
+        await self.client.producer(create=True, buffer_bytes=10_000).append_all("full", numbers)
+        self.assertEqual(self.left, 19)
+        self.assertEqual(await self.read("full"), list(range(30)))
+
+    async def test_tokens_are_renewed_under_a_tail_and_a_producer(self):
+        calls = 0
+
+        async def token():
+            nonlocal calls
+            calls += 1
+            if calls == 2:
+                raise OSError("the application's server is away")
+            return mint(seconds=2)
+
+        async def tail():
+            return [record.value async for record in client.tail("renewed")]
+
+        client = await self.connect(token=token)
+        await client.create("renewed")
+        heard = asyncio.create_task(tail())
+        producer = client.producer()
+        count = 0
+        while calls < 4:
+            await producer.append_all("renewed", [count])
+            count += 1
+        await client.close_stream("renewed")
+        self.assertEqual(await heard, list(range(count)))
+
+    async def test_a_new_token_that_expires_on_its_way_is_replaced_too(self):
+        tokens = [mint(seconds=seconds) for seconds in (60, -5, -5)]
+        await (await self.connect(token=tokens.pop)).create("renewed twice")
+
+    async def test_a_refused_token_is_an_error_however_large_the_request(self):
+        expired = await self.connect(token=lambda: mint(seconds=-5))
+        with fails_with("unauthorized"):
+            await expired.producer().append_all("any", ["x" * (7 << 20)])

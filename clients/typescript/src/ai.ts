@@ -1,0 +1,203 @@
+// Chats of the Vercel AI SDK, each kept in one stream.
+//
+// The application's server stores an answer with `storeAnswer`, and responds only with where it
+// begins. The page's `FreshetChatTransport` tails it from Freshet. So an answer outlives the request
+// that asked for it, a reload of the page, and any node.
+
+import {
+  type ChatTransport,
+  generateId,
+  HttpChatTransport,
+  type HttpChatTransportInitOptions,
+  readUIMessageStream,
+  type UIMessage,
+  type UIMessageChunk,
+} from "ai";
+
+import type { Freshet } from "./client.js";
+import { hasCode } from "./error.js";
+import type { Producer } from "./producer.js";
+import type { StreamRecord } from "./records.js";
+
+/**
+ * A record of a chat. A turn is a `message`, the chunks of its answer, and `done`. It is named by the
+ * number of its first record, since two turns may be written at once.
+ */
+export type ChatRecord =
+  { message: UIMessage } | { turn: number; chunk: UIMessageChunk } | { turn: number; done: true };
+
+/** How long a reader waits for an answer's next chunk, by default, before it gives up on its writer. */
+const DEFAULT_STALL_MS = 300_000;
+
+/**
+ * Stores `message`, the last of a request's messages, and begins to store its answer. Send `response`
+ * to the page, and keep the process alive until `stored` has settled.
+ */
+export async function storeAnswer(options: {
+  producer: Producer<ChatRecord>;
+  stream: string;
+  message: UIMessage;
+  /** Such as `streamText(...).toUIMessageStream()`. */
+  answer: AsyncIterable<UIMessageChunk>;
+}): Promise<{ response: Response; stored: Promise<void> }> {
+  const { producer, stream, message, answer } = options;
+  const turn = await producer.append(stream, { message });
+  // Every reader must give the answer the same ID, or it would be shown twice after a reload.
+  const messageId = message.role === "assistant" ? message.id : generateId();
+
+  async function* records(): AsyncGenerator<ChatRecord> {
+    try {
+      for await (const chunk of answer) {
+        const needsId = chunk.type === "start" && chunk.messageId === undefined;
+        yield { turn, chunk: needsId ? { ...chunk, messageId } : chunk };
+      }
+    } catch (error) {
+      // The error itself may hold secrets, so it goes only to the caller.
+      yield { turn, chunk: { type: "error", errorText: "The answer could not be finished." } };
+      yield { turn, done: true };
+      throw error;
+    }
+    yield { turn, done: true };
+  }
+  const stored = producer.appendAll(stream, records());
+  return { response: Response.json({ stream, turn }), stored };
+}
+
+export interface FreshetChatTransportOptions<Message extends UIMessage> extends Omit<
+  HttpChatTransportInitOptions<Message>,
+  "prepareReconnectToStreamRequest"
+> {
+  /** A client whose token may read the chat's stream. */
+  client: Freshet;
+  /** The name of a chat's stream: `chats/ID` by default. */
+  streamOf?: (chatId: string) => string;
+  /** An answer fails once its writer has been silent for this long: 5 minutes by default. */
+  stallMs?: number;
+}
+
+/** A transport for `useChat`. It posts messages as the default one does, and reads from Freshet. */
+export class FreshetChatTransport<
+  Message extends UIMessage = UIMessage,
+> extends HttpChatTransport<Message> {
+  readonly resumeStreamIsReplay = true;
+  readonly #client: Freshet;
+  readonly #streamOf: (chatId: string) => string;
+  readonly #stallMs: number;
+  /** For each chat, the turn whose answer `loadMessages` left out. It may have finished since. */
+  readonly #turnsLeftOut = new Map<string, number>();
+
+  constructor({ client, streamOf, stallMs, ...options }: FreshetChatTransportOptions<Message>) {
+    super(options);
+    this.#client = client;
+    this.#streamOf = streamOf ?? ((chatId) => `chats/${chatId}`);
+    this.#stallMs = stallMs ?? DEFAULT_STALL_MS;
+  }
+
+  /** A chat's messages so far. If the last answer is unfinished, `resumeStream` brings it. */
+  async loadMessages(chatId: string): Promise<Message[]> {
+    const turns = new Map<number, { message: Message; chunks: UIMessageChunk[]; done: boolean }>();
+    for (const { seq, value } of await this.#records(chatId)) {
+      if ("message" in value) {
+        turns.set(seq, { message: value.message as Message, chunks: [], done: false });
+        continue;
+      }
+      // A turn is missing if its beginning has been trimmed.
+      const turn = turns.get(value.turn);
+      if (turn && "chunk" in value) turn.chunks.push(value.chunk);
+      else if (turn) turn.done = true;
+    }
+
+    const messages: Message[] = [];
+    // An edit, a regeneration or a tool's result repeats an ID, and replaces all from there on.
+    const put = (message: Message) => {
+      const place = messages.findIndex(({ id }) => id === message.id);
+      if (place >= 0) messages.length = place;
+      messages.push(message);
+    };
+    const lastTurn = [...turns.keys()].at(-1);
+    this.#turnsLeftOut.delete(chatId);
+    for (const [turn, { message, chunks, done }] of turns) {
+      put(message);
+      if (turn === lastTurn && !done) this.#turnsLeftOut.set(chatId, turn);
+      else await assemble(message, chunks).then((answer) => answer && put(answer));
+    }
+    return messages;
+  }
+
+  override async reconnectToStream({
+    chatId,
+  }: Parameters<ChatTransport<Message>["reconnectToStream"]>[0]) {
+    const turn = this.#turnsLeftOut.get(chatId) ?? (await this.#unfinishedTurn(chatId));
+    if (turn === undefined) return null;
+    const forget = () => this.#turnsLeftOut.delete(chatId);
+    return this.#tailAnswer(async () => ({ stream: this.#streamOf(chatId), turn }), forget);
+  }
+
+  protected override processResponseStream(body: ReadableStream<Uint8Array>) {
+    return this.#tailAnswer(() => new Response(body).json());
+  }
+
+  async #unfinishedTurn(chatId: string): Promise<number | undefined> {
+    const [last] = await this.#records(chatId, 1);
+    if (!last || "done" in last.value) return undefined;
+    return "message" in last.value ? last.seq : last.value.turn;
+  }
+
+  /** The records of a chat, or the `last` of them. A chat that has no stream yet has none. */
+  async #records(chatId: string, last?: number): Promise<StreamRecord<ChatRecord>[]> {
+    const records = [];
+    try {
+      const stream = this.#streamOf(chatId);
+      for await (const record of this.#client.read<ChatRecord>(stream, { last })) {
+        records.push(record);
+      }
+    } catch (error) {
+      if (!hasCode(error, "not_found")) throw error;
+    }
+    return records;
+  }
+
+  #tailAnswer(
+    locate: () => Promise<{ stream: string; turn: number }>,
+    onDone?: () => void,
+  ): ReadableStream<UIMessageChunk> {
+    const stop = new AbortController();
+    const giveUp = () => stop.abort(new Error("The answer's writer has stopped."));
+    const follow = async (output: ReadableStreamDefaultController<UIMessageChunk>) => {
+      const { stream, turn } = await locate();
+      const options = { from: turn + 1, signal: stop.signal };
+      let stall = setTimeout(giveUp, this.#stallMs);
+      try {
+        for await (const { value } of this.#client.tail<ChatRecord>(stream, options)) {
+          if ("message" in value || value.turn !== turn) continue;
+          if ("done" in value) break;
+          output.enqueue(value.chunk);
+          clearTimeout(stall);
+          stall = setTimeout(giveUp, this.#stallMs);
+        }
+      } finally {
+        clearTimeout(stall);
+      }
+      onDone?.();
+      output.close();
+    };
+    return new ReadableStream({
+      start: (output) => void follow(output).catch((error) => output.error(error)),
+      cancel: () => stop.abort(),
+    });
+  }
+}
+
+/** The answer that `chunks` make. One that follows an assistant's message continues that message. */
+async function assemble<Message extends UIMessage>(message: Message, chunks: UIMessageChunk[]) {
+  const stream = new ReadableStream<UIMessageChunk>({
+    start(output) {
+      chunks.forEach((chunk) => output.enqueue(chunk));
+      output.close();
+    },
+  });
+  const continued = message.role === "assistant" ? message : undefined;
+  let answer: Message | undefined;
+  for await (const state of readUIMessageStream({ message: continued, stream })) answer = state;
+  return answer;
+}

@@ -1,0 +1,144 @@
+// The client: the calls on one stream, listing, and the way to producers and tails.
+
+import { sendItem } from "./batch.js";
+import { type ClientOptions, Cluster } from "./cluster.js";
+import { hasCode } from "./error.js";
+import { Producer, type ProducerOptions } from "./producer.js";
+import { encodeSettings, streamPath, type StreamRecord, type StreamSettings } from "./records.js";
+import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
+
+export interface ListedStream {
+  name: string;
+  contentType: string;
+  /** The number of the oldest record that is kept. */
+  first: number;
+  /** The number that the next record will get. */
+  next: number;
+  closed: boolean;
+}
+
+export interface StreamInfo extends ListedStream, Omit<StreamSettings, "contentType"> {
+  /** Differs between two streams that had the same name. */
+  id: string;
+}
+
+/** A stream as a node describes it. */
+interface Description extends Omit<ListedStream, "contentType"> {
+  id: string;
+  content_type: string;
+  ttl?: number;
+  expires_at?: string;
+  retention?: number;
+}
+
+/** A client for one cluster. It holds no connection of its own, so there is nothing to close. */
+export class Freshet {
+  readonly #cluster: Cluster;
+
+  constructor(options: ClientOptions) {
+    this.#cluster = new Cluster(options);
+  }
+
+  /** Creates a stream. It is no error if the stream exists with the same settings. */
+  async create(stream: string, settings: StreamSettings = {}): Promise<StreamInfo> {
+    const item = { create: { stream, ...encodeSettings(settings) } };
+    return toInfo(stream, await sendItem(this.#cluster, item, "idempotent"));
+  }
+
+  /**
+   * Creates a stream that begins with the records of `source`, or those numbered below `before`,
+   * and copies none of them. It is no error if the same fork exists.
+   */
+  async fork(stream: string, { source, before }: { source: string; before?: number }) {
+    const headers: Record<string, string> = { "stream-forked-from": streamPath(source) };
+    if (before !== undefined) {
+      headers["stream-fork-offset"] = `${`${before}`.padStart(16, "0")}_${"0".repeat(16)}`;
+    }
+    await this.#cluster.callWithRetries({ method: "PUT", path: streamPath(stream), headers });
+  }
+
+  async info(stream: string): Promise<StreamInfo> {
+    return toInfo(stream, await sendItem(this.#cluster, { inspect: { stream } }, "none"));
+  }
+
+  /** Yields the streams whose names begin with `prefix`, in the order of their names. */
+  async *list(prefix = ""): AsyncGenerator<ListedStream> {
+    let after: string | null = "";
+    while (after !== null) {
+      const path: string = `/v1/streams?${new URLSearchParams({ prefix, after })}`;
+      const page = await this.#cluster.callWithRetries<{
+        streams: Description[];
+        next_after: string | null;
+      }>({ method: "GET", path });
+      for (const { name, content_type: contentType, first, next, closed } of page.streams) {
+        yield { name, contentType, first, next, closed };
+      }
+      after = page.next_after;
+    }
+  }
+
+  /** Makes a producer. Each stream remembers the producers that wrote to it, so make one and keep it. */
+  producer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
+    return new Producer(this.#cluster, options);
+  }
+
+  /** Yields a stream's records, and ends when it has caught up. */
+  read<T = unknown>(stream: string, options: ReadOptions = {}): AsyncGenerator<StreamRecord<T>> {
+    return read(this.#cluster, stream, options);
+  }
+
+  /**
+   * Yields the records of up to 10,000 streams over one request, and waits for more until all are
+   * closed. It resumes by itself after a failure, and repeats and misses nothing.
+   */
+  tail<T = unknown>(
+    streams: TailSource | readonly TailSource[],
+    options: TailOptions = {},
+  ): AsyncGenerator<StreamRecord<T>> {
+    return tail(this.#cluster, [streams].flat(), options);
+  }
+
+  /** Ends a stream for good. Records that a producer has not yet stored are refused. */
+  async close(stream: string): Promise<void> {
+    await this.#destroy({ close: { stream } }, async () => (await this.info(stream)).closed);
+  }
+
+  /** Drops the records that are numbered below `before`. */
+  async trim(stream: string, { before }: { before: number }): Promise<void> {
+    const isTrimmed = async () => (await this.info(stream)).first >= before;
+    await this.#destroy({ trim: { stream, before } }, isTrimmed);
+  }
+
+  /** Deletes a stream. It is no error if there is none. */
+  async delete(stream: string): Promise<void> {
+    const isAbsent = (error: unknown) => hasCode(error, "not_found", "gone");
+    const isDeleted = () => this.info(stream).then(() => false, isAbsent);
+    await this.#destroy({ delete: { stream } }, isDeleted).catch((error) => {
+      if (!isAbsent(error)) throw error;
+    });
+  }
+
+  /** Makes a change that is unsafe to send twice. If its outcome is unknown, `isDone` is asked. */
+  async #destroy(item: object, isDone: () => Promise<boolean>): Promise<void> {
+    try {
+      await sendItem(this.#cluster, item, "destructive");
+    } catch (error) {
+      if (!hasCode(error, "unknown") || !(await isDone().catch(() => false))) throw error;
+    }
+  }
+}
+
+function toInfo(name: string, description: Description): StreamInfo {
+  const { id, first, next, closed, expires_at: expiresAt } = description;
+  return {
+    name,
+    id,
+    first,
+    next,
+    closed,
+    contentType: description.content_type,
+    ttlSeconds: description.ttl,
+    expiresAt: expiresAt === undefined ? undefined : new Date(expiresAt),
+    retentionSeconds: description.retention,
+  };
+}

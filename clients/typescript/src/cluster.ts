@@ -1,0 +1,181 @@
+// Requests to a cluster: the choice of URL, the token, timeouts, and what a failure means.
+
+import { afterDoubt, type ErrorCode, FreshetError, hasCode, isTransient } from "./error.js";
+import { Backoff, RetryBudget } from "./retry.js";
+import { DEFAULT_PATIENCE_MS, RESPONSE_TIMEOUT_MS } from "./timing.js";
+
+export interface ClientOptions {
+  /** A load balancer, or some nodes. The client stays with one until a request to it fails. */
+  url: string | readonly string[];
+  /** A token, or a function that gets one. It is called again whenever a node refuses the last. */
+  token?: string | (() => string | Promise<string>);
+  /** How long a call or a broken tail is retried: 60 s by default, and for ever with `Infinity`. */
+  patienceMs?: number;
+  fetch?: typeof fetch;
+}
+
+export interface NodeRequest {
+  method: "GET" | "POST" | "PUT";
+  path: string;
+  headers?: Record<string, string>;
+  /** JSON text. */
+  body?: string;
+  signal?: AbortSignal;
+}
+
+/** The most calls in flight, tails aside. Over HTTP/1.1 each takes a connection. */
+const MAX_CALLS = 64;
+/** The most new tokens for one request. A short-lived one can expire while a failover holds it up. */
+const MAX_RENEWALS = 3;
+
+const CODES_BY_STATUS: Record<number, ErrorCode> = {
+  401: "unauthorized",
+  403: "forbidden",
+  404: "not_found",
+  408: "unavailable",
+  409: "exists",
+  410: "gone",
+  429: "overloaded",
+  507: "store_full",
+};
+
+export class Cluster {
+  readonly #options: ClientOptions;
+  readonly #urls: string[];
+  readonly #budget = new RetryBudget();
+  readonly #waitingCalls: (() => void)[] = [];
+  #calls = 0;
+  #urlIndex = 0;
+  #token: Promise<string | undefined> | undefined;
+
+  constructor(options: ClientOptions) {
+    this.#options = options;
+    this.#urls = [options.url].flat().map((url) => new URL(url).href.replace(/\/$/, ""));
+    if (this.#urls.length === 0) throw new TypeError("give at least one URL");
+  }
+
+  backoff(): Backoff {
+    return new Backoff(this.#budget, this.#options.patienceMs ?? DEFAULT_PATIENCE_MS);
+  }
+
+  /** Makes a request that is safe to repeat, and repeats it after transient failures. */
+  async callWithRetries<Reply>(request: NodeRequest): Promise<Reply> {
+    const backoff = this.backoff();
+    let inDoubt = false;
+    for (;;) {
+      try {
+        const reply = await this.call<Reply>(request);
+        backoff.succeed();
+        return reply;
+      } catch (error) {
+        inDoubt ||= request.method === "PUT" && hasCode(error, "unknown");
+        if (isTransient(error) && (await backoff.pause(request.signal))) continue;
+        throw inDoubt && error instanceof FreshetError ? afterDoubt(error) : error;
+      }
+    }
+  }
+
+  /** Makes a request once, and returns its response's JSON, which is null if there is no body. */
+  async call<Reply>(request: NodeRequest): Promise<Reply> {
+    if (this.#calls++ >= MAX_CALLS) await new Promise<void>((go) => this.#waitingCalls.push(go));
+    let text = "";
+    try {
+      for await (const piece of this.open(request)) text += piece;
+    } finally {
+      this.#calls--;
+      this.#waitingCalls.shift()?.();
+    }
+    return parseJson(text || (request.method === "PUT" ? "null" : ""));
+  }
+
+  /** Makes a request once, with a new token if need be, and yields its response as it arrives. */
+  async *open(request: NodeRequest): AsyncGenerator<string> {
+    const maxRenewals = typeof this.#options.token === "function" ? MAX_RENEWALS : 0;
+    for (let renewals = 0; ; renewals++) {
+      const token = this.#currentToken();
+      try {
+        return yield* this.#exchange(request, await token);
+      } catch (error) {
+        if (!hasCode(error, "unauthorized") || renewals === maxRenewals) throw error;
+        // Requests that were refused together share one renewal.
+        if (this.#token === token) this.#token = undefined;
+      }
+    }
+  }
+
+  #currentToken(): Promise<string | undefined> {
+    const { token } = this.#options;
+    const get = async () => (typeof token === "function" ? token() : token);
+    return (this.#token ??= get().catch((cause) => {
+      this.#token = undefined;
+      const message = `the token function failed: ${cause}`;
+      throw new FreshetError({ code: "unavailable", message }, { cause });
+    }));
+  }
+
+  async *#exchange(request: NodeRequest, token: string | undefined): AsyncGenerator<string> {
+    const { method, path, body, signal } = request;
+    const urlIndex = this.#urlIndex;
+    const url = this.#urls[urlIndex];
+    const headers = new Headers(request.headers);
+    headers.set("prefer", `wait=${RESPONSE_TIMEOUT_MS / 1000}`);
+    if (token) headers.set("authorization", `Bearer ${token.trim()}`);
+    if (body) headers.set("content-type", "application/json");
+
+    signal?.throwIfAborted();
+    const controller = new AbortController();
+    const abort = () => controller.abort();
+    signal?.addEventListener("abort", abort);
+    // The timer runs only while the node is awaited, so a slow reader is not taken for a dead node.
+    const inTime = <T>(step: Promise<T>) => {
+      const timer = setTimeout(abort, RESPONSE_TIMEOUT_MS);
+      return step.finally(() => clearTimeout(timer));
+    };
+    try {
+      const send = this.#options.fetch ?? fetch;
+      const init = { method, headers, body, signal: controller.signal };
+      const response = await inTime(send(url + path, init));
+      if (!response.ok) throw rejection(response, await inTime(response.text()));
+      const reader = response.body?.getReader();
+      const decoder = new TextDecoder();
+      while (reader) {
+        const { done, value } = await inTime(reader.read());
+        if (done) break;
+        yield decoder.decode(value, { stream: true });
+      }
+    } catch (cause) {
+      signal?.throwIfAborted();
+      const error = cause instanceof FreshetError ? cause : noAnswer(`${url}`, cause);
+      // After `overloaded` the client stays, since any other node would only relay to this one.
+      if (hasCode(error, "unavailable", "unknown") && this.#urlIndex === urlIndex) {
+        this.#urlIndex = (urlIndex + 1) % this.#urls.length;
+      }
+      throw error;
+    } finally {
+      signal?.removeEventListener("abort", abort);
+      abort();
+    }
+  }
+}
+
+/** Parses a node's JSON. A proxy can cut a response short with no other sign that it has. */
+export function parseJson<T>(text: string): T {
+  try {
+    return JSON.parse(text);
+  } catch (cause) {
+    throw new FreshetError({ code: "unknown", message: "the response was cut short" }, { cause });
+  }
+}
+
+function rejection({ status, headers }: Response, text: string): FreshetError {
+  const serverError = headers.get("freshet-outcome") === "refused" ? "unavailable" : "unknown";
+  const code = CODES_BY_STATUS[status] ?? (status >= 500 ? serverError : "invalid");
+  return new FreshetError({ code, message: `status ${status}: ${text.trim()}` });
+}
+
+function noAnswer(url: string, cause: unknown): FreshetError {
+  // Node.js tells when no connection was made, so that nothing was sent. Browsers never do.
+  const wasNotSent = (cause as { cause?: { code?: string } }).cause?.code === "ECONNREFUSED";
+  const code = wasNotSent ? "unavailable" : "unknown";
+  return new FreshetError({ code, message: `${url} did not answer: ${cause}` }, { cause });
+}

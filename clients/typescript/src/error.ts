@@ -1,0 +1,73 @@
+// Why a call failed, once the client has stopped trying.
+
+/** The codes of the batch calls, and those for a whole request that was rejected or not answered. */
+export type ErrorCode =
+  | "not_found"
+  | "gone"
+  | "exists"
+  | "closed"
+  | "wrong_content_type"
+  | "stale_producer"
+  | "epoch_starts_late"
+  | "producer_gap"
+  | "trimmed"
+  | "lost"
+  | "beyond_tail"
+  | "damaged"
+  | "store_full"
+  | "overloaded"
+  | "unavailable"
+  | "unknown"
+  | "invalid"
+  | "unauthorized"
+  | "forbidden";
+
+/** An error as a node writes it in the result of a batch call. */
+export interface ErrorFields {
+  code: ErrorCode;
+  message: string;
+  first?: number;
+  next?: number;
+}
+
+/** A failed call. After `unknown` a change may have been stored. After any other code it was not. */
+export class FreshetError extends Error {
+  override readonly name = "FreshetError";
+  readonly code: ErrorCode;
+  /** For `trimmed`, the oldest record that is kept. For `lost`, the first that is lost. */
+  readonly first: number | undefined;
+  /** For `closed` and `beyond_tail`, the stream's end. For `lost`, the first record after the loss. */
+  readonly next: number | undefined;
+
+  constructor({ code, message, first, next }: ErrorFields, options?: ErrorOptions) {
+    super(message, options);
+    this.code = code;
+    this.first = first;
+    this.next = next;
+  }
+}
+
+export function hasCode(error: unknown, ...codes: ErrorCode[]): error is FreshetError {
+  return error instanceof FreshetError && codes.includes(error.code);
+}
+
+/** Whether the same call may well succeed later. */
+export function isTransient(error: unknown): error is FreshetError {
+  return hasCode(error, "overloaded", "unavailable", "unknown");
+}
+
+/**
+ * The error to report for a change that an earlier attempt may have made. Only an answer from the
+ * stream itself ends that doubt, and the codes here are given before the stream is asked.
+ */
+export function afterDoubt(error: FreshetError): FreshetError {
+  const codes: ErrorCode[] = ["overloaded", "unavailable", "invalid", "unauthorized", "forbidden"];
+  if (!codes.includes(error.code)) return error;
+  const message = `the change may have been stored; its last retry failed: ${error.message}`;
+  return new FreshetError({ code: "unknown", message }, { cause: error });
+}
+
+export function streamReplaced(): FreshetError {
+  const message = "the stream was deleted, and another has its name";
+  return new FreshetError({ code: "not_found", message });
+}

@@ -1,0 +1,8 @@
+// A client for Freshet. It needs only `fetch`, so it runs in browsers and in Node.js.
+
+export { Freshet, type ListedStream, type StreamInfo } from "./client.js";
+export type { ClientOptions } from "./cluster.js";
+export { type ErrorCode, FreshetError } from "./error.js";
+export type { Producer, ProducerOptions } from "./producer.js";
+export type { StreamRecord, StreamSettings } from "./records.js";
+export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";

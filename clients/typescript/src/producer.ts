@@ -1,0 +1,199 @@
+// A producer: takes records for any number of streams, and stores each once and in order.
+//
+// It has a window of calls in flight, like Kafka's `max.in.flight.requests.per.connection`. Records
+// stay in their streams' queues until a call has room. So the longer a node takes, the more streams
+// share a call and the more records share an append.
+
+import { sendBatch } from "./batch.js";
+import type { Cluster } from "./cluster.js";
+import { FreshetError } from "./error.js";
+import { checkName, encodeRecord, encodeSettings, type StreamSettings } from "./records.js";
+import { type Append, type Appended, type QueuedRecord, StreamQueue } from "./stream-queue.js";
+import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
+
+/** The settings other than `contentType` are for the streams that the producer creates. */
+export interface ProducerOptions extends StreamSettings {
+  /** Create a stream with its first record, if it does not exist. */
+  create?: boolean;
+  /** How long a record waits for others to share its call: 5 ms by default. */
+  lingerMs?: number;
+  /** The most calls in flight: 32 by default. */
+  maxInFlight?: number;
+  /** A call that takes longer halves the calls in flight: 500 ms by default. */
+  slowCallMs?: number;
+  /** How much may be unacknowledged before `ready` waits: 64 MiB by default. */
+  bufferBytes?: number;
+}
+
+/** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
+const CALL_ITEMS = 1024;
+const CALL_BYTES = 1 << 20;
+/** The narrowest window. With a second call in flight, a node has work while one awaits the store. */
+const MIN_WINDOW = 2;
+/** The memory charged for a queued record besides its body. */
+const RECORD_OVERHEAD_BYTES = 1024;
+
+interface CallItem {
+  queue: StreamQueue;
+  append: Append;
+  json: string;
+}
+
+export class Producer<T = unknown> {
+  readonly #cluster: Cluster;
+  readonly #options: ProducerOptions;
+  readonly #isJson: boolean;
+  readonly #id = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(15))));
+  readonly #queues = new Map<string, StreamQueue>();
+  /** The queues that may have something to send, in the order of their turns. */
+  readonly #due = new Set<StreamQueue>();
+  readonly #unsettled = new Set<Promise<number>>();
+  readonly #waitingForRoom: (() => void)[] = [];
+  readonly #maxWindow: number;
+  #window: number;
+  #callsInFlight = 0;
+  #freeBytes: number;
+  #lastEpoch = 0;
+  #isLingering = false;
+
+  /** Use `Freshet.producer` instead. */
+  constructor(cluster: Cluster, options: ProducerOptions) {
+    this.#cluster = cluster;
+    this.#options = options;
+    this.#isJson = /^application\/json\s*(;|$)/i.test(options.contentType ?? "application/json");
+    this.#maxWindow = Math.max(options.maxInFlight ?? 32, 1);
+    this.#window = this.#maxWindow;
+    this.#freeBytes = Math.max(options.bufferBytes ?? 64 << 20, 1);
+  }
+
+  /**
+   * Queues a record behind the earlier ones of its stream, and resolves to its number once it is
+   * durable. If a record fails, so do those that are queued behind it then. Later ones start afresh.
+   */
+  async append(stream: string, value: T): Promise<number> {
+    return this.#enqueue(stream, value);
+  }
+
+  /**
+   * Appends values as they come, without waiting for each to be durable, and resolves once all are.
+   * It stops at the first failure, so what is stored is always a beginning of the values.
+   */
+  async appendAll(stream: string, values: Iterable<T> | AsyncIterable<T>): Promise<void> {
+    let failure: FreshetError | undefined;
+    let allSettled: Promise<unknown> | undefined;
+    try {
+      for await (const value of values) {
+        while (this.#freeBytes <= 0) await this.ready();
+        if (failure) break;
+        const stored = this.#enqueue(stream, value, (error) => (failure ??= error));
+        allSettled = Promise.allSettled([allSettled, stored]).then(() => {});
+      }
+    } finally {
+      await allSettled;
+    }
+    if (failure) throw failure;
+  }
+
+  /** Resolves when the buffer has room. A loop that does not await `append` should await this. */
+  async ready(): Promise<void> {
+    while (this.#freeBytes <= 0) await new Promise<void>((go) => this.#waitingForRoom.push(go));
+  }
+
+  /** Resolves when every record so far is settled. Each one's own promise says how. */
+  async flush(): Promise<void> {
+    await Promise.allSettled(this.#unsettled);
+  }
+
+  /** Queues a record. `onFailure` is called at once, before any later record can be queued. */
+  #enqueue(stream: string, value: T, onFailure?: (error: FreshetError) => void): Promise<number> {
+    const { json, bytes } = encodeRecord(value, this.#isJson);
+    const queue = this.#queueOf(stream);
+    const stored = new Promise<number>((resolve, reject) => {
+      const settle: QueuedRecord["settle"] = (result) => {
+        this.#freeBytes += bytes + RECORD_OVERHEAD_BYTES;
+        this.#unsettled.delete(stored);
+        if (typeof result === "number") return resolve(result);
+        onFailure?.(result);
+        reject(result);
+      };
+      queue.push({ json, bytes, settle });
+    });
+    this.#freeBytes -= bytes + RECORD_OVERHEAD_BYTES;
+    this.#unsettled.add(stored);
+    this.#due.add(queue);
+    if (!this.#isLingering) {
+      this.#isLingering = true;
+      setTimeout(() => {
+        this.#isLingering = false;
+        this.#fillWindow();
+      }, this.#options.lingerMs ?? DEFAULT_LINGER_MS);
+    }
+    return stored;
+  }
+
+  #queueOf(stream: string): StreamQueue {
+    let queue = this.#queues.get(stream);
+    if (!queue) {
+      checkName(stream);
+      queue = new StreamQueue(stream, ++this.#lastEpoch);
+      this.#queues.set(stream, queue);
+    }
+    return queue;
+  }
+
+  #fillWindow(): void {
+    while (this.#callsInFlight < this.#window) {
+      const items = this.#nextCall();
+      if (items.length === 0) return;
+      void this.#send(items);
+    }
+  }
+
+  /** Takes an append from each stream in turn, until they make a full call. */
+  #nextCall(): CallItem[] {
+    const items: CallItem[] = [];
+    let bytes = 0;
+    for (const queue of this.#due) {
+      if (items.length === CALL_ITEMS || bytes >= CALL_BYTES) break;
+      this.#due.delete(queue);
+      const append = queue.nextAppend();
+      if (!append) continue;
+      this.#due.add(queue);
+      const json = this.#encodeItem(queue, append);
+      items.push({ queue, append, json });
+      bytes += json.length;
+    }
+    return items;
+  }
+
+  #encodeItem({ stream, epoch }: StreamQueue, { counter, records }: Append): string {
+    const producer = { id: this.#id, epoch, seq: counter };
+    const { create } = this.#options;
+    const fields = JSON.stringify({ stream, producer, create, ...encodeSettings(this.#options) });
+    const bodies = records.map((record) => record.json).join(",");
+    return `{"append":{"${this.#isJson ? "records" : "base64"}":[${bodies}],${fields.slice(1)}}`;
+  }
+
+  async #send(items: CallItem[]): Promise<void> {
+    this.#callsInFlight++;
+    const sentAt = performance.now();
+    const texts = items.map((item) => item.json);
+    const results = await sendBatch<Appended>(this.#cluster, texts, "idempotent").catch((cause) => {
+      const error = new FreshetError({ code: "unknown", message: `${cause}` }, { cause });
+      return items.map(() => error);
+    });
+    items.forEach(({ queue, append }, place) => {
+      queue.finish(append, results[place]!);
+      if (!queue.isEmpty) this.#due.add(queue);
+      else if (this.#queues.get(queue.stream) === queue) this.#queues.delete(queue.stream);
+    });
+
+    // The window follows the latency by additive increase and multiplicative decrease, as TCP's does.
+    const wasSlow = performance.now() - sentAt > (this.#options.slowCallMs ?? DEFAULT_SLOW_CALL_MS);
+    const window = wasSlow ? Math.floor(this.#window / 2) : this.#window + 1;
+    this.#window = Math.min(Math.max(window, MIN_WINDOW), this.#maxWindow);
+    this.#callsInFlight--;
+    this.#fillWindow();
+    for (const go of this.#waitingForRoom.splice(0)) go();
+  }
+}

@@ -1,0 +1,115 @@
+// Names, settings and records, to and from the JSON of the batch calls.
+
+import { FreshetError } from "./error.js";
+
+/** What is fixed when a stream is created. */
+export interface StreamSettings {
+  /** `application/json` by default. */
+  contentType?: string;
+  /** The stream expires once nobody has read or written it for this long. */
+  ttlSeconds?: number;
+  expiresAt?: Date;
+  /** Each record is trimmed once it is this old. */
+  retentionSeconds?: number;
+}
+
+export interface StreamRecord<T = unknown> {
+  stream: string;
+  /** The record's number in its stream, from 0. */
+  seq: number;
+  /** When the record was stored, by its owner's clock, as `Date.now()` counts. */
+  timestampMs: number;
+  /** The parsed value in a JSON stream, and a `Uint8Array` in any other. */
+  value: T;
+}
+
+/** The result of a `read`, which is also a line of a tail. */
+export interface Page {
+  id: string;
+  first: number;
+  next: number;
+  records?: unknown[];
+  base64?: string[];
+  timestamps_ms: number[];
+  up_to_date: boolean;
+  closed: boolean;
+}
+
+/** A record as JSON text, and the length of that text in UTF-8. */
+export interface EncodedRecord {
+  json: string;
+  bytes: number;
+}
+
+const MAX_NAME_BYTES = 512;
+const MAX_RECORD_BYTES = 8 << 20;
+/** A control character, half of a surrogate pair, an empty, `.` or `..` segment, or `__ds`. */
+const BAD_NAME = /[\x00-\x1f\x7f\p{Cs}]|(^|\/)\.{0,2}(\/|$)|^__ds(\/|$)/u;
+const utf8 = new TextEncoder();
+
+const invalid = (message: string) => new FreshetError({ code: "invalid", message });
+
+function byteLength(text: string): number {
+  return /^[\x00-\x7f]*$/.test(text) ? text.length : utf8.encode(text).length;
+}
+
+/** Throws if a node would refuse the name, which would fail every other item of its call too. */
+export function checkName(name: string): void {
+  if (typeof name !== "string" || BAD_NAME.test(name) || byteLength(name) > MAX_NAME_BYTES) {
+    throw invalid(`${JSON.stringify(name)} is not a stream's name; give one such as chats/42`);
+  }
+}
+
+export function streamPath(name: string): string {
+  checkName(name);
+  return `/v1/stream/${name.split("/").map(encodeURIComponent).join("/")}`;
+}
+
+export function encodeSettings(settings: StreamSettings): object {
+  return {
+    content_type: settings.contentType,
+    ttl: settings.ttlSeconds,
+    expires_at: settings.expiresAt,
+    retention: settings.retentionSeconds,
+  };
+}
+
+/** Encodes a record as an element of `records` if its stream is JSON, and of `base64` otherwise. */
+export function encodeRecord(value: unknown, isJson: boolean): EncodedRecord {
+  if (isJson) {
+    const json = value instanceof Uint8Array ? undefined : JSON.stringify(value);
+    if (json === undefined) throw invalid("give a JSON value, or the producer another contentType");
+    return { json, bytes: checkSize(byteLength(json)) };
+  }
+  const body = typeof value === "string" ? utf8.encode(value) : value;
+  if (!(body instanceof Uint8Array) || body.length === 0) {
+    throw invalid("give a string or a Uint8Array that is not empty");
+  }
+  checkSize(body.length);
+  let binary = "";
+  for (let at = 0; at < body.length; at += 8192) {
+    binary += String.fromCharCode(...body.subarray(at, at + 8192));
+  }
+  const json = `"${btoa(binary)}"`;
+  return { json, bytes: json.length };
+}
+
+function checkSize(bytes: number): number {
+  if (bytes > MAX_RECORD_BYTES) throw invalid("a record may be 8 MiB; split this one");
+  return bytes;
+}
+
+export function decodeRecords<T>(stream: string, page: Page): StreamRecord<T>[] {
+  const values = page.records ?? page.base64!.map(decodeBase64);
+  return values.map((value, place) => ({
+    stream,
+    seq: page.first + place,
+    timestampMs: page.timestamps_ms[place]!,
+    value: value as T,
+  }));
+}
+
+function decodeBase64(text: string): Uint8Array {
+  const binary = atob(text);
+  return new Uint8Array(binary.length).map((_, at) => binary.charCodeAt(at));
+}

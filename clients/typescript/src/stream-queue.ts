@@ -1,0 +1,114 @@
+// One stream's unsettled records in a producer: what may be sent next, and what each result means.
+//
+// A queue lasts only while it has records, and each gets a producer epoch above all before it. So
+// counters start at 0 every time, and a producer keeps nothing about a stream that is idle.
+
+import { FreshetError, hasCode, streamReplaced } from "./error.js";
+import type { EncodedRecord } from "./records.js";
+
+/** The most appends in flight to a stream, which remembers the record numbers of this many. */
+const MAX_APPENDS = 32;
+/** The size and the count of records at which an append is full. */
+const APPEND_BYTES = 256 << 10;
+const APPEND_RECORDS = 10_000;
+
+export interface QueuedRecord extends EncodedRecord {
+  /** Takes the record's number, or its failure. */
+  settle(result: number | FreshetError): void;
+}
+
+/** An append that has a counter. Its records never change, since the stream deduplicates by counter. */
+export interface Append {
+  readonly counter: number;
+  readonly records: QueuedRecord[];
+  /**
+   * `overtook` means that it was refused for arriving before its predecessor. A failure takes effect
+   * only once it is the oldest, since an earlier append may yet succeed.
+   */
+  state: "due" | "sent" | "overtook" | "stored" | FreshetError;
+  /** Whether every earlier append had been acknowledged when this one was sent. */
+  wasOldest: boolean;
+}
+
+/** The result of an append. `first` is null only for a duplicate that is older than `MAX_APPENDS`. */
+export interface Appended {
+  first: number | null;
+}
+
+export class StreamQueue {
+  /** The records that are not yet part of an append. */
+  readonly #records: QueuedRecord[] = [];
+  /** The appends from the oldest that is not settled. */
+  readonly #appends: Append[] = [];
+  #nextCounter = 0;
+
+  constructor(
+    readonly stream: string,
+    readonly epoch: number,
+  ) {}
+
+  get isEmpty(): boolean {
+    return this.#records.length === 0 && this.#appends.length === 0;
+  }
+
+  push(record: QueuedRecord): void {
+    this.#records.push(record);
+  }
+
+  /** The append that is to be sent now, if any may be. */
+  nextAppend(): Append | undefined {
+    const append = this.#appends.find(({ state }) => state === "due") ?? this.#joinRecords();
+    if (append) {
+      append.state = "sent";
+      append.wasOldest = append === this.#appends[0];
+    }
+    return append;
+  }
+
+  /** Makes a new append of as many waiting records as fit. A larger record goes alone. */
+  #joinRecords(): Append | undefined {
+    const isImpeded = this.#appends.some(({ state }) => state !== "sent" && state !== "stored");
+    if (this.#records.length === 0 || this.#appends.length >= MAX_APPENDS || isImpeded) return;
+    let count = 0;
+    let bytes = 0;
+    for (const record of this.#records) {
+      bytes += record.bytes;
+      if (count > 0 && (bytes > APPEND_BYTES || count === APPEND_RECORDS)) break;
+      count++;
+    }
+    const records = this.#records.splice(0, count);
+    const append: Append = {
+      counter: this.#nextCounter++,
+      records,
+      state: "due",
+      wasOldest: false,
+    };
+    this.#appends.push(append);
+    return append;
+  }
+
+  /** Takes an append's result. Once the oldest has failed, all later records fail with it. */
+  finish(append: Append, result: Appended | FreshetError): void {
+    if (!this.#appends.includes(append)) return;
+    if (result instanceof FreshetError) {
+      const isGap = hasCode(result, "producer_gap", "epoch_starts_late");
+      // Only a later stream of the same name can have forgotten what was acknowledged.
+      append.state = isGap ? (append.wasOldest ? streamReplaced() : "overtook") : result;
+    } else if (result.first === null) {
+      append.state = new FreshetError({ code: "unknown", message: "the record's number is lost" });
+    } else {
+      const first = result.first;
+      append.state = "stored";
+      append.records.splice(0).forEach((record, place) => record.settle(first + place));
+    }
+
+    while (this.#appends[0]?.state === "stored") this.#appends.shift();
+    const oldest = this.#appends[0]?.state;
+    if (oldest === "overtook") {
+      for (const later of this.#appends) if (later.state === "overtook") later.state = "due";
+    } else if (oldest instanceof FreshetError) {
+      const sent = this.#appends.splice(0).flatMap(({ records }) => records);
+      for (const record of sent.concat(this.#records.splice(0))) record.settle(oldest);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+// Reads and tails, which resume at each stream's position after a failure.
+
+import { sendItem } from "./batch.js";
+import { type Cluster, type NodeRequest, parseJson } from "./cluster.js";
+import { type ErrorFields, FreshetError, isTransient, streamReplaced } from "./error.js";
+import { decodeRecords, type Page, type StreamRecord } from "./records.js";
+import type { Backoff } from "./retry.js";
+
+/** Where to begin: at most one of these. By default, at the oldest record. */
+export interface Start {
+  /** At the record with this number. */
+  from?: number;
+  /** This many records before the end. 0 gives only new records. */
+  last?: number;
+  /** At the first record that was stored then or later. */
+  since?: Date;
+}
+
+export interface ReadOptions extends Start {
+  signal?: AbortSignal;
+}
+
+export interface TailOptions extends ReadOptions {
+  /**
+   * Called when one stream ends, because it is closed or with an error, while the others go on.
+   * Without it, one stream's error ends the whole tail.
+   */
+  onEnd?: (stream: string, error?: FreshetError) => void;
+}
+
+/** A stream's name, or its name with a start of its own. */
+export type TailSource = string | ({ stream: string } & Start);
+
+interface TailLine {
+  stream: string;
+  read?: Page;
+  error?: ErrorFields;
+}
+
+/** How far one stream has been read. */
+class Cursor {
+  /** The item that reads on from here. */
+  position: { stream: string } & Start;
+  #streamId: string | undefined;
+
+  constructor(stream: string, { from, last, since }: Start) {
+    this.position = { stream, from, last, since };
+  }
+
+  /** Moves past a page. Returns the error that ends the stream instead, if there is one. */
+  advance(result: Page | FreshetError): Page | FreshetError {
+    // Since the last request, the name may have passed to a later stream.
+    const isError = result instanceof FreshetError;
+    const isOther = isError ? result.code === "beyond_tail" : result.id !== this.#streamId;
+    if (this.#streamId !== undefined && isOther) return streamReplaced();
+    if (isError) return result;
+    this.#streamId = result.id;
+    this.position = { stream: this.position.stream, from: result.next };
+    return result;
+  }
+}
+
+export async function* read<T>(
+  cluster: Cluster,
+  stream: string,
+  options: ReadOptions,
+): AsyncGenerator<StreamRecord<T>> {
+  const cursor = new Cursor(stream, options);
+  for (;;) {
+    const item = { read: cursor.position };
+    const page = cursor.advance(await sendItem<Page>(cluster, item, "none", options.signal));
+    if (page instanceof FreshetError) throw page;
+    yield* decodeRecords<T>(stream, page);
+    if (page.up_to_date) return;
+  }
+}
+
+export async function* tail<T>(
+  cluster: Cluster,
+  sources: readonly TailSource[],
+  options: TailOptions,
+): AsyncGenerator<StreamRecord<T>> {
+  const { signal, onEnd } = options;
+  const cursors = new Map<string, Cursor>();
+  for (const source of sources) {
+    if (typeof source === "string") cursors.set(source, new Cursor(source, options));
+    else cursors.set(source.stream, new Cursor(source.stream, source));
+  }
+  if (cursors.size === 0) return;
+
+  const request = (): NodeRequest => {
+    const body = JSON.stringify(Array.from(cursors.values(), (cursor) => cursor.position));
+    return { method: "POST", path: "/v1/tail", body, signal };
+  };
+  for await (const { stream, read, error } of resumingLines<TailLine>(cluster, request)) {
+    const result = cursors.get(stream)!.advance(read ?? new FreshetError(error!));
+    const failure = result instanceof FreshetError ? result : undefined;
+    if (failure && !onEnd) throw failure;
+    if (!failure) yield* decodeRecords<T>(stream, read!);
+    if (failure || read!.closed) {
+      cursors.delete(stream);
+      onEnd?.(stream, failure);
+      if (cursors.size === 0) return;
+    }
+  }
+}
+
+/**
+ * Yields the lines of a response that should not end. When it does end, or a line has a transient
+ * error, this asks again with a new `request()`.
+ */
+export async function* resumingLines<Line extends { error?: ErrorFields }>(
+  cluster: Cluster,
+  request: () => NodeRequest,
+): AsyncGenerator<Line> {
+  // The backoff lasts from a failure until the next line.
+  let backoff: Backoff | undefined;
+  for (;;) {
+    const attempt = request();
+    try {
+      for await (const text of splitLines(cluster.open(attempt))) {
+        attempt.signal?.throwIfAborted();
+        const line = parseJson<Line>(text);
+        const error = line.error && new FreshetError(line.error);
+        if (isTransient(error)) throw error;
+        backoff?.succeed();
+        backoff = undefined;
+        yield line;
+      }
+      throw new FreshetError({ code: "unavailable", message: "the node ended its response" });
+    } catch (error) {
+      backoff ??= cluster.backoff();
+      if (!isTransient(error) || !(await backoff.pause(attempt.signal))) throw error;
+    }
+  }
+}
+
+/** Yields the whole lines of a text, without the empty ones that keep a tail alive. */
+async function* splitLines(pieces: AsyncIterable<string>): AsyncGenerator<string> {
+  let unfinished = "";
+  for await (const piece of pieces) {
+    const lines = piece.split("\n");
+    lines[0] = unfinished + lines[0];
+    unfinished = lines.pop()!;
+    yield* lines.filter((line) => line !== "");
+  }
+}

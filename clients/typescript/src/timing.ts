@@ -1,0 +1,34 @@
+// The client's timers, in milliseconds. They are the same as the Rust client's.
+
+/** How long a call is retried by default. It outlasts several failovers in a row. */
+export const DEFAULT_PATIENCE_MS = 60_000;
+/** How long a record waits for others to share its call. It is small beside a write to the bucket. */
+export const DEFAULT_LINGER_MS = 5;
+/** The latency beyond which a call shows a backlog. It is well above an append's usual latency. */
+export const DEFAULT_SLOW_CALL_MS = 500;
+/**
+ * The timeout for the head of a response, and for each later part of it. A node may hold a request
+ * for 10 s, and sends something on a tail every 5 s.
+ */
+export const RESPONSE_TIMEOUT_MS = 15_000;
+/** The pause before a call's first retry, which doubles with each further one. */
+export const FIRST_RETRY_PAUSE_MS = 20;
+/** The cap on that pause, so that a call goes through soon after a failover has ended. */
+export const LONGEST_RETRY_PAUSE_MS = 1000;
+/** How often one retry may go although the retry budget is empty. */
+export const FREE_RETRY_EVERY_MS = 100;
+
+/** Waits for `ms`, or throws the signal's reason as soon as it is aborted. */
+export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+  signal?.throwIfAborted();
+  await new Promise<void>((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, ms);
+    signal?.addEventListener("abort", wake);
+  });
+  signal?.throwIfAborted();
+}

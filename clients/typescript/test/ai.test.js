@@ -1,0 +1,118 @@
+// The transport, under the AI SDK's own chat class.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { AbstractChat } from "ai";
+import { Freshet } from "freshet-client";
+import { FreshetChatTransport, storeAnswer } from "freshet-client/ai";
+
+import { startCluster, until } from "../../../testing/clients/rig.js";
+
+class Chat extends AbstractChat {
+  constructor({ messages, ...options }) {
+    const state = {
+      status: "ready",
+      messages,
+      pushMessage: (message) => state.messages.push(message),
+      popMessage: () => state.messages.pop(),
+      replaceMessage: (place, message) => (state.messages[place] = message),
+      snapshot: (value) => structuredClone(value),
+    };
+    super({ ...options, state });
+  }
+
+  get texts() {
+    return this.messages.map(({ parts }) => parts.map((part) => part.text).join(""));
+  }
+}
+
+async function* say(...words) {
+  yield { type: "start" };
+  yield { type: "text-start", id: "0" };
+  for (const word of words) {
+    yield { type: "text-delta", id: "0", delta: typeof word === "string" ? word : await word() };
+  }
+  yield { type: "text-end", id: "0" };
+  yield { type: "finish" };
+}
+
+test("the AI SDK", { timeout: 180_000 }, async (t) => {
+  const cluster = await startCluster(t);
+  const producer = new Freshet({ url: cluster.urls, token: cluster.token() }).producer({
+    create: true,
+  });
+  // The answers that the model is to give, and what came of storing each.
+  const answers = [];
+  const outcomes = [];
+
+  /** The application's route. */
+  async function route(_, { body }) {
+    const { id, messages } = JSON.parse(body);
+    const turn = { stream: `chats/${id}`, message: messages.at(-1), answer: answers.shift() };
+    const { response, stored } = await storeAnswer({ producer, ...turn });
+    outcomes.push(stored.catch((error) => error));
+    return response;
+  }
+
+  /** Opens a chat as a page does when it loads. */
+  async function open(id, options) {
+    const token = cluster.token({ read: [`chats/${id}`], write: [] });
+    const client = new Freshet({ url: cluster.urls, token });
+    const transport = new FreshetChatTransport({ client, fetch: route, ...options });
+    return new Chat({ id, transport, messages: await transport.loadMessages(id) });
+  }
+
+  await t.test(
+    "a reloaded chat has the same messages, edits and regenerations included",
+    async () => {
+      const chat = await open("history");
+      answers.push(say("a", "1"), say("b", "1"), say("b", "2"), say("c"));
+      await chat.sendMessage({ text: "A" });
+      await chat.sendMessage({ text: "B" });
+      await chat.regenerate();
+      assert.deepEqual(chat.texts, ["A", "a1", "B", "b2"]);
+      assert.deepEqual((await open("history")).texts, chat.texts);
+      await chat.sendMessage({ text: "C", messageId: chat.messages[0].id });
+
+      const reloaded = await open("history");
+      await reloaded.resumeStream();
+      assert.deepEqual(reloaded.texts, ["C", "c"]);
+      assert.equal(reloaded.messages[1].id, chat.messages[1].id);
+    },
+  );
+
+  await t.test("an answer goes on without its page, and is resumed early or late", async () => {
+    let mayFinish = false;
+    answers.push(say("before ", () => until(() => mayFinish && "after")));
+    const chat = await open("resumed");
+    const sent = chat.sendMessage({ text: "Q" });
+    await until(() => chat.texts[1] === "before ");
+    await chat.stop();
+    await sent;
+
+    const early = await open("resumed");
+    const late = await open("resumed");
+    const resumed = [early.resumeStream(), chat.resumeStream()];
+    await until(() => early.texts[1] === "before " && chat.status === "streaming");
+    mayFinish = true;
+    await Promise.all(resumed);
+    await late.resumeStream();
+    for (const each of [chat, early, late]) assert.deepEqual(each.texts, ["Q", "before after"]);
+  });
+
+  await t.test("a model's failure reaches the page without its details", async () => {
+    answers.push(say("half", () => Promise.reject(new Error("secret"))));
+    const chat = await open("failed");
+    await chat.sendMessage({ text: "Q" });
+    assert.equal(chat.error.message, "The answer could not be finished.");
+    assert.equal((await outcomes.at(-1)).message, "secret");
+    assert.deepEqual((await open("failed")).texts, ["Q", "half"]);
+  });
+
+  await t.test("a page does not wait for ever for a writer that has died", async () => {
+    answers.push(say("half", () => new Promise(() => {})));
+    const chat = await open("abandoned", { stallMs: 500 });
+    await chat.sendMessage({ text: "Q" });
+    assert.equal(chat.error.message, "The answer's writer has stopped.");
+  });
+});

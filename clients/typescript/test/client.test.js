@@ -1,0 +1,246 @@
+// The client's calls against a real cluster, with faults put between the two.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Freshet } from "freshet-client";
+
+import { range, startCluster, until, values } from "../../../testing/clients/rig.js";
+
+/** Each fault is given `forward`, which sends the request to the node. */
+const faults = {
+  none: (forward) => forward(),
+  refuse: async () => new Response("busy", { status: 429 }),
+  loseRequest: async () => Promise.reject(new TypeError("fetch failed")),
+  loseResponse: async (forward) => {
+    await (await forward()).text();
+    throw new TypeError("fetch failed");
+  },
+  cutResponse: async (forward) => new Response((await (await forward()).text()).slice(0, 9)),
+  // A node holds an append for 2 s for its predecessor, and then refuses it.
+  holdRequest: (forward) => sleep(2500).then(forward),
+};
+
+const cases = {
+  async "a stream goes from its creation to its deletion"({ client }) {
+    const name = "life/a b%?é#+";
+    const created = await client.create(name, { ttlSeconds: 3600, retentionSeconds: 7200 });
+    assert.equal(created.contentType, "application/json");
+    assert.deepEqual([created.ttlSeconds, created.retentionSeconds], [3600, 7200]);
+    await assert.rejects(client.create(name), { code: "exists" });
+
+    // Half of an emoji is what a model's token can be.
+    const records = [{ a: "\u2028\n" }, [1, 2], null, "\ud83d"];
+    const producer = client.producer();
+    assert.deepEqual(await Promise.all(records.map((it) => producer.append(name, it))), range(4));
+    assert.deepEqual(await values(client.read(name)), records);
+    assert.deepEqual(await values(client.read(name, { last: 1 })), records.slice(3));
+    assert.deepEqual(await values(client.read(name, { since: new Date(4e12) })), []);
+
+    await client.fork("life/fork", { source: name, before: 2 });
+    await assert.rejects(client.fork("life/other", { source: "nothing" }), { code: "not_found" });
+    await client.trim(name, { before: 1 });
+    await assert.rejects(values(client.read(name, { from: 0 })), { code: "trimmed", first: 1 });
+    await client.close(name);
+    assert.deepEqual(await values(client.tail(name)), records.slice(1));
+    await assert.rejects(producer.append(name, 5), { code: "closed", next: 4 });
+    await client.delete(name);
+    await client.delete(name);
+    assert.deepEqual(await values(client.read("life/fork")), records.slice(0, 2));
+  },
+
+  async "bytes and large records come back as they went in"({ client }) {
+    const producer = client.producer({ create: true, contentType: "application/octet-stream" });
+    const large = new Uint8Array(8 << 20).map((_, at) => at % 251);
+    await producer.appendAll("bytes", ["é", large, large]);
+    const [text, ...rest] = await values(client.read("bytes"));
+    assert.deepEqual(text, new Uint8Array([0xc3, 0xa9]));
+    assert.deepEqual(
+      rest.map((it) => Buffer.compare(it, large)),
+      [0, 0],
+    );
+  },
+
+  async "thousands of streams share a few calls, one tail and a listing"({ client, requests }) {
+    const names = range(2500).map((number) => `many/${1000 + number}`);
+    const producer = client.producer({ create: true });
+    await Promise.all(names.map((name) => producer.append(name, name)));
+    assert.equal(requests.length, 3);
+
+    const unseen = new Set(names);
+    for await (const { stream, value } of client.tail(names)) {
+      assert.ok(stream === value && unseen.delete(stream));
+      if (unseen.size === 0) break;
+    }
+    const listed = [];
+    for await (const stream of client.list("many/")) listed.push(stream.name);
+    assert.deepEqual(listed, names);
+  },
+
+  async "a producer stores each record once and in order through every fault"({ client, plan }) {
+    const { none, refuse, loseRequest, loseResponse, cutResponse, holdRequest } = faults;
+    plan.push(holdRequest, none, loseResponse, refuse, none, loseRequest, cutResponse);
+    plan.push(none, none, loseResponse, loseResponse, refuse);
+    const producer = client.producer({ create: true, lingerMs: 1 });
+    const receipts = [];
+    for (const number of range(100)) {
+      receipts.push(producer.append("faulty/a", number), producer.append("faulty/b", number));
+      await sleep(3);
+    }
+    const numbers = await Promise.all(receipts);
+    assert.deepEqual(plan, []);
+    assert.deepEqual(
+      numbers,
+      range(200).map((place) => place >> 1),
+    );
+    assert.deepEqual(await values(client.read("faulty/a")), range(100));
+    assert.deepEqual(await values(client.read("faulty/b")), range(100));
+  },
+
+  async "one record's mistake fails no other stream"({ client }) {
+    await client.create("mistakes/good");
+    const producer = client.producer();
+    const outcomes = await Promise.allSettled([
+      producer.append("mistakes//bad", 1),
+      producer.append("mistakes/good", undefined),
+      producer.append("mistakes/good", "x".repeat(8 << 20)),
+      producer.append("mistakes/missing", 1),
+      producer.append("mistakes/good", 1),
+    ]);
+    const results = outcomes.map((it) => it.reason?.code ?? it.value);
+    assert.deepEqual(results, ["invalid", "invalid", "invalid", "not_found", 0]);
+  },
+
+  async "a failure says whether the record may be stored"({ connect, plan }) {
+    const producer = connect({ patienceMs: 100 }).producer({ create: true });
+    plan.push(...Array(50).fill(faults.refuse));
+    await assert.rejects(producer.append("doubt", 1), { code: "overloaded" });
+    plan.unshift(faults.loseResponse);
+    await assert.rejects(producer.append("doubt", 2), { code: "unknown" });
+  },
+
+  async "appendAll stores nothing after a record that has failed"({ client, plan }) {
+    await client.create("halted");
+    plan.push(faults.none, async () => new Response("no", { status: 403 }));
+    async function* slowly() {
+      for (let number = 0; ; number++) yield await sleep(number < 2 ? 50 : 500, number);
+    }
+    await assert.rejects(client.producer().appendAll("halted", slowly()), { code: "forbidden" });
+    assert.deepEqual(await values(client.read("halted")), [0]);
+  },
+
+  async "a full buffer holds the writer back"({ client, plan }) {
+    const { promise: released, resolve: release } = deferred();
+    plan.push((forward) => released.then(forward));
+    let taken = 0;
+    function* counted() {
+      while (taken < 30) yield taken++;
+    }
+    const stored = client
+      .producer({ create: true, bufferBytes: 10_000 })
+      .appendAll("full", counted());
+    await until(() => plan.length === 0);
+    assert.equal(taken, 11);
+    release();
+    await stored;
+    assert.deepEqual(await values(client.read("full")), range(30));
+  },
+
+  async "a deletion in doubt is looked up, and never sent again"({ client, plan, requests }) {
+    await client.create("doomed");
+    plan.push(faults.loseRequest);
+    await assert.rejects(client.delete("doomed"), { code: "unknown" });
+    plan.push(faults.loseResponse);
+    await client.delete("doomed");
+    assert.equal(requests.filter((body) => body.includes("delete")).length, 2);
+  },
+
+  async "one stream's end leaves the others of a tail going"({ client }) {
+    await client.producer({ create: true }).appendAll("ends/open", [0, 1]);
+    const ends = [];
+    const onEnd = (stream, error) => {
+      ends.push([stream, error?.code]);
+      if (error) client.close("ends/open");
+    };
+    const sources = ["ends/missing", { stream: "ends/open", from: 1 }];
+    assert.deepEqual(await values(client.tail(sources, { onEnd })), [1]);
+    assert.deepEqual(ends, [
+      ["ends/missing", "not_found"],
+      ["ends/open", undefined],
+    ]);
+    await assert.rejects(values(client.tail("ends/missing")), { code: "not_found" });
+  },
+
+  async "a tail does not resume in a later stream of the same name"({ client, connect, plan }) {
+    const producer = client.producer({ create: true });
+    await producer.append("reborn", "old");
+    const firstLineOnly = async (forward) => {
+      const { value } = await (await forward()).body.getReader().read();
+      return new Response(value);
+    };
+    plan.push(firstLineOnly);
+    const tail = connect().tail("reborn");
+    assert.equal((await tail.next()).value.value, "old");
+    await client.delete("reborn");
+    await producer.appendAll("reborn", ["new", "newer"]);
+    await assert.rejects(tail.next(), { code: "not_found" });
+  },
+
+  async "a waiting tail ends with its signal"({ client }) {
+    await client.create("quiet");
+    const signal = AbortSignal.timeout(300);
+    await assert.rejects(values(client.tail("quiet", { signal })), { name: "TimeoutError" });
+  },
+
+  async "tokens are renewed under a tail and a producer"({ cluster, connect }) {
+    let calls = 0;
+    const token = async () => {
+      if (++calls === 2) throw new Error("the application's server is away");
+      return cluster.token({ seconds: 2 });
+    };
+    const client = connect({ token });
+    await client.create("renewed");
+    const read = values(client.tail("renewed"));
+    const producer = client.producer();
+    let count = 0;
+    while (calls < 4) await producer.append("renewed", count++);
+    await client.close("renewed");
+    assert.deepEqual(await read, range(count));
+  },
+
+  async "a new token that expires on its way is replaced too"({ cluster, connect }) {
+    const tokens = [-5, -5, 60].map((seconds) => cluster.token({ seconds }));
+    await connect({ token: () => tokens.shift() }).create("renewed twice");
+  },
+
+  async "a refused token is an error, however large the request"({ cluster, connect }) {
+    const large = "x".repeat(7 << 20);
+    const expired = connect({ token: () => cluster.token({ seconds: -5 }) });
+    await assert.rejects(expired.producer().append("any", large), { code: "unauthorized" });
+    const narrow = connect({ token: cluster.token({ read: ["mine/"] }) });
+    await assert.rejects(values(narrow.tail("yours")), { code: "forbidden" });
+  },
+};
+
+function deferred() {
+  let resolve;
+  return { promise: new Promise((it) => (resolve = it)), resolve };
+}
+
+test("TypeScript", { timeout: 180_000 }, async (t) => {
+  const cluster = await startCluster(t);
+  const run = ([name, check]) =>
+    t.test(name, () => {
+      // The faults that the next requests meet, and the bodies of all requests so far.
+      const plan = [];
+      const requests = [];
+      const faultyFetch = (url, init) => {
+        requests.push(init.body ?? "");
+        return (plan.shift() ?? faults.none)(() => fetch(url, init));
+      };
+      const defaults = { url: cluster.urls, token: cluster.token(), fetch: faultyFetch };
+      const connect = (options) => new Freshet({ ...defaults, ...options });
+      return check({ cluster, connect, client: connect(), plan, requests });
+    });
+  for (const each of Object.entries(cases)) await run(each);
+});

@@ -1,0 +1,36 @@
+// Runs the Python client's tests, each file with a cluster of its own behind HAProxy.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { resolve } from "node:path";
+import { text } from "node:stream/consumers";
+import { describe, test } from "node:test";
+
+import { ROOT, pythonEnvironment, start, startCluster, startHaproxy } from "./rig.js";
+
+describe("Python", { concurrency: true }, () => {
+  for (const file of ["test_client.py", "test_failover.py"]) {
+    test(file, { timeout: 180_000 }, async (t) => {
+      const cluster = await startCluster(t);
+      // Stands in for the application's own server, which hands out tokens.
+      const issuer = createServer(async (request, response) => {
+        response.end(cluster.token(JSON.parse(await text(request))));
+      });
+      await once(issuer.listen(0, "127.0.0.1"), "listening");
+      t.after(() => issuer.close());
+
+      const env = {
+        ...pythonEnvironment(),
+        FRESHET_URL: await startHaproxy(t, cluster),
+        FRESHET_NODES: JSON.stringify(cluster.nodes),
+        ISSUER_URL: `http://127.0.0.1:${issuer.address().port}`,
+      };
+      const cwd = resolve(ROOT, "clients/python/tests");
+      const python = start(t, "python3", ["-m", "unittest", "-v", file], { cwd, env, stdio: "pipe" });
+      const [output, [code]] = await Promise.all([text(python.stderr), once(python, "exit")]);
+      assert.equal(code, 0, output);
+      t.diagnostic(output.match(/^Ran [1-9].*/m)[0]);
+    });
+  }
+});
