@@ -57,8 +57,8 @@ counter! {
     Generation
 }
 counter! {
-    /// A shard's ownership epoch, like a Kafka leader epoch: it rises each time the shard gets an
-    /// owner.
+    /// A shard's ownership epoch, like a Kafka leader epoch: the position of the command that gave
+    /// the shard its owner. So the epochs of different shards can be compared.
     StreamEpoch
 }
 counter! {

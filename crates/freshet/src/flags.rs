@@ -121,6 +121,10 @@ pub struct ServeFlags {
     #[arg(long, env = "FRESHET_RECLAIM_WITHIN", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = period)]
     reclaim_within: Duration,
+    /// How long the change feed, while it is in use, remembers that a stream was deleted
+    #[arg(long, env = "FRESHET_FEED_RETENTION", value_name = "TIME", default_value = "7d")]
+    #[arg(value_parser = period)]
+    feed_retention: Duration,
     /// The time between garbage collection sweeps for objects that nothing refers to
     #[arg(long, env = "FRESHET_SWEEP_EVERY", value_name = "TIME", default_value = "24h")]
     #[arg(value_parser = period)]
@@ -171,6 +175,7 @@ impl ServeFlags {
             checkpoint_every: self.checkpoint_every,
             stream_object_bytes: self.stream_object_size.0.try_into()?,
             reclaim_within: self.reclaim_within,
+            feed_retention: self.feed_retention,
             sweep_every: self.sweep_every,
             idle_after: self.idle_after,
             ..NodeConfig::default()

@@ -12,7 +12,8 @@ use freshet_storage::lsm::{CacheSizes, TableSizes};
 
 use crate::memory;
 use crate::timing::control::{
-    DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_IDLE_AFTER, DEFAULT_RECLAIM_WITHIN, DEFAULT_SWEEP_INTERVAL,
+    DEFAULT_CHECKPOINT_INTERVAL, DEFAULT_FEED_RETENTION, DEFAULT_IDLE_AFTER,
+    DEFAULT_RECLAIM_WITHIN, DEFAULT_SWEEP_INTERVAL,
 };
 
 /// The settings that an operator can change, each with a flag of `freshet serve`.
@@ -45,6 +46,8 @@ pub struct NodeConfig {
     pub stream_object_bytes: usize,
     /// The time within which deleted, trimmed or expired records leave the bucket.
     pub reclaim_within: Duration,
+    /// The time for which the names of deleted streams are kept while a change feed is in use.
+    pub feed_retention: Duration,
     /// The interval between sweeps of the bucket for orphaned objects.
     pub sweep_every: Duration,
     /// The time after which an unused stream is evicted from memory.
@@ -96,6 +99,7 @@ impl Default for NodeConfig {
             checkpoint_every: DEFAULT_CHECKPOINT_INTERVAL,
             stream_object_bytes: 256 << 10,
             reclaim_within: DEFAULT_RECLAIM_WITHIN,
+            feed_retention: DEFAULT_FEED_RETENTION,
             sweep_every: DEFAULT_SWEEP_INTERVAL,
             idle_after: DEFAULT_IDLE_AFTER,
             tuning: Tuning::default(),

@@ -95,6 +95,7 @@ fn entry(stream: u64, record: u64) -> Entry {
     let birth =
         Creation { settings: Settings::default(), cleared: LogicalTime::default(), lineage: None };
     let write = Write {
+        is_json: false,
         cohort: None,
         creation: (record == 0).then(|| birth.into()),
         span: Span { first: Seq(record), timestamp: Timestamp(0), bodies },
@@ -155,6 +156,7 @@ impl Fixture {
             stream_object_bytes: usize::MAX,
             range: HashRange::ALL,
             inputs: inputs.clone(),
+            tombstone_retention: None,
             from_oldest: true,
         };
         self.manifest =

@@ -123,6 +123,7 @@ async fn a_compaction_outlasts_a_store_that_fails_for_half_a_minute() {
         stream_object_bytes: usize::MAX,
         range,
         inputs: vec![Run::new(written.into_iter().map(|written| written.table).collect())],
+        tombstone_retention: None,
         from_oldest: false,
     };
     assert_eq!(compaction.run().await.map(|output| output.tables.len()), Ok(1));

@@ -62,7 +62,7 @@ async def observe(out):
 
 def describe(h):
     print(f"faults: {dict(Counter(fault['name'] for fault in h.fault))}")
-    print(f"{len(h.map[-1]['epochs'])} shards, whose stream epochs add up to {sum(h.map[-1]['epochs'])}")
+    print(f"{len(h.map[-1]['epochs'])} shards, whose latest stream epoch is {max(h.map[-1]['epochs'])}")
     print(f"appends of the steady load: {dict(Counter(append['result'] for append in h.append))}")
     print(f"items of batches that were held up: {dict(Counter(item['got'].get('code', 'done') for item in held_up(h)))}")
     print(f"{len(h.step)} operations in families, by {dict(Counter(step['way'] for step in h.step))}")

@@ -61,6 +61,7 @@ impl Shelf {
             stream_object_bytes: 24,
             range: manifest.range,
             inputs: manifest.runs.clone(),
+            tombstone_retention: None,
             from_oldest: true,
         };
         let compacted =

@@ -70,6 +70,7 @@ impl Contents {
             expires: None,
             forgotten: LogicalTime::default(),
             tailed: TailState::Until(Timestamp(serial)),
+            changes: Default::default(),
         };
         shelf.put(&table.object_key(), bytes).await;
         table

@@ -10,7 +10,7 @@ use super::member::Member;
 use super::quarantine::{Job, JobEvent, WalGap};
 use super::shard::{NewOwner, PlanChange};
 use crate::codec::Versioned;
-use crate::{BatchNo, NameHash, NodeEpoch};
+use crate::{BatchNo, NameHash, NodeEpoch, Timestamp};
 
 /// One change to the cluster map. In each command, a shard is named by a hash in its range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,10 +56,12 @@ pub enum Command {
     Salvaged(NameHash),
     /// The WALs of these finished nodes have been audited, each with the damage found in it.
     Audited(Vec<(NodeEpoch, Option<String>)>),
+    /// A change feed is in use, and its readers may be away until this time.
+    KeepTombstones { until: Timestamp },
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 }
 
 /// The result of recovering a sealed node's WAL.

@@ -13,7 +13,7 @@ use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
 use super::wal_audit::WalAudits;
 use crate::codec::Versioned;
-use crate::{LogPosition, NameHash, NodeEpoch};
+use crate::{LogPosition, NameHash, NodeEpoch, Timestamp};
 
 /// How many finished nodes' WAL ends the map keeps. A relay needs a WAL's end only for a moment, to
 /// resolve its in-doubt writes, so the list need only cover the nodes that fail together.
@@ -32,10 +32,12 @@ pub struct ClusterMap {
     finished: VecDeque<FinishedLog>,
     jobs: JobTable,
     audits: WalAudits,
+    /// Until this time a change feed may be resumed, so compaction keeps recent tombstones.
+    pub keeps_tombstones_until: Timestamp,
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 5;
+    const VERSION: u8 = 6;
 }
 
 /// The damage to a WAL for which a shard is *stopped*: not served, because records may be missing.
@@ -211,7 +213,9 @@ impl ClusterMap {
                 self.release(node, &shards, &new_owners);
             }
             Command::Split { node, shards } => self.shards.split(node, &shards, &self.members),
-            Command::Assign(new_owners) => self.shards.assign(&new_owners, &self.members),
+            Command::Assign(new_owners) => {
+                self.shards.assign(&new_owners, &self.members, self.position)
+            }
             Command::ChangePlans(changes) => {
                 for change in changes {
                     self.shards.change_plan(change, &self.members);
@@ -246,6 +250,9 @@ impl ClusterMap {
                 for (node, damage) in logs {
                     self.audits.record_result(node, damage);
                 }
+            }
+            Command::KeepTombstones { until } => {
+                self.keeps_tombstones_until = self.keeps_tombstones_until.max(until);
             }
         }
     }
@@ -289,7 +296,7 @@ impl ClusterMap {
                 shard.deferred = Some(log.into());
             }
         }
-        self.shards.assign(new_owners, &self.members);
+        self.shards.assign(new_owners, &self.members, self.position);
     }
 
     fn release(&mut self, node: NodeEpoch, ids: &[NameHash], new_owners: &[NewOwner]) {
@@ -300,7 +307,7 @@ impl ClusterMap {
                 shard.inherited = false;
             }
         }
-        self.shards.assign(new_owners, &self.members);
+        self.shards.assign(new_owners, &self.members, self.position);
     }
 
     fn replayed(&mut self, node: NodeEpoch, id: NameHash, gap: Option<WalGap>) {

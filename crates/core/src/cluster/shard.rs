@@ -10,7 +10,7 @@ use crate::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
     pub range: HashRange,
-    /// Rises by one each time the shard is given an owner.
+    /// The position of the command that last gave the shard an owner.
     pub epoch: StreamEpoch,
     pub ownership: Ownership,
     /// The move or split that the owner has been asked to carry out.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::member::{Members, is_live};
 use super::shard::{NewOwner, Ownership, Plan, PlanChange, Shard};
-use crate::{HashRange, NameHash, NodeEpoch, StreamEpoch};
+use crate::{HashRange, LogPosition, NameHash, NodeEpoch, StreamEpoch};
 
 /// A new cluster has 2 to the power of this many shards.
 const FIRST_SPLITS: u32 = 4;
@@ -86,13 +86,13 @@ impl ShardTable {
         Some(&mut self.0[index])
     }
 
-    /// Gives each shard that is free to its new owner, if that node is live.
-    pub fn assign(&mut self, new_owners: &[NewOwner], members: &Members) {
+    /// Gives each shard that is free to its new owner, if that node is live, by the command at `position`.
+    pub fn assign(&mut self, new_owners: &[NewOwner], members: &Members, position: LogPosition) {
         for new_owner in new_owners {
             let shard = self.containing_mut(new_owner.shard);
             if is_live(members, new_owner.node) && shard.ownership == Ownership::Free {
                 shard.ownership = Ownership::Owned(new_owner.node);
-                shard.epoch = shard.epoch + 1;
+                shard.epoch = StreamEpoch(position.0);
             }
         }
     }

@@ -41,6 +41,7 @@ pub enum Change {
     /// fork reference is dropped.
     SoftDelete {
         cleared: LogicalTime,
+        at: Timestamp,
     },
     /// Adds a fork's reference to this stream's records.
     AddRef {
@@ -69,6 +70,8 @@ pub struct Write {
     pub overflow: bool,
     pub writer_seq: Option<Bytes>,
     pub close: bool,
+    /// Whether the stream holds JSON, so that the change feed can show records without the stream's head.
+    pub is_json: bool,
     /// The stream's retention, if these records begin a new one of its [cohorts](super::Cohorts).
     pub cohort: Option<Retention>,
     /// The ID of the call that asked for this write. If the owner fails before it answers, the
@@ -88,7 +91,7 @@ pub struct Creation {
 
 impl Write {
     /// A write that adds these records and does nothing else.
-    pub fn of(span: Span, call: StreamId) -> Self {
+    pub fn of(span: Span, settings: &Settings, call: StreamId) -> Self {
         Self {
             creation: None,
             span,
@@ -96,6 +99,7 @@ impl Write {
             overflow: false,
             writer_seq: None,
             close: false,
+            is_json: settings.content_type.is_json(),
             cohort: None,
             call,
         }
@@ -107,6 +111,15 @@ impl Change {
     pub fn records(&self) -> Option<&Span> {
         match self {
             Self::Write(write) if !write.span.bodies.is_empty() => Some(&write.span),
+            _ => None,
+        }
+    }
+
+    /// The change's time, if it is one that the change feed reports: a write or a deletion.
+    pub fn reported_at(&self) -> Option<Timestamp> {
+        match self {
+            Self::Write(write) => Some(write.span.timestamp),
+            Self::Delete { at, .. } | Self::SoftDelete { at, .. } => Some(*at),
             _ => None,
         }
     }

@@ -91,7 +91,7 @@ fn create_fork(
     context: &Context,
 ) -> Decision {
     let (inherited, epoch) = (lineage.fork_ref.records.clone(), context.after.epoch);
-    let span = Span { first: inherited.end, timestamp: context.now.max(at), bodies };
+    let span = Span { first: inherited.end, timestamp: context.timestamp(head).max(at), bodies };
     let (first, next) = (inherited.start, span.end());
     let info = Info { id, settings: settings.clone(), first, next, closed, epoch };
     if head.is(id) {
@@ -107,7 +107,8 @@ fn create_fork(
         // Inherited records join the first cohort, so their age in the fork counts from now.
         let cohort = settings.retention;
         let creation = Some(Box::new(Creation { settings, cleared, lineage }));
-        let write = Write { creation, close: closed, cohort, ..Write::of(span, id) };
+        let write =
+            Write { creation, close: closed, cohort, ..Write::of(span, &info.settings, id) };
         Decision::Log(id, Change::Write(write), Answer::Created(info))
     }
 }
@@ -125,7 +126,7 @@ fn resolve(head: &StreamHead, id: StreamId, since: LogicalTime, context: &Contex
         // it.
         answer_with(ForkReply::Aborted)
     } else {
-        let tombstone = Change::Delete { cleared: context.after, at: context.now };
+        let tombstone = Change::Delete { cleared: context.after, at: context.timestamp(head) };
         Decision::Log(id, tombstone, ForkReply::Aborted.into())
     }
 }
@@ -136,7 +137,7 @@ fn drop_ref(head: &StreamHead, id: StreamId, context: &Context) -> Decision {
         return answer_with(ForkReply::RefDropped);
     }
     let change = if head.is_soft_deleted() && head.fork_refs().nth(1).is_none() {
-        Change::Delete { cleared: context.after, at: context.now }
+        Change::Delete { cleared: context.after, at: context.timestamp(head) }
     } else {
         Change::DropRef { fork: id }
     };

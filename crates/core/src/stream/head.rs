@@ -28,6 +28,11 @@ pub struct StreamHead {
     pub closed: bool,
     /// The time of the latest use. It never decreases, and so neither do records' timestamps.
     pub touched: Timestamp,
+    /// The time of the latest write, trim or deletion, or 0 if the delta has none. It never decreases
+    /// either, even from one stream of this name to the next.
+    pub changed: Timestamp,
+    /// Whether the delta has a write to a JSON stream. Only the delta with the creation has the settings.
+    pub is_json: bool,
     /// The last writer's sequence (`Stream-Seq`) that was accepted.
     pub writer_seq: Option<Bytes>,
     /// The stream's first few producers.
@@ -65,6 +70,7 @@ impl StreamHead {
             *self = Self::default();
         }
         self.id = entry.stream;
+        self.changed = self.changed.max(entry.change.reported_at().unwrap_or_default());
         let used_at = match &entry.change {
             Change::Write(write) => {
                 if let Some(creation) = &write.creation {
@@ -77,6 +83,7 @@ impl StreamHead {
                 }
                 self.next = write.span.end();
                 self.closed |= write.close;
+                self.is_json |= write.is_json;
                 if write.writer_seq.is_some() {
                     self.writer_seq.clone_from(&write.writer_seq);
                 }
@@ -93,6 +100,7 @@ impl StreamHead {
             }
             &Change::Trim { before, at } => {
                 self.first = self.first.max(before);
+                self.changed = self.changed.max(at);
                 self.cohorts.trim(self.first);
                 at
             }
@@ -106,7 +114,7 @@ impl StreamHead {
                 at
             }
             // The remaining changes are not uses of the stream, so they leave `touched` alone.
-            &Change::SoftDelete { cleared } => {
+            &Change::SoftDelete { cleared, .. } => {
                 self.fork_links.get_or_insert_default().soft_deleted = Some(cleared);
                 return;
             }
@@ -134,6 +142,8 @@ impl StreamHead {
         self.next = self.next.max(newer.next);
         self.closed |= newer.closed;
         self.touched = self.touched.max(newer.touched);
+        self.changed = self.changed.max(newer.changed);
+        self.is_json |= newer.is_json;
         if newer.tailed != TailState::No {
             self.tailed = newer.tailed;
         }

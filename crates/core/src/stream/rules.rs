@@ -14,6 +14,8 @@ use crate::{LogicalTime, Seq, Span, StreamId, Timestamp};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Context<'a> {
     pub now: Timestamp,
+    /// The earliest time that a change may be given, which the owner may have promised to a change feed.
+    pub floor: Timestamp,
     /// The first logical time after any change that is decided now.
     pub after: LogicalTime,
     /// A logical time after every deletion whose tombstone compaction has dropped from the shard.
@@ -28,6 +30,13 @@ pub struct Context<'a> {
     /// The row of the append's producer, if it has one. The caller must have looked for it wherever
     /// [`StreamHead::may_have_row_for`] says so.
     pub producer_row: Option<&'a ProducerState>,
+}
+
+impl Context<'_> {
+    /// The time of a change that is decided now, under the name whose state is `head`.
+    pub(super) fn timestamp(&self, head: &StreamHead) -> Timestamp {
+        self.now.max(self.floor).max(head.touched).max(head.changed)
+    }
 }
 
 /// What the owner is to do with an op.
@@ -78,7 +87,7 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
         (_, None) => refuse(Refusal::NotFound),
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
         (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
-        (Op::Trim { before }, Some(info)) => trim(info, before, context.now),
+        (Op::Trim { before }, Some(info)) => trim(info, before, context.timestamp(head)),
         (Op::Delete, Some(info)) => {
             Decision::Log(info.id, deletion(head, context), Answer::Deleted)
         }
@@ -87,9 +96,10 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
 
 /// The change that deletes the stream: a soft deletion while forks refer to it.
 pub(super) fn deletion(head: &StreamHead, context: &Context) -> Change {
-    let (cleared, at) = (context.after, context.now);
+    let cleared = context.after;
+    let at = context.timestamp(head);
     if head.has_fork_refs() {
-        Change::SoftDelete { cleared }
+        Change::SoftDelete { cleared, at }
     } else {
         Change::Delete { cleared, at }
     }
@@ -114,14 +124,14 @@ pub(super) fn cleared(head: &StreamHead, context: &Context) -> LogicalTime {
 
 fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     let Create { settings, bodies, closed } = create;
-    let span = Span { first: Seq(0), timestamp: context.now, bodies };
+    let span = Span { first: Seq(0), timestamp: context.timestamp(head), bodies };
     let cohort = settings.retention;
     let creation =
         Creation { settings: settings.clone(), cleared: cleared(head, context), lineage: None };
     let (id, epoch) = (context.call, context.after.epoch);
-    let info = Info { id, settings, first: Seq(0), next: span.end(), closed, epoch };
     let creation = Some(Box::new(creation));
-    let write = Write { creation, close: closed, cohort, ..Write::of(span, id) };
+    let write = Write { creation, close: closed, cohort, ..Write::of(span, &settings, id) };
+    let info = Info { id, settings, first: Seq(0), next: write.span.end(), closed, epoch };
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 
@@ -129,7 +139,7 @@ fn create_by_append(head: &StreamHead, append: Append, context: &Context) -> Dec
     let Some(expiry) = append.or_create else { return refuse(Refusal::NotFound) };
     let (content_type, retention) = (append.content_type.clone(), append.retention);
     let settings = Settings { content_type, expiry, retention };
-    let created = StreamHead { id: context.call, ..StreamHead::default() };
+    let created = StreamHead { id: context.call, changed: head.changed, ..StreamHead::default() };
     let mut decision = self::append(&created, &settings, append, context);
     if let Decision::Log(_, Change::Write(write), _) = &mut decision {
         write.creation =
@@ -179,7 +189,7 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
         return refuse(Refusal::NotNext { next });
     }
     let Append { bodies, stamp, writer_seq, close, .. } = append;
-    let span = Span { first: next, timestamp: context.now.max(head.touched), bodies };
+    let span = Span { first: next, timestamp: context.timestamp(head), bodies };
     let ack = Ack {
         records: Some(next..span.end()),
         duplicate: false,
@@ -193,8 +203,14 @@ fn append(head: &StreamHead, settings: &Settings, append: Append, context: &Cont
     let cohort = settings.retention.filter(|&it| !span.bodies.is_empty() && !joins(it));
     let head_is_full = head.overflowed || head.producers.count() >= context.inline_producers;
     let overflow = stamp.is_some() && inline.is_none() && head_is_full;
-    let write =
-        Write { stamp, overflow, writer_seq, close, cohort, ..Write::of(span, context.call) };
+    let write = Write {
+        stamp,
+        overflow,
+        writer_seq,
+        close,
+        cohort,
+        ..Write::of(span, settings, context.call)
+    };
     Decision::Log(head.id, Change::Write(write), Answer::Appended(ack))
 }
 

@@ -4,7 +4,7 @@ use freshet_core::cluster::{
     ClusterMap, Command, Job, JobEvent, NewOwner, Ownership, Plan, RecoveryOutcome, Shard,
 };
 use freshet_core::codec::Versioned;
-use freshet_core::{BatchNo, NameHash, NodeEpoch};
+use freshet_core::{BatchNo, NameHash, NodeEpoch, StreamEpoch};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -70,7 +70,9 @@ fn assert_lawful(before: &ClusterMap, command: &Command, was: &Shard, is: &Shard
     if (&is.ownership, is.epoch) == (&was.ownership, was.epoch) {
         return;
     }
-    assert_eq!(is.epoch, was.epoch + u64::from(is.owner().is_some()));
+    let next_epoch = StreamEpoch(before.position.0 + 1);
+    assert!(next_epoch > was.epoch);
+    assert_eq!(is.epoch, if is.owner().is_some() { next_epoch } else { was.epoch });
     assert!(is.owner().is_none_or(|new_owner| before.is_live(new_owner)));
     match (&was.ownership, command) {
         (Ownership::Free, _) => {}

@@ -102,6 +102,7 @@ impl Owner {
     fn context(&self, first_sent: Option<LogicalTime>) -> Context<'static> {
         let moment = self.moment();
         Context {
+            floor: Timestamp(0),
             now: Timestamp(self.now_ms),
             after: LogicalTime { batch: moment.batch + 1, ..moment },
             forgotten: self.forgotten,

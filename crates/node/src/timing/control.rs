@@ -204,6 +204,8 @@ const _: () = assert!(DRAIN_SPREAD.as_millis() < DRAIN_TIMEOUT.as_millis());
 pub const DEFAULT_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 /// The default time within which the space of deleted records is reclaimed. A day spares compactions.
 pub const DEFAULT_RECLAIM_WITHIN: Duration = Duration::from_secs(24 * 3600);
+/// The default time for which the change feed remembers a deletion. It outlasts a long weekend.
+pub const DEFAULT_FEED_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The default interval between sweeps. Orphans are rare, and a sweep lists the whole bucket.
 pub const DEFAULT_SWEEP_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The default time after which an unused stream is evicted from memory.

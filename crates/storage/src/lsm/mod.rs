@@ -26,6 +26,7 @@ pub use reader::{CacheSizes, ListQuery, ListScan, RecordReader, RunReader};
 pub(crate) use scan::{LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;
 pub use table::{
-    BlockRef, Extent, Index, Part, Row, RowKey, StreamRef, Table, TableSizes, WrittenTable,
+    BlockRef, ChangeTimes, EpochStarts, Extent, Index, Part, Row, RowKey, StreamRef, Table,
+    TableSizes, WrittenTable,
 };
 pub(crate) use table::{Piece, RecordBlocks, TableWriter, decode_spans};

@@ -11,7 +11,7 @@ use crate::compression::{compress, decompress};
 use crate::{Unreadable, frame};
 
 const MAGIC: [u8; 3] = *b"FWL";
-const VERSION: u8 = b'5';
+const VERSION: u8 = b'6';
 /// The preamble holds those and the object's length. Its size is fixed and its checksum is its own,
 /// so that no flipped bit can make a whole object pass for a torn one.
 pub(super) const PREAMBLE_BYTES: usize = frame::HEADER_BYTES + 12;

@@ -159,6 +159,8 @@ impl CompactionJob<'_> {
             sizes: context.config.sizes(),
             stream_object_bytes: context.config.stream_object_bytes,
             range: self.shard.range(),
+            tombstone_retention: (context.host.wall() < context.map().keeps_tombstones_until)
+                .then_some(context.config.feed_retention),
             from_oldest: runs.start == 0,
             inputs: self.shard.manifest.runs[runs].to_vec(),
         }

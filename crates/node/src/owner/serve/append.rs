@@ -64,6 +64,7 @@ impl Sequencer {
         }
         let context = Context {
             now,
+            floor: batch.floor(now),
             after: LogicalTime { epoch, batch: batch.number() + 1 },
             forgotten: shard.manifest.forgotten(),
             call: id,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshet_admission::{MemoryPool, Tenant};
 use freshet_core::stream::{Entry, Outcome};
-use freshet_core::{BatchNo, NodeEpoch};
+use freshet_core::{BatchNo, NodeEpoch, Timestamp};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::timing::slow_transfer;
@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 
 use super::backlog::{CheckpointBacklog, CheckpointInput, NumberedEntries};
 use super::batch::{TenantCharge, WalBatch};
+use super::clock::WalClock;
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::peer::cut_schedule::CutSchedule;
@@ -81,6 +82,7 @@ struct UnsentBatches {
     /// Oldest first.
     full: VecDeque<WalBatch>,
     open: WalBatch,
+    clock: WalClock,
 }
 
 impl UnsentBatches {
@@ -89,7 +91,8 @@ impl UnsentBatches {
     }
 
     /// Takes the open batch, and opens the next.
-    fn take_open(&mut self) -> WalBatch {
+    fn take_open(&mut self, now: Timestamp) -> WalBatch {
+        self.clock.open_next(now);
         let next = self.open.successor();
         std::mem::replace(&mut self.open, next)
     }
@@ -121,7 +124,7 @@ impl WalBuffer {
     pub fn open_batch(&self) -> OpenBatch<'_> {
         let mut unsent = self.unsent.lock();
         if unsent.open.entry_bytes >= FULL_BATCH_BYTES {
-            let full = unsent.take_open();
+            let full = unsent.take_open(self.host.wall());
             unsent.full.push_back(full);
             self.batch_begun.notify_one();
         }
@@ -201,7 +204,7 @@ impl WalBuffer {
     /// Takes the oldest full batch, or else the open one.
     pub(super) fn cut(&self) -> WalBatch {
         let mut unsent = self.unsent.lock();
-        let batch = unsent.full.pop_front().unwrap_or_else(|| unsent.take_open());
+        let batch = unsent.full.pop_front().unwrap_or_else(|| unsent.take_open(self.host.wall()));
         self.uncheckpointed_bytes.fetch_add(batch.entry_bytes, Ordering::Relaxed);
         batch
     }
@@ -236,6 +239,12 @@ impl WalBuffer {
         until(&self.backlog, |it| (it.end >= end).then(|| it.uncheckpointed.clone())).await
     }
 
+    /// A time that no change precedes in `batch` or any later one. `None` once a checkpoint holds it.
+    pub fn floor(&self, batch: BatchNo) -> Option<Timestamp> {
+        let now = self.host.wall();
+        self.unsent.lock().clock.floor(batch, now)
+    }
+
     /// When the oldest batch that waits for a checkpoint became durable, and the bytes of them all.
     pub fn backlog(&self) -> Option<(Instant, usize)> {
         self.backlog.borrow().waiting()
@@ -255,6 +264,7 @@ impl WalBuffer {
 
     /// Frees the batches of a checkpoint that has been installed.
     pub fn free_checkpointed(&self, input: CheckpointInput) {
+        self.unsent.lock().clock.forget_before(input.end);
         self.backlog.send_modify(|it| drop(it.uncheckpointed.drain(..input.batches.len())));
         self.uncheckpointed_bytes.fetch_sub(input.bytes, Ordering::Relaxed);
     }
@@ -269,6 +279,11 @@ pub(crate) struct OpenBatch<'a> {
 impl OpenBatch<'_> {
     pub fn number(&self) -> BatchNo {
         self.unsent.open.number
+    }
+
+    /// The earliest time for a change in this batch.
+    pub fn floor(&mut self, now: Timestamp) -> Timestamp {
+        self.unsent.clock.open_floor(now)
     }
 
     pub fn entry_bytes(&self) -> usize {
@@ -320,6 +335,7 @@ impl OpenBatch<'_> {
 
     pub fn add_entry(&mut self, key: StreamKey, entry: Entry) {
         self.wake_writer_if_empty();
+        self.unsent.clock.note_entry();
         let bytes = entry.bytes();
         self.unsent.open.entry_bytes += bytes;
         self.unsent.open.largest_entry_bytes = self.unsent.open.largest_entry_bytes.max(bytes);

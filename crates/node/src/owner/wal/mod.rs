@@ -8,6 +8,7 @@ mod backlog;
 mod batch;
 mod buffer;
 mod carry_budget;
+mod clock;
 mod lag_limit;
 mod writer;
 

@@ -8,7 +8,8 @@ use freshet_host::{Task, ThreadPool};
 use futures::future::join_all;
 
 use crate::lsm::{
-    Extent, Index, RecordBlocks, StreamObjectWriter, StreamRef, Table, TableSizes, TableWriter,
+    EpochStarts, Extent, Index, RecordBlocks, StreamObjectWriter, StreamRef, Table, TableSizes,
+    TableWriter,
 };
 use crate::{ObjectIdLease, RetryingStore};
 
@@ -25,6 +26,7 @@ pub(super) struct CheckpointTable {
     writer: TableWriter,
     /// Whether any entry deletes or trims records.
     obsoletes: bool,
+    epoch_starts: EpochStarts,
     large_streams: Vec<LargeStreamRow>,
 }
 
@@ -52,6 +54,7 @@ impl CheckpointTable {
             now: bucket.host().wall(),
             writer: TableWriter::new(sizes),
             obsoletes: false,
+            epoch_starts: EpochStarts::default(),
             large_streams: Vec::new(),
         }
     }
@@ -69,6 +72,9 @@ impl CheckpointTable {
         large_stream_bytes: Option<usize>,
     ) {
         self.obsoletes = entries.iter().any(|(_, entry)| entry.change.obsoletes());
+        if let Some(start) = entries.iter().filter_map(|(_, it)| it.change.reported_at()).min() {
+            self.epoch_starts.note(self.rank.epoch, start);
+        }
         // Gathering by hash first means that names, which are far away in memory, are compared
         // once for each stream and not for each entry.
         entries.sort_by_key(|(hash, _)| *hash);
@@ -139,7 +145,8 @@ impl CheckpointTable {
         for LargeStreamRow { row, uploads } in self.large_streams {
             self.writer.place(row, join_all(uploads).await.concat());
         }
-        let (bytes, table, index) = self.writer.finish(self.range, self.rank, self.now);
+        let (bytes, mut table, index) = self.writer.finish(self.range, self.rank, self.now);
+        table.changes.epoch_starts = self.epoch_starts;
         (bytes, Table { obsoletes: self.obsoletes.then_some(self.now), ..table }, index)
     }
 }

@@ -8,6 +8,7 @@ mod spill;
 mod tiers;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_core::stream::fork::ForkRefCheck;
 use freshet_core::{HashRange, HashSeed, StreamName};
@@ -28,6 +29,8 @@ pub struct Compaction {
     pub inputs: Vec<Run>,
     /// The first input is the shard's oldest run, so the compaction sees every stream whole.
     pub from_oldest: bool,
+    /// How long a tombstone is kept for the change feed, although it hides nothing any more.
+    pub tombstone_retention: Option<Duration>,
 }
 
 #[derive(Default)]

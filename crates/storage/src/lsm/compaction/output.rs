@@ -26,6 +26,8 @@ pub(super) struct Output<'a> {
     /// Oldest first.
     spills: VecDeque<Spilling>,
     forgotten: LogicalTime,
+    /// The time of the latest deletion whose tombstone has been dropped.
+    forgotten_at: Timestamp,
     output: CompactionOutput,
 }
 
@@ -44,6 +46,7 @@ impl<'a> Output<'a> {
             writer: TableWriter::new(compaction.sizes),
             spills: VecDeque::new(),
             forgotten: compaction.inputs[0].tables()[0].forgotten,
+            forgotten_at: compaction.inputs[0].tables()[0].changes.forgotten,
             output: CompactionOutput::default(),
         }
     }
@@ -67,8 +70,14 @@ impl<'a> Output<'a> {
         if self.compaction.from_oldest {
             // No older run is left for a tombstone to hide.
             if let Origin::Deleted { cleared } = stream.head.origin {
-                self.forgotten = self.forgotten.max(cleared);
-                return Ok(());
+                let deleted_at = stream.head.changed;
+                let kept_until = self.compaction.tombstone_retention.map(|it| deleted_at + it);
+                let Some(kept_until) = kept_until.filter(|&until| until > self.now) else {
+                    self.forgotten = self.forgotten.max(cleared);
+                    self.forgotten_at = self.forgotten_at.max(deleted_at);
+                    return Ok(());
+                };
+                self.writer.note_expiry(kept_until);
             }
             self.note_what_is_due(&stream);
         }
@@ -227,6 +236,11 @@ impl<'a> Output<'a> {
         for table in &mut self.output.tables {
             table.obsoletes = obsoletes.filter(|_| !self.compaction.from_oldest);
             table.forgotten = self.forgotten;
+            table.changes.forgotten = self.forgotten_at;
+        }
+        for input in &self.compaction.inputs {
+            let epoch_starts = &input.tables()[0].changes.epoch_starts;
+            self.output.tables[0].changes.epoch_starts.extend(epoch_starts);
         }
         Ok(())
     }

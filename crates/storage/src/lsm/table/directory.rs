@@ -7,8 +7,8 @@ use freshet_core::stream::{ProducerState, StreamHead};
 use freshet_core::{NodeEpoch, ObjectId, Seq, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::BlockRef;
 use super::key::separator;
+use super::{BlockRef, Index};
 
 /// Consecutive records of one stream, within one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +97,8 @@ pub(super) struct DirectoryBlocks<'a> {
     table: &'a mut Vec<u8>,
     /// The index's entry for each block. That of the open block has no place yet.
     blocks: Vec<(Box<str>, BlockRef)>,
+    /// The time of the latest change in each block.
+    changed: Vec<Timestamp>,
     open: Vec<u8>,
     /// The last key of the last block that was closed.
     previous_key: String,
@@ -105,13 +107,14 @@ pub(super) struct DirectoryBlocks<'a> {
 
 impl<'a> DirectoryBlocks<'a> {
     pub fn new(block_bytes: usize, table: &'a mut Vec<u8>) -> Self {
-        let (blocks, open, previous_key, scratch) = Default::default();
-        Self { block_bytes, table, blocks, open, previous_key, scratch }
+        let (blocks, changed, open, previous_key, scratch) = Default::default();
+        Self { block_bytes, table, blocks, changed, open, previous_key, scratch }
     }
 
     pub fn add(&mut self, key: &str, stream: StreamId, state: &[u8], extents: &[Extent]) {
         if self.open.is_empty() {
             self.blocks.push((separator(&self.previous_key, key).into(), BlockRef::default()));
+            self.changed.push(Timestamp::default());
         }
         self.scratch.clear();
         codec::encode(extents, &mut self.scratch);
@@ -122,12 +125,18 @@ impl<'a> DirectoryBlocks<'a> {
         }
     }
 
-    /// The entries for the table's index.
-    pub fn finish(mut self) -> Vec<(Box<str>, BlockRef)> {
+    /// Notes when the stream of the last row changed.
+    pub fn note_change(&mut self, at: Timestamp) {
+        let latest = self.changed.last_mut().expect("a row has been added");
+        *latest = at.max(*latest);
+    }
+
+    /// The table's index, with a filter of these hashes.
+    pub fn finish(mut self, hashes: Vec<u64>) -> Index {
         if !self.open.is_empty() {
             self.close_block();
         }
-        self.blocks
+        Index::new(hashes, self.blocks, self.changed)
     }
 
     fn close_block(&mut self) {

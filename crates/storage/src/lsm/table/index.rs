@@ -1,7 +1,7 @@
 //! A table's index: all of it that stays in memory, at under three bytes for each stream.
 
-use freshet_core::NameHash;
 use freshet_core::codec::{self, DecodeError};
+use freshet_core::{NameHash, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::BlockRef;
@@ -11,6 +11,8 @@ pub struct Index {
     pub(crate) filter: Filter,
     /// Each directory block, with its first key or a separator that stands for it.
     pub(crate) blocks: Vec<(Box<str>, BlockRef)>,
+    /// The time of the latest change in each block: a zone map, by which the change feed skips blocks.
+    pub(crate) changed: Vec<Timestamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -18,11 +20,16 @@ struct StoredIndex<'a> {
     filter: StoredFilter,
     #[serde(borrow)]
     blocks: Vec<(&'a str, BlockRef)>,
+    changed: Vec<Timestamp>,
 }
 
 impl Index {
-    pub(super) fn new(hashes: Vec<u64>, blocks: Vec<(Box<str>, BlockRef)>) -> Self {
-        Self { filter: Filter::new(hashes), blocks }
+    pub(super) fn new(
+        hashes: Vec<u64>,
+        blocks: Vec<(Box<str>, BlockRef)>,
+        changed: Vec<Timestamp>,
+    ) -> Self {
+        Self { filter: Filter::new(hashes), blocks, changed }
     }
 
     /// The only directory block that can have a row with this key, whose hash in the filter is
@@ -39,6 +46,7 @@ impl Index {
         let stored = StoredIndex {
             filter: self.filter.to_stored(),
             blocks: self.blocks.iter().map(|(first, block)| (&**first, *block)).collect(),
+            changed: self.changed.clone(),
         };
         let mut bytes = Vec::new();
         codec::encode(&stored, &mut bytes);
@@ -46,8 +54,11 @@ impl Index {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let StoredIndex { filter, blocks } = codec::decode(bytes)?;
+        let StoredIndex { filter, blocks, changed } = codec::decode(bytes)?;
+        if changed.len() != blocks.len() {
+            return Err(DecodeError::Malformed);
+        }
         let blocks = blocks.into_iter().map(|(first, block)| (first.into(), block)).collect();
-        Ok(Self { filter: Filter::from_stored(filter)?, blocks })
+        Ok(Self { filter: Filter::from_stored(filter)?, blocks, changed })
     }
 }

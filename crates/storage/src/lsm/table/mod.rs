@@ -3,6 +3,7 @@
 //! reading it.
 
 mod block;
+mod change_times;
 mod directory;
 mod filter;
 mod index;
@@ -19,6 +20,7 @@ use freshet_meta::{TableKey, TableRow};
 use serde::{Deserialize, Serialize};
 
 pub use self::block::BlockRef;
+pub use self::change_times::{ChangeTimes, EpochStarts};
 pub use self::directory::{Extent, Row};
 pub use self::index::Index;
 pub use self::key::{Part, RowKey, StreamRef};
@@ -47,7 +49,8 @@ pub struct Table {
     pub in_checkpoint: bool,
     /// Since when its run has deleted or trimmed records that may still be stored.
     pub obsoletes: Option<Timestamp>,
-    /// No stream that was created in it expires before this, and no cohort that began in it.
+    /// No stream that was created in it expires before this, and no cohort that began in it, and
+    /// no tombstone that was kept for the change feed.
     /// A fork reference that keeps records counts as due already, since only a check of the fork
     /// can tell.
     pub expires: Option<Timestamp>,
@@ -56,10 +59,11 @@ pub struct Table {
     /// What its rows mean by [`TailState::Now`], if any says so. Once the shard has left the owner that
     /// had those readers, it is the time until which they are waited for.
     pub tailed: TailState,
+    pub changes: ChangeTimes,
 }
 
 impl Versioned for Table {
-    const VERSION: u8 = 4;
+    const VERSION: u8 = 5;
 }
 
 impl Table {

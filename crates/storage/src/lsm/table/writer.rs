@@ -10,7 +10,7 @@ use freshet_core::{HashRange, LogicalTime, NameHash, ObjectId, StreamId, Timesta
 use serde::Serialize;
 
 use super::directory::DirectoryBlocks;
-use super::{BlockRef, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table};
+use super::{BlockRef, ChangeTimes, Extent, Index, Part, RecordBlocks, RowKey, StreamRef, Table};
 
 /// The sizes that blocks and objects are filled to.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +86,8 @@ struct OpenRow {
     state: Range<usize>,
     /// Only a head row has any. They are cut into pages when the table is finished.
     extents: Range<usize>,
+    /// 0 in all but a head row.
+    changed: Timestamp,
 }
 
 impl TableWriter {
@@ -109,6 +111,7 @@ impl TableWriter {
         let inline = paged.as_ref().map_or(head, |(bare, _)| bare);
         let row = self.add_row(RowKey { name, part: Part::Head }, head.id, inline);
         self.rows[row].extents = self.records.end_stream();
+        self.rows[row].changed = head.changed;
         self.hashes.push(hash.0);
         for (page, number) in paged.iter().flat_map(|(_, pages)| pages).zip(0..) {
             self.add_row(RowKey { name, part: Part::Forks(number) }, head.id, page);
@@ -120,6 +123,11 @@ impl TableWriter {
             self.tailed = TailState::Now;
         }
         row
+    }
+
+    /// Notes that something in the table is due to be dropped at this time.
+    pub fn note_expiry(&mut self, at: Timestamp) {
+        self.expires = self.expires.into_iter().chain([at]).min();
     }
 
     /// Adds a producer of the stream that was ended last, in this table or the one before. Add them
@@ -139,6 +147,7 @@ impl TableWriter {
             key: key_start..self.keys.len(),
             state: state_start..self.states.len(),
             extents: 0..0,
+            changed: Timestamp::default(),
         });
         self.rows.len() - 1
     }
@@ -165,6 +174,7 @@ impl TableWriter {
             let mut pages = extents[row.extents.clone()].chunks(self.sizes.extents_per_row());
             let mut previous = pages.next().unwrap_or_default();
             packer.add(key, row.stream, state, previous);
+            packer.note_change(row.changed);
             for page in pages {
                 let Extent { records, latest, .. } = &previous[previous.len() - 1];
                 let part = Part::Extents { after: records.end, latest: *latest };
@@ -172,9 +182,10 @@ impl TableWriter {
                 previous = page;
             }
         }
-        let blocks = packer.finish();
-        let first_name = blocks.first().map(|(first, _)| Box::clone(first)).unwrap_or_default();
-        let index = Index::new(self.hashes, blocks);
+        let index = packer.finish(self.hashes);
+        let first_name =
+            index.blocks.first().map(|(first, _)| Box::clone(first)).unwrap_or_default();
+        let latest = index.changed.iter().copied().max().unwrap_or_default();
         let table = Table {
             object: ObjectId::default(),
             offset: 0,
@@ -189,6 +200,7 @@ impl TableWriter {
             expires: self.expires,
             forgotten: LogicalTime::default(),
             tailed: self.tailed,
+            changes: ChangeTimes { latest, ..ChangeTimes::default() },
         };
         (bytes, table, index)
     }
