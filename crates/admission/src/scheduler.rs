@@ -26,6 +26,8 @@ pub mod cost {
     pub const BATCH_ITEM: u32 = 10;
     /// One page of a listing of streams.
     pub const LISTING: u32 = 1000;
+    /// An owner's look at its new WAL batches, for one change feed.
+    pub const FEED_POLL: u32 = 50;
     /// Parsing a request's headers, which is most of what a refusal costs.
     pub const PARSE_HEADERS: u32 = 12;
     /// Verifying the signature of a token that is not in the cache.

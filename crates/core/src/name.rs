@@ -146,6 +146,24 @@ impl HashRange {
         (Self { last: last.min(self.last), ..self }, rest)
     }
 
+    /// The part with this index, of `parts` equal parts of all hashes.
+    pub fn nth_of(index: usize, parts: usize) -> Self {
+        let start = |index: usize| ((index as u128) << 64) / parts as u128;
+        Self { start: NameHash(start(index) as u64), last: NameHash((start(index + 1) - 1) as u64) }
+    }
+
+    /// The hashes that are in both ranges, if there are any.
+    pub fn overlap(self, other: Self) -> Option<Self> {
+        let both = Self { start: self.start.max(other.start), last: self.last.min(other.last) };
+        (both.start <= both.last).then_some(both)
+    }
+
+    /// The hashes before the range and those after it, if there are any.
+    pub fn complement(self) -> [Option<Self>; 2] {
+        let before = self.start.0.checked_sub(1).map(|last| Self::ALL.cut_after(NameHash(last)).0);
+        [before, Self::ALL.cut_after(self.last).1]
+    }
+
     /// The two halves, unless this is a single hash.
     pub fn halves(self) -> Option<[Self; 2]> {
         (self.start < self.last).then(|| {

@@ -5,6 +5,16 @@
 
 use std::time::Duration;
 
+// The change feed.
+
+/// A feed's position has one time for ranges whose times are this close. It allows for the half second
+/// between an idle owner's promises, and for clocks that differ a little.
+pub const FEED_JOIN_WITHIN: Duration = Duration::from_secs(2);
+/// The default lease of a feed's worker, in seconds. It outlasts a failover, during which no commit gets through.
+pub const DEFAULT_WORKER_LEASE_S: u32 = 15;
+/// The longest lease of a feed's worker, in seconds, which is how long a dead one can hold its streams.
+pub const MAX_WORKER_LEASE_S: u32 = 3600;
+
 // Heartbeats.
 
 /// The interval between a node's heartbeats in a cluster of up to 200 nodes.

@@ -43,6 +43,6 @@ pub use fatal::{Fatal, Mismatch};
 pub use node::{Environment, Gauges, Node};
 pub use peer::wire;
 pub use rebuild::{RebuildConsent, RebuildError, rebuild};
-pub use relay::{OrderedCalls, Tail};
+pub use relay::{Feed, FeedPage, OrderedCalls, Tail};
 pub use streams::Streams;
 pub use verify::{Verification, verify};

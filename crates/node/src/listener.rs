@@ -112,6 +112,7 @@ async fn serve_requests(
             match request {
                 PeerRequest::Call(call) => owner.server.submit(call, &caller),
                 PeerRequest::List(request) => owner.lister.submit(request, &caller),
+                PeerRequest::Feed(poll) => owner.feeds.submit(poll, &caller),
                 PeerRequest::Ping => caller.send(PeerResponse::Pong),
                 PeerRequest::Map(after) => owner.context.map_watcher.peek(|map| {
                     if map.position > after {

@@ -1,13 +1,14 @@
 //! The streams of the cluster, as one tenant uses them through this node.
 
 use freshet_core::StreamName;
+use freshet_core::feed::{Assignment, CommitRequest, FeedError, FeedQuery, FeedStart};
 use freshet_core::listing::{ListPage, NameRange};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
 
 use crate::admission::Requester;
 use crate::peer::wire::CallKind;
-use crate::relay::{OrderedCalls, Relay, Tail};
+use crate::relay::{self, Feed, OrderedCalls, Relay, Tail};
 
 /// Makes calls that count against one tenant, here and at the streams' owners.
 #[derive(Clone, Copy)]
@@ -42,6 +43,16 @@ impl Streams<'_> {
     /// Follows a stream's records, starting at `from`.
     pub fn tail(self, name: StreamName, from: Start) -> Tail {
         Tail::new(self.relay.subscriptions.clone(), self.requester, name, from)
+    }
+
+    /// Follows every stream under a prefix, starting at `from`.
+    pub async fn feed(self, query: FeedQuery, from: FeedStart) -> Result<Feed, FeedError> {
+        Feed::open(self.relay.feeds.clone(), self.requester, query, from).await
+    }
+
+    /// Carries out the commit of a worker in a group that shares a feed. It may be repeated.
+    pub async fn commit_feed(self, request: &CommitRequest) -> Result<Assignment, FeedError> {
+        relay::commit(&self.relay.feeds, self.requester, request).await
     }
 
     /// A page of the streams whose names begin with `prefix` and sort after `after`. It shows

@@ -28,7 +28,7 @@ use futures::FutureExt;
 use futures::future::select_all;
 
 use self::jobs::{Adopter, Checkpointer, Compactor, GarbageCollector, Handoff};
-use self::serve::{Lister, ReadBarrier, StreamServer};
+use self::serve::{FeedServer, Lister, ReadBarrier, StreamServer};
 use self::shards::{Committer, Markers, OwnedShards};
 use self::wal::WalBuffer;
 use crate::context::NodeContext;
@@ -50,6 +50,7 @@ pub(crate) struct Owner {
     barrier: Arc<ReadBarrier>,
     pub server: Arc<StreamServer>,
     pub lister: Arc<Lister>,
+    pub feeds: Arc<FeedServer>,
     pub markers: Arc<Markers>,
     gc: Arc<GarbageCollector>,
     checkpointer: Arc<Checkpointer>,
@@ -66,6 +67,8 @@ impl Owner {
         let barrier = ReadBarrier::new(&context, epoch, &wal);
         let server = StreamServer::new(&context, epoch, &wal, &shards, &barrier);
         let lister = Lister::new(&context, &wal, &shards, &barrier, &server.waiting_memory);
+        let feeds =
+            FeedServer::new(&context, epoch, &wal, &shards, &barrier, &server.waiting_memory);
         let markers = Markers::new(&context, &committer, &shards);
         let gc = GarbageCollector::new(&context, &committer, &shards, &markers);
         let checkpointer = Checkpointer::new(&context, &wal, &committer, &shards, &server, &gc);
@@ -83,6 +86,7 @@ impl Owner {
             barrier,
             server,
             lister,
+            feeds,
             markers,
             gc,
             checkpointer,

@@ -7,6 +7,7 @@
 
 mod caller;
 pub(crate) mod cut_schedule;
+pub(crate) mod feed_cursor;
 pub(crate) mod handshake;
 pub(crate) mod packets;
 pub(crate) mod probe;

@@ -11,6 +11,7 @@ use freshet_core::{
 use serde::{Deserialize, Serialize};
 
 pub use super::cut_schedule::CutForecast;
+pub use super::feed_cursor::{FeedPoll, FeedResponse};
 use crate::admission::TrafficClass;
 
 /// A message from a relay to an owner. The relay keeps its calls, so it sends a reference as `C`.
@@ -21,6 +22,7 @@ pub enum PeerRequest<C = Call> {
     /// Asks for the cluster map, if it is newer than this. Sent when the database is silent.
     Map(LogPosition),
     List(ListRequest),
+    Feed(FeedPoll),
 }
 
 /// Asks an owner for its part of a page of a listing.
@@ -151,6 +153,8 @@ pub enum PeerResponse {
     Pong,
     /// The answer to the list request with this serial.
     List(u64, Result<ListResponse, Refusal>),
+    /// The answer to the feed's poll with this serial.
+    Feed(u64, Result<FeedResponse, Refusal>),
 }
 
 /// Something durable has happened to a stream that the relay subscribes to.

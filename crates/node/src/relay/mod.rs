@@ -5,7 +5,7 @@
 //! - [`peers`] keeps a link to each owner, and knows which peers have fallen silent;
 //! - [`calls`] sends calls over the links in order, and holds them through a handoff or an overload;
 //! - [`tails`] shares one subscription among all of this node's readers of a stream;
-//! - [`forks`] and [`list`] serve the requests that involve more than one owner;
+//! - [`forks`], [`list`] and [`feed`] serve the requests that involve more than one owner;
 //! - [`maintenance`] is the loop that keeps all of these in step with the cluster map.
 //!
 //! An append enters at [`CallTable::submit`], and its answer at [`CallTable::receive_answer`].
@@ -14,6 +14,7 @@
 //! of the local owner.
 
 mod calls;
+mod feed;
 mod forks;
 mod list;
 mod maintenance;
@@ -28,6 +29,9 @@ use freshet_host::{Network, Task, ThreadPool};
 
 pub use self::calls::OrderedCalls;
 use self::calls::{CallTable, DeferredCalls};
+use self::feed::FeedClient;
+pub(crate) use self::feed::commit;
+pub use self::feed::{Feed, FeedPage};
 use self::forks::{ForkCreator, ForkRefChecker, InheritedReader};
 use self::list::ListClient;
 use self::maintenance::Maintenance;
@@ -47,6 +51,7 @@ pub(crate) struct Relay {
     pub calls: Arc<CallTable>,
     pub subscriptions: Arc<Subscriptions>,
     pub lists: ListClient,
+    pub feeds: Arc<FeedClient>,
     pub forks: ForkCreator,
     inherited_reader: Arc<InheritedReader>,
 }
@@ -68,6 +73,7 @@ impl Relay {
             Self {
                 subscriptions: Subscriptions::new(calls.clone(), isolation.clone()),
                 lists: ListClient::new(calls.clone()),
+                feeds: FeedClient::new(calls.clone()),
                 forks: ForkCreator::new(calls.clone()),
                 inherited_reader: Arc::new(InheritedReader::new(calls.clone())),
                 context,
@@ -113,6 +119,7 @@ impl LinkObserver for Relay {
             PeerResponse::NotOwner(key) => self.calls.receive_not_owner(link, key),
             PeerResponse::Update(name, update) => self.subscriptions.receive(&name, update),
             PeerResponse::List(serial, response) => self.lists.receive(serial, response),
+            PeerResponse::Feed(serial, response) => self.feeds.receive(serial, response),
             // The link's own task deals with these.
             PeerResponse::Wal { .. } | PeerResponse::Map(_) | PeerResponse::Pong => {}
         }

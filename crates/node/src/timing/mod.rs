@@ -139,6 +139,9 @@ const _: () = {
     assert!(ms(DATABASE_TIMEOUT) < ms(LOST_HEARTBEAT_ALLOWANCE));
     // An owner does not give up on a listing while the relay still waits for it.
     assert!(ms(LIST_TIMEOUT) >= ms(CALL_DEADLINE));
+    // A feed gives up on a poll only after its owner has, and idle owners' watermarks can be joined.
+    assert!(ms(owner::FEED_POLL_TIMEOUT) < ms(relay::FEED_POLL_DEADLINE));
+    assert!(2 * ms(owner::FEED_POLL_WAIT) < ms(freshet_core::timing::FEED_JOIN_WITHIN));
     // An idle link that has died is found by its next ping.
     let dead_link = PEER_TICK.saturating_mul(MAX_PING_INTERVAL_TICKS + LINK_BROKEN_AFTER_TICKS);
     assert!(ms(dead_link) <= ms(PROMISED_DEAD_LINK_TIME));

@@ -49,6 +49,10 @@ const _: () = assert!(WAL_HEDGE_AFTER.as_millis() < BACKPRESSURE_AFTER_LAG.as_mi
 pub const REORDER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an owner works on one list request. No relay waits longer for the answer.
 pub const LIST_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a feed's poll waits for a change. An idle owner renews its watermark this often.
+pub const FEED_POLL_WAIT: Duration = Duration::from_millis(500);
+/// How long an owner works on one poll of a feed.
+pub const FEED_POLL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How often resident streams are checked against their memory limit, which they can overshoot in
 /// between.
 pub const EVICTION_INTERVAL: Duration = Duration::from_millis(250);

@@ -46,6 +46,12 @@ pub(crate) const RESUBSCRIBE_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const LIST_RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How often a list request checks whether its link has closed, since that wakes nobody.
 pub(crate) const LIST_LINK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often a feed checks its polls' links, and sends again the polls that were refused.
+pub(crate) const FEED_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a feed waits for the response to a poll, on a link that stays open.
+pub(crate) const FEED_POLL_DEADLINE: Duration = Duration::from_secs(30);
+/// The shortest time between two of a node's commands to keep tombstones for its feeds.
+pub(crate) const TOMBSTONE_CLAIM_RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// The pause between rounds of fork reference checks, which keeps them from displacing clients.
 pub(crate) const FORK_REF_CHECK_PAUSE: Duration = Duration::from_millis(20);
 /// The same after a round in which a check failed, most likely because of a failover.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use freshet_core::codec::{DecodeError, Versioned};
+use freshet_core::feed::Watermark;
 use freshet_core::stream::TailState;
 use freshet_core::{HashRange, LogicalTime, Timestamp};
 use freshet_meta::TableRow;
@@ -103,5 +104,25 @@ impl Manifest {
         runs.insert(runs.partition_point(|run| run.rank() < output.rank()), output);
         assert!(runs.is_sorted_by(|a, b| a.rank() < b.rank()), "two runs share a rank");
         Self { range: self.range, runs }
+    }
+
+    /// A time that no change in the runs precedes, unless `watermark` covers it.
+    pub(crate) fn earliest_change_after(&self, watermark: Watermark) -> Timestamp {
+        let starts = self.runs.iter().map(|run| &run.tables()[0].changes.epoch_starts);
+        let starts = starts.filter_map(|starts| starts.earliest_after(watermark.epoch));
+        // A row whose time is 0 has no change.
+        starts.fold(watermark.time, Timestamp::min).max(Timestamp(1))
+    }
+
+    /// Whether the runs may hold a change that `watermark` does not cover.
+    pub fn has_changed_since(&self, watermark: Watermark) -> bool {
+        let since = self.earliest_change_after(watermark);
+        self.tables().any(|table| table.changes.latest >= since)
+    }
+
+    /// Whether a deletion that `watermark` does not cover may have lost its tombstone.
+    pub fn has_forgotten_since(&self, watermark: Watermark) -> bool {
+        let forgotten = self.runs.first().map(|oldest| oldest.tables()[0].changes.forgotten);
+        forgotten >= Some(self.earliest_change_after(watermark))
     }
 }

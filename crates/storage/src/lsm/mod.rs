@@ -22,7 +22,9 @@ mod stream_object;
 mod table;
 
 pub use manifest::{Manifest, Run};
-pub use reader::{CacheSizes, ListQuery, ListScan, RecordReader, RunReader};
+pub use reader::{
+    CacheSizes, ChangePage, ChangeQuery, ListQuery, ListScan, RecordReader, RunReader,
+};
 pub(crate) use scan::{LostRowEffects, RecordSource, Scan, ScannedStream, load};
 pub(crate) use stream_object::StreamObjectWriter;
 pub use table::{

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshet_admission::{FairQueue, MemoryPool};
 use freshet_core::listing::{ListPage, ListedStream, MAX_LIMIT};
 use freshet_core::stream::{Refusal, Shortage};
-use freshet_core::{HashRange, NameHash};
+use freshet_core::{BatchNo, HashRange, NameHash};
 use freshet_host::ThreadPool;
 use freshet_storage::lsm::{ListQuery, ListScan};
 use futures::future::try_join_all;
@@ -83,7 +83,7 @@ impl Lister {
         let limit = request.limit.clamp(1, MAX_LIMIT);
         // The WAL is read before the manifests, so that no batch is missed: a batch leaves the WAL
         // only after it has joined the runs.
-        let batches = self.wal.uncheckpointed_entries().await;
+        let batches = self.wal.durable_batches(BatchNo(0)).await;
         let set = self.shards.current();
         let parts = split_by_shard(&set, &request.hashes).ok_or(Refusal::Unavailable)?;
         let share = parts.iter().map(|(hashes, _)| hashes.share()).sum();

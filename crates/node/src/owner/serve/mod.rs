@@ -8,6 +8,7 @@
 mod append;
 mod cold_load;
 mod eviction;
+mod feed;
 mod fork_refs;
 mod lister;
 mod pending_call;
@@ -21,6 +22,7 @@ mod server;
 mod stream;
 mod timers;
 
+pub(super) use feed::FeedServer;
 pub(super) use lister::Lister;
 pub(super) use read_barrier::ReadBarrier;
 pub(super) use server::StreamServer;

@@ -11,8 +11,21 @@ use freshet_host::Instant;
 use super::batch::WalBatch;
 use crate::table_hash::StreamKey;
 
-/// The entries of consecutive batches, each with its batch's number.
-pub(super) type NumberedEntries = VecDeque<(BatchNo, Arc<Vec<Entry>>)>;
+/// The entries of consecutive durable batches.
+pub(crate) struct DurableBatches {
+    pub start: BatchNo,
+    batches: Vec<Arc<Vec<Entry>>>,
+}
+
+impl DurableBatches {
+    pub fn end(&self) -> BatchNo {
+        self.start + self.batches.len() as u64
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (BatchNo, &[Entry])> {
+        (self.start.0..).map(BatchNo).zip(self.batches.iter().map(|entries| &entries[..]))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct CheckpointBacklog {
@@ -22,7 +35,7 @@ pub(super) struct CheckpointBacklog {
     /// The number of the next batch to be pushed.
     pub end: BatchNo,
     /// The waiting batches, preceded by those of a checkpoint that is being written.
-    pub uncheckpointed: NumberedEntries,
+    pub uncheckpointed: VecDeque<Arc<Vec<Entry>>>,
 }
 
 struct DurableBatch {
@@ -53,10 +66,20 @@ impl CheckpointBacklog {
         let WalBatch { entries, keys, entry_bytes: bytes, charges, .. } = batch;
         let memory = charges.into_values().map(|charge| charge.memory).collect();
         let entries = Arc::new(entries);
-        self.uncheckpointed.push_back((self.end, entries.clone()));
+        self.uncheckpointed.push_back(entries.clone());
         self.waiting.push_back(DurableBatch { durable_at, entries, keys, bytes, memory });
         self.waiting_bytes += bytes;
         self.end = self.end + 1;
+    }
+
+    /// Those of the uncheckpointed batches that are numbered `from` or higher.
+    pub fn starting_at(&self, from: BatchNo) -> DurableBatches {
+        let count = self.uncheckpointed.len().min((self.end - from) as usize);
+        let batches = self.uncheckpointed.range(self.uncheckpointed.len() - count..);
+        DurableBatches {
+            start: BatchNo(self.end.0 - count as u64),
+            batches: batches.cloned().collect(),
+        }
     }
 
     /// When the oldest waiting batch became durable, and the bytes of all that wait.

@@ -15,7 +15,7 @@ use freshet_storage::timing::slow_transfer;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::backlog::{CheckpointBacklog, CheckpointInput, NumberedEntries};
+use super::backlog::{CheckpointBacklog, CheckpointInput, DurableBatches};
 use super::batch::{TenantCharge, WalBatch};
 use super::clock::WalClock;
 use crate::context::NodeContext;
@@ -233,10 +233,16 @@ impl WalBuffer {
         until(&self.backlog, |backlog| (backlog.end >= end).then_some(end)).await
     }
 
-    /// The entries that no installed checkpoint holds, up to at least the last acknowledged one.
-    pub async fn uncheckpointed_entries(&self) -> NumberedEntries {
+    /// The batches from `from` on that no installed checkpoint holds, up to at least the last
+    /// acknowledged one.
+    pub async fn durable_batches(&self, from: BatchNo) -> DurableBatches {
         let end = self.durable();
-        until(&self.backlog, |it| (it.end >= end).then(|| it.uncheckpointed.clone())).await
+        until(&self.backlog, |it| (it.end >= end).then(|| it.starting_at(from))).await
+    }
+
+    /// Waits until this batch is in the backlog.
+    pub async fn until_in_backlog(&self, batch: BatchNo) {
+        until(&self.backlog, |backlog| (backlog.end > batch).then_some(())).await
     }
 
     /// A time that no change precedes in `batch` or any later one. `None` once a checkpoint holds it.

@@ -12,7 +12,7 @@ use super::gathering::GatheringTimer;
 use crate::owner::Owner;
 use crate::peer::Caller;
 use crate::peer::send_buffer::SendBuffer;
-use crate::peer::wire::{Call, ListRequest, PeerRequest, PeerResponse};
+use crate::peer::wire::{Call, FeedPoll, ListRequest, PeerRequest, PeerResponse};
 use crate::timing::relay::HOLD_CALLS_AFTER_TICKS;
 
 /// The number of unanswered pings at which a link is backlogged. A busy link gets a ping in each
@@ -104,6 +104,13 @@ impl PeerLink {
         match &self.transport {
             LinkTransport::Local(owner, caller) => owner.lister.submit(request, caller),
             LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::List(request)),
+        }
+    }
+
+    pub fn send_feed_poll(&self, poll: FeedPoll) {
+        match &self.transport {
+            LinkTransport::Local(owner, caller) => owner.feeds.submit(poll, caller),
+            LinkTransport::Remote(remote) => remote.send_request(&PeerRequest::Feed(poll)),
         }
     }
 

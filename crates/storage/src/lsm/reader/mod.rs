@@ -3,6 +3,8 @@
 mod block_address;
 mod blocks;
 mod cache;
+mod change_scan;
+mod changed_blocks;
 mod extents;
 mod list_scan;
 mod lookup;
@@ -24,6 +26,7 @@ use parking_lot::Mutex;
 
 pub(super) use self::block_address::BlockAddress;
 use self::cache::Cache;
+pub use self::change_scan::{ChangePage, ChangeQuery};
 pub(super) use self::extents::{ExtentQuery, FoundExtents};
 pub use self::list_scan::{ListQuery, ListScan};
 use self::read_memory::ReadMemory;

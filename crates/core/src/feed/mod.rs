@@ -1,0 +1,221 @@
+//! The change feed: every stream under a prefix that has changed since a position.
+//!
+//! `position` says how far a reader has got, and `group` how workers share a feed. This file has
+//! what clients and nodes send each other. `journal/change-feed.md` explains the design.
+
+mod group;
+mod position;
+mod signing;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::group::{Group, GroupRecord, WorkerCommit};
+pub use self::position::{FeedPosition, FeedProgress, Segment, Sweep, SweepPoint, Watermark};
+pub use self::signing::FeedSigner;
+use crate::stream::{Change, Entry, Refusal};
+use crate::{Seq, Span, StreamId, StreamName};
+
+/// Which streams a feed follows, and what it shows of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedQuery {
+    pub prefix: String,
+    pub with_records: bool,
+}
+
+/// Where a feed begins. As text it is `start`, `now` or the position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "String", into = "String")]
+pub enum FeedStart {
+    /// With every stream that exists.
+    #[default]
+    Start,
+    /// With the changes that are yet to be made.
+    Now,
+    /// From a position that a feed of the same prefix has given.
+    Position(String),
+}
+
+impl From<String> for FeedStart {
+    fn from(text: String) -> Self {
+        match text.as_str() {
+            "start" => Self::Start,
+            "now" => Self::Now,
+            _ => Self::Position(text),
+        }
+    }
+}
+
+impl From<FeedStart> for String {
+    fn from(start: FeedStart) -> Self {
+        match start {
+            FeedStart::Start => "start".to_owned(),
+            FeedStart::Now => "now".to_owned(),
+            FeedStart::Position(text) => text,
+        }
+    }
+}
+
+/// The state that one or more changes have left a stream in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamChange {
+    pub name: StreamName,
+    pub id: StreamId,
+    /// The number after that of the last record that the changes added.
+    pub next: Seq,
+    pub closed: bool,
+    /// If set, `next` and `closed` mean nothing.
+    pub deleted: bool,
+    pub is_json: bool,
+    /// The records that the changes added, if the feed shows records.
+    pub spans: Vec<Span>,
+}
+
+impl StreamChange {
+    /// About the size of a change without its name and its records, in memory or as JSON.
+    pub const FIXED_BYTES: usize = 160;
+    /// The most that its timestamp and punctuation add to a record in JSON.
+    pub const RECORD_BYTES: usize = 24;
+
+    /// What a WAL entry shows in a feed. The entry must be [reported](Change::reported_at).
+    pub fn of_entry(entry: &Entry, with_records: bool) -> Self {
+        let write = if let Change::Write(write) = &entry.change { Some(write) } else { None };
+        Self {
+            name: entry.name.clone(),
+            id: entry.stream,
+            next: write.map_or(Seq(0), |write| write.span.end()),
+            closed: write.is_some_and(|write| write.close),
+            deleted: write.is_none(),
+            is_json: write.is_some_and(|write| write.is_json),
+            spans: Vec::from_iter(entry.change.records().filter(|_| with_records).cloned()),
+        }
+    }
+
+    /// The number of the first record in `spans`, or `next` if there is none.
+    pub fn first(&self) -> Seq {
+        self.spans.first().map_or(self.next, |span| span.first)
+    }
+
+    pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
+        self.spans.iter().flat_map(|span| span.bodies.iter())
+    }
+
+    /// What the change counts against the size of a page.
+    pub fn bytes(&self) -> usize {
+        let records: usize = self.spans.iter().map(Self::span_bytes).sum();
+        Self::FIXED_BYTES + self.name.as_str().len() + records
+    }
+
+    pub fn span_bytes(span: &Span) -> usize {
+        span.bytes() + Self::RECORD_BYTES * span.bodies.count() as usize
+    }
+}
+
+/// The body of `POST /v1/feed`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct FeedRequest {
+    /// Follows the streams whose names begin with this.
+    pub prefix: String,
+    /// A position, or `start` (the default) for every stream, or `now` for only what changes from here on.
+    #[cfg_attr(feature = "schema", schemars(with = "String"))]
+    pub from: FeedStart,
+    /// Whether changes come with their records.
+    pub records: bool,
+    /// With `false`, the answer ends once it is up to date.
+    pub live: Option<bool>,
+}
+
+/// One message of the answer to a [`FeedRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedEvent {
+    Change(StreamChange),
+    /// A feed from this position misses nothing that has not come before this event.
+    Position {
+        position: String,
+        /// Whether every change has come that was acknowledged before the request.
+        up_to_date: bool,
+    },
+    /// The feed began at a position so old that some deletions since are no longer known.
+    DeletionsForgotten,
+}
+
+/// The body of `POST /v1/feed/commit`, by which a worker joins a group, saves its position, renews its
+/// lease and leaves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct CommitRequest {
+    /// The stream that holds the group's state.
+    pub group: StreamName,
+    #[serde(default)]
+    pub prefix: String,
+    /// A name that no other running worker of the group has.
+    pub worker: String,
+    /// The generation that the worker was last given.
+    #[serde(default)]
+    pub generation: Option<u64>,
+    /// The last position that the worker has dealt with.
+    #[serde(default)]
+    pub position: Option<String>,
+    /// Where a new group begins: `start` (the default), `now` or a position.
+    #[serde(default)]
+    #[cfg_attr(feature = "schema", schemars(with = "String"))]
+    pub from: FeedStart,
+    /// The seconds after which the worker loses its streams, unless it commits again. 15 by default.
+    #[serde(default)]
+    pub lease: Option<u32>,
+    /// Whether the worker is in the middle of a change, and so must keep its streams.
+    #[serde(default)]
+    pub busy: bool,
+    #[serde(default)]
+    pub leave: bool,
+}
+
+impl CommitRequest {
+    /// The request with which a worker joins.
+    pub fn join(group: StreamName, prefix: String, worker: String) -> Self {
+        Self {
+            group,
+            prefix,
+            worker,
+            generation: None,
+            position: None,
+            from: FeedStart::Start,
+            lease: None,
+            busy: false,
+            leave: false,
+        }
+    }
+}
+
+/// The answer to a [`CommitRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+pub struct Assignment {
+    /// It changes whenever the worker's share does, and the worker must then start again from `position`.
+    pub generation: u64,
+    /// The saved position of the worker's share of the streams, if it has one.
+    pub position: Option<String>,
+    /// How many workers the group has.
+    pub workers: usize,
+}
+
+/// Why a feed could not begin, or a worker could not commit.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FeedError {
+    #[error("give a position that a feed of this prefix has returned, in this cluster")]
+    BadPosition,
+    #[error(
+        "give a worker's name of 1 to {} bytes, and a lease of 1 to {} seconds",
+        Group::MAX_NAME_BYTES,
+        crate::timing::MAX_WORKER_LEASE_S
+    )]
+    BadWorker,
+    #[error("name another group: this stream is not that of a group which follows this prefix")]
+    NotThisGroup,
+    #[error("stop a worker first: a group has at most {}", Group::MAX_WORKERS)]
+    GroupFull,
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}

@@ -1,0 +1,228 @@
+//! How far the reader of a feed has got.
+//!
+//! A position is a claim that certain changes have been delivered. A weaker claim is always safe, since
+//! it only makes the feed repeat changes. That is how the positions of a thousand shards become one.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Versioned;
+use crate::timing::FEED_JOIN_WITHIN;
+use crate::{HashRange, Seq, StreamEpoch, StreamId, Timestamp};
+
+/// The most segments in the position of one feed.
+const MAX_SEGMENTS: usize = 16;
+
+/// Stands for the changes that were made in a stream epoch up to `epoch`, with a time before `time`.
+///
+/// An owner can promise to make no more of those, without a write and whatever its clock does: it keeps
+/// its own times above a floor, and its successor will have a later epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermark {
+    pub epoch: StreamEpoch,
+    pub time: Timestamp,
+}
+
+impl Watermark {
+    pub fn covers(self, epoch: StreamEpoch, time: Timestamp) -> bool {
+        epoch <= self.epoch && time < self.time
+    }
+
+    /// What is known once the owner in `epoch` has delivered all up to `promised` as well.
+    pub fn advance(self, epoch: StreamEpoch, promised: Self) -> Self {
+        if self.epoch < epoch {
+            return promised;
+        }
+        Self { epoch: self.epoch.max(promised.epoch), time: self.time.max(promised.time) }
+    }
+
+    /// The watermark that claims only what both of these do.
+    fn meet(self, other: Self) -> Self {
+        Self { epoch: self.epoch.min(other.epoch), time: self.time.min(other.time) }
+    }
+}
+
+/// What has been delivered of the streams in some range of hashes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedProgress {
+    pub since: Watermark,
+    pub sweep: Option<Box<Sweep>>,
+    /// While `since` claims nothing, the oldest state of any stream that the reader has had even so.
+    seen: Option<Watermark>,
+}
+
+impl FeedProgress {
+    pub fn at(since: Watermark) -> Self {
+        Self { since, sweep: None, seen: None }
+    }
+
+    /// The watermark after which the reader needs to learn of deletions. `None` if it knows no stream.
+    pub fn needs_deletions_since(&self) -> Option<Watermark> {
+        if self.since != Watermark::default() {
+            return Some(self.since);
+        }
+        self.sweep.iter().map(|sweep| sweep.until).chain(self.seen).reduce(Watermark::meet)
+    }
+
+    /// Every watermark in it.
+    pub fn watermarks_mut(&mut self) -> impl Iterator<Item = &mut Watermark> {
+        let until = self.sweep.iter_mut().map(|sweep| &mut sweep.until);
+        until.chain(&mut self.seen).chain([&mut self.since])
+    }
+
+    fn meet(&self, other: &Self) -> Self {
+        let since = self.since.meet(other.since);
+        let seen = [self, other].into_iter().filter_map(Self::needs_deletions_since);
+        let seen = seen.reduce(Watermark::meet).filter(|_| since == Watermark::default());
+        Self { since, sweep: None, seen }
+    }
+}
+
+/// An unfinished pass through a shard's runs, in the order of names. The streams before `next` have
+/// been delivered up to `until`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    pub until: Watermark,
+    pub next: SweepPoint,
+}
+
+/// Where a sweep goes on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweepPoint {
+    /// No name that is left sorts before this.
+    pub key: String,
+    /// The next record of the stream whose name is `key`, if some of its records have been delivered.
+    pub record: Option<(StreamId, Seq)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub hashes: HashRange,
+    pub progress: FeedProgress,
+}
+
+/// The progress in one range of hashes: all of them, unless it is a worker's share. It has at least one
+/// segment, and each begins where the one before ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPosition(Vec<Segment>);
+
+impl Versioned for FeedPosition {
+    const VERSION: u8 = 1;
+}
+
+impl FeedPosition {
+    /// The position at which nothing has been delivered.
+    pub fn start() -> Self {
+        Self(vec![Segment { hashes: HashRange::ALL, progress: FeedProgress::default() }])
+    }
+
+    /// A short position that claims no more than `segments` do, which must have no holes. It is exact
+    /// for the lowest hashes, which a feed catches up first, so a feed that keeps failing still gets on.
+    pub fn summarize(mut segments: Vec<Segment>) -> Self {
+        segments.sort_by_key(|segment| segment.hashes.start);
+        let mut kept = Vec::<Segment>::new();
+        for segment in segments {
+            let is_full = kept.len() == MAX_SEGMENTS;
+            match kept.last_mut() {
+                Some(last) if last.progress == segment.progress => {
+                    last.hashes.last = segment.hashes.last;
+                }
+                Some(last) if is_full || are_close(&last.progress, &segment.progress) => {
+                    last.progress = last.progress.meet(&segment.progress);
+                    last.hashes.last = segment.hashes.last;
+                }
+                _ => kept.push(segment),
+            }
+        }
+        Self(kept)
+    }
+
+    pub fn segments(&self) -> &[Segment] {
+        &self.0
+    }
+
+    pub fn hashes(&self) -> HashRange {
+        HashRange { start: self.0[0].hashes.start, last: self.0[self.0.len() - 1].hashes.last }
+    }
+
+    /// The position of those of its hashes that are in `hashes`, of which there must be some.
+    pub(super) fn part(&self, hashes: HashRange) -> Self {
+        let part =
+            |it: &Segment| Some(Segment { hashes: it.hashes.overlap(hashes)?, ..it.clone() });
+        Self(self.0.iter().filter_map(part).collect())
+    }
+
+    /// Replaces the progress of the hashes that `newer` has.
+    pub(super) fn update(&mut self, newer: &Self) {
+        let [before, after] = newer.hashes().complement();
+        let part = |hashes: Option<HashRange>| hashes.map_or(Vec::new(), |it| self.part(it).0);
+        self.0 = [part(before), newer.0.clone(), part(after)].concat();
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        let follows =
+            |a: &Segment, b: &Segment| a.hashes.last.0.checked_add(1) == Some(b.hashes.start.0);
+        !self.0.is_empty()
+            && self.0.is_sorted_by(follows)
+            && self.0.iter().all(|segment| segment.hashes.start <= segment.hashes.last)
+    }
+}
+
+/// Whether joining these would make a feed repeat only a little.
+fn are_close(a: &FeedProgress, b: &FeedProgress) -> bool {
+    let apart = a.since.time.since(b.since.time).max(b.since.time.since(a.since.time));
+    a.sweep.is_none()
+        && b.sweep.is_none()
+        && a.since.epoch == b.since.epoch
+        && apart <= FEED_JOIN_WITHIN
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::HashSeed;
+    use crate::feed::FeedSigner;
+
+    const SIGNER: FeedSigner = FeedSigner { seed: HashSeed(7), prefix: "orders/" };
+
+    fn segments(watermarks: &[(u64, u64)]) -> Vec<Segment> {
+        let segment = |(index, &(epoch, time))| {
+            let since = Watermark { epoch: StreamEpoch(epoch), time: Timestamp(time) };
+            let hashes = HashRange::nth_of(index, watermarks.len());
+            Segment { hashes, progress: FeedProgress::at(since) }
+        };
+        watermarks.iter().enumerate().map(segment).collect()
+    }
+
+    #[test]
+    fn the_position_of_ten_thousand_live_shards_has_about_forty_characters() {
+        let watermarks = (0..10_000).map(|shard| (90_000, 1_799_059_200_000 + shard * 7 % 600));
+        let position = FeedPosition::summarize(segments(&Vec::from_iter(watermarks)));
+        assert_eq!(SIGNER.write_position(&position).len(), 43);
+    }
+
+    #[test]
+    fn a_position_is_read_only_for_its_own_cluster_and_prefix() {
+        let text = SIGNER.write_position(&FeedPosition::start());
+        assert_eq!(SIGNER.read_position(&text), Some(FeedPosition::start()));
+        assert_eq!(FeedSigner { prefix: "orders", ..SIGNER }.read_position(&text), None);
+        assert_eq!(FeedSigner { seed: HashSeed(8), ..SIGNER }.read_position(&text), None);
+    }
+
+    proptest! {
+        #[test]
+        fn a_summary_is_short_and_claims_no_more_than_its_parts(
+            watermarks in vec((0u64..3, 0u64..10_000), 1..60),
+        ) {
+            let parts = segments(&watermarks);
+            let summary = FeedPosition::summarize(parts.clone());
+            prop_assert!(summary.is_valid() && summary.0.len() <= MAX_SEGMENTS);
+            for Segment { hashes, progress } in parts {
+                let claimed = summary.part(hashes).0[0].progress.since;
+                prop_assert_eq!(claimed.meet(progress.since), claimed);
+            }
+        }
+    }
+}

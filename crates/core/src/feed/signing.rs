@@ -1,0 +1,48 @@
+//! Signs what a feed gives to its clients to keep.
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use sha2::{Digest, Sha256};
+
+use super::FeedPosition;
+use crate::HashSeed;
+use crate::codec::Versioned;
+
+const SIGNATURE_BYTES: usize = 8;
+
+/// Ties a value to one cluster and one prefix. A position that was used with another would silently
+/// skip changes, and one with ranges of a client's choosing would reveal the hashes of names.
+#[derive(Clone, Copy)]
+pub struct FeedSigner<'a> {
+    pub seed: HashSeed,
+    pub prefix: &'a str,
+}
+
+impl FeedSigner<'_> {
+    pub fn sign(self, value: &impl Versioned) -> Vec<u8> {
+        let bytes = value.to_bytes();
+        [&bytes[..], &self.signature(&bytes)].concat()
+    }
+
+    pub fn verify<T: Versioned>(self, signed: &[u8]) -> Option<T> {
+        let (bytes, signature) = signed.split_last_chunk()?;
+        (self.signature(bytes) == *signature).then(|| T::from_bytes(bytes).ok())?
+    }
+
+    pub fn write_position(self, position: &FeedPosition) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(self.sign(position))
+    }
+
+    pub fn read_position(self, text: &str) -> Option<FeedPosition> {
+        self.verify(&BASE64_URL_SAFE_NO_PAD.decode(text).ok()?).filter(FeedPosition::is_valid)
+    }
+
+    fn signature(self, bytes: &[u8]) -> [u8; SIGNATURE_BYTES] {
+        let digest = Sha256::new()
+            .chain_update(self.seed.0.to_le_bytes())
+            .chain_update((self.prefix.len() as u64).to_le_bytes())
+            .chain_update(self.prefix)
+            .chain_update(bytes)
+            .finalize();
+        *digest.first_chunk().expect("a digest has 32 bytes")
+    }
+}

@@ -1,0 +1,164 @@
+//! An owner's part of a change feed. Like a listing, it is computed from the runs and the durable WAL,
+//! so it takes no stream's lock and adds nothing to an append.
+//!
+//! A cursor that is behind sweeps its shard's runs (`sweep`), and then reads the WAL's batches that
+//! are still in memory (`wal_read`). One that keeps up reads only those.
+
+mod sweep;
+mod view;
+mod wal_read;
+
+use std::sync::Arc;
+
+use freshet_admission::{FairQueue, MemoryPool, Patience, cost};
+use freshet_core::feed::StreamChange;
+use freshet_core::stream::{Refusal, Shortage};
+use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
+use freshet_host::ThreadPool;
+
+use self::sweep::Sweeper;
+use self::view::FeedView;
+use self::wal_read::read_wal;
+use super::read_barrier::ReadBarrier;
+use crate::admission::NORMAL;
+use crate::context::NodeContext;
+use crate::owner::shards::OwnedShards;
+use crate::owner::wal::WalBuffer;
+use crate::peer::Caller;
+use crate::peer::feed_cursor::{FeedCursor, FeedPoll, FeedResponse};
+use crate::peer::wire::PeerResponse;
+use crate::timing::owner::{FEED_POLL_TIMEOUT, FEED_POLL_WAIT};
+
+/// The number of polls that read runs at once. It is low, to leave the store and the CPUs to streams.
+const PARALLEL_SWEEPS: u32 = 4;
+/// The memory of a waiting poll, without its cursors.
+const POLL_BYTES: usize = 4 << 10;
+const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
+
+pub(crate) struct FeedServer {
+    context: Arc<NodeContext>,
+    epoch: NodeEpoch,
+    wal: Arc<WalBuffer>,
+    shards: Arc<OwnedShards>,
+    barrier: Arc<ReadBarrier>,
+    waiting_memory: Arc<MemoryPool>,
+    sweeps: FairQueue,
+}
+
+impl FeedServer {
+    pub fn new(
+        context: &Arc<NodeContext>,
+        epoch: NodeEpoch,
+        wal: &Arc<WalBuffer>,
+        shards: &Arc<OwnedShards>,
+        barrier: &Arc<ReadBarrier>,
+        waiting_memory: &Arc<MemoryPool>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            context: context.clone(),
+            epoch,
+            wal: wal.clone(),
+            shards: shards.clone(),
+            barrier: barrier.clone(),
+            waiting_memory: waiting_memory.clone(),
+            sweeps: FairQueue::new(PARALLEL_SWEEPS),
+        })
+    }
+
+    /// Starts a poll, whose response is sent to `caller`.
+    pub fn submit(self: &Arc<Self>, poll: FeedPoll, caller: &Caller) {
+        let serial = poll.serial;
+        let bytes = POLL_BYTES + size_of_val(&poll.cursors[..]);
+        let Some(mut memory) = self.waiting_memory.try_take(poll.tenant, bytes, NORMAL) else {
+            return caller.send(PeerResponse::Feed(serial, Err(NO_MEMORY)));
+        };
+        let this = self.clone();
+        let caller = caller.clone();
+        self.context.host.detach(async move {
+            let serving = async {
+                let behind = count_behind(&poll.cursors);
+                let result = this.wait_for_changes(poll, behind).await;
+                let changes = result.iter().flat_map(|response| &response.changes);
+                memory.resize(bytes + changes.map(StreamChange::bytes).sum::<usize>());
+                // Changes and watermarks are true even if this node has been replaced. That there
+                // are no others is not, and a sealed node's runs vanish.
+                if result.as_ref().is_ok_and(|it| count_behind(&it.cursors) == behind) {
+                    return result;
+                }
+                this.barrier.wait().await.and(result)
+            };
+            let result = this.context.host.timeout(FEED_POLL_TIMEOUT, serving).await;
+            let response = PeerResponse::Feed(serial, result.unwrap_or(Err(Refusal::Unavailable)));
+            caller.send_bulk(response, Some(memory));
+        });
+    }
+
+    /// Moves the cursors on until there is something to tell, or the wait is over. `behind` is the
+    /// number of their hashes that are not up to date.
+    async fn wait_for_changes(
+        self: &Arc<Self>,
+        mut poll: FeedPoll,
+        behind: u128,
+    ) -> Result<FeedResponse, Refusal> {
+        let NodeContext { host, admission, .. } = &*self.context;
+        let deadline = host.now() + FEED_POLL_WAIT;
+        let mut response = FeedResponse::default();
+        let mut sets = self.shards.subscribe();
+        loop {
+            admission.scheduler.acquire_cpu(poll.tenant, Patience::Waits, cost::FEED_POLL).await;
+            if !self.waiting_memory.admits(poll.tenant, NORMAL) {
+                return Err(NO_MEMORY);
+            }
+            drop(sets.borrow_and_update());
+            let view = self.view()?;
+            let last_hash = |hashes: HashRange| {
+                view.set.find(hashes.start).map_or(hashes.last, |shard| shard.range().last)
+            };
+            poll.cursors = poll.cursors.into_iter().flat_map(|it| it.cut(last_hash)).collect();
+            let epochs = poll.cursors.iter().filter_map(|it| Some(view.shard_of(it)?.epoch));
+            response.newest_epoch = epochs.fold(response.newest_epoch, StreamEpoch::max);
+
+            let due = sweep::begin(&view, &mut poll.cursors, &mut response);
+            let has_swept = !due.is_empty();
+            if has_swept {
+                let _permit = self.sweeps.acquire(poll.tenant.into(), 1).await;
+                let sweeper =
+                    Sweeper { context: self.context.clone(), shards: self.shards.clone() };
+                let sweeping = sweeper.read_pages(view.set.clone(), poll, due);
+                (poll, response.changes) = host.spawn(ThreadPool::Compute, sweeping).await?;
+            }
+            let points = poll.cursors.iter().filter_map(|cursor| Some(cursor.wal?.1.batch));
+            let batches =
+                self.wal.durable_batches(points.min().unwrap_or(self.wal.durable())).await;
+            read_wal(&self.context, &view, &batches, &mut poll, &mut response.changes);
+            let end = batches.end();
+            drop((view, batches));
+
+            let has_news =
+                has_swept || !response.changes.is_empty() || response.has_forgotten_deletions;
+            if has_news || count_behind(&poll.cursors) < behind || host.now() >= deadline {
+                return Ok(FeedResponse { cursors: poll.cursors, ..response });
+            }
+            tokio::select! {
+                biased;
+                () = self.wal.until_in_backlog(end) => {}
+                () = sets.changed() => {}
+                () = host.sleep(deadline - host.now()) => {}
+            }
+        }
+    }
+
+    /// The map is read first. A shard is closed before its release is sent, so one that is open
+    /// afterwards had not been released at that position.
+    fn view(&self) -> Result<FeedView, Refusal> {
+        let position =
+            self.context.map_watcher.peek(|map| map.is_live(self.epoch).then_some(map.position));
+        let owned_through = StreamEpoch(position.ok_or(Refusal::Unavailable)?.0);
+        Ok(FeedView { set: self.shards.current(), owned_through, wal: self.wal.clone() })
+    }
+}
+
+/// The number of hashes whose cursors are not up to date.
+fn count_behind(cursors: &[FeedCursor]) -> u128 {
+    cursors.iter().filter(|cursor| !cursor.is_up_to_date).map(|cursor| cursor.hashes.count()).sum()
+}

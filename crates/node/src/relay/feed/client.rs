@@ -1,0 +1,87 @@
+//! What all of a node's feeds share: the table of polls in flight, and the claim on tombstones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_admission::{MemoryPermit, Priority, Tenant};
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::Command;
+use freshet_core::feed::StreamChange;
+use freshet_core::stream::{Refusal, Shortage};
+use freshet_host::Instant;
+use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::context::NodeContext;
+use crate::peer::feed_cursor::FeedResponse;
+use crate::relay::calls::CallTable;
+use crate::timing::relay::TOMBSTONE_CLAIM_RETRY_PAUSE;
+
+/// The priority of changes that wait for their reader. It leaves room for the responses that they become.
+const READ_AHEAD: Priority = Priority::fraction(1, 3);
+
+/// The outcome of a poll.
+pub(super) struct PollOutcome {
+    pub owner: NodeEpoch,
+    pub serial: u64,
+    pub result: Result<(FeedResponse, MemoryPermit), Refusal>,
+}
+
+/// The feed that waits for a poll. It has one poll at a time for each owner, which bounds its channel.
+pub(super) struct PollWaiter {
+    pub owner: NodeEpoch,
+    pub tenant: Tenant,
+    pub outcomes: UnboundedSender<PollOutcome>,
+}
+
+pub(crate) struct FeedClient {
+    pub(super) context: Arc<NodeContext>,
+    pub(super) calls: Arc<CallTable>,
+    /// By the poll's serial.
+    pub(super) waiters: Mutex<BTreeMap<u64, PollWaiter>>,
+    next_tombstone_claim: Mutex<Instant>,
+}
+
+impl FeedClient {
+    pub fn new(calls: Arc<CallTable>) -> Arc<Self> {
+        Arc::new(Self {
+            context: calls.context.clone(),
+            calls,
+            waiters: Mutex::default(),
+            next_tombstone_claim: Mutex::default(),
+        })
+    }
+
+    /// Takes an owner's response to the poll with this serial. If the tenant has no memory for it, it is
+    /// dropped, and the feed asks again.
+    pub fn receive(&self, serial: u64, result: Result<FeedResponse, Refusal>) {
+        let Some(PollWaiter { owner, tenant, outcomes }) = self.waiters.lock().remove(&serial)
+        else {
+            return;
+        };
+        let result = result.and_then(|response| {
+            let bytes = response.changes.iter().map(StreamChange::bytes).sum();
+            let memory = self.context.admission.responses.try_take(tenant, bytes, READ_AHEAD);
+            Ok((response, memory.ok_or(Refusal::Overloaded(Shortage::Memory))?))
+        });
+        let _ = outcomes.send(PollOutcome { owner, serial, result });
+    }
+
+    /// Has compactions keep tombstones for a reader that leaves now. The claim reaches a little further
+    /// than it must, so that it is seldom renewed.
+    pub(super) fn claim_tombstones(&self) {
+        let NodeContext { host, config, map_watcher, .. } = &*self.context;
+        let needed = host.wall() + config.feed_retention;
+        if map_watcher.peek(|map| map.keeps_tombstones_until >= needed) {
+            return;
+        }
+        let mut next_claim = self.next_tombstone_claim.lock();
+        if host.now() < *next_claim {
+            return;
+        }
+        *next_claim = host.now() + TOMBSTONE_CLAIM_RETRY_PAUSE;
+        let command = Command::KeepTombstones { until: needed + config.feed_retention / 64 };
+        let context = self.context.clone();
+        host.detach(async move { drop(context.metadata.propose(&command).await) });
+    }
+}

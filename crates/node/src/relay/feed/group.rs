@@ -1,0 +1,182 @@
+//! A worker's commit: appends it to its group's stream, and works out the group's state from that stream.
+
+use std::sync::Arc;
+
+use freshet_core::feed::{
+    Assignment, CommitRequest, FeedError, FeedQuery, FeedSigner, Group, GroupRecord, WorkerCommit,
+};
+use freshet_core::stream::{
+    Answer, Append, ContentType, Create, Op, Outcome, Refusal, Settings, Start,
+};
+use freshet_core::timing::{DEFAULT_WORKER_LEASE_S, MAX_WORKER_LEASE_S};
+use freshet_core::{Bodies, HashRange, Seq, Timestamp};
+
+use super::client::FeedClient;
+use super::reader::Feed;
+use crate::admission::Requester;
+use crate::peer::wire::CallKind;
+
+const MEDIA_TYPE: &str = "application/vnd.freshet.feed-group";
+/// The commit whose record's number is a multiple of this also writes a snapshot, and trims the stream.
+const SNAPSHOT_EVERY: u64 = 64;
+/// The most of a group's stream that is read. Only something other than commits can make it longer.
+const MAX_STREAM_BYTES: usize = 8 << 20;
+
+/// The stream of the group that `request` names.
+struct GroupStream<'a> {
+    client: &'a Arc<FeedClient>,
+    requester: Requester,
+    request: &'a CommitRequest,
+    signer: FeedSigner<'a>,
+}
+
+pub(crate) async fn commit(
+    client: &Arc<FeedClient>,
+    requester: Requester,
+    request: &CommitRequest,
+) -> Result<Assignment, FeedError> {
+    let signer = FeedSigner { seed: client.context.identity.seed, prefix: &request.prefix };
+    let stream = GroupStream { client, requester, request, signer };
+    let record = GroupRecord::Commit(check(request, signer)?);
+    let number = match stream.append(&record).await {
+        Err(FeedError::Refused(Refusal::NotFound)) => {
+            stream.create().await?;
+            stream.append(&record).await?
+        }
+        appended => appended?,
+    };
+    let (end, group) = stream.read().await?;
+    let workers = group.workers();
+    let (generation, position) = match group.assignment(&request.worker) {
+        Some(assignment) => assignment,
+        None if request.leave => (0, None),
+        None if workers >= Group::MAX_WORKERS => return Err(FeedError::GroupFull),
+        // The lease has run out already.
+        None => return Err(Refusal::Unavailable.into()),
+    };
+    // If either step fails, a later commit makes up for it.
+    if number.0.is_multiple_of(SNAPSHOT_EVERY)
+        && stream.append(&GroupRecord::Snapshot { end, group }).await.is_ok()
+    {
+        let _ = stream.call(Op::Trim { before: end }).await;
+    }
+    Ok(Assignment { generation, position: position.map(|it| signer.write_position(&it)), workers })
+}
+
+fn check(request: &CommitRequest, signer: FeedSigner) -> Result<WorkerCommit, FeedError> {
+    let lease_s = request.lease.unwrap_or(DEFAULT_WORKER_LEASE_S);
+    if !(1..=Group::MAX_NAME_BYTES).contains(&request.worker.len())
+        || !(1..=MAX_WORKER_LEASE_S).contains(&lease_s)
+    {
+        return Err(FeedError::BadWorker);
+    }
+    let read = |text| signer.read_position(text).ok_or(FeedError::BadPosition);
+    Ok(WorkerCommit {
+        worker: request.worker.clone(),
+        generation: request.generation,
+        position: request.position.as_deref().map(read).transpose()?,
+        lease_s,
+        is_busy: request.busy,
+        is_leaving: request.leave,
+    })
+}
+
+fn content_type() -> ContentType {
+    ContentType::new(MEDIA_TYPE).expect("the media type is valid")
+}
+
+impl GroupStream<'_> {
+    async fn call(&self, op: Op) -> Outcome {
+        self.client.calls.submit(self.requester, self.request.group.clone(), CallKind::Do(op)).await
+    }
+
+    fn bodies(&self, record: &GroupRecord) -> Result<Bodies, FeedError> {
+        Bodies::one(&self.signer.sign(record)).map_err(|_| FeedError::GroupFull)
+    }
+
+    /// Creates the stream with its first snapshot, unless another worker has just done so.
+    async fn create(&self) -> Result<(), FeedError> {
+        let query = FeedQuery { prefix: self.request.prefix.clone(), with_records: false };
+        let feed =
+            Feed::open(self.client.clone(), self.requester, query, self.request.from.clone());
+        let position = feed.await?.summary();
+        if position.hashes() != HashRange::ALL {
+            return Err(FeedError::BadPosition);
+        }
+        // Small enough to stay exact as a number in JSON.
+        let group = Group::new(position, self.client.context.host.random() >> 24);
+        let create = Create {
+            settings: Settings { content_type: content_type(), ..Settings::default() },
+            bodies: self.bodies(&GroupRecord::Snapshot { end: Seq(0), group })?,
+            closed: false,
+        };
+        match self.call(Op::Create(create)).await {
+            Ok(_) | Err(Refusal::Exists) => Ok(()),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// Returns the record's number.
+    async fn append(&self, record: &GroupRecord) -> Result<Seq, FeedError> {
+        let bodies = self.bodies(record)?;
+        let append = Append { content_type: content_type(), bodies, ..Append::default() };
+        match self.call(Op::Append(append)).await {
+            Ok(Answer::Appended(ack)) => Ok(ack.records.ok_or(Refusal::Unavailable)?.start),
+            Ok(_) => unreachable!("an append is answered with its acknowledgement"),
+            Err(Refusal::WrongContentType { .. } | Refusal::Closed { .. } | Refusal::Gone) => {
+                Err(FeedError::NotThisGroup)
+            }
+            // A commit may be applied twice.
+            Err(Refusal::Unknown) => Err(Refusal::Unavailable.into()),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    /// The group's state, and the number of the first record that it does not include.
+    async fn read(&self) -> Result<(Seq, Group), FeedError> {
+        let mut commits = Vec::<(Seq, Timestamp, WorkerCommit)>::new();
+        let mut snapshot = None::<(Seq, Group)>;
+        let mut from = Start::Oldest;
+        let mut bytes = 0;
+        let end = loop {
+            let chunk = match self.call(Op::read(from)).await {
+                Ok(Answer::Read(chunk)) => chunk,
+                Ok(_) => unreachable!("a read is answered with a chunk"),
+                // A later snapshot has been written, which makes up for the trimmed records.
+                Err(Refusal::Trimmed { .. }) => {
+                    from = Start::Oldest;
+                    continue;
+                }
+                Err(Refusal::NotFound) => return Err(Refusal::Unavailable.into()),
+                Err(refusal) => return Err(refusal.into()),
+            };
+            for span in &chunk.spans {
+                bytes += span.bytes();
+                for (body, number) in span.bodies.iter().zip(span.first.0..) {
+                    match self.signer.verify(body) {
+                        Some(GroupRecord::Commit(commit)) => {
+                            commits.push((Seq(number), span.timestamp, commit));
+                        }
+                        Some(GroupRecord::Snapshot { end, group })
+                            if snapshot.as_ref().is_none_or(|(latest, _)| *latest < end) =>
+                        {
+                            snapshot = Some((end, group));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+            if chunk.is_up_to_date() {
+                break chunk.end();
+            } else if bytes > MAX_STREAM_BYTES {
+                return Err(FeedError::NotThisGroup);
+            }
+            from = Start::At(chunk.end());
+        };
+        let (start, mut group) = snapshot.ok_or(FeedError::NotThisGroup)?;
+        for (_, time, commit) in commits.iter().filter(|(number, ..)| *number >= start) {
+            group.apply(commit, *time);
+        }
+        Ok((end, group))
+    }
+}

@@ -1,0 +1,10 @@
+//! The relay's side of change feeds: `reader` polls the owners for one feed, and `group` commits for
+//! the workers that share one.
+
+mod client;
+mod group;
+mod reader;
+
+pub(crate) use self::client::FeedClient;
+pub(crate) use self::group::commit;
+pub use self::reader::{Feed, FeedPage};

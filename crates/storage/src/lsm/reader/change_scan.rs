@@ -1,0 +1,201 @@
+//! The streams that have changed in a shard's runs since a watermark, a page at a time.
+//!
+//! Manifest rows and indexes say when their tables and directory blocks last changed. So the cost
+//! follows the number of streams that have changed, not the number that exist.
+
+use std::collections::BTreeMap;
+
+use freshet_admission::Tenant;
+use freshet_core::codec::DecodeError;
+use freshet_core::feed::{FeedQuery, StreamChange, SweepPoint, Watermark};
+use freshet_core::stream::StreamHead;
+use freshet_core::{HashRange, HashSeed, NameHash, Seq, StreamName, Timestamp, portion};
+use futures::future::try_join_all;
+
+use super::changed_blocks::ChangedBlocks;
+use crate::lsm::{Extent, Manifest, Part, RecordReader, Row, RowKey, RunReader};
+use crate::{ReadError, StorePriority};
+
+/// A page reads the records of at most this many streams, all at once.
+const MAX_READS: usize = 2048;
+
+/// A question to a shard's runs.
+pub struct ChangeQuery<'a> {
+    pub tenant: Tenant,
+    pub seed: HashSeed,
+    pub manifest: &'a Manifest,
+    pub hashes: HashRange,
+    pub feed: &'a FeedQuery,
+    pub since: Watermark,
+    pub from: &'a SweepPoint,
+    /// The time from which records are left out, because the next sweep will deliver them.
+    pub cutoff: Option<Timestamp>,
+    /// Stop after about this much.
+    pub bytes: usize,
+}
+
+#[derive(Default)]
+pub struct ChangePage {
+    pub changes: Vec<StreamChange>,
+    /// Where the next page begins. `None` at the end.
+    pub next: Option<SweepPoint>,
+}
+
+/// The sum of a stream's rows that have changed.
+#[derive(Default)]
+struct ChangedStream {
+    hash: NameHash,
+    head: StreamHead,
+    /// The first record that those rows hold.
+    first_stored: Option<Seq>,
+    /// The size of the records that are wanted, as far as the head rows show it.
+    bytes: usize,
+}
+
+impl ChangeQuery<'_> {
+    pub async fn take(&self, run_reader: &RunReader) -> Result<ChangePage, ReadError> {
+        let since = self.manifest.earliest_change_after(self.since);
+        let blocks = ChangedBlocks {
+            tenant: self.tenant,
+            prefix: &self.feed.prefix,
+            start: self.from.key.as_str().max(&self.feed.prefix),
+            since,
+        };
+        let (streams, end) = self.changed_streams(run_reader, &blocks).await?;
+        let size = |(name, stream): &(&StreamName, &ChangedStream)| {
+            StreamChange::FIXED_BYTES + name.as_str().len() + stream.bytes
+        };
+        let most = if self.feed.with_records { MAX_READS } else { usize::MAX };
+        let chosen = Vec::from_iter(portion(&streams, self.bytes.max(1), size).take(most));
+        let end = streams.keys().nth(chosen.len()).map(StreamName::to_string).or(end);
+
+        // No older run has a record that is wanted.
+        let mut manifest = self.manifest.clone();
+        manifest.runs.retain(|run| run.tables().iter().any(|table| table.changes.latest >= since));
+        let read = |(name, stream)| self.read(run_reader, &manifest, since, name, stream);
+        let mut changes = Vec::new();
+        for (change, resume_at) in try_join_all(chosen.into_iter().map(read)).await? {
+            changes.extend(change);
+            if resume_at.is_some() {
+                return Ok(ChangePage { changes, next: resume_at });
+            }
+        }
+        Ok(ChangePage { changes, next: end.map(|key| SweepPoint { key, record: None }) })
+    }
+
+    /// The first of the streams that have changed, and the key at which the search stopped, if it did.
+    async fn changed_streams(
+        &self,
+        run_reader: &RunReader,
+        search: &ChangedBlocks<'_>,
+    ) -> Result<(BTreeMap<StreamName, ChangedStream>, Option<String>), ReadError> {
+        let (addresses, end) = search.first(run_reader, self.manifest).await?;
+        let fetches = run_reader.blocks(self.tenant, &addresses, StorePriority::Replay);
+        let mut streams = BTreeMap::<_, ChangedStream>::new();
+        for block in try_join_all(fetches).await? {
+            for row in Row::all(&block) {
+                let row = row?;
+                let RowKey { name, part } = RowKey::parse(row.key)?;
+                let is_in_page =
+                    name >= search.start && end.as_deref().is_none_or(|end| name < end);
+                if part != Part::Head || !is_in_page || !name.starts_with(search.prefix) {
+                    continue;
+                }
+                let head = row.head()?;
+                if head.changed < search.since {
+                    continue;
+                }
+                let name = StreamName::new(name).map_err(|_| DecodeError::Malformed)?;
+                let hash = self.seed.hash(&name);
+                if self.hashes.contains(hash) {
+                    let extents = if self.feed.with_records { row.extents()? } else { Vec::new() };
+                    streams.entry(name).or_default().absorb(hash, head, &extents, search.since);
+                }
+            }
+        }
+        streams.retain(|_, stream| !stream.is_only_trimmed());
+        Ok((streams, end))
+    }
+
+    /// The stream's change, and where to go on if that has only some of its records.
+    async fn read(
+        &self,
+        run_reader: &RunReader,
+        manifest: &Manifest,
+        since: Timestamp,
+        name: &StreamName,
+        ChangedStream { hash, head, first_stored, .. }: &ChangedStream,
+    ) -> Result<(Option<StreamChange>, Option<SweepPoint>), ReadError> {
+        let mut change = StreamChange {
+            name: name.clone(),
+            id: head.id,
+            next: head.next,
+            closed: head.closed,
+            deleted: head.is_deleted(),
+            is_json: head.is_json,
+            spans: Vec::new(),
+        };
+        let resumed =
+            self.from.record.filter(|&(id, _)| id == head.id && name.as_str() == self.from.key);
+        let first = first_stored.unwrap_or(head.next).max(head.first);
+        let first = first.max(resumed.map_or(Seq(0), |(_, record)| record));
+        let resume_at =
+            |record| Some(SweepPoint { key: name.to_string(), record: Some((head.id, record)) });
+        if first < head.next && !change.deleted {
+            let reader = RecordReader {
+                tenant: self.tenant,
+                manifest,
+                name,
+                hash: *hash,
+                stream: head.id,
+                records: first..head.next,
+                since,
+                bytes: self.bytes,
+            };
+            change.spans = match reader.read(run_reader).await {
+                Ok(spans) => portion(spans, self.bytes.max(1), StreamChange::span_bytes).collect(),
+                Err(ReadError::Lost(lost)) => return Ok((None, resume_at(lost.end))),
+                Err(error) => return Err(error),
+            };
+        }
+
+        let is_partial = change.spans.last().is_some_and(|last| last.end() < head.next);
+        let cutoff = self.cutoff.filter(|&cutoff| self.feed.with_records && head.changed >= cutoff);
+        if !is_partial && cutoff.is_none() {
+            return Ok((Some(change), None));
+        }
+        let is_late = |time| cutoff.is_some_and(|cutoff| time >= cutoff);
+        let has_reached_cutoff = change.spans.last().is_some_and(|last| is_late(last.timestamp));
+        change.spans.retain(|span| !is_late(span.timestamp));
+        let Some(next) = change.spans.last().map(|last| last.end()) else {
+            return Ok((None, None));
+        };
+        let resume_at = resume_at(next).filter(|_| is_partial && !has_reached_cutoff);
+        Ok((Some(StreamChange { next, closed: false, ..change }), resume_at))
+    }
+}
+
+impl ChangedStream {
+    /// Adds the stream's head row in the next newer run.
+    fn absorb(&mut self, hash: NameHash, head: StreamHead, extents: &[Extent], since: Timestamp) {
+        if head.is_fresh_start() {
+            *self = Self::default();
+        }
+        self.hash = hash;
+        self.first_stored = self.first_stored.or(extents.first().map(|it| it.records.start));
+        for extent in extents.iter().filter(|extent| extent.latest >= since) {
+            let records = (extent.records.end - extent.records.start) as usize;
+            self.bytes += extent.bytes() + records * StreamChange::RECORD_BYTES;
+        }
+        // The other extents are in further rows, so there may be any number of them.
+        if extents.last().is_some_and(|last| last.records.end < head.next) {
+            self.bytes += u32::MAX as usize;
+        }
+        self.head.absorb(head);
+    }
+
+    fn is_only_trimmed(&self) -> bool {
+        let head = &self.head;
+        head.next == Seq(0) && !head.closed && !head.is_fresh_start() && !head.is_deleted()
+    }
+}
