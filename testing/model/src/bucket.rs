@@ -5,7 +5,7 @@ use std::ops::{BitOr, Range};
 
 pub const SLOTS: u8 = 8;
 
-/// Numbers of batches or of slots.
+/// Numbers of batches, of slots or of buckets.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Set(u8);
 
@@ -24,6 +24,10 @@ impl Set {
 
     pub fn includes(self, other: Self) -> bool {
         self.0 & other.0 == other.0
+    }
+
+    pub fn count(self) -> u32 {
+        self.0.count_ones()
     }
 
     pub fn without(self, other: Self) -> Self {

@@ -10,8 +10,10 @@ mod bucket;
 mod design;
 mod promises;
 mod sealer;
+mod three_buckets;
 mod world;
 mod writer;
 
 pub use design::Design;
 pub use promises::*;
+pub use three_buckets::{CookieCheck, ThreeBuckets};
