@@ -2,6 +2,7 @@
 //!
 //! They answer at once, whatever the conditions, and are not counted.
 
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use axum::{Json, Router};
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
-use crate::{BUCKET, Conditions, Faults, Limits, Stats, Store};
+use crate::{BUCKET, Conditions, Faults, LOG_BUCKETS, Latency, Limits, Stats, Store};
 
 #[derive(Serialize, Deserialize)]
 struct Damage {
@@ -34,13 +35,29 @@ pub(super) fn routes(store: Arc<Store>) -> Router {
         .route("/stats", get(stats))
         .route("/_lab/conditions", get(conditions).post(set_conditions))
         .route("/_lab/damage", post(damage))
+        .route("/_lab/empty", post(empty))
+        .route("/_lab/objects", get(objects))
         .with_state(store)
 }
 
+/// Where the same routes are for a log bucket.
+pub(super) fn log_bucket_path(index: usize) -> String {
+    format!("/_log/{index}")
+}
+
+async fn empty(State(store): State<Arc<Store>>) {
+    store.buckets.lock().clear();
+}
+
+async fn objects(State(store): State<Arc<Store>>) -> Json<Vec<(String, u64)>> {
+    let buckets = store.buckets.lock();
+    let objects =
+        buckets.values().flat_map(|it| it.list("", "", Bound::Unbounded, usize::MAX).objects);
+    Json(objects.map(|(key, object)| (key, object.body.len() as u64)).collect())
+}
+
 async fn stats(State(store): State<Arc<Store>>) -> Json<Stats> {
-    let mut stats = store.stats.lock().clone();
-    store.buckets.lock().values().for_each(|bucket| bucket.add_usage_to(&mut stats));
-    Json(stats)
+    Json(store.stats())
 }
 
 async fn conditions(State(store): State<Arc<Store>>) -> Json<Conditions> {
@@ -59,10 +76,11 @@ async fn damage(State(store): State<Arc<Store>>, Json(damage): Json<Damage>) -> 
     if found { StatusCode::OK } else { StatusCode::NOT_FOUND }
 }
 
-/// A handle on a running `freshet-lab store`. Keys are those of [`BUCKET`].
+/// A handle on a running `freshet-lab store`. Keys are those of [`BUCKET`], or of one log bucket.
 #[derive(Clone, Debug)]
 pub struct StoreControl {
     url: String,
+    bucket: &'static str,
     http: reqwest::Client,
 }
 
@@ -70,7 +88,31 @@ impl StoreControl {
     pub fn new(url: &str) -> Result<Self> {
         let http =
             reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(10)).build()?;
-        Ok(Self { url: url.trim_end_matches('/').to_owned(), http })
+        Ok(Self { url: url.trim_end_matches('/').to_owned(), bucket: BUCKET, http })
+    }
+
+    /// A handle on one of the [`LOG_BUCKETS`] alone.
+    pub fn log_bucket(&self, index: usize) -> Self {
+        let url = format!("{}{}", self.url, log_bucket_path(index));
+        Self { url, bucket: LOG_BUCKETS[index], http: self.http.clone() }
+    }
+
+    /// Replaces the latency of every log bucket.
+    pub async fn set_log_latency(&self, latency: Latency) -> Result<()> {
+        for bucket in (0..LOG_BUCKETS.len()).map(|index| self.log_bucket(index)) {
+            bucket.set_conditions(Conditions { latency, ..bucket.conditions().await? }).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes every object vanish.
+    pub async fn empty(&self) -> Result<()> {
+        self.post("/_lab/empty", &()).await
+    }
+
+    /// Every object's key and size, in order.
+    pub async fn objects(&self) -> Result<Vec<(String, u64)>> {
+        self.get("/_lab/objects").await
     }
 
     pub async fn stats(&self) -> Result<Stats> {
@@ -81,7 +123,7 @@ impl StoreControl {
         self.get("/_lab/conditions").await
     }
 
-    /// Applies to requests that arrive from now on.
+    /// Applies to requests that arrive from now on. Log buckets get all but the latency too.
     pub async fn set_conditions(&self, conditions: Conditions) -> Result<()> {
         self.post("/_lab/conditions", &conditions).await
     }
@@ -108,7 +150,8 @@ impl StoreControl {
     }
 
     async fn damage(&self, key: &str, harm: Harm) -> Result<()> {
-        self.post("/_lab/damage", &Damage { bucket: BUCKET.into(), key: key.into(), harm }).await
+        self.post("/_lab/damage", &Damage { bucket: self.bucket.into(), key: key.into(), harm })
+            .await
     }
 
     async fn get<T: serde::de::DeserializeOwned>(&self, path: &str) -> Result<T> {

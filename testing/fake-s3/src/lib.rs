@@ -1,11 +1,12 @@
 //! An in-memory S3 server with the latency and the failures of a real one, and worse on request.
 //!
 //! Every bucket exists and any credentials are accepted. Beside S3 it serves `/stats` and, under
-//! `/_lab/`, the calls behind [`StoreControl`].
+//! `/_lab/`, the calls behind [`StoreControl`]. The [`LOG_BUCKETS`] imitate S3 Express.
 
 mod bucket;
 mod conditions;
 mod control;
+mod express;
 mod gcs;
 mod limits;
 mod link;
@@ -16,7 +17,6 @@ mod upload;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 use axum::extract::Request;
@@ -24,10 +24,10 @@ use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
 pub use conditions::{Conditions, Faults, Latency};
 pub use control::StoreControl;
+pub use express::{LOG_BUCKETS, LogStores};
 use http::StatusCode;
 pub use limits::{Limits, SlowSpells};
 use object_store::aws::AmazonS3Builder;
-use parking_lot::Mutex;
 use s3s::service::{S3Service, S3ServiceBuilder};
 pub use state::BUCKET;
 use state::Store;
@@ -56,21 +56,32 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Serves an empty store on `listener` until the future is dropped.
 pub async fn serve(listener: TcpListener, conditions: Conditions) -> Result<()> {
-    let store = Arc::new(Store {
-        buckets: Mutex::default(),
-        stats: Mutex::default(),
-        conditions: Mutex::new(conditions),
-        link: link::SharedLink::unlimited(),
-        prefix_rates: Mutex::default(),
-        started: Instant::now(),
+    let latency = LogStores::default().log_latency;
+    let log_buckets =
+        LOG_BUCKETS.map(|_| Store::new(Conditions { latency, ..conditions }, Vec::new()));
+    let store = Store::new(conditions, log_buckets.to_vec());
+    let service_of = |store: &Arc<Store>| S3ServiceBuilder::new(s3::Api(store.clone())).build();
+    let services = Arc::new((service_of(&store), log_buckets.each_ref().map(service_of)));
+    let mut routes = control::routes(store.clone());
+    for (index, bucket) in log_buckets.iter().enumerate() {
+        routes = routes.nest(&control::log_bucket_path(index), control::routes(bucket.clone()));
+    }
+    let routes = routes.fallback(async move |request: Request| {
+        let (main, of_log_buckets) = &*services;
+        let bucket = request.uri().path().split('/').nth(1);
+        let Some(index) = LOG_BUCKETS.iter().position(|&it| Some(it) == bucket) else {
+            return call_s3(main, request).await;
+        };
+        match express::check_session(&request) {
+            Some(response) => response,
+            None => call_s3(&of_log_buckets[index], request).await,
+        }
     });
-    store.set_conditions(conditions);
-    let service = S3ServiceBuilder::new(s3::Api(store.clone())).build();
-    let routes = control::routes(store.clone()).fallback(move |request| call_s3(service, request));
+    let links = log_buckets.iter().chain([&store]).map(|store| Box::pin(store.link.run_forever()));
     let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
     tokio::select! {
         served = axum::serve(listener, routes) => Ok(served?),
-        never = store.link.run_forever() => never,
+        (never, ..) = futures::future::select_all(links) => never,
     }
 }
 
@@ -103,7 +114,7 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
     Ok(socket.listen(4096)?)
 }
 
-async fn call_s3(service: S3Service, mut request: Request) -> Response {
+async fn call_s3(service: &S3Service, mut request: Request) -> Response {
     // `s3s` turns a signed request away unless it knows the secret.
     request.headers_mut().remove(http::header::AUTHORIZATION);
     gcs::translate(request.headers_mut());

@@ -7,13 +7,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use http::StatusCode;
+use rand::seq::SliceRandom;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep_until};
 
 use crate::bucket::{Bucket, with_flipped_bit};
 use crate::conditions::{Conditions, PutFate, happens};
-use crate::{Store, upload};
+use crate::{LOG_BUCKETS, Store, upload};
 
 const MAX_KEYS: i32 = 1000;
 
@@ -195,6 +196,13 @@ impl S3 for Api {
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
         self.0.stats.lock().list += 1;
         let input = request.input;
+        let is_directory_bucket = LOG_BUCKETS.contains(&input.bucket.as_str());
+        let is_folder = |prefix: &String| prefix.is_empty() || prefix.ends_with('/');
+        if is_directory_bucket
+            && (input.start_after.is_some() || !input.prefix.iter().all(is_folder))
+        {
+            return Err(s3_error!(InvalidRequest, "a directory bucket lists only whole folders"));
+        }
         let delay = Duration::from_millis(self.conditions().limits.list_delay_ms);
         let listing = self.perform(input.bucket, delay, move |bucket| {
             let from = match (&input.continuation_token, &input.start_after) {
@@ -211,7 +219,10 @@ impl S3 for Api {
                 limit,
             ))
         });
-        let page = listing.await?;
+        let mut page = listing.await?;
+        if is_directory_bucket {
+            page.objects.shuffle(&mut rand::rng());
+        }
         let key_count = page.objects.len() + page.common_prefixes.len();
         let contents = page.objects.into_iter().map(|(key, object)| Object {
             key: Some(key),

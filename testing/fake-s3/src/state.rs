@@ -1,6 +1,7 @@
 //! The store's buckets, counts and conditions, which all requests share.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -17,12 +18,40 @@ pub struct Store {
     pub link: link::SharedLink,
     pub prefix_rates: Mutex<limits::PrefixRates>,
     pub started: Instant,
+    /// Of the main store. A log bucket is a store of its own.
+    pub log_buckets: Vec<Arc<Store>>,
 }
 
 impl Store {
+    pub fn new(conditions: Conditions, log_buckets: Vec<Arc<Self>>) -> Arc<Self> {
+        let store = Self {
+            buckets: Mutex::default(),
+            stats: Mutex::default(),
+            conditions: Mutex::new(conditions),
+            link: link::SharedLink::unlimited(),
+            prefix_rates: Mutex::default(),
+            started: Instant::now(),
+            log_buckets,
+        };
+        store.set_conditions(conditions);
+        Arc::new(store)
+    }
+
+    pub fn stats(&self) -> Stats {
+        let mut stats = self.stats.lock().clone();
+        self.buckets.lock().values().for_each(|bucket| bucket.add_usage_to(&mut stats));
+        stats.log_buckets = self.log_buckets.iter().map(|bucket| bucket.stats()).collect();
+        stats
+    }
+
+    /// The log buckets get the same, but keep their latency.
     pub fn set_conditions(&self, conditions: Conditions) {
         *self.conditions.lock() = conditions;
         self.link.set_bandwidth(conditions.limits.total_bandwidth_mb_s);
+        for bucket in &self.log_buckets {
+            let latency = bucket.conditions.lock().latency;
+            bucket.set_conditions(Conditions { latency, ..conditions });
+        }
     }
 
     /// Runs `action` as one atomic step.

@@ -20,6 +20,9 @@ pub struct Stats {
     pub bytes_stored: u64,
     /// By the first segment of the key, such as `log/`. Keys without a slash are under `""`.
     pub prefixes: BTreeMap<String, PrefixStats>,
+    /// The counts of each log bucket, which are not part of those above.
+    #[serde(default)]
+    pub log_buckets: Vec<Stats>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +42,14 @@ pub(super) fn top_prefix(key: &str) -> &str {
 }
 
 impl Stats {
+    /// The PUTs and GETs of the WALs: in the first log bucket if that is in use, or else here.
+    pub fn wal_puts_and_gets(&self) -> (u64, u64) {
+        match self.log_buckets.first().filter(|bucket| bucket.put > 0) {
+            Some(bucket) => (bucket.put, bucket.get),
+            None => self.prefixes.get("log/").map_or((0, 0), |log| (log.put, log.get)),
+        }
+    }
+
     pub(super) fn count_put(&mut self, key: &str, bytes: usize) {
         self.put += 1;
         self.bytes_in += bytes as u64;
