@@ -70,6 +70,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: '{{ $labels.instance }} gets no answer from the store, and so acknowledges nothing.'
+      - alert: FreshetLogBucketLost
+        expr: freshet_working_log_buckets < freshet_log_buckets
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} cannot use one of its log buckets. If the bucket has come back empty, restart the node.'
       - alert: FreshetStoreCongested
         expr: rate(freshet_events_total{event="store_congested"}[5m]) > 0.1
         for: 30m

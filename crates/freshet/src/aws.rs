@@ -16,14 +16,20 @@ use aws_credential_types::Credentials;
 use aws_credential_types::provider::ProvideCredentials;
 use object_store::CredentialProvider;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::timing;
 
-/// Builds the settings of the S3 client, and starts the task that refreshes its credentials.
+/// The settings of an S3 client. All of a process's buckets share them, and so their credentials.
 pub async fn client_settings() -> AmazonS3Builder {
+    static SETTINGS: OnceCell<AmazonS3Builder> = OnceCell::const_new();
+    SETTINGS.get_or_init(load_client_settings).await.clone()
+}
+
+/// Also starts the task that refreshes the credentials.
+async fn load_client_settings() -> AmazonS3Builder {
     let config = load_config().await;
     let mut settings = AmazonS3Builder::from_env();
     let from_profile = [

@@ -13,11 +13,25 @@ pub struct CheckStoreFlags {
     /// The bucket, as for --store. A cluster may be using it
     #[arg(env = "FRESHET_STORE", value_name = "URL", hide_env_values = true)]
     store: String,
+    /// Also test these, as for `freshet serve`
+    #[arg(long, env = "FRESHET_LOG_STORE", value_name = "URL", value_delimiter = ',')]
+    #[arg(hide_env_values = true)]
+    log_store: Vec<String>,
 }
 
 #[tokio::main]
 pub async fn run(flags: CheckStoreFlags) -> anyhow::Result<()> {
-    let (store, corrupting) = store::open_for_check(&flags.store).await?;
+    check_store(&flags.store).await?;
+    for url in &flags.log_store {
+        store::open_log_bucket(url).await.context("cannot use --log-store")?;
+        println!("\n{url}");
+        check_store(url).await?;
+    }
+    Ok(())
+}
+
+async fn check_store(url: &str) -> anyhow::Result<()> {
+    let (store, corrupting) = store::open_for_check(url).await?;
     let check = ContractCheck::new(store, corrupting, Host::new(RealMachine::on_current_runtime()));
     let tested = tokio::select! {
         tested = test_every_rule(&check) => tested,

@@ -1,5 +1,6 @@
 //! The flags of `freshet serve`, and what is assumed when they are left out.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
@@ -59,6 +60,12 @@ pub struct ServeFlags {
     #[command(flatten)]
     pub locations: LocationFlags,
 
+    /// A fast bucket for the write-ahead log alone, as for --store. Give three in different zones, of
+    /// which one may fail, or else one [default: the log is in --store]
+    #[arg(long, env = "FRESHET_LOG_STORE", value_name = "URL", value_delimiter = ',')]
+    #[arg(hide_env_values = true)]
+    log_store: Vec<String>,
+
     /// Where clients connect
     #[arg(long, env = "FRESHET_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:4437")]
     pub listen: SocketAddr,
@@ -108,8 +115,9 @@ pub struct ServeFlags {
     max_record_size: usize,
 
     /// Write-ahead objects a second while busy. More lowers latency and raises the store's bill
-    #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N", default_value = "50")]
-    log_puts_per_s: NonZeroU32,
+    /// [default: 50, and 100 with --log-store]
+    #[arg(long, env = "FRESHET_LOG_PUTS_PER_S", value_name = "N")]
+    log_puts_per_s: Option<NonZeroU32>,
     /// The time between checkpoints, which bounds the work of a failover
     #[arg(long, env = "FRESHET_CHECKPOINT_EVERY", value_name = "TIME", default_value = "5s")]
     #[arg(value_parser = period)]
@@ -143,6 +151,17 @@ impl ServeFlags {
         self.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, usize::from)
     }
 
+    fn log_stores(&self) -> anyhow::Result<Vec<String>> {
+        let urls =
+            Vec::from_iter(self.log_store.iter().map(|url| url.trim_end_matches('/').to_owned()));
+        ensure!(matches!(urls.len(), 0 | 1 | 3), "give --log-store once, or three times");
+        ensure!(
+            BTreeSet::from_iter(&urls).len() == urls.len(),
+            "give each --log-store another bucket"
+        );
+        Ok(urls)
+    }
+
     /// Builds the node's configuration. `clients` and `peers` are the addresses that the listeners
     /// got.
     pub fn config(&self, clients: SocketAddr, peers: SocketAddr) -> anyhow::Result<NodeConfig> {
@@ -160,9 +179,11 @@ impl ServeFlags {
             (None, _) => format!("{scheme}://{clients}"),
         };
         let memory_bytes = self.memory.map_or_else(|| memory_limit_bytes() / 2, |size| size.0);
+        let default_log_puts_per_s = if self.log_store.is_empty() { 50 } else { 100 };
         Ok(NodeConfig {
             url,
             peer_address,
+            log_stores: self.log_stores()?,
             zone: self.zone.clone().unwrap_or_default(),
             weight: self.weight,
             writer_load: NonZeroU32::new(
@@ -171,7 +192,7 @@ impl ServeFlags {
             threads: self.threads(),
             memory_bytes: memory_bytes.try_into()?,
             max_record_bytes: self.max_record_size,
-            log_puts_per_s: self.log_puts_per_s.get(),
+            log_puts_per_s: self.log_puts_per_s.map_or(default_log_puts_per_s, NonZeroU32::get),
             checkpoint_every: self.checkpoint_every,
             stream_object_bytes: self.stream_object_size.0.try_into()?,
             reclaim_within: self.reclaim_within,
@@ -231,6 +252,16 @@ mod tests {
         assert!(config(line).is_err());
         let config = config(&format!("{line} --advertise freshet-7:81")).unwrap();
         assert_eq!((&*config.url, &*config.peer_address), ("http://freshet-7:80", "freshet-7:81"));
+    }
+
+    #[test]
+    fn a_log_is_in_one_bucket_or_in_three_different_ones() {
+        let count =
+            |urls| config(&format!("freshet --log-store {urls}")).map(|it| it.log_stores.len());
+        assert_eq!(count("s3://a").unwrap(), 1);
+        assert_eq!(count("s3://a --log-store s3://b,s3://c").unwrap(), 3);
+        assert!(count("s3://a,s3://b").is_err());
+        assert!(count("s3://a,s3://b,s3://a/").is_err());
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod check_store;
 mod cli;
 mod flags;
 mod listen;
+mod log_store;
 mod logging;
 mod rebuild;
 mod security;

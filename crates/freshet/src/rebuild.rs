@@ -6,6 +6,7 @@ use freshet_host::{Host, RealMachine};
 use freshet_node::{NodeConfig, RebuildConsent};
 
 use crate::flags::{LocationFlags, memory_limit_bytes};
+use crate::log_store;
 use crate::store::{self, StoreUser};
 
 #[derive(Args)]
@@ -31,8 +32,10 @@ pub async fn run(flags: RebuildFlags) -> anyhow::Result<()> {
     let memory_bytes = memory_limit_bytes().try_into()?;
     let config = NodeConfig { bucket_name, memory_bytes, ..NodeConfig::default() };
     let consent = RebuildConsent { replace, accept_loss };
-    freshet_node::rebuild(host, store, database, config, consent, |step| eprintln!("{step}"))
-        .await?;
+    freshet_node::rebuild(host, store, log_store::opener(), database, config, consent, |step| {
+        eprintln!("{step}")
+    })
+    .await?;
     println!("The database is rebuilt. Start every node afresh, with the same --sql and --store.");
     Ok(())
 }

@@ -13,6 +13,7 @@ use tracing::info;
 use crate::allocator::purge_near_memory_limit;
 use crate::flags::{Locations, ServeFlags};
 use crate::listen::{listen, use_all_allowed_files};
+use crate::log_store;
 use crate::security::PortKind;
 use crate::store::{self, StoreUser};
 
@@ -94,8 +95,12 @@ async fn join(
     let sql = locations.sql.clone();
     let store = async move { store::open(&locations, StoreUser::Node).await };
     let (store, bucket_name) = host.spawn(ThreadPool::Store, store).await?;
+    for url in &config.log_stores {
+        store::open_log_bucket(url).await.context("cannot use --log-store")?;
+    }
     let environment = Environment {
         store,
+        open_log_store: log_store::opener(),
         host,
         network: peers,
         database: freshet_meta::open(&sql).await.context("cannot use --sql")?,

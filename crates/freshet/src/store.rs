@@ -37,6 +37,15 @@ pub async fn open(locations: &Locations, user: StoreUser) -> anyhow::Result<Name
     Ok((store, store_name.clone().unwrap_or(name)))
 }
 
+/// Opens a bucket for WALs. A directory cannot be one, since a copy of the cluster's own folder would
+/// go on using it.
+pub async fn open_log_bucket(url: &str) -> anyhow::Result<ObjectStoreBackend> {
+    match StoreUrl::parse(url)? {
+        StoreUrl::Remote(provider, path) => Ok(bucket(provider, path).await?.0),
+        StoreUrl::Directory(_) => bail!("give a bucket, such as s3://bucket/prefix"),
+    }
+}
+
 /// Opens a store for the contract's tests. If it is reached over a network, this also returns a
 /// handle that corrupts its uploads.
 pub async fn open_for_check(url: &str) -> anyhow::Result<(Arc<dyn Store>, Option<Arc<dyn Store>>)> {

@@ -43,6 +43,8 @@ events! {
     SlotFoundSpoiled,
     /// A write found its WAL slot taken, by a fence.
     SlotFoundFenced,
+    /// A log bucket was found to have been emptied, and was left out of a WAL's majorities.
+    LogBucketLost,
     /// A recovery tried to fence a slot, and found a batch there that it had not seen.
     FenceLost,
     /// The durable prefix advanced while a recovery was fencing, so more slots had to be fenced.

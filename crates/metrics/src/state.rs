@@ -55,6 +55,9 @@ impl GaugeRegistry {
         self.gauge("checkpoint_lag_seconds", help, now.checkpoint_lag_s);
         let help = "For how long the store has answered none of the node's requests.";
         self.gauge("store_silence_seconds", help, now.store_silence_s);
+        count("log_buckets", "Log buckets that this node's WAL is written to.", now.log_buckets);
+        let help = "Those of them that are answering, and have not been emptied.";
+        count("working_log_buckets", help, now.working_log_buckets);
         let help =
             "For how long the database has not answered the node's reads, heartbeats or commits.";
         self.gauge("database_silence_seconds", help, now.database_silence_s);

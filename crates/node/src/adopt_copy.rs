@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshet_host::Host;
 use freshet_meta::{Database, Wanted};
 use freshet_storage::Store;
+use freshet_storage::wal::StoreOpener;
 
 use crate::config::NodeConfig;
 use crate::context::NodeContext;
@@ -15,11 +16,13 @@ use crate::metadata::{Claimant, IfEmpty};
 pub async fn adopt_copy(
     host: Host,
     store: Arc<dyn Store>,
+    open_log_store: StoreOpener,
     database: Arc<dyn Database>,
     bucket_name: &str,
 ) -> Result<(), Fatal> {
     let config = NodeConfig { bucket_name: bucket_name.to_owned(), ..NodeConfig::default() };
-    let context = NodeContext::open(host, store, database, config, IfEmpty::Fail).await?;
+    let context =
+        NodeContext::open(host, store, open_log_store, database, config, IfEmpty::Fail).await?;
     context
         .run_unjoined(async {
             context.claims.claim_bucket(Claimant::AdoptCopy).await;

@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub peer_address: String,
     /// The name by which the database knows the bucket. All nodes share it; a copy has another.
     pub bucket_name: String,
+    /// The URLs of the one or three buckets for this node's WAL. With none, it is in the main store.
+    pub log_stores: Vec<String>,
     /// This node's failure domain. Writers are spread over the zones.
     pub zone: String,
     /// This node's share of the cluster's load, relative to other nodes'. With 0 it owns no shards.
@@ -89,6 +91,7 @@ impl Default for NodeConfig {
             url: "http://127.0.0.1:4437".to_owned(),
             peer_address: "127.0.0.1:4439".to_owned(),
             bucket_name: "bucket".to_owned(),
+            log_stores: Vec::new(),
             zone: String::new(),
             weight: 1,
             writer_load: None,

@@ -10,7 +10,7 @@ use freshet_core::{NameHash, StreamName};
 use freshet_host::{Host, Task, ThreadPool};
 use freshet_meta::Database;
 use freshet_storage::lsm::RunReader;
-use freshet_storage::wal::RecoveryBudget;
+use freshet_storage::wal::{LogStores, RecoveryBudget, StoreOpener};
 use freshet_storage::{RetryingStore, Store};
 
 use crate::config::NodeConfig;
@@ -28,6 +28,7 @@ pub(crate) struct NodeContext {
     pub host: Host,
     pub admission: Arc<Admission>,
     pub bucket: RetryingStore,
+    pub log_stores: Arc<LogStores>,
     pub run_reader: Arc<RunReader>,
     pub recovery_budget: RecoveryBudget,
     pub metadata: Arc<MetadataClient>,
@@ -51,6 +52,7 @@ impl NodeContext {
     pub async fn open(
         host: Host,
         store: Arc<dyn Store>,
+        open_log_store: StoreOpener,
         database: Arc<dyn Database>,
         config: NodeConfig,
         if_empty: IfEmpty,
@@ -65,6 +67,8 @@ impl NodeContext {
         ));
         let bucket = RetryingStore::new(store, host.clone());
         let identity = ClusterIdentity::load(&metadata, &bucket, if_empty).await?;
+        let log_stores =
+            Arc::new(LogStores::new(&bucket, open_log_store, identity.seed, &config.bucket_name));
         let rollback_check = Arc::new(RollbackCheck {
             bucket: bucket.clone(),
             metadata: metadata.clone(),
@@ -86,10 +90,16 @@ impl NodeContext {
             hasher: TableHasher::new(&host),
             pause_detector: PauseDetector::new(host.clone()),
             ref_checks: ForkRefCheckQueue::default(),
-            quarantine: Quarantine::new(bucket.clone(), metadata.clone(), map_watcher.clone()),
+            quarantine: Quarantine::new(
+                host.clone(),
+                log_stores.clone(),
+                metadata.clone(),
+                map_watcher.clone(),
+            ),
             config,
             host,
             bucket,
+            log_stores,
             metadata,
             map_watcher,
             identity,

@@ -9,10 +9,12 @@ use freshet_core::cluster::{ClusterMap, Command, Heartbeats, JobEvent, placement
 use freshet_core::listing::ListPage;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Op, Outcome, Refusal, Start};
+use freshet_core::timing::STORE_STALL_TIMEOUT;
 use freshet_core::{HashSeed, LogPosition, NodeEpoch, StreamName};
 use freshet_host::{Host, Network, Task, ThreadPool};
 use freshet_meta::{Database, Unavailable};
 use freshet_storage::Store;
+use freshet_storage::wal::StoreOpener;
 use hmac::{Hmac, KeyInit, Mac};
 use serde::Serialize;
 use sha2::Sha256;
@@ -34,6 +36,7 @@ pub struct Environment {
     pub host: Host,
     pub network: Arc<dyn Network>,
     pub store: Arc<dyn Store>,
+    pub open_log_store: StoreOpener,
     pub database: Arc<dyn Database>,
 }
 
@@ -71,6 +74,10 @@ pub struct Gauges {
     pub log_lag_s: f64,
     pub checkpoint_lag_s: f64,
     pub store_silence_s: f64,
+    /// The buckets that this node's WAL is in, besides the main store.
+    pub log_buckets: usize,
+    /// Those of them that are answering, and have not been emptied.
+    pub working_log_buckets: usize,
     pub database_silence_s: f64,
     /// The bytes, both ways, on this node's links to owners in other zones, since it started.
     pub cross_zone_bytes: u64,
@@ -79,9 +86,16 @@ pub struct Gauges {
 impl Node {
     /// Waits for the database and the store, and returns once the node has joined.
     pub async fn start(environment: Environment, config: NodeConfig) -> Result<Self, Fatal> {
-        let Environment { host, network, store, database } = environment;
-        let context =
-            NodeContext::open(host, store, database, config, IfEmpty::CreateCluster).await?;
+        let Environment { host, network, store, open_log_store, database } = environment;
+        let context = NodeContext::open(
+            host,
+            store,
+            open_log_store,
+            database,
+            config,
+            IfEmpty::CreateCluster,
+        )
+        .await?;
         context.run_unjoined(context.claims.claim_bucket(Claimant::Starting)).await?;
         let supervisor = Supervisor::new(context, network);
         let running = supervisor.context.host.spawn(ThreadPool::Requests, supervisor.clone().run());
@@ -210,6 +224,8 @@ impl Node {
             (gauges.warm_streams, gauges.head_bytes) = owner.server.streams.count_and_bytes();
             gauges.compactions_due = owner.compactor.compactions_due();
             gauges.uncheckpointed_bytes = owner.wal.uncheckpointed_bytes();
+            gauges.log_buckets = owner.wal.buckets.recorded().len();
+            gauges.working_log_buckets = owner.wal.buckets.count_working(STORE_STALL_TIMEOUT);
             gauges.log_lag_s = owner.wal.lag().as_secs_f64();
             gauges.checkpoint_lag_s = owner.wal.checkpoint_lag().as_secs_f64();
         }

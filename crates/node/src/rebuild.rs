@@ -17,7 +17,9 @@ use freshet_meta::{BucketClaim, Database, Incarnation, Pairing, Rebuilt, TableRo
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::markers::{MarkerBody, ProgressMarker, Root, Roots};
-use freshet_storage::wal::{BatchRange, RecoveryBudget, SealedLog, WalRecovery, audit};
+use freshet_storage::wal::{
+    BatchRange, LogStores, RecoveryBudget, SealedLog, StoreOpener, WalRecovery, audit,
+};
 use freshet_storage::{ObjectIdAllocator, ReadError, RetryingStore, Store, claim};
 use futures::{StreamExt, TryStreamExt};
 
@@ -70,6 +72,7 @@ pub enum RebuildError {
 pub async fn rebuild(
     host: Host,
     store: Arc<dyn Store>,
+    open_log_store: StoreOpener,
     database: Arc<dyn Database>,
     config: NodeConfig,
     consent: RebuildConsent,
@@ -98,7 +101,9 @@ pub async fn rebuild(
     let wals = by_node.len();
     report(format!("Found {} shards, and {wals} write-ahead logs to recover", roots.all().len()));
     let budget = RecoveryBudget::new(config.recovery_bytes());
-    let replayer = Arc::new(Replayer { bucket, budget, config, consent });
+    let seed = roots.all()[0].body.seed;
+    let log_stores = LogStores::new(&bucket, open_log_store, seed, &config.bucket_name);
+    let replayer = Arc::new(Replayer { bucket, log_stores, budget, config, consent });
     let mut recoveries = futures::stream::iter(by_node.into_values())
         .map(|roots| host.spawn(ThreadPool::Compute, replayer.clone().recover(roots)))
         .buffer_unordered(CONCURRENT_RECOVERIES)
@@ -114,7 +119,7 @@ pub async fn rebuild(
     let position = reached.fold(old_end, LogPosition::max) + POSITION_MARGIN;
     let shards = roots.all().iter().map(free_shard).collect();
     let rebuilt = Rebuilt {
-        identity: ClusterIdentity { seed: roots.all()[0].body.seed }.to_bytes(),
+        identity: ClusterIdentity { seed }.to_bytes(),
         pairing: Pairing {
             claim,
             bucket_name: replayer.config.bucket_name.clone(),
@@ -192,6 +197,7 @@ fn free_shard(root: &Root) -> Shard {
 
 struct Replayer {
     bucket: RetryingStore,
+    log_stores: LogStores,
     budget: RecoveryBudget,
     config: NodeConfig,
     consent: RebuildConsent,
@@ -200,9 +206,11 @@ struct Replayer {
 impl Replayer {
     /// Fences and replays the WAL of one node, given its `roots`. Returns their whole manifests.
     async fn recover(self: Arc<Self>, roots: Vec<Root>) -> Result<Vec<TableRow>, RebuildError> {
-        let Self { bucket, budget, config, consent } = &*self;
+        let Self { bucket, log_stores, budget, config, consent } = &*self;
         let node = roots[0].node;
         let MarkerBody { seed, window, trim, .. } = *roots[0].body;
+        let log_buckets = roots[0].body.log_buckets.clone();
+        let buckets = log_stores.buckets(&log_buckets);
         let rows = |root: &Root| {
             Vec::from_iter(root.shard().tables.iter().map(|it| it.row(root.range.start)))
         };
@@ -212,7 +220,7 @@ impl Replayer {
         let lease = ObjectIdAllocator::on_behalf_of(node, bucket.host().random()).lease();
         let log = WalKeys { node, window };
         let sealed = SealedLog { log, trim, reported: trim, report_age: Duration::ZERO };
-        let mut recovery = WalRecovery::open(bucket, budget, sealed).await;
+        let mut recovery = WalRecovery::open(&buckets, budget, sealed).await;
         while let Some(range) = recovery.next_range(config.largest_checkpoint_bytes()).await? {
             let BatchRange { mut batches, end } = range;
             // The other entries are of shards that have moved on, and are in their new roots.
@@ -234,7 +242,7 @@ impl Replayer {
             tables.extend(written.iter().map(|it| it.table.row(it.table.hashes.start)));
         }
         let gap = match recovery.outcome() {
-            Ok(end) => audit(bucket, FinishedLog { node, window, end }).await,
+            Ok(end) => audit(&buckets, &FinishedLog { node, window, log_buckets, end }).await,
             Err(gap) => Some(gap.reason),
         };
         match gap {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_core::cluster::Member;
+use freshet_core::cluster::{LogBuckets, Member};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch};
 use freshet_host::{Event, Network, Task, ThreadPool, watch};
@@ -132,8 +132,8 @@ impl Supervisor {
     async fn serve_epoch(&self, probation: Duration) -> NodeEpoch {
         let context = &self.context;
         let host = &context.host;
-        let epoch = self.join().await;
-        let owner = Owner::new(context.clone(), epoch);
+        let (epoch, log_buckets) = self.join().await;
+        let owner = Owner::new(context.clone(), epoch, &log_buckets);
         let controller = Controller::new(context.clone(), self.relay.clone(), owner.clone());
         let heartbeats = controller.heartbeater.clone().run_forever(probation);
         let _heartbeats = host.spawn(ThreadPool::Control, heartbeats);
@@ -169,26 +169,28 @@ impl Supervisor {
         }
     }
 
-    /// Checks the bucket and the database, and begins a new epoch.
-    async fn join(&self) -> NodeEpoch {
+    /// Checks the bucket and the database, and begins a new epoch. Returns it with its log buckets.
+    async fn join(&self) -> (NodeEpoch, LogBuckets) {
         let context = &self.context;
         let config = &context.config;
         futures::join!(
             context.bucket_check.check(),
             context.claims.trusted_snapshot(&Wanted::Epochs)
         );
+        let log_buckets = context.log_stores.prepare(&config.log_stores, &context.map()).await;
         let member = Member {
             url: config.url.clone(),
             peer_address: config.peer_address.clone(),
             zone: config.zone.clone(),
             weight: if self.status.borrow().is_draining { 0 } else { config.weight },
             window: config.tuning.window,
+            log_buckets: log_buckets.clone(),
             sealed: false,
         };
         let epoch = context.metadata.join(member).await;
         self.relay.peers.set_own_epoch(epoch);
         context.quarantine.set_epoch(epoch);
-        epoch
+        (epoch, log_buckets)
     }
 
     /// Saves the epoch's first progress marker, so that a database that forgets the epoch is refused.

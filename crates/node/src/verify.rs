@@ -13,7 +13,7 @@ use freshet_storage::gc::InventoryPages;
 use freshet_storage::lsm::Manifest;
 use freshet_storage::markers::Roots;
 use freshet_storage::verify::{self, Findings};
-use freshet_storage::wal::audit;
+use freshet_storage::wal::{StoreOpener, audit};
 use freshet_storage::{ReadError, Store};
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -47,12 +47,14 @@ pub struct Verification {
 pub async fn verify(
     host: Host,
     store: Arc<dyn Store>,
+    open_log_store: StoreOpener,
     database: Arc<dyn Database>,
     bucket_name: &str,
     progress: impl Fn(f64),
 ) -> Result<Verification, Fatal> {
     let config = NodeConfig { bucket_name: bucket_name.to_owned(), ..NodeConfig::default() };
-    let context = NodeContext::open(host, store, database, config, IfEmpty::Fail).await?;
+    let context =
+        NodeContext::open(host, store, open_log_store, database, config, IfEmpty::Fail).await?;
     context.claims.check_pairing(&context.metadata.snapshot(&Wanted::Epochs).await.pairing).await?;
     context.run_unjoined(verify_all(&context, progress)).await
 }
@@ -76,7 +78,7 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
         }
     }
     for log in map.unaudited_logs() {
-        findings.problems.extend(audit(&context.bucket, log).await);
+        findings.problems.extend(audit(&context.log_stores.buckets(&log.log_buckets), log).await);
     }
     let roots = Roots::read(&context.bucket).await;
     findings.problems.extend(roots.damaged().iter().map(ToString::to_string));
@@ -89,7 +91,12 @@ async fn verify_all(context: &Arc<NodeContext>, progress: impl Fn(f64)) -> Verif
 /// Goes through the WALs and the run objects as a sweep does.
 async fn verify_inventory(context: &NodeContext) -> Findings {
     let mut findings = Findings::default();
-    let mut pages = InventoryPages::new(&context.bucket, context.config.tuning.runs_per_sweep_page);
+    let log_folders = context.log_stores.known_to(&context.map());
+    let mut pages = InventoryPages::new(
+        &context.bucket,
+        log_folders,
+        context.config.tuning.runs_per_sweep_page,
+    );
     while let Some(inventory) = pages.next().await {
         let snapshot = context.metadata.snapshot(&inventory.wanted()).await;
         let map = context.map_watcher.reach_snapshot(&snapshot).await;
@@ -97,7 +104,9 @@ async fn verify_inventory(context: &NodeContext) -> Findings {
         findings.stored_bytes += inventory.bytes();
         if !inventory.is_all_in_use(&snapshot) {
             let orphans = inventory.orphans(&snapshot, &map, &Roots::read(&context.bucket).await);
-            findings.unreferenced.extend(orphans.delete.into_iter().chain(orphans.held));
+            let folder = inventory.log_folder.map(|it| it.url + "/").unwrap_or_default();
+            let keys = orphans.delete.into_iter().chain(orphans.held);
+            findings.unreferenced.extend(keys.map(|key| format!("{folder}{key}")));
         }
     }
     findings

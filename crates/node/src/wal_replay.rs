@@ -10,7 +10,7 @@ use freshet_host::ThreadPool;
 use freshet_meta::TableRow;
 use freshet_storage::ObjectIdLease;
 use freshet_storage::lsm::checkpoint::Checkpoint;
-use freshet_storage::wal::{BatchRange, SealedLog, WalRecovery};
+use freshet_storage::wal::{BatchRange, SealedLog, WalBuckets, WalRecovery};
 use futures::future::join;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -31,6 +31,7 @@ pub(crate) enum ReplayScope {
 /// One attempt to turn a sealed node's WAL into checkpoints.
 pub(crate) struct WalReplay {
     pub sealed: SealedLog,
+    pub buckets: WalBuckets,
     pub lease: Arc<ObjectIdLease>,
     /// The batch from which an operator has accepted the loss of the WAL. A gap from there on counts
     /// as the WAL's end. This must be read from the map before the WAL is read, or the replay could
@@ -60,7 +61,7 @@ impl WalReplay {
         context: &Arc<NodeContext>,
         scope: ReplayScope,
     ) -> Result<(Vec<TableRow>, BatchNo), WalGap> {
-        let replay = checkpoint_in_ranges(context, self.sealed, self.lease.clone(), scope);
+        let replay = checkpoint_in_ranges(context, self, scope);
         match context.bucket_check.check_during(replay).await {
             Ok((tables, Ok(end))) => Ok((tables, end)),
             Ok((tables, Err(gap))) if self.may_end_at.is_some_and(|end| end <= gap.from) => {
@@ -84,11 +85,10 @@ impl WalReplay {
 /// committed together.
 async fn checkpoint_in_ranges(
     context: &Arc<NodeContext>,
-    sealed: SealedLog,
-    lease: Arc<ObjectIdLease>,
+    WalReplay { sealed, buckets, lease, .. }: &WalReplay,
     scope: ReplayScope,
 ) -> Result<(Vec<TableRow>, Result<BatchNo, WalGap>), DecodeError> {
-    let mut recovery = WalRecovery::open(&context.bucket, &context.recovery_budget, sealed).await;
+    let mut recovery = WalRecovery::open(buckets, &context.recovery_budget, *sealed).await;
     let range_bytes = context.config.batch_range_bytes();
     let mut writes = FuturesUnordered::new();
     let mut held_bytes = 0;

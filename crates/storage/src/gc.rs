@@ -15,12 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_core::cluster::ClusterMap;
 use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch, ObjectId};
 use freshet_meta::{EpochRow, MetadataSnapshot, Wanted};
-use futures::future::{OptionFuture, join_all, join3};
+use futures::future::{OptionFuture, join, join_all, join3};
 
 use crate::keys::{self, WalKeys};
 use crate::lsm::{Manifest, RunReader, Scan};
 use crate::markers::{ProgressMarker, Roots};
-use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority};
+use crate::wal::LogFolder;
+use crate::{ListedObject, ListingPages, Put, ReadError, RetryingStore, StorePriority, timing};
 
 /// The most stream objects that a sweep holds. Each page costs a scan of its shard's directories.
 pub const STREAM_OBJECTS_PER_PAGE: usize = 100_000;
@@ -28,33 +29,55 @@ pub const STREAM_OBJECTS_PER_PAGE: usize = 100_000;
 /// needs to, so it is far more than the two windows that each of those keeps.
 const SLOTS_PER_PAGE: usize = 10_000;
 
-/// A sweep's way through the bucket's WAL slots and run objects. Each shard's owner lists that
-/// shard's stream objects, with [`stream_object_pages`].
+/// A sweep's way through the bucket's WAL slots and run objects, and then through the log buckets.
+/// Each shard's owner lists that shard's stream objects, with [`stream_object_pages`].
 pub struct InventoryPages {
     bucket: RetryingStore,
     slots: ListingPages,
     runs: ListingPages,
     runs_per_page: usize,
+    log_folders: Vec<LogFolder>,
 }
 
 impl InventoryPages {
-    pub fn new(bucket: &RetryingStore, runs_per_page: usize) -> Self {
+    pub fn new(bucket: &RetryingStore, log_folders: Vec<LogFolder>, runs_per_page: usize) -> Self {
         let bucket = bucket.with_priority(StorePriority::GarbageCollection);
         let slots = bucket.all_pages(keys::LOG);
         let runs = bucket.all_pages(keys::RUNS);
-        Self { bucket, slots, runs, runs_per_page }
+        Self { bucket, slots, runs, runs_per_page, log_folders }
     }
 
     pub async fn next(&mut self) -> Option<Inventory> {
         let has_slots = !self.slots.has_ended();
         if !has_slots && self.runs.has_ended() {
-            return None;
+            return self.next_log_bucket().await;
         }
         let markers = OptionFuture::from(has_slots.then(|| ProgressMarker::list(&self.bucket)));
         let slots = self.slots.next(SLOTS_PER_PAGE);
         let (markers, slots, runs) =
             join3(markers, slots, self.runs.next(self.runs_per_page)).await;
-        Some(Inventory { markers: markers.unwrap_or_default(), slots, runs })
+        Some(Inventory { markers: markers.unwrap_or_default(), slots, runs, log_folder: None })
+    }
+
+    /// A log bucket is one page, since it may list in no order. One that is down is passed over.
+    async fn next_log_bucket(&mut self) -> Option<Inventory> {
+        loop {
+            let folder = self.log_folders.pop()?;
+            let store = folder.store.with_priority(StorePriority::GarbageCollection);
+            let slots = store.list(keys::LOG, keys::LOG..keys::END);
+            let slots = store.host().timeout(timing::LOG_BUCKET_SWEEP_TIMEOUT, slots);
+            match join(ProgressMarker::list(&self.bucket), slots).await {
+                (markers, Some(slots)) => {
+                    return Some(Inventory {
+                        markers,
+                        slots,
+                        runs: Vec::new(),
+                        log_folder: Some(folder),
+                    });
+                }
+                (_, None) => tracing::warn!(folder.url, "a log bucket could not be listed"),
+            }
+        }
     }
 }
 
@@ -63,6 +86,8 @@ pub struct Inventory {
     pub markers: Vec<ProgressMarker>,
     slots: Vec<ListedObject>,
     runs: Vec<ListedObject>,
+    /// Where the slots are, if not in the main store.
+    pub log_folder: Option<LogFolder>,
 }
 
 /// What a sweep has found to remove, by key.
@@ -100,6 +125,9 @@ impl Inventory {
         let possible_roots = self.possible_roots(map, roots);
         let kept_logs = &map.kept_logs() | &possible_roots;
         self.find_orphaned_slots(snapshot, &kept_logs, roots, &mut orphans);
+        if self.log_folder.is_some() {
+            return orphans;
+        }
 
         for (object, key) in self.unreferenced_runs(snapshot) {
             let list =
@@ -183,8 +211,9 @@ impl Inventory {
             }
             // The last slots fence out a writer that resumes at any later time, so they are kept
             // for ever. Two windows are kept, since a recovery that misread an object, and then
-            // lost the race to commit, may have fenced up to one window further. A listing that is
-            // older than the fences, or a page with only a part of the log, only keeps more.
+            // lost the race to commit, may have fenced up to one window further. So may one that
+            // reached other log buckets. A listing that is older than the fences, or a page with
+            // only a part of the log, only keeps more.
             let kept = 2 * usize::from(log.window);
             let (obsolete, last) = slots.split_at(slots.len().saturating_sub(kept));
             orphans.delete.extend(obsolete.iter().map(key));

@@ -8,10 +8,14 @@
 //! marks/{generation}-{node epoch}-{serial}-{shards}-{commits}-{position}-{fingerprint}
 //!                                                     progress markers
 //! ```
+//!
+//! A log bucket has only `log/` and `cookies/`, below [a folder](log_bucket_folder) of the cluster's own.
 
-use freshet_core::{BatchNo, Generation, NameHash, NodeEpoch, ObjectId, StreamId};
+use freshet_core::{BatchNo, Generation, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId};
+use sha2::{Digest, Sha256};
 
 pub const CLAIMS: &str = "claims/";
+pub const COOKIES: &str = "cookies/";
 pub const LOG: &str = "log/";
 pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
@@ -68,6 +72,17 @@ impl WalKeys {
 /// What the keys of this node epoch's log begin with.
 pub fn log_prefix(node: NodeEpoch) -> String {
     format!("{LOG}{node}-")
+}
+
+/// The folder of a log bucket that a cluster uses. A copy of the cluster has its seed and its node
+/// epochs, but another name for its main bucket, so it cannot fence or delete the original's WALs.
+pub fn log_bucket_folder(seed: HashSeed, main_bucket_name: &str) -> String {
+    let digest = Sha256::new().chain_update(seed.0.to_le_bytes()).chain_update(main_bucket_name);
+    digest.finalize()[..8].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub fn cookie(number: u64) -> String {
+    format!("{COOKIES}{number:016x}")
 }
 
 pub fn claim(generation: Generation) -> String {

@@ -24,6 +24,19 @@ pub const READ_MEMORY_WAIT: Duration = Duration::from_secs(3);
 /// better spent on later objects, which carry its batch too. One has usually landed by then.
 pub const THROTTLED_WAL_PAUSE: Duration = Duration::from_millis(800);
 
+// Log buckets
+
+/// How long the last log bucket is still waited for, once a majority has answered. It is many times
+/// the latency of a healthy one, and a failover waits for it only if something seems to be missing.
+pub const LAST_LOG_BUCKET_WAIT: Duration = Duration::from_millis(200);
+/// How long a slot's requests go on after a majority has settled it. Cancelling one would close its
+/// connection. It is short, since the requests to a bucket that is down hold their objects in memory.
+pub const SLOT_REQUEST_LINGER: Duration = Duration::from_millis(200);
+/// The same for deletions and other rare requests. What a deletion then leaves is for the sweep.
+pub const RARE_REQUEST_LINGER: Duration = Duration::from_secs(10);
+/// How long a sweep gives a log bucket to answer, before it leaves the bucket for next time.
+pub const LOG_BUCKET_SWEEP_TIMEOUT: Duration = Duration::from_secs(30);
+
 // Hedged GETs
 
 /// The delay before a small GET is hedged, until it has adapted to the store's latency.

@@ -13,7 +13,8 @@ use freshet_host::{Host, Instant, RealMachine};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use freshet_storage::wal::{
-    Landing, RecoveryBudget, SealedLog, WalRecovery, WalWindow, encode_batch, write_slot,
+    Landing, RecoveryBudget, SealedLog, WalBuckets, WalRecovery, WalWindow, encode_batch,
+    write_slot,
 };
 use freshet_storage::{ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError};
 use parking_lot::Mutex;
@@ -97,7 +98,8 @@ async fn a_store_that_ignores_conditions_is_found_out() {
 async fn seal(bucket: &RetryingStore) -> Result<BatchNo, String> {
     let (trim, reported, report_age) = Default::default();
     let sealed = SealedLog { log: LOG, trim, reported, report_age };
-    let mut recovery = WalRecovery::open(bucket, &RecoveryBudget::new(1 << 20), sealed).await;
+    let mut recovery =
+        WalRecovery::open(&WalBuckets::main(bucket), &RecoveryBudget::new(1 << 20), sealed).await;
     assert_eq!(recovery.next_range(usize::MAX).await, Ok(None));
     recovery.outcome().map_err(|gap| gap.reason)
 }
@@ -112,7 +114,7 @@ fn bucket_with_conflicts(count: usize) -> RetryingStore {
 async fn a_conflict_that_leaves_a_slot_free_is_no_landing() {
     let bucket = bucket_with_conflicts(1);
     let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Landed);
+    assert_eq!(write_slot(&WalBuckets::main(&bucket), LOG, &object).await, Landing::Landed);
     assert_eq!(seal(&bucket).await, Ok(BatchNo(1)));
 }
 
@@ -122,7 +124,7 @@ async fn a_conflict_that_leaves_a_slot_free_is_no_fence() {
     let bucket = bucket_with_conflicts(2 * usize::from(LOG.window));
     seal(&bucket).await.unwrap();
     let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    assert_eq!(write_slot(&bucket, LOG, &object).await, Landing::Fenced);
+    assert_eq!(write_slot(&WalBuckets::main(&bucket), LOG, &object).await, Landing::Fenced);
 }
 
 /// A bucket that has been asked for far more than its store can do, for some seconds.
@@ -155,8 +157,10 @@ async fn a_recovery_does_not_queue_behind_a_flood_of_other_requests() {
 async fn a_flood_of_other_requests_soon_makes_way_for_the_log() {
     let bucket = flooded_bucket().await;
     let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    let written =
-        bucket.host().timeout(STORE_STALL_TIMEOUT, write_slot(&bucket, LOG, &object)).await;
+    let written = bucket
+        .host()
+        .timeout(STORE_STALL_TIMEOUT, write_slot(&WalBuckets::main(&bucket), LOG, &object))
+        .await;
     assert_eq!(written, Some(Landing::Landed));
 }
 
@@ -167,6 +171,8 @@ async fn a_slot_that_holds_damaged_bytes_is_given_up() {
     store.put(&LOG.slot(BatchNo(0)), vec![vec![7; 4096].into()], Put::Overwrite).await.unwrap();
     let bucket = RetryingStore::new(Arc::new(store), host.clone());
     let object = WalWindow::new(LOG, 0).cut(encode_batch(&[]), false);
-    let written = host.timeout(Duration::from_secs(10), write_slot(&bucket, LOG, &object)).await;
+    let written = host
+        .timeout(Duration::from_secs(10), write_slot(&WalBuckets::main(&bucket), LOG, &object))
+        .await;
     assert_eq!(written, Some(Landing::Spoiled));
 }

@@ -42,7 +42,7 @@ async fn orphans(
     let (epochs, tables) = (Vec::from_iter(epoch), referred.iter().map(row).collect());
     let snapshot = MetadataSnapshot { epochs, tables, ..MetadataSnapshot::default() };
     let mut orphans = Orphans::default();
-    let mut pages = InventoryPages::new(bucket, 2);
+    let mut pages = InventoryPages::new(bucket, Vec::new(), 2);
     while let Some(page) = pages.next().await {
         let found = page.orphans(&snapshot, &ClusterMap::default(), &Roots::read(bucket).await);
         assert!(!page.is_all_in_use(&snapshot) || found == Orphans::default());

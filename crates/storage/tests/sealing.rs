@@ -10,8 +10,8 @@ use freshet_core::{BatchNo, NodeEpoch, StreamId, StreamName, Timestamp};
 use freshet_host::{Host, RealMachine};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::{
-    Landing, RecoveryBudget, SealedLog, SlotObject, WalRecovery, WalWindow, encode_batch,
-    read_finished, write_slot,
+    Landing, RecoveryBudget, SealedLog, SlotObject, WalBuckets, WalRecovery, WalWindow,
+    encode_batch, read_finished, write_slot,
 };
 use freshet_storage::{ObjectStoreBackend, Put, RetryingStore, Store, frame};
 
@@ -23,7 +23,7 @@ const ROOMY: usize = 64 << 20;
 
 struct Writer {
     store: Arc<ObjectStoreBackend>,
-    bucket: RetryingStore,
+    buckets: WalBuckets,
     window: WalWindow,
     cut: u64,
 }
@@ -33,7 +33,12 @@ impl Writer {
         let store = Arc::new(ObjectStoreBackend::in_memory());
         let bucket =
             RetryingStore::new(store.clone(), Host::new(RealMachine::on_current_runtime()));
-        Self { store, bucket, window: WalWindow::new(LOG, carry_bytes), cut: 0 }
+        Self {
+            store,
+            buckets: WalBuckets::main(&bucket),
+            window: WalWindow::new(LOG, carry_bytes),
+            cut: 0,
+        }
     }
 
     /// Each batch has one entry, whose time is the batch's number.
@@ -45,7 +50,7 @@ impl Writer {
     }
 
     async fn write(&mut self, object: &SlotObject) -> Landing {
-        let landing = write_slot(&self.bucket, LOG, object).await;
+        let landing = write_slot(&self.buckets, LOG, object).await;
         if landing == Landing::Landed {
             self.window.landed(object);
         }
@@ -84,7 +89,7 @@ impl Writer {
     }
 
     async fn recovery(&self, budget_bytes: usize, sealed: SealedLog) -> WalRecovery {
-        WalRecovery::open(&self.bucket, &RecoveryBudget::new(budget_bytes), sealed).await
+        WalRecovery::open(&self.buckets, &RecoveryBudget::new(budget_bytes), sealed).await
     }
 }
 
@@ -216,7 +221,7 @@ async fn a_finished_log_is_read_as_far_as_collection_has_left_it() {
     for budget in [0, ROOMY].map(RecoveryBudget::new) {
         let mut found = Vec::new();
         let take = |_, entries: Option<Vec<_>>| found.push(entries.map(|all| number(&all[0])));
-        read_finished(&writer.bucket, &budget, LOG, BatchNo(10)..BatchNo(100), take).await;
+        read_finished(&writer.buckets, &budget, LOG, BatchNo(10)..BatchNo(100), take).await;
         assert_eq!(found, (10..100).map(|n| (n >= 50).then_some(n)).collect::<Vec<_>>());
     }
 }

@@ -9,7 +9,7 @@ use freshet_storage::frame;
 use freshet_storage::keys::WalKeys;
 use freshet_storage::lsm::checkpoint::Checkpoint;
 use freshet_storage::lsm::{Manifest, Run};
-use freshet_storage::wal::{RecoveryBudget, SealedLog, WalRecovery};
+use freshet_storage::wal::{RecoveryBudget, SealedLog, WalBuckets, WalRecovery};
 use serde::{Deserialize, Serialize};
 
 use crate::shelf::{SEED, SIZES, Shelf, runtime};
@@ -97,7 +97,8 @@ async fn seal(shelf: &Shelf, trim: BatchNo) -> Option<(Vec<Vec<Entry>>, Result<B
     let sealed =
         SealedLog { log: LOG, trim, reported: trim, report_age: Duration::from_secs(3600) };
     let budget = RecoveryBudget::new(16 << 10);
-    let mut recovery = WalRecovery::open(shelf.run_reader.bucket(), &budget, sealed).await;
+    let mut recovery =
+        WalRecovery::open(&WalBuckets::main(shelf.run_reader.bucket()), &budget, sealed).await;
     let mut batches = Vec::new();
     while let Some(recovered) = recovery.next_range(usize::MAX).await.ok()? {
         batches.extend(recovered.batches);

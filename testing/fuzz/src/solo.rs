@@ -48,7 +48,9 @@ impl Solo {
         let database = Arc::new(MemoryDatabase::new(move || clock.now().0));
         let (network, store) =
             (Arc::new(Listener(incoming.into())), Arc::new(ObjectStoreBackend::in_memory()));
-        let world = Environment { host, network, store, database: database.clone() };
+        let open_log_store = Arc::new(|_: &str| Arc::new(ObjectStoreBackend::in_memory()) as _);
+        let world =
+            Environment { host, network, store, open_log_store, database: database.clone() };
         let node = Node::start(world, NodeConfig::default()).await.unwrap();
         let this = Self { node, database, peers };
         this.assert_serves().await;

@@ -132,15 +132,14 @@ impl Cluster {
         store: &Arc<Audit>,
     ) -> Environment {
         let (weather, place) = (&self.weather, Place::Machine(index));
+        let connect =
+            || RetryingStore::new(store.clone(), weather.clone(), place, self.plan.store_ms);
+        let main_store = connect();
         Environment {
             host: Host::new(machine.clone()),
             network: self.internet.attach(index, machine.process),
-            store: Arc::new(RetryingStore::new(
-                store.clone(),
-                weather.clone(),
-                place,
-                self.plan.store_ms,
-            )),
+            store: Arc::new(connect()),
+            open_log_store: Arc::new(move |url| Arc::new(main_store.of_log_bucket(url))),
             database: Arc::new(Sql::new(sql.clone(), weather.clone(), place, self.plan.sql_ms)),
         }
     }

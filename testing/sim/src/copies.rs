@@ -99,8 +99,10 @@ pub async fn drill(cluster: &Cluster, over: impl Future<Output = ()>) {
     drill.run(async move {
         if dice::percent(50) {
             config.bucket_name = COPY_NAME.to_owned();
-            let Environment { host, store, database, .. } = world.clone();
-            adopt_copy(host, store, database, COPY_NAME).await.expect("both are copies");
+            let Environment { host, store, open_log_store, database, .. } = world.clone();
+            adopt_copy(host, store, open_log_store, database, COPY_NAME)
+                .await
+                .expect("both are copies");
         }
         let node = Node::start(world, config).await.expect("the copies are of one moment");
         join_all(names.map(|name| node.call(name, Op::Delete))).await;

@@ -99,10 +99,17 @@ pub async fn collection(cluster: &Cluster) -> Result<(), String> {
 /// `freshet verify`, run beside the cluster, finds nothing wrong.
 pub async fn verification(cluster: &Cluster) -> Result<Verification, String> {
     let machine = Machine::new("verify".into(), 0);
-    let Environment { host, store, database, .. } =
+    let Environment { host, store, open_log_store, database, .. } =
         cluster.world(cluster.spare_machine(), &machine);
-    match freshet_node::verify(host, store, database, &cluster.plan.config.bucket_name, |_| {})
-        .await
+    match freshet_node::verify(
+        host,
+        store,
+        open_log_store,
+        database,
+        &cluster.plan.config.bucket_name,
+        |_| {},
+    )
+    .await
     {
         Ok(verification) if verification.clean => Ok(verification),
         Ok(verification) => Err(format!("verification found {:?}", verification.problems)),

@@ -22,7 +22,8 @@ pub fn damage(cluster: &Cluster) {
     cluster.audit.suspend_all();
     let mut objects = cluster.audit.objects.lock();
     let folder = dice::pick(&[keys::LOG, keys::LOG, keys::RUNS, keys::STREAMS]);
-    let exposed = objects.iter().filter(|(key, body)| key.starts_with(folder) && !body.is_empty());
+    let is_in_folder = |key: &str| key.starts_with(folder) || key.contains(&format!("/{folder}"));
+    let exposed = objects.iter().filter(|(key, body)| is_in_folder(key) && !body.is_empty());
     let share = dice::scale(2..60);
     let hit: Vec<_> =
         exposed.map(|(key, _)| key.clone()).filter(|_| dice::percent(share)).collect();
@@ -39,9 +40,10 @@ pub fn damage(cluster: &Cluster) {
     }
 }
 
-/// Nothing can tell the loss of a log's newest objects from their never having landed.
+/// Nothing can tell the loss of a log's newest objects from their never having landed. In a log
+/// bucket, the objects that would tell may be in a bucket that the recovery does not hear from.
 fn loss_shows(objects: &BTreeMap<String, Bytes>, key: &str) -> bool {
-    let Some((log, lost)) = WalKeys::parse_slot(key) else { return true };
+    let Some((log, lost)) = WalKeys::parse_slot(key) else { return !key.contains(keys::LOG) };
     let slots = objects.range(key.to_owned()..).map(|(key, body)| (WalKeys::parse_slot(key), body));
     slots.map_while(|(slot, body)| Some((slot.filter(|slot| slot.0 == log)?.1, body))).any(
         |(slot, body)| {
@@ -96,11 +98,12 @@ pub async fn lose_and_rebuild(cluster: &Cluster) -> Result<(), String> {
 /// Runs `freshet rebuild` once, and may kill it. Returns whether it got to its end.
 async fn try_to_rebuild(cluster: &Cluster) -> Result<bool, String> {
     let machine = Machine::new("rebuild".into(), 0);
-    let Environment { host, store, database, .. } =
+    let Environment { host, store, open_log_store, database, .. } =
         cluster.world(cluster.spare_machine(), &machine);
     let config = cluster.plan.config.clone();
     let consent = RebuildConsent { replace: true, accept_loss: false };
-    let run = machine.process.ask(rebuild(host, store, database, config, consent, drop));
+    let run =
+        machine.process.ask(rebuild(host, store, open_log_store, database, config, consent, drop));
     let limit = if dice::percent(30) { dice::millis(1..6000) } else { Duration::from_secs(600) };
     let outcome = executor::timeout(limit, run).await;
     machine.process.kill();

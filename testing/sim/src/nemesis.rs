@@ -9,8 +9,11 @@ use futures::future::join_all;
 use crate::cluster::Cluster;
 use crate::tally::{self, Fault};
 use crate::world::executor::{self, Process, sleep};
-use crate::world::{Place, dice};
+use crate::world::{Place, dice, log_bucket_url};
 use crate::{copies, operator};
+
+/// The only log bucket that is ever emptied, since a WAL survives the loss of just one.
+const FRAGILE_BUCKET: Place = Place::LogBucket(0);
 
 /// Deals overlapping blows until the plan's storm is over, and returns when all are undone.
 pub async fn storm(cluster: &Arc<Cluster>) {
@@ -41,6 +44,8 @@ pub async fn strike(
     let others = || peers.clone().filter(|&peer| peer != here).collect::<Vec<_>>();
     let all = || peers.clone().collect::<Vec<_>>();
     let one_way = dice::percent(40);
+    let any_log_bucket = || Place::LogBucket(dice::below(3));
+    let stores = Vec::from_iter((0..3).map(Place::LogBucket).chain([Place::Store]));
     match fault {
         Fault::Crash => crash(cluster, &[victim], over).await,
         Fault::PowerLoss => {
@@ -71,9 +76,33 @@ pub async fn strike(
         Fault::CutFromPeers => cut(cluster, &[here], &others(), one_way, over).await,
         Fault::CutOneLink => cut(cluster, &[here], &[dice::pick(&others())], one_way, over).await,
         Fault::CutFromDatabase => cut(cluster, &[here], &[Place::Database], one_way, over).await,
-        Fault::CutFromStore => cut(cluster, &[here], &[Place::Store], one_way, over).await,
+        Fault::CutFromStore => cut(cluster, &[here], &stores, one_way, over).await,
         Fault::DatabaseOutage => cut(cluster, &all(), &[Place::Database], one_way, over).await,
-        Fault::StoreOutage => cut(cluster, &all(), &[Place::Store], one_way, over).await,
+        Fault::StoreOutage => cut(cluster, &all(), &stores, one_way, over).await,
+        Fault::LogBucketDown => cut(cluster, &all(), &[any_log_bucket()], one_way, over).await,
+        Fault::LogBucketSlow => {
+            let bucket = any_log_bucket();
+            cluster.weather.slow_log_buckets.lock().push(bucket);
+            over.await;
+            cluster.weather.slow_log_buckets.lock().retain(|&other| other != bucket);
+        }
+        Fault::LogBucketEmptied => empty_log_bucket(cluster),
+        Fault::CutFromLogBuckets => {
+            cut(cluster, &[here], &[any_log_bucket(), any_log_bucket()], one_way, over).await;
+        }
+        Fault::ZoneLoss => {
+            let buckets = if cluster.plan.log_buckets == 3 { &[FRAGILE_BUCKET][..] } else { &[] };
+            let gone = async {
+                over.await;
+                if dice::percent(50) {
+                    empty_log_bucket(cluster);
+                }
+            };
+            let peers = others();
+            let silent = cut(cluster, std::slice::from_ref(&here), &peers, false, gone);
+            crash(cluster, &[victim], cut(cluster, &all(), buckets, false, silent)).await;
+        }
+        Fault::DisjointLogBuckets => disjoint_log_buckets(cluster, victim, &others(), over).await,
         Fault::ConnectionReset => cluster.internet.reset(victim),
         Fault::ClockJump => cluster.machine(victim).iter().for_each(|m| m.skew(cluster.plan.skew)),
         Fault::Reweigh => {
@@ -84,6 +113,43 @@ pub async fn strike(
         _ => unreachable!("{fault:?} is no blow"),
     }
     tracing::info!(target: "nemesis", victim, "{fault:?} is over");
+}
+
+/// Has the first of three log buckets come back empty.
+fn empty_log_bucket(cluster: &Cluster) {
+    if cluster.plan.log_buckets == 3 {
+        tracing::info!(target: "nemesis", "a log bucket is emptied");
+        let url = log_bucket_url(0);
+        cluster.audit.objects.lock().retain(|key, _| !key.starts_with(&url));
+    }
+}
+
+/// The victim and those who recover it have only one log bucket in common. The victim sleeps through
+/// its recovery, and wakes up without a database to find that bucket empty.
+async fn disjoint_log_buckets(
+    cluster: &Cluster,
+    victim: usize,
+    others: &[Place],
+    over: impl Future<Output = ()>,
+) {
+    let Some(machine) = cluster.machine(victim).filter(|it| !it.process.is_paused()) else {
+        return;
+    };
+    let sleep_and_wake = async {
+        sleep(dice::millis(1..500)).await;
+        if machine.process.is_paused() {
+            return;
+        }
+        machine.process.pause();
+        over.await;
+        empty_log_bucket(cluster);
+        machine.process.resume(Duration::ZERO);
+        sleep(dice::millis(100..1000)).await;
+    };
+    let here = [Place::Machine(victim)];
+    let victim_cut =
+        cut(cluster, &here, &[Place::LogBucket(1), Place::Database], false, sleep_and_wake);
+    cut(cluster, others, &[Place::LogBucket(2)], false, victim_cut).await;
 }
 
 async fn crash(cluster: &Arc<Cluster>, victims: &[usize], over: impl Future<Output = ()>) {

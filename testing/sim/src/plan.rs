@@ -8,7 +8,7 @@ use freshet_node::{NodeConfig, Tuning};
 use freshet_storage::lsm::TableSizes;
 
 use crate::Fault;
-use crate::world::{Mishaps, dice};
+use crate::world::{Mishaps, dice, log_bucket_url};
 
 /// What a storm is made of.
 const BLOWS: &[Fault] = &[
@@ -25,6 +25,12 @@ const BLOWS: &[Fault] = &[
     Fault::CutFromStore,
     Fault::DatabaseOutage,
     Fault::StoreOutage,
+    Fault::LogBucketDown,
+    Fault::LogBucketSlow,
+    Fault::LogBucketEmptied,
+    Fault::CutFromLogBuckets,
+    Fault::ZoneLoss,
+    Fault::DisjointLogBuckets,
     Fault::ConnectionReset,
     Fault::ClockJump,
     Fault::Reweigh,
@@ -44,6 +50,7 @@ const SURVIVABLE: &[Fault] = &[
     Fault::CutFromPeers,
     Fault::CutFromDatabase,
     Fault::CutFromStore,
+    Fault::ZoneLoss,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,6 +125,10 @@ pub struct Plan {
     /// Those that run from the start.
     pub machines: usize,
     pub config: NodeConfig,
+    /// How many log buckets there are: 0, 1 or 3.
+    pub log_buckets: usize,
+    /// How many of the processes write their WALs there, as a rolling restart would leave it.
+    pub log_buckets_percent: u64,
 
     pub blows: Vec<Fault>,
     pub blow_every_ms: u64,
@@ -180,6 +191,8 @@ impl Plan {
                 dice::pick(&[1, 2, 2, 3, 3, 3, 4, 5])
             },
             config: config(),
+            log_buckets: dice::pick(&[0, 0, 0, 0, 0, 1, 3, 3, 3, 3]),
+            log_buckets_percent: dice::pick(&[100, 100, 60]),
             blows,
             blow_every_ms: dice::scale(500..6000),
             order_every_ms: dice::percent(70).then(|| dice::scale(100..3000)),
@@ -213,6 +226,9 @@ impl Plan {
     pub fn config(&self, machine: usize) -> NodeConfig {
         let mut config = self.config.clone();
         config.zone = format!("zone {}", machine % 3);
+        if dice::percent(self.log_buckets_percent) {
+            config.log_stores = (0..self.log_buckets).map(log_bucket_url).collect();
+        }
         if machine == self.joiner() {
             // The late joiner is a stranger: it may only relay, and its log has a window of its own.
             config.weight = dice::pick(&[0, 1, 3]);

@@ -55,7 +55,11 @@ impl Machines {
         let machine = Machine::new(format!("m{}", self.started), 0);
         let process = machine.process;
         let network = self.internet.attach(self.started, process);
-        let environment = Environment { host: Host::new(machine), network, store, database };
+        let open_log_store = Arc::new(|url: &str| -> Arc<dyn Store> {
+            panic!("a sandbox has no log bucket at {url}")
+        });
+        let environment =
+            Environment { host: Host::new(machine), network, store, open_log_store, database };
         let config = NodeConfig { peer_address: Internet::address(self.started), ..config };
         let started = process.ask(Node::start(environment, config)).await;
         Ok(NodeProcess { node: started.expect("nothing kills it yet")?, process })

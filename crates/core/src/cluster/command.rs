@@ -61,7 +61,7 @@ pub enum Command {
 }
 
 impl Versioned for Command {
-    const VERSION: u8 = 7;
+    const VERSION: u8 = 8;
 }
 
 /// The result of recovering a sealed node's WAL.

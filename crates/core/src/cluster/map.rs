@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Command, RecoveryOutcome};
 use super::fingerprint::{Fingerprint, Fingerprints};
-use super::member::{self, FinishedLog, Member, Members};
+use super::member::{self, FinishedLog, LogBucket, Member, Members};
 use super::quarantine::{Job, JobEvent, JobStatus, JobTable, WalGap};
 use super::shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, Shard};
 use super::shard_table::ShardTable;
@@ -37,7 +37,7 @@ pub struct ClusterMap {
 }
 
 impl Versioned for ClusterMap {
-    const VERSION: u8 = 6;
+    const VERSION: u8 = 7;
 }
 
 /// The damage to a WAL for which a shard is *stopped*: not served, because records may be missing.
@@ -126,12 +126,20 @@ impl ClusterMap {
     }
 
     /// Where the WAL of `node` ends, if the node was recovered recently.
-    pub fn finished_log(&self, node: NodeEpoch) -> Option<FinishedLog> {
-        self.finished.iter().find(|log| log.node == node).copied()
+    pub fn finished_log(&self, node: NodeEpoch) -> Option<&FinishedLog> {
+        self.finished.iter().find(|log| log.node == node)
     }
 
-    pub fn unaudited_logs(&self) -> impl Iterator<Item = FinishedLog> {
+    pub fn unaudited_logs(&self) -> impl Iterator<Item = &FinishedLog> {
         self.audits.pending()
+    }
+
+    /// The log buckets of every WAL that the map knows of, those of the newest members first. A bucket
+    /// appears once for each WAL.
+    pub fn log_buckets(&self) -> impl Iterator<Item = &LogBucket> {
+        let of_members = self.members.values().rev().map(|member| &member.log_buckets);
+        let of_finished = self.finished.iter().map(|log| &log.log_buckets);
+        of_members.chain(of_finished).flat_map(|buckets| buckets.iter())
     }
 
     /// The finished nodes whose WALs the garbage collector must not delete yet.
@@ -270,11 +278,12 @@ impl ClusterMap {
             return;
         }
         let Some(member) = self.members.remove(&node) else { return };
+        let Member { window, ref log_buckets, .. } = *member;
         if let RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. } = outcome {
-            let log = FinishedLog { node, window: member.window, end };
+            let log = FinishedLog { node, window, log_buckets: log_buckets.clone(), end };
             if matches!(outcome, RecoveryOutcome::Ends(_)) {
                 self.finished.truncate(REMEMBERED_LOGS - 1);
-                self.finished.push_front(log);
+                self.finished.push_front(log.clone());
             }
             // If an operator has accepted a loss, an audit would only report that loss again.
             if self.jobs().accepted_end(Job::Recovery(node)).is_none() {
@@ -291,8 +300,8 @@ impl ClusterMap {
             shard.inherited = true;
             // A shard that still awaits an earlier WAL was never served, so is not in this one.
             if let (&RecoveryOutcome::Deferred { trim, end }, None) = (&outcome, &shard.deferred) {
-                let log =
-                    DeferredLog { node, window: member.window, trim, end, epoch: shard.epoch };
+                let log_buckets = log_buckets.clone();
+                let log = DeferredLog { node, window, log_buckets, trim, end, epoch: shard.epoch };
                 shard.deferred = Some(log.into());
             }
         }

@@ -28,15 +28,29 @@ pub struct Member {
     /// How many WAL slots past its durable prefix the node may write, and so how many slots a
     /// recovery must fence to stop it.
     pub window: u16,
+    pub log_buckets: LogBuckets,
     pub sealed: bool,
 }
 
+/// The buckets that hold a node epoch's WAL. With none, the WAL is in the main store.
+pub type LogBuckets = Arc<[LogBucket]>;
+
+/// A bucket that holds WALs and nothing else, as `--log-store` names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogBucket {
+    pub url: String,
+    /// The number of an empty object that was put into the bucket before the WAL began. While that
+    /// object is there, the bucket has not been emptied since. BookKeeper's cookies do the same job.
+    pub cookie: u64,
+}
+
 /// Where the WAL of a finished node ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishedLog {
     pub node: NodeEpoch,
     /// The node's [`Member::window`].
     pub window: u16,
+    pub log_buckets: LogBuckets,
     /// Every batch before this one has taken effect, and no other batch ever will.
     pub end: BatchNo,
 }

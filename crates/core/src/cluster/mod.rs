@@ -28,7 +28,7 @@ pub mod writers;
 pub use command::{Command, RecoveryOutcome};
 pub use fingerprint::Fingerprint;
 pub use map::{ClusterMap, StopReason};
-pub use member::{FinishedLog, Member};
+pub use member::{FinishedLog, LogBucket, LogBuckets, Member};
 pub use quarantine::{Job, JobEvent, JobStatus, RETRIES_BEFORE_QUARANTINE, WalGap};
 pub use report::{FailingRequest, Heartbeat, Heartbeats, NodeReport, ShardLoad};
 pub use shard::{Damage, DeferredLog, NewOwner, Ownership, Plan, PlanChange, Shard};

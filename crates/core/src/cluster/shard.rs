@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::member::LogBuckets;
 use crate::{BatchNo, HashRange, NameHash, NodeEpoch, StreamEpoch};
 
 /// The streams whose names hash into one range: the unit of ownership, handoff and compaction.
@@ -60,11 +61,12 @@ pub struct NewOwner {
 }
 
 /// A fenced WAL whose entries for a shard are not in the shard's runs yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeferredLog {
     /// The WAL's writer.
     pub node: NodeEpoch,
     pub window: u16,
+    pub log_buckets: LogBuckets,
     /// The first batch to replay.
     pub trim: BatchNo,
     /// The batch after the last one to replay.

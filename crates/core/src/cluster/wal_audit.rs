@@ -42,8 +42,8 @@ impl WalAudits {
         self.failed.remove(&writer);
     }
 
-    pub fn pending(&self) -> impl Iterator<Item = FinishedLog> {
-        self.pending.values().map(|audited| audited.log)
+    pub fn pending(&self) -> impl Iterator<Item = &FinishedLog> {
+        self.pending.values().map(|audited| &audited.log)
     }
 
     /// The writers of all these WALs.

@@ -28,6 +28,7 @@ pub fn member(weight: u16) -> Member {
         zone: String::new(),
         weight,
         window: 32,
+        log_buckets: Default::default(),
         sealed: false,
     }
 }

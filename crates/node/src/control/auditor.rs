@@ -27,7 +27,7 @@ impl WalAuditor {
             map.coordinator() == Some(self.own) && map.unaudited_logs().next().is_some()
         };
         let audit_one = |wal: FinishedLog| async move {
-            let damage = audit(&context.bucket, wal).await;
+            let damage = audit(&context.log_stores.buckets(&wal.log_buckets), &wal).await;
             if let Some(damage) = &damage {
                 tracing::error!(node = %wal.node, damage, "stopped a sealed node's shards");
             }
@@ -35,7 +35,8 @@ impl WalAuditor {
         };
         loop {
             let map = context.map_watcher.wait_for(is_due).await;
-            let audits = join_all(map.unaudited_logs().take(PARALLEL_AUDITS).map(audit_one));
+            let audits =
+                join_all(map.unaudited_logs().take(PARALLEL_AUDITS).cloned().map(audit_one));
             let results = context.bucket_check.check_during(audits).await;
             context.metadata.propose_and_wait(&Command::Audited(results)).await;
             context.host.sleep(heartbeat_interval(&map)).await;

@@ -74,17 +74,19 @@ impl Heartbeater {
     }
 
     fn report(&self, map: &ClusterMap, settled: bool, now: Instant) -> NodeReport {
+        let mut failing = self.context.log_stores.failing_requests();
+        failing.extend(self.owner.wal.buckets.losses());
         NodeReport {
             settled,
             unreachable: self.relay.peers.unreachable(map),
             doubted: self.relay.peers.suspected(),
-            stalled: self.context.bucket.stalled(),
+            stalled: self.owner.store_silence(),
             log_lag: self.owner.wal.lag(),
             behind: self.last_behind.lock().is_some_and(|at| now - at < REPORT_BEHIND_FOR),
             durable: self.owner.wal.durable(),
             loads: self.loads.lock().clone(),
             ready_for: self.owner.adopter.ready_for(),
-            failing: self.context.bucket.failing_requests(),
+            failing,
         }
     }
 

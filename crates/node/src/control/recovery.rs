@@ -1,7 +1,7 @@
 //! The recovery of a sealed node: fence its WAL, write its last checkpoints, and give its shards to
 //! new owners. This is BookKeeper's ledger recovery, with a checkpoint at the end.
 //!
-//! Any number of nodes may recover one node at once. They all find the same end of the WAL, and only
+//! Any number of nodes may recover one node at once. Each finds all that was acknowledged, and only
 //! the first commit counts. A recovery that finds a gap in the WAL commits nothing, so the node stays
 //! sealed, its WAL is kept, and the recovery is tried again.
 
@@ -87,6 +87,7 @@ async fn replay_wal(
             reported: map.jobs().gap(job).map_or(reported, |gap| gap.stated_end.max(reported)),
             report_age: last_heartbeat.map(|heartbeat| heartbeat.age).unwrap_or_default(),
         },
+        buckets: context.log_stores.buckets(&map.members[&node].log_buckets),
         lease: ObjectIdAllocator::on_behalf_of(node, context.host.random()).lease(),
         may_end_at: map.jobs().accepted_end(job),
         had_gap: map.jobs().unaccepted_gap(job).is_some(),

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use freshet_core::cluster::Heartbeats;
 use freshet_host::Instant;
+use futures::future::join;
 use parking_lot::Mutex;
 
 use crate::context::NodeContext;
@@ -48,9 +49,10 @@ impl StoreProbe {
         loop {
             let is_recent = |at| host.now() - at < PROBE_STORE_AFTER_PEER_STALL_FOR;
             let must_probe = self.stall_seen_at.lock().is_some_and(is_recent)
-                || bucket.stalled() > PROBE_STORE_AFTER_OWN_SILENCE;
+                || self.owner.store_silence() > PROBE_STORE_AFTER_OWN_SILENCE;
+            let probes = join(bucket.probe(), self.owner.wal.buckets.until_probed());
             let is_healthy = must_probe
-                && host.timeout(STORE_PROBE_TIMEOUT, bucket.probe()).await == Some(true)
+                && host.timeout(STORE_PROBE_TIMEOUT, probes).await == Some((true, ()))
                 && self.owner.wal.lag() < STORE_PROBE_TIMEOUT;
             {
                 let mut since = self.healthy_since.lock();

@@ -10,6 +10,7 @@ use freshet_core::cluster::ClusterMap;
 use freshet_host::Event;
 use freshet_storage::gc::{Inventory, InventoryPages};
 use freshet_storage::markers::Roots;
+use freshet_storage::timing::LOG_BUCKET_SWEEP_TIMEOUT;
 
 use crate::context::NodeContext;
 use crate::owner::Owner;
@@ -50,7 +51,8 @@ impl BucketSweeper {
     async fn sweep(&self) {
         let context = &self.context;
         let runs_per_page = context.config.tuning.runs_per_sweep_page;
-        let mut pages = InventoryPages::new(&context.bucket, runs_per_page);
+        let log_folders = context.log_stores.known_to(&context.map());
+        let mut pages = InventoryPages::new(&context.bucket, log_folders, runs_per_page);
         let began = context.host.now();
         let mut objects = 0;
         while let Some(inventory) = context.bucket_check.check_during(pages.next()).await {
@@ -85,7 +87,12 @@ impl BucketSweeper {
         if !context.claims.is_still_held(&snapshot).await {
             return None;
         }
-        orphans.clear(&context.bucket).await;
+        match &inventory.log_folder {
+            None => orphans.clear(&context.bucket).await,
+            Some(folder) => {
+                context.host.timeout(LOG_BUCKET_SWEEP_TIMEOUT, orphans.clear(&folder.store)).await;
+            }
+        }
         (0..orphans.count()).for_each(|_| context.host.note(Event::OrphanCollected));
         Some(orphans.count())
     }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use freshet_core::{BatchNo, NodeEpoch};
 use freshet_host::Host;
 use freshet_storage::RetryingStore;
-use futures::future::join;
+use freshet_storage::wal::{WalBucket, WalBuckets};
+use futures::future::{join, join_all, join3};
 
 use super::claims::BucketClaims;
 use crate::fatal::{Fatal, FatalSignal};
@@ -54,11 +55,43 @@ impl BucketCheck {
     }
 
     /// Repeats both checks, whenever the `durable` prefix of the node's WAL has grown. So an idle
-    /// node makes no requests.
-    pub async fn check_forever(&self, node: NodeEpoch, durable: impl Fn() -> BatchNo) -> ! {
-        join(self.check_bucket_forever(&durable), self.check_conditions_forever(node, &durable))
-            .await
-            .0
+    /// node makes no requests. Each log bucket of the WAL is checked in the same way.
+    pub async fn check_forever(
+        &self,
+        node: NodeEpoch,
+        wal: &WalBuckets,
+        durable: impl Fn() -> BatchNo,
+    ) -> ! {
+        let log_buckets = wal.log_buckets().map(|it| self.check_until_lost(it, node, &durable));
+        let conditions = self.check_conditions_forever(node, &durable);
+        join3(self.check_bucket_forever(&durable), conditions, join_all(log_buckets)).await.0
+    }
+
+    /// The loss of a log bucket does not stop the node. The WAL goes on in the others, and its epoch
+    /// ends if those are too few.
+    async fn check_until_lost(
+        &self,
+        bucket: &WalBucket,
+        node: NodeEpoch,
+        durable: impl Fn() -> BatchNo,
+    ) {
+        let mut next_test = self.host.now();
+        loop {
+            let checked = durable();
+            if !bucket.is_intact().await {
+                return;
+            }
+            if self.host.now() >= next_test {
+                if bucket.ignores_conditions(node).await {
+                    self.fatal.stop_node(Fatal::Unconditional).await
+                }
+                next_test = self.host.now() + CONDITION_CHECK_INTERVAL;
+            }
+            self.host.sleep(BUCKET_CHECK_INTERVAL).await;
+            while durable() == checked {
+                self.host.sleep(BUCKET_CHECK_INTERVAL).await;
+            }
+        }
     }
 
     async fn check_bucket_forever(&self, durable: impl Fn() -> BatchNo) -> ! {

@@ -20,9 +20,11 @@ mod shards;
 mod wal;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_admission::MemoryPool;
 use freshet_core::NodeEpoch;
+use freshet_core::cluster::LogBuckets;
 use freshet_host::ThreadPool::{Background, Compute, Requests};
 use futures::FutureExt;
 use futures::future::select_all;
@@ -60,8 +62,8 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
-    pub fn new(context: Arc<NodeContext>, epoch: NodeEpoch) -> Arc<Self> {
-        let wal = WalBuffer::new(&context, epoch);
+    pub fn new(context: Arc<NodeContext>, epoch: NodeEpoch, log_buckets: &LogBuckets) -> Arc<Self> {
+        let wal = WalBuffer::new(&context, epoch, log_buckets);
         let committer = Committer::new(&context, epoch);
         let shards = OwnedShards::new(&context, &committer);
         let barrier = ReadBarrier::new(&context, epoch, &wal);
@@ -69,8 +71,8 @@ impl Owner {
         let lister = Lister::new(&context, &wal, &shards, &barrier, &server.waiting_memory);
         let feeds =
             FeedServer::new(&context, epoch, &wal, &shards, &barrier, &server.waiting_memory);
-        let markers = Markers::new(&context, &committer, &shards);
-        let gc = GarbageCollector::new(&context, &committer, &shards, &markers);
+        let markers = Markers::new(&context, &committer, &shards, log_buckets);
+        let gc = GarbageCollector::new(&context, &wal.buckets, &committer, &shards, &markers);
         let checkpointer = Checkpointer::new(&context, &wal, &committer, &shards, &server, &gc);
         let compactor = Compactor::new(&context, &committer, &shards, &server, &gc);
         let handoff =
@@ -127,6 +129,11 @@ impl Owner {
         }
     }
 
+    /// For how long the main store, or a majority of the WAL's buckets, has answered no request.
+    pub fn store_silence(&self) -> Duration {
+        self.context.bucket.stalled().max(self.wal.buckets.stalled())
+    }
+
     /// Whether work is queueing for the node's threads, its WAL, or its loads of cold streams.
     pub fn is_behind(&self) -> bool {
         let cold_loads = self.server.cold_loads();
@@ -139,7 +146,7 @@ impl Owner {
 
 /// Notices a store that is emptied or swapped while the WAL is being written to it.
 async fn run_bucket_checks(context: Arc<NodeContext>, epoch: NodeEpoch, wal: Arc<WalBuffer>) {
-    context.bucket_check.check_forever(epoch, || wal.durable()).await
+    context.bucket_check.check_forever(epoch, &wal.buckets, || wal.durable()).await
 }
 
 /// Returns, and so ends the epoch, once a rebuild has taken the bucket while the database is silent.

@@ -16,7 +16,8 @@ use freshet_core::cluster::{
     ClusterMap, Command, Job, JobEvent, RETRIES_BEFORE_QUARANTINE, WalGap,
 };
 use freshet_host::{Host, Instant, Task, ThreadPool};
-use freshet_storage::{RetryingStore, keys};
+use freshet_storage::keys;
+use freshet_storage::wal::LogStores;
 use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
@@ -34,7 +35,7 @@ use crate::timing::control::{
 /// can still report that its jobs did not crash it.
 pub(crate) struct Quarantine {
     host: Host,
-    bucket: RetryingStore,
+    stores: Arc<LogStores>,
     metadata: Arc<MetadataClient>,
     map_watcher: Arc<MapWatcher>,
     /// The node's current epoch.
@@ -45,13 +46,14 @@ pub(crate) struct Quarantine {
 
 impl Quarantine {
     pub fn new(
-        bucket: RetryingStore,
+        host: Host,
+        stores: Arc<LogStores>,
         metadata: Arc<MetadataClient>,
         map_watcher: Arc<MapWatcher>,
     ) -> Self {
         Self {
-            host: bucket.host().clone(),
-            bucket,
+            host,
+            stores,
             metadata,
             map_watcher,
             epoch: Mutex::default(),
@@ -153,21 +155,22 @@ impl Quarantine {
             // A compaction may rightly take an hour, and no client waits for it.
             Job::Compaction { .. } => return None,
         };
-        let bucket = self.bucket.clone();
+        let host = self.host.clone();
+        let stores = self.stores.clone();
         let reports = self.reports.clone();
         let jobs = jobs.to_vec();
         let isolation = isolation.take();
         let report = async move {
             let mut wait = JOB_OVERDUE_AFTER;
-            bucket.host().sleep(wait).await;
+            host.sleep(wait).await;
             drop(isolation);
             loop {
-                let failing = wal_prefix.as_ref().and_then(|prefix| bucket.longest_failing(prefix));
-                let reason = failing.or_else(|| bucket.longest_failing(""));
+                let failing = wal_prefix.as_ref().and_then(|prefix| stores.longest_failing(prefix));
+                let reason = failing.or_else(|| stores.longest_failing(""));
                 let reason = reason.unwrap_or_else(|| "no request to the store is failing".into());
                 tracing::warn!(reason, "{} is overdue", jobs[0]);
                 reports.add(JobEvent::Overdue(node, reason), jobs.clone());
-                bucket.host().sleep(wait).await;
+                host.sleep(wait).await;
                 wait = wait.saturating_mul(2);
             }
         };

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 // The WAL writer.
 
+/// The baseline latency of S3 Standard, for which the next two timers are sized. On a faster store
+/// they shrink in proportion.
+pub const USUAL_STORE_BASELINE: Duration = Duration::from_millis(40);
 /// How long a batch may be in flight on a quiet node before the writer hedges it, by cutting an
 /// empty batch to carry it. On a busy node the next batch carries it anyway. This is beyond the
 /// latency of a healthy store's PUTs, so that few batches are hedged.

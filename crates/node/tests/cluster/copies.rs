@@ -66,7 +66,14 @@ impl Rig {
 
     async fn adopt_with_database_of(&self, other: &Self) -> Result<(), Fatal> {
         let (store, database) = (self.store.clone(), other.database.clone());
-        soon(adopt_copy(self.host.clone(), store, database, &self.config.bucket_name)).await
+        soon(adopt_copy(
+            self.host.clone(),
+            store,
+            self.log_stores.opener(),
+            database,
+            &self.config.bucket_name,
+        ))
+        .await
     }
 
     async fn pairing(&self) -> Pairing {

@@ -22,13 +22,30 @@ const REPLACE: RebuildConsent = RebuildConsent { replace: true, accept_loss: fal
 
 async fn try_rebuild(rig: &Rig, consent: RebuildConsent) -> Result<(), RebuildError> {
     let Rig { host, store, database, config, .. } = rig;
-    rebuild(host.clone(), store.clone(), database.clone(), config.clone(), consent, drop).await
+    rebuild(
+        host.clone(),
+        store.clone(),
+        rig.log_stores.opener(),
+        database.clone(),
+        config.clone(),
+        consent,
+        drop,
+    )
+    .await
 }
 
 /// Runs a rebuild whose calls pass through `faults`.
 async fn rebuild_through(rig: &Rig, faults: &Arc<Faults>) -> Result<(), RebuildError> {
-    rebuild(rig.host.clone(), faults.clone(), faults.clone(), rig.config.clone(), REPLACE, drop)
-        .await
+    rebuild(
+        rig.host.clone(),
+        faults.clone(),
+        rig.log_stores.opener(),
+        faults.clone(),
+        rig.config.clone(),
+        REPLACE,
+        drop,
+    )
+    .await
 }
 
 pub async fn lose_and_rebuild(rig: &Rig) {

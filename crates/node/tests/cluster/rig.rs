@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::faults::Faults;
+use crate::log_stores::LogStores;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -49,6 +50,7 @@ pub struct Rig {
     pub host: Host,
     pub config: NodeConfig,
     pub store: Arc<dyn Store>,
+    pub log_stores: Arc<LogStores>,
     pub database: Arc<MemoryDatabase>,
     listeners: Listeners,
 }
@@ -64,6 +66,7 @@ impl Rig {
                 ..NodeConfig::default()
             },
             store: Arc::new(ObjectStoreBackend::in_memory()),
+            log_stores: Arc::default(),
             listeners: Listeners::default(),
         }
     }
@@ -87,6 +90,7 @@ impl Rig {
                 incoming: incoming.into(),
             }),
             store,
+            open_log_store: self.log_stores.opener(),
             database,
         };
         Node::start(world, NodeConfig { peer_address, ..self.config.clone() }).await
@@ -149,10 +153,18 @@ impl Rig {
         store: Arc<dyn Store>,
         database: Arc<MemoryDatabase>,
     ) -> Result<Verification, Fatal> {
-        verify(self.host.clone(), store, database, &self.config.bucket_name, |_| {}).await
+        verify(
+            self.host.clone(),
+            store,
+            self.log_stores.opener(),
+            database,
+            &self.config.bucket_name,
+            |_| {},
+        )
+        .await
     }
 
-    /// A rig on the same network, with copies of the database and the bucket as they are now.
+    /// A rig on the same network, with copies of the database and the main bucket as they are now.
     pub async fn copy(&self) -> Self {
         let (database, store) =
             (new_database(&self.host), Arc::new(ObjectStoreBackend::in_memory()));
@@ -162,7 +174,8 @@ impl Rig {
             store.put(&key, vec![body], Put::Overwrite).await.unwrap();
         }
         let (host, config) = (self.host.clone(), self.config.clone());
-        Self { host, config, store, database, listeners: self.listeners.clone() }
+        let log_stores = self.log_stores.clone();
+        Self { host, config, store, log_stores, database, listeners: self.listeners.clone() }
     }
 }
 

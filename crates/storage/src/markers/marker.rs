@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use bytes::Bytes;
-use freshet_core::cluster::{ClusterMap, Fingerprint};
+use freshet_core::cluster::{ClusterMap, Fingerprint, LogBuckets};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, Generation, HashRange, HashSeed, LogPosition, NodeEpoch, StreamEpoch};
 use freshet_meta::MetadataSnapshot;
@@ -39,6 +39,7 @@ pub struct MarkerBody {
     pub seed: HashSeed,
     /// The window of the node's WAL.
     pub window: u16,
+    pub log_buckets: LogBuckets,
     /// The manifests hold the entries of every batch before this one.
     pub trim: BatchNo,
     /// Each of the node's objects with a lower serial is in the manifests, or will be in none.
@@ -76,7 +77,7 @@ impl MarkedShard {
 }
 
 impl Versioned for MarkerBody {
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
 }
 
 impl MarkerBody {

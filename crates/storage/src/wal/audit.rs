@@ -3,16 +3,17 @@
 use freshet_core::BatchNo;
 use freshet_core::cluster::FinishedLog;
 
+use super::{WalBucket, WalBuckets};
 use crate::keys::{self, WalKeys};
-use crate::{RetryingStore, StorePriority};
+use crate::{StorePriority, timing};
 
 /// Lists the slots that the writer could have started only after acknowledging more than was
 /// recovered. Returns a description of the loss if it has written any.
-pub async fn audit(bucket: &RetryingStore, finished: FinishedLog) -> Option<String> {
-    let FinishedLog { node, window, end } = finished;
-    let (bucket, log) =
-        (bucket.with_priority(StorePriority::GarbageCollection), WalKeys { node, window });
-    let last = last_written(&bucket, log, end + u64::from(window)).await?;
+pub async fn audit(buckets: &WalBuckets, finished: &FinishedLog) -> Option<String> {
+    let FinishedLog { node, window, end, .. } = *finished;
+    let log = WalKeys { node, window };
+    let beyond_fences = end + u64::from(window);
+    let last = last_written(buckets, StorePriority::GarbageCollection, log, beyond_fences).await?;
     Some(format!(
         "{} was missing when its log was recovered, and {} shows that it had been acknowledged",
         log.slot(end),
@@ -22,12 +23,16 @@ pub async fn audit(bucket: &RetryingStore, finished: FinishedLog) -> Option<Stri
 
 /// The last slot from `from` on that holds more than a fence, by a listing. `from` is above 0.
 pub(super) async fn last_written(
-    bucket: &RetryingStore,
+    buckets: &WalBuckets,
+    priority: StorePriority,
     log: WalKeys,
     from: BatchNo,
 ) -> Option<BatchNo> {
-    let after = log.slot(BatchNo(from.0 - 1));
-    let listed = bucket.list(&log.folder(), after.as_str()..keys::END).await;
+    let list = |bucket: WalBucket| async move {
+        let after = log.slot(BatchNo(from.0 - 1));
+        bucket.store.with_priority(priority).list(&log.folder(), after.as_str()..keys::END).await
+    };
+    let listed = buckets.ask_all(timing::LAST_LOG_BUCKET_WAIT, list).await.concat();
     let written = listed.iter().filter(|object| object.bytes > 0);
     written.filter_map(|object| Some(WalKeys::parse_slot(&object.key)?.1)).max()
 }

@@ -3,17 +3,25 @@
 //! The *durable prefix* is the first batch that no landed object covers. A writer never starts a
 //! slot a whole window past it, so another node can stop the writer by filling that many slots with
 //! empty objects. That is *sealing*, which is BookKeeper's ledger fencing: see [`WalRecovery`].
+//!
+//! A log is in the main store, in one log bucket or in three. An object has *landed* once it is in a
+//! majority of them, and a slot is fenced once it is in a majority: see [`WalBuckets`].
 
 mod audit;
+mod buckets;
 mod budget;
+mod log_stores;
 mod object;
 mod reader;
 mod seal;
 mod slot;
+mod visit;
 mod window;
 
 pub use audit::audit;
+pub use buckets::{WalBucket, WalBuckets};
 pub use budget::RecoveryBudget;
+pub use log_stores::{LogFolder, LogStores, StoreOpener};
 pub use object::{Contents, SlotObject, encode_batch};
 pub use seal::{BatchRange, SealedLog, WalRecovery, read_finished};
 pub use slot::{Landing, write_slot};

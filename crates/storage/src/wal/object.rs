@@ -123,6 +123,11 @@ impl Contents {
         Some(Self::Batches { durable: header.durable, batches })
     }
 
+    /// Whether this is the writer's object, whole and without damage.
+    pub(super) fn is_sound(&self) -> bool {
+        matches!(self, Self::Batches { .. } | Self::Foreign(_)) && !self.is_damaged()
+    }
+
     pub(super) fn is_damaged(&self) -> bool {
         match self {
             Self::Fence | Self::Torn | Self::Denied(_) | Self::Foreign(_) => false,

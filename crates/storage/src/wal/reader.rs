@@ -5,38 +5,30 @@
 //! one states its length, and is fetched when there is room. Of each batch one copy is kept.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 
 use bytes::Bytes;
 use freshet_core::BatchNo;
 use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
-use freshet_host::{Backoff, Event, Task, ThreadPool};
+use freshet_host::{Task, ThreadPool};
 use futures::StreamExt;
-use futures::future::select;
 use futures::stream::FuturesUnordered;
 
+use super::WalBuckets;
 use super::budget::{RecoveryBudget, RecoveryReservation};
-use super::object::{Contents, PREAMBLE_BYTES, declared_length, decode_batch};
+use super::object::{Contents, PREAMBLE_BYTES, decode_batch};
+use super::visit::{FoundObject, ObjectSource, Visit, visit_slot};
+use crate::Unreadable;
 use crate::keys::WalKeys;
-use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, StorePriority, Unreadable};
 
 /// The most slots that are read at once.
 pub(super) const PARALLEL_READS: u64 = 512;
 /// The most bytes that a first read asks for. Its timeout grows with this.
 const LARGEST_FIRST_READ: u64 = 2 << 20;
 
-/// What to do about a slot.
-#[derive(Clone, Copy)]
-pub(super) enum Visit {
-    Read,
-    /// Put a fence into it, or else read what got there first.
-    Fence,
-}
-
 pub(super) struct WalReader {
-    slots: Slots,
+    buckets: WalBuckets,
+    log: WalKeys,
     memory: RecoveryReservation,
     /// Visits that have been begun, and whose results have not been taken in.
     begun: FuturesUnordered<Task<Option<FoundObject>>>,
@@ -50,7 +42,7 @@ pub(super) struct WalReader {
     batches: BTreeMap<BatchNo, BufferedBatch>,
     /// The size of those that are [`BufferedBatch::Held`].
     held_bytes: u64,
-    /// The slots that are known to hold something, be it a fence.
+    /// The slots whose object is known, or that a majority of the buckets has closed to the writer.
     occupied: BTreeSet<BatchNo>,
     /// Those of them whose objects did not fit in a first read, with their lengths.
     oversized: BTreeMap<BatchNo, u64>,
@@ -71,27 +63,18 @@ enum BufferedBatch {
     Damaged,
 }
 
-/// An object of the log whose length is known.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct ObjectSource {
-    slot: BatchNo,
-    bytes: u64,
-}
-
-/// What a read of an occupied slot gave: its contents, unless the object is too long for the read.
-type FoundObject = (ObjectSource, Option<Contents>);
-
 impl WalReader {
     /// Waits for a part of the budget. The log is known not to end before `least_end`.
     pub async fn open(
-        bucket: &RetryingStore,
+        buckets: &WalBuckets,
         budget: &RecoveryBudget,
         log: WalKeys,
         from: BatchNo,
         least_end: BatchNo,
     ) -> Self {
         Self {
-            slots: Slots { bucket: bucket.with_priority(StorePriority::Recovery), log },
+            buckets: buckets.clone(),
+            log,
             memory: budget.reserve().await,
             begun: FuturesUnordered::new(),
             next: from,
@@ -107,8 +90,8 @@ impl WalReader {
         }
     }
 
-    pub fn bucket(&self) -> &RetryingStore {
-        &self.slots.bucket
+    pub fn buckets(&self) -> &WalBuckets {
+        &self.buckets
     }
 
     pub fn next(&self) -> BatchNo {
@@ -151,8 +134,9 @@ impl WalReader {
         self.memory.bytes() as u64 / 2
     }
 
+    /// The most bytes that may be asked of each bucket at once.
     fn room(&self) -> u64 {
-        self.read_allowance().saturating_sub(self.held_bytes)
+        self.read_allowance().saturating_sub(self.held_bytes) / self.buckets.count() as u64
     }
 
     /// Whether the next batch is in memory.
@@ -214,15 +198,13 @@ impl WalReader {
         let Some(share) = self.room().checked_div(visits.len() as u64) else { return };
         let limit = share.clamp(PREAMBLE_BYTES as u64, LARGEST_FIRST_READ);
         for (slot, visit) in visits {
-            let slots = self.slots.clone();
-            let visit = async move {
-                match visit {
-                    Visit::Read => slots.read(slot, limit).await,
-                    Visit::Fence => Some(slots.fence(slot, limit).await),
-                }
-            };
-            self.begun.push(self.slots.bucket.host().spawn(ThreadPool::Compute, visit));
+            self.begun.push(self.spawn_visit(slot, visit, limit));
         }
+    }
+
+    fn spawn_visit(&self, slot: BatchNo, visit: Visit, bytes: u64) -> Task<Option<FoundObject>> {
+        let visit = visit_slot(self.buckets.clone(), self.log, slot, visit, bytes);
+        self.buckets.host().spawn(ThreadPool::Compute, visit)
     }
 
     pub fn has_begun_visits(&self) -> bool {
@@ -265,11 +247,11 @@ impl WalReader {
             first.remove();
         }
 
-        let reads = sources.iter().map(|&source| {
-            let slots = self.slots.clone();
-            let read = async move { slots.read_whole(source).await };
-            self.slots.bucket.host().spawn(ThreadPool::Compute, read)
-        });
+        // An object may turn out to be a torn upload in one bucket, with the slot free in the others.
+        for source in &sources {
+            self.occupied.remove(&source.slot);
+        }
+        let reads = sources.iter().map(|it| self.spawn_visit(it.slot, Visit::Fetch, it.bytes));
         self.absorb_all(reads.collect()).await;
         !sources.is_empty()
     }
@@ -319,101 +301,5 @@ impl WalReader {
                 }
             }
         }
-    }
-}
-
-/// The requests for a log's slots.
-#[derive(Clone)]
-struct Slots {
-    bucket: RetryingStore,
-    log: WalKeys,
-}
-
-impl Slots {
-    /// Reads at most `limit` bytes. `None` if the slot is free.
-    async fn read(&self, slot: BatchNo, limit: u64) -> Option<FoundObject> {
-        let key = &self.log.slot(slot);
-        self.until_sound(|| async move {
-            let front = match self.bucket.try_get(key, limit, Some(limit)).await {
-                Ok(front) => front?,
-                Err(denial) => return self.list_denied(slot, denial).await,
-            };
-            let is_cut_short = |length: &u64| front.len() as u64 == limit && *length > limit;
-            Some(match declared_length(&front).filter(is_cut_short) {
-                Some(bytes) => (ObjectSource { slot, bytes }, None),
-                None => self.parse(slot, &front),
-            })
-        })
-        .await
-    }
-
-    async fn read_whole(&self, ObjectSource { slot, bytes }: ObjectSource) -> Option<FoundObject> {
-        let key = &self.log.slot(slot);
-        self.until_sound(|| async move {
-            match self.bucket.try_get(key, bytes, None).await {
-                Ok(object) => Some(self.parse(slot, &object?)),
-                Err(denial) => self.list_denied(slot, denial).await,
-            }
-        })
-        .await
-    }
-
-    /// Finds out by a listing what is in a slot that the store refuses to read. It may refuse free
-    /// slots and fences too, and taking those for data would move the end of the log on for ever.
-    async fn list_denied(&self, slot: BatchNo, denial: Unreadable) -> Option<FoundObject> {
-        let folder = self.log.folder();
-        let after = slot.0.checked_sub(1).map_or(folder.clone(), |it| self.log.slot(BatchNo(it)));
-        let listed = self.bucket.list(&folder, &after..&self.log.slot(slot + 1)).await;
-        let bytes = listed.first()?.bytes;
-        let contents = if bytes == 0 { Contents::Fence } else { Contents::Denied(denial) };
-        Some((ObjectSource { slot, bytes }, Some(contents)))
-    }
-
-    fn parse(&self, slot: BatchNo, object: &Bytes) -> FoundObject {
-        let source = ObjectSource { slot, bytes: object.len() as u64 };
-        (source, Some(Contents::parse(self.log.node, slot, object)))
-    }
-
-    /// Repeats a read that shows damage, in case that happened on the way.
-    async fn until_sound<F: Future<Output = Option<FoundObject>>>(
-        &self,
-        read: impl Fn() -> F,
-    ) -> Option<FoundObject> {
-        for _ in 1..READS_BEFORE_DAMAGE {
-            match read().await? {
-                (_, Some(contents)) if contents.is_damaged() => {
-                    self.bucket.host().note(Event::ChecksumFailed);
-                }
-                found => return Some(found),
-            }
-        }
-        read().await
-    }
-
-    /// A failover waits for the slowest of a whole window of fences. So each is sent twice, if the
-    /// store has capacity to spare.
-    async fn fence(&self, slot: BatchNo, limit: u64) -> FoundObject {
-        if !self.bucket.has_spare_capacity() {
-            return self.fence_once(slot, limit).await;
-        }
-        let limit = (limit / 2).max(PREAMBLE_BYTES as u64);
-        let twins = (self.fence_once(slot, limit), self.fence_once(slot, limit));
-        select(pin!(twins.0), pin!(twins.1)).await.factor_first().0
-    }
-
-    async fn fence_once(&self, slot: BatchNo, limit: u64) -> FoundObject {
-        let host = self.bucket.host();
-        let mut backoff = Backoff::new(host, "a fence");
-        while !self.bucket.put(&self.log.slot(slot), &[], Put::IfAbsent).await {
-            match self.read(slot, limit).await {
-                Some((_, Some(Contents::Fence))) => break,
-                Some(found) => {
-                    host.note(Event::FenceLost);
-                    return found;
-                }
-                None => backoff.wait("the slot is taken, but does not read back").await,
-            }
-        }
-        (ObjectSource { slot, bytes: 0 }, Some(Contents::Fence))
     }
 }

@@ -2,6 +2,10 @@
 //! can never move again. This is BookKeeper's ledger fencing and recovery, with a conditional write
 //! to each free slot of the window in place of the bookies' fence flag.
 //!
+//! In three buckets, a batch that only one of them has taken is in the log for a recovery that happens
+//! to read that bucket, and not for another. Both ends lie past all that was acknowledged, but only the
+//! one that is committed may be shown.
+//!
 //! Damage must never pass for the end of the log. A run of lost objects is noticed if it begins before
 //! the durable prefix of the writer's last heartbeat, or if an object survives within [`READ_AHEAD`]
 //! slots of its start. A listing finds survivors at any distance, but is used only if it comes in time.
@@ -16,10 +20,12 @@ use freshet_core::codec::DecodeError;
 use freshet_core::stream::Entry;
 use freshet_host::{Event, Instant, Task, ThreadPool};
 
+use super::WalBuckets;
 use super::audit::last_written;
 use super::budget::RecoveryBudget;
-use super::reader::{PARALLEL_READS, Visit, WalReader};
-use crate::RetryingStore;
+use super::reader::{PARALLEL_READS, WalReader};
+use super::visit::Visit;
+use crate::StorePriority;
 use crate::keys::WalKeys;
 
 /// How many slots past the end of the log are always looked at, however small its window is.
@@ -72,9 +78,9 @@ enum SurvivorListing {
 
 impl WalRecovery {
     /// Waits for a part of the budget, which it holds until it is dropped.
-    pub async fn open(bucket: &RetryingStore, budget: &RecoveryBudget, sealed: SealedLog) -> Self {
+    pub async fn open(buckets: &WalBuckets, budget: &RecoveryBudget, sealed: SealedLog) -> Self {
         let reader =
-            WalReader::open(bucket, budget, sealed.log, sealed.trim, sealed.reported).await;
+            WalReader::open(buckets, budget, sealed.log, sealed.trim, sealed.reported).await;
         Self {
             sealed,
             unvisited: sealed.trim,
@@ -135,13 +141,17 @@ impl WalRecovery {
     /// The end of the log, or else what is wrong with it. Ask when there are no more ranges.
     pub fn outcome(&self) -> Result<BatchNo, WalGap> {
         let from = self.reader.next();
-        if from >= self.reader.end() {
+        let has_lost_majority = self.reader.buckets().has_lost_majority();
+        if from >= self.reader.end() && !has_lost_majority {
             return Ok(from);
         }
         let slot = self.sealed.log.slot(from);
         let mut reason = format!("{slot} is lost or unreadable, and may have been acknowledged");
         if let Some(denial) = self.reader.first_denial() {
             reason += &format!(" ({denial})");
+        }
+        for loss in self.reader.buckets().losses() {
+            reason += &format!(" ({} is missing, so its bucket does not count)", loss.key);
         }
         Err(WalGap { from, stated_end: self.reader.stated_end(), reason })
     }
@@ -164,7 +174,7 @@ impl WalRecovery {
 
     async fn read_ahead(&mut self) -> bool {
         self.horizon = self.reading_goal();
-        let slots = next_round(&mut self.unvisited, self.horizon);
+        let slots = next_round(&mut self.unvisited, self.horizon, Visit::Read);
         self.reader.visit(slots).await
     }
 
@@ -192,7 +202,7 @@ impl WalRecovery {
         let end = self.reader.end();
         let has_visited = self.reader.finish_visits().await;
         if self.reader.end() > end {
-            self.reader.bucket().host().note(Event::FencedAgain);
+            self.reader.buckets().host().note(Event::FencedAgain);
         }
         has_visited
     }
@@ -206,21 +216,23 @@ impl WalRecovery {
         }
         let carriers = slots(next..self.reader.end().min(next + u64::from(self.sealed.log.window)));
         let free = carriers.filter(|&slot| !self.reader.is_occupied(slot));
-        self.reader.visit(free.map(|slot| (slot, Visit::Read)).collect()).await
+        self.reader.visit(free.map(|slot| (slot, Visit::Search)).collect()).await
     }
 
     fn begin_listing(&self) -> SurvivorListing {
-        let (bucket, log) = (self.reader.bucket().clone(), self.sealed.log);
+        let buckets = self.reader.buckets().clone();
+        let log = self.sealed.log;
         let from = self.unvisited;
-        let last_slot = async move { last_written(&bucket, log, from).await };
-        let host = self.reader.bucket().host();
+        let last_slot =
+            async move { last_written(&buckets, StorePriority::Recovery, log, from).await };
+        let host = self.reader.buckets().host();
         let deadline = host.now() + self.sealed.report_age / LISTING_PATIENCE_DIVISOR;
         SurvivorListing::Running { last_slot: host.spawn(ThreadPool::Compute, last_slot), deadline }
     }
 
     /// Moves the horizon past any object that the listing shows beyond the slots visited.
     async fn consult_listing(&mut self) -> bool {
-        let host = self.reader.bucket().host();
+        let host = self.reader.buckets().host();
         let listing = std::mem::replace(&mut self.listing, SurvivorListing::Over);
         let SurvivorListing::Running { last_slot, deadline } = listing else { return false };
         if let Some(Some(last)) = host.timeout(deadline - host.now(), last_slot).await {
@@ -233,13 +245,13 @@ impl WalRecovery {
 /// Reads these batches of a log that is finished, and passes each to `take` in order, with `None` for
 /// one that has been collected or cannot be read.
 pub async fn read_finished(
-    bucket: &RetryingStore,
+    buckets: &WalBuckets,
     budget: &RecoveryBudget,
     log: WalKeys,
     batches: Range<BatchNo>,
     mut take: impl FnMut(BatchNo, Option<Vec<Entry>>),
 ) {
-    let mut reader = WalReader::open(bucket, budget, log, batches.start, batches.end).await;
+    let mut reader = WalReader::open(buckets, budget, log, batches.start, batches.end).await;
     let mut unvisited = batches.start;
     while reader.next() < batches.end {
         let number = reader.next();
@@ -260,17 +272,17 @@ pub async fn read_finished(
         } else {
             // Every relay reads every log of a mass failure, so the fences are left out if they can be.
             let goal = if unvisited < batches.end { batches.end } else { goal };
-            reader.visit(next_round(&mut unvisited, goal)).await;
+            reader.visit(next_round(&mut unvisited, goal, Visit::Search)).await;
         }
     }
 }
 
 /// The first reads of the next slots from `unvisited` towards `goal`. They are as many however little
 /// room there is: objects that do not fit state their lengths, and later rounds then fill it exactly.
-fn next_round(unvisited: &mut BatchNo, goal: BatchNo) -> Vec<(BatchNo, Visit)> {
+fn next_round(unvisited: &mut BatchNo, goal: BatchNo, visit: Visit) -> Vec<(BatchNo, Visit)> {
     let start = *unvisited;
     *unvisited = goal.clamp(start, start + PARALLEL_READS);
-    slots(start..*unvisited).map(|slot| (slot, Visit::Read)).collect()
+    slots(start..*unvisited).map(|slot| (slot, visit)).collect()
 }
 
 fn slots(range: Range<BatchNo>) -> impl Iterator<Item = BatchNo> {

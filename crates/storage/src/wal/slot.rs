@@ -1,22 +1,67 @@
 //! Getting one object into its slot, and learning for certain whether it is there.
 
 use freshet_host::{Backoff, Event};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
-use super::SlotObject;
+use super::{SlotObject, WalBucket, WalBuckets};
 use crate::keys::WalKeys;
 use crate::store::retrying::READS_BEFORE_DAMAGE;
-use crate::{Put, RetryingStore, StorePriority};
+use crate::{Put, RetryingStore, StorePriority, timing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landing {
     Landed,
-    /// A torn or damaged upload has the slot. A later object must carry its batch.
+    /// Torn or damaged uploads have the slot, or its buckets are lost. A later object must carry its batch.
     Spoiled,
     /// The node epoch has been sealed.
     Fenced,
 }
 
-pub async fn write_slot(bucket: &RetryingStore, log: WalKeys, object: &SlotObject) -> Landing {
+/// What one bucket has answered.
+enum WriteStep {
+    Written(WalBucket, Landing),
+    /// The bucket, which has taken the object, has been asked for its cookie.
+    Checked {
+        is_intact: bool,
+    },
+}
+
+/// Writes the object to all buckets. It has landed once a majority has taken it and is intact
+/// afterwards, or as soon as all have taken it: a recovery fences two of three, so the loss of one
+/// bucket leaves a fence for the object to meet.
+pub async fn write_slot(buckets: &WalBuckets, log: WalKeys, object: &SlotObject) -> Landing {
+    let write = |bucket: &WalBucket| {
+        let (bucket, object) = (bucket.clone(), object.clone());
+        async move {
+            let landing = write_to_bucket(&bucket.store, log, &object).await;
+            WriteStep::Written(bucket, landing)
+        }
+        .boxed()
+    };
+    let mut steps = FuturesUnordered::from_iter(buckets.remaining().map(write));
+    let mut taken = 0;
+    let mut intact = 0;
+    while taken < buckets.count() && intact < buckets.majority() {
+        match steps.next().await {
+            None => return Landing::Spoiled,
+            Some(WriteStep::Written(_, Landing::Fenced)) => return Landing::Fenced,
+            Some(WriteStep::Written(_, Landing::Spoiled)) => {}
+            Some(WriteStep::Written(bucket, Landing::Landed)) => {
+                taken += 1;
+                if taken < buckets.count() {
+                    let check = async move { bucket.is_intact().await };
+                    steps.push(check.map(|is_intact| WriteStep::Checked { is_intact }).boxed());
+                }
+            }
+            Some(WriteStep::Checked { is_intact }) => intact += usize::from(is_intact),
+        }
+    }
+    buckets.linger(steps, timing::SLOT_REQUEST_LINGER);
+    Landing::Landed
+}
+
+async fn write_to_bucket(bucket: &RetryingStore, log: WalKeys, object: &SlotObject) -> Landing {
     let (bucket, key) = (bucket.with_priority(StorePriority::Log), log.slot(object.slot));
     let mut backoff = Backoff::new(bucket.host(), "a write to the log");
     let mut wrong_reads = 0;

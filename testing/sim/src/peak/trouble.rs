@@ -55,6 +55,7 @@ pub fn plan(trouble: Trouble) -> Plan {
         storm: dice::millis(3000..20_000),
         machines: 4 + dice::below(2),
         config,
+        log_buckets: 0,
         order_every_ms: None,
         store: Mishaps::default(),
         database: Mishaps::default(),

@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::cluster::{ClusterMap, Command};
+use freshet_core::cluster::{ClusterMap, Command, LogBucket, LogBuckets, RecoveryOutcome};
 use freshet_core::codec::Versioned;
 use freshet_core::{BatchNo, LogPosition, NodeEpoch};
 use freshet_meta::{
     Answered, Commit, Database, MemoryDatabase, MetadataSnapshot, Pairing, TableRow, Wanted,
 };
 use freshet_storage::keys::{self, WalKeys};
+use freshet_storage::wal::Contents;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -62,6 +63,7 @@ impl Audit {
     }
 
     pub(super) fn putting(&self, key: &str, body: &Bytes) {
+        let key = within_bucket(key);
         if key.starts_with(keys::LOG) && !body.is_empty() {
             let mut state = self.state.lock();
             let first = state.attempts.entry(key.to_owned()).or_insert_with(|| body.clone());
@@ -70,7 +72,8 @@ impl Audit {
     }
 
     /// An object is about to be deleted, or if not `for_good`, replaced.
-    pub(super) fn removing(&self, key: &str, for_good: bool) {
+    pub(super) fn removing(&self, full_key: &str, for_good: bool) {
+        let key = within_bucket(full_key);
         let state = self.state.lock();
         if let Some(roots) = &state.roots {
             roots.removing(key);
@@ -82,7 +85,10 @@ impl Audit {
         if let Some((log, slot)) = WalKeys::parse_slot(key) {
             let needed = self.epochs().epoch(log.node).is_some_and(|row| slot >= row.trim);
             assert!(!needed, "{key} was removed, and is not before its log's trim point");
-            assert!(!for_good || !state.final_slots.contains(key), "final slot {key} was deleted");
+            assert!(
+                !for_good || !state.final_slots.contains(full_key),
+                "final slot {full_key} was deleted"
+            );
         } else if let Some(object) = keys::parse_run_object(key) {
             let snapshot =
                 at_once(self.memory.metadata_snapshot(&Wanted::Objects(object.node, vec![object])));
@@ -138,25 +144,64 @@ impl Audit {
     }
 
     /// The log of `node`, if it has shards and so must be fenced before its seal is finished.
-    pub(super) fn log_at_stake(&self, node: NodeEpoch) -> Option<WalKeys> {
+    pub(super) fn log_at_stake(&self, node: NodeEpoch) -> Option<(WalKeys, LogBuckets)> {
         let map = self.map();
-        map.shards_of(node).next().map(|_| WalKeys { node, window: map.members[&node].window })
+        let member = map.shards_of(node).next().map(|_| &map.members[&node])?;
+        Some((WalKeys { node, window: member.window }, member.log_buckets.clone()))
     }
 
-    /// The log's seal has just been finished, so it must end in a whole window of slots.
-    pub(super) fn finished(&self, log: WalKeys) {
+    /// The log's seal has just been finished by `command`, so a whole window of slots from its end on must
+    /// be closed to the writer in a majority of its buckets, or hold objects that do not extend the log.
+    pub(super) fn finished(&self, log: WalKeys, buckets: &[LogBucket], command: &[u8]) {
         let (objects, mut state) = (self.objects.lock(), self.state.lock());
+        let Ok(Command::Finish { outcome, .. }) = Command::from_bytes(command) else {
+            unreachable!()
+        };
+        let (RecoveryOutcome::Ends(end) | RecoveryOutcome::Deferred { end, .. }) = outcome else {
+            return assert!(state.suspended, "the log of {} was not read", log.node);
+        };
         if state.suspended {
             return;
         }
-        let slots = objects.range(log.slot(BatchNo(0))..log.folder() + "~").map(|(key, _)| key);
-        let last: Vec<_> = slots.rev().take(log.window.into()).collect();
-        let number = |key: &&String| WalKeys::parse_slot(key).expect("a slot").1;
-        let span = last.first().map(number).zip(last.last().map(number)).map(|(a, b)| a - b + 1);
-        let is_whole = last.len() == usize::from(log.window) && span == Some(log.window.into());
-        assert!(is_whole, "the seal of {} was finished with a slot left open", log.node);
-        state.final_slots.extend(last.into_iter().cloned());
+        // `None` stands for a bucket that has been emptied, which is closed to the writer throughout.
+        let folder_of = |bucket: &LogBucket| {
+            let cookie = keys::cookie(bucket.cookie);
+            objects.range(bucket.url.clone()..).find_map(|(key, _)| key.strip_suffix(&cookie))
+        };
+        let folders = if buckets.is_empty() {
+            vec![Some("")]
+        } else {
+            buckets.iter().map(folder_of).collect()
+        };
+        let has_lost_bucket = folders.contains(&None);
+        for slot in (end.0..end.0 + u64::from(log.window)).map(BatchNo) {
+            let keys = folders.iter().flatten().map(|folder| format!("{folder}{}", log.slot(slot)));
+            let copies = Vec::from_iter(keys.filter_map(|key| objects.get_key_value(&key)));
+            let is_closed = |body| {
+                matches!(Contents::parse(log.node, slot, body), Contents::Fence | Contents::Torn)
+            };
+            let closed = copies.iter().filter(|(_, body)| is_closed(body)).count()
+                + usize::from(has_lost_bucket);
+            let sent = state
+                .attempts
+                .get(&log.slot(slot))
+                .map(|body| Contents::parse(log.node, slot, body));
+            // The only copy of an object that the recovery has read may be gone with its bucket.
+            let is_harmless = (copies.len() > closed || has_lost_bucket)
+                && matches!(sent, Some(Contents::Batches { batches, .. }) if batches.iter().all(|it| it.0 != end));
+            assert!(
+                closed > folders.len() / 2 || is_harmless,
+                "the seal of {} was finished with slot {slot} left open",
+                log.node
+            );
+            state.final_slots.extend(copies.into_iter().map(|(key, _)| key.clone()));
+        }
     }
+}
+
+/// The key as its bucket knows it, without the URL of a log bucket's folder.
+fn within_bucket(key: &str) -> &str {
+    key.find("/log/").map_or(key, |slash| &key[slash + 1..])
 }
 
 /// The result of a call to the database in memory, which neither waits nor fails.

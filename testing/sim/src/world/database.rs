@@ -109,10 +109,10 @@ impl Database for Sql {
         self.call(async move |memory| {
             let at_stake = audit.log_at_stake(epoch.node);
             let before = audit.epochs();
-            let written = memory.finish(seen, epoch, &tables, command).await;
+            let written = memory.finish(seen, epoch, &tables, command.clone()).await;
             audit.committed(&tables);
-            if let (Ok(WriteOutcome::Done(_)), Some(log)) = (&written, at_stake) {
-                audit.finished(log);
+            if let (Ok(WriteOutcome::Done(_)), Some((log, buckets))) = (&written, at_stake) {
+                audit.finished(log, &buckets, &command);
                 audit.let_go_of_wal(log.node, before);
             }
             written

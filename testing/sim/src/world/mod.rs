@@ -19,5 +19,5 @@ pub use audit::Audit;
 pub use database::Sql;
 pub use machine::Machine;
 pub use network::Internet;
-pub use store::{RetryingStore, with_flipped_bit};
+pub use store::{RetryingStore, log_bucket_url, with_flipped_bit};
 pub use weather::{Mishaps, Place, Weather};

@@ -10,6 +10,7 @@ use super::{Mishaps, Place, Weather, dice};
 use crate::tally::Fault;
 
 /// The way from one machine to one service.
+#[derive(Clone)]
 pub struct Remote {
     pub weather: Arc<Weather>,
     pub caller: Place,

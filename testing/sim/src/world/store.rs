@@ -21,8 +21,15 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// disaster of its own.
 const MOST_FLIPS: u32 = 3;
 
-/// One machine's connection to the store.
+/// All buckets share one map of objects, in which a log bucket's keys begin with its URL.
+pub fn log_bucket_url(index: usize) -> String {
+    format!("zone-{index}")
+}
+
+/// One machine's connection to the store, or to a log bucket.
 pub struct RetryingStore {
+    /// What the bucket's keys begin with in the map of objects.
+    prefix: String,
     audit: Arc<Audit>,
     remote: Remote,
     flips: Mutex<BTreeMap<String, u32>>,
@@ -32,11 +39,34 @@ impl RetryingStore {
     pub fn new(audit: Arc<Audit>, weather: Arc<Weather>, caller: Place, latency_ms: u64) -> Self {
         let (service, latency_ms) = (Place::Store, latency_ms / 5..latency_ms);
         let remote = Remote { weather, caller, service, latency_ms, patience: PATIENCE };
-        Self { audit, remote, flips: Mutex::default() }
+        Self { prefix: String::new(), audit, remote, flips: Mutex::default() }
+    }
+
+    /// The same machine's connection to the folder of a log bucket at `url`.
+    pub fn of_log_bucket(&self, url: &str) -> Self {
+        let index =
+            (0..3).find(|&index| url.starts_with(&log_bucket_url(index))).expect("a log bucket");
+        let remote = Remote { service: Place::LogBucket(index), ..self.remote.clone() };
+        Self {
+            prefix: format!("{url}/"),
+            audit: self.audit.clone(),
+            remote,
+            flips: Mutex::default(),
+        }
+    }
+
+    fn full_key(&self, key: &str) -> String {
+        format!("{}{key}", self.prefix)
     }
 
     fn mishaps(&self) -> Mishaps {
-        *self.remote.weather.store.lock()
+        let Remote { weather, service, .. } = &self.remote;
+        let usual = *weather.store.lock();
+        if weather.slow_log_buckets.lock().contains(service) {
+            Mishaps { slow: 1000, ..usual }
+        } else {
+            usual
+        }
     }
 
     async fn transfer(&self, bytes: usize) {
@@ -65,7 +95,7 @@ pub fn with_flipped_bit(bytes: &Bytes) -> Bytes {
 #[async_trait]
 impl Store for RetryingStore {
     async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
-        let (key, body, mishaps) = (key.to_owned(), Bytes::from(body.concat()), self.mishaps());
+        let (key, body, mishaps) = (self.full_key(key), Bytes::from(body.concat()), self.mishaps());
         trace::record((&key, &body));
         self.audit.putting(&key, &body);
         self.transfer(body.len()).await;
@@ -91,7 +121,7 @@ impl Store for RetryingStore {
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
-        let wanted = key.to_owned();
+        let wanted = self.full_key(key);
         let read = move |audit: &Audit| {
             let object = audit.objects.lock().get(&wanted).cloned().ok_or(StoreError::NotFound)?;
             let within = |at: u64| object.len().min(at as usize);
@@ -116,14 +146,15 @@ impl Store for RetryingStore {
     async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
         let mut listed = Vec::<ListedObject>::new();
         for most in [if dice::percent(30) { dice::below(40) } else { usize::MAX }, usize::MAX] {
-            let after = listed.last().map_or(keys.start, |last| &last.key).to_owned();
-            let (folder, end) = (folder.to_owned(), keys.end.to_owned());
+            let after = self.full_key(listed.last().map_or(keys.start, |last| &last.key));
+            let (folder, end) = (self.full_key(folder), self.full_key(keys.end));
+            let prefix_bytes = self.prefix.len();
             let page = move |audit: &Audit| {
                 let objects = audit.objects.lock();
                 let found = objects.range((Bound::Excluded(after), Bound::Unbounded));
                 let found = found.take_while(|(key, _)| **key < end && key.starts_with(&folder));
                 let listed = |(key, body): (&String, &Bytes)| ListedObject {
-                    key: key.clone(),
+                    key: key[prefix_bytes..].to_owned(),
                     bytes: body.len() as u64,
                 };
                 Ok(found.take(most).map(listed).collect::<Vec<_>>())
@@ -137,7 +168,7 @@ impl Store for RetryingStore {
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let keys = keys.to_vec();
+        let keys = Vec::from_iter(keys.iter().map(|key| self.full_key(key)));
         self.call(move |audit| {
             for key in keys {
                 if audit.objects.lock().remove(&key).is_some() {

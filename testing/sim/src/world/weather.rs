@@ -11,6 +11,7 @@ use super::{dice, executor};
 pub enum Place {
     Machine(usize),
     Store,
+    LogBucket(usize),
     Database,
 }
 
@@ -34,6 +35,8 @@ pub struct Weather {
     cuts: Mutex<Vec<(Place, Place)>>,
     pub(super) store: Mutex<Mishaps>,
     pub(super) database: Mutex<Mishaps>,
+    /// The log buckets in which every call is slow, each once for each cause.
+    pub slow_log_buckets: Mutex<Vec<Place>>,
     pub store_bandwidth: Bandwidth,
 }
 

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_core::BatchNo;
 use freshet_core::cluster::{Command, DeferredLog, Job, Shard};
 use freshet_core::codec::Versioned;
 use freshet_host::ThreadPool;
@@ -30,14 +31,18 @@ pub(super) async fn replay_deferred(
     let job = Job::Adoption(shard.id());
     // The lease is held until the commit, so that the new objects are not swept before then.
     let lease = committer.object_ids.lease();
+    // In three buckets, the last window before the end may have batches that only one of them took.
+    // Those were never acknowledged or shown, so a replay that misses them has lost nothing.
+    let unacknowledged = if wal.log_buckets.len() > 1 { wal.window.into() } else { 0 };
     let replay = WalReplay {
         sealed: SealedLog {
             log: WalKeys { node: wal.node, window: wal.window },
             trim: wal.trim,
-            reported: wal.end,
+            reported: BatchNo(wal.end.0.saturating_sub(unacknowledged)),
             // The end is known, so no listing need be waited for.
             report_age: Duration::ZERO,
         },
+        buckets: context.log_stores.buckets(&wal.log_buckets),
         lease: lease.clone(),
         may_end_at: map.jobs().accepted_end(job).or(Some(wal.end)),
         had_gap: map.jobs().unaccepted_gap(job).is_some(),

@@ -11,6 +11,8 @@ use freshet_meta::{MetadataSnapshot, Wanted};
 use freshet_storage::gc::{orphaned_stream_objects, stream_object_pages};
 use freshet_storage::keys;
 use freshet_storage::markers::Roots;
+use freshet_storage::wal::WalBuckets;
+use futures::future::join;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -24,6 +26,7 @@ const HELD_OBJECT_RETRIES: u32 = 3;
 
 pub(crate) struct GarbageCollector {
     context: Arc<NodeContext>,
+    wal_buckets: WalBuckets,
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
     markers: Arc<Markers>,
@@ -44,12 +47,14 @@ struct Garbage {
 impl GarbageCollector {
     pub fn new(
         context: &Arc<NodeContext>,
+        wal_buckets: &WalBuckets,
         committer: &Arc<Committer>,
         shards: &Arc<OwnedShards>,
         markers: &Arc<Markers>,
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
+            wal_buckets: wal_buckets.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
             markers: markers.clone(),
@@ -110,7 +115,11 @@ impl GarbageCollector {
             let (held, free) = self.hold_for_roots(unreferenced).await;
             if self.context.claims.is_still_held(&snapshot).await {
                 keys.extend(free.into_iter().map(keys::run_object));
-                self.context.bucket.delete(&keys).await;
+                let is_in_log_bucket = |key: &String| {
+                    key.starts_with(keys::LOG) && !self.wal_buckets.recorded().is_empty()
+                };
+                let (slots, others): (_, Vec<_>) = keys.into_iter().partition(is_in_log_bucket);
+                join(self.wal_buckets.delete(slots), self.context.bucket.delete(&others)).await;
                 return held;
             }
         }

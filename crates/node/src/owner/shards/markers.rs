@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
+use freshet_core::cluster::LogBuckets;
 use freshet_meta::MetadataSnapshot;
 use freshet_storage::markers::{MarkerBody, ProgressMarker};
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ pub(crate) struct Markers {
     context: Arc<NodeContext>,
     committer: Arc<Committer>,
     shards: Arc<OwnedShards>,
+    log_buckets: LogBuckets,
     /// The latest marker whose saving has begun.
     begun: Mutex<ProgressMarker>,
     /// The latest marker that is known to be in the bucket.
@@ -33,11 +35,13 @@ impl Markers {
         context: &Arc<NodeContext>,
         committer: &Arc<Committer>,
         shards: &Arc<OwnedShards>,
+        log_buckets: &LogBuckets,
     ) -> Arc<Self> {
         Arc::new(Self {
             context: context.clone(),
             committer: committer.clone(),
             shards: shards.clone(),
+            log_buckets: log_buckets.clone(),
             begun: Mutex::default(),
             latest: Mutex::default(),
         })
@@ -58,6 +62,7 @@ impl Markers {
         let body = MarkerBody {
             seed: self.context.identity.seed,
             window: self.context.config.tuning.window,
+            log_buckets: self.log_buckets.clone(),
             trim: set.checkpointed,
             floor,
             shards: owned.chain(set.also_marked.iter().cloned()).collect(),

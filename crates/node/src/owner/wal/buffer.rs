@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use freshet_admission::{MemoryPool, Tenant};
+use freshet_core::cluster::LogBuckets;
 use freshet_core::stream::{Entry, Outcome};
 use freshet_core::{BatchNo, NodeEpoch, Timestamp};
 use freshet_host::{Host, Instant, watch};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::timing::slow_transfer;
+use freshet_storage::wal::WalBuckets;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -51,6 +53,7 @@ pub(crate) struct WalBuffer {
     host: Host,
     /// Where this epoch's WAL objects are in the bucket.
     pub keys: WalKeys,
+    pub buckets: WalBuckets,
     unsent: Mutex<UnsentBatches>,
     /// Each tenant's bytes of entries that no checkpoint holds. Its limit is the WAL's hard limit.
     memory: Arc<MemoryPool>,
@@ -99,11 +102,12 @@ impl UnsentBatches {
 }
 
 impl WalBuffer {
-    pub fn new(context: &NodeContext, epoch: NodeEpoch) -> Arc<Self> {
+    pub fn new(context: &NodeContext, epoch: NodeEpoch, log_buckets: &LogBuckets) -> Arc<Self> {
         let hard_limit = context.config.log_bytes();
         Arc::new(Self {
             host: context.host.clone(),
             keys: WalKeys { node: epoch, window: context.config.tuning.window },
+            buckets: context.log_stores.buckets(log_buckets),
             unsent: Mutex::default(),
             memory: MemoryPool::new(hard_limit),
             costs: MemoryPool::new(hard_limit),

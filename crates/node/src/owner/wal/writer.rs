@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use freshet_core::stream::Entry;
 use freshet_host::{Event, Instant};
+use freshet_storage::LogCapacity;
 use freshet_storage::timing::slow_transfer;
 use freshet_storage::wal::{Landing, SlotObject, WalWindow, encode_batch, write_slot};
-use freshet_storage::{LogCapacity, StorePriority};
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
@@ -22,8 +22,8 @@ use crate::context::NodeContext;
 use crate::peer::cut_schedule::CutSchedule;
 use crate::table_hash::StreamKey;
 use crate::timing::owner::{
-    BACKPRESSURE_UPDATE_INTERVAL, WAL_HEDGE_AFTER, WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL,
-    WAL_TARGET_LAG,
+    BACKPRESSURE_UPDATE_INTERVAL, USUAL_STORE_BASELINE, WAL_HEDGE_AFTER,
+    WAL_INTERVAL_WITHOUT_CARRY, WAL_MAX_INTERVAL, WAL_TARGET_LAG,
 };
 
 /// A writer that has cut this many batches without being idle is likely to keep to its schedule, and
@@ -136,7 +136,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
     /// Reads the state of the store and of the batches in flight, and updates the backpressure.
     fn observe(&mut self, has_no_puts: bool) -> WriterConditions {
         let now = self.context.host.now();
-        let capacity = self.context.bucket.log_capacity();
+        let capacity = self.wal.buckets.log_capacity();
         // A large batch takes a while to transfer even to a store that has capacity to spare.
         let oldest = self.in_flight.front();
         let transfer = oldest.map_or(Duration::ZERO, |(_, it)| slow_transfer(it.entry_bytes));
@@ -149,7 +149,7 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
         let has_backpressure = allowed.is_some();
         let min_queueing = if has_backpressure { WAL_TARGET_LAG } else { Duration::ZERO };
         let queueing = capacity.queueing_delay.unwrap_or_default().max(min_queueing);
-        let hedge_after = WAL_HEDGE_AFTER + transfer + queueing * 2;
+        let hedge_after = scale_to_store(WAL_HEDGE_AFTER, &capacity) + transfer + queueing * 2;
         let is_stranded = has_no_puts && !self.window.is_empty();
         WriterConditions { now, capacity, lag, has_backpressure, hedge_after, is_stranded }
     }
@@ -246,24 +246,23 @@ impl<F: Fn(StreamKey, &Entry)> WalWriter<'_, F> {
 }
 
 /// Writes the object to its slot. Gives up, with `None`, if later objects have made all of its
-/// batches durable and the store has no capacity to spare for it.
+/// batches durable and it is not worth a second copy of them.
 async fn put_object(
     context: &NodeContext,
     wal: &WalBuffer,
     object: SlotObject,
 ) -> (Option<Landing>, SlotObject) {
-    let bucket = context.bucket.with_priority(StorePriority::Log);
     let superfluous = async {
         loop {
             context.host.sleep(WAL_HEDGE_AFTER).await;
-            if wal.durable() > object.slot && !bucket.has_spare_capacity() {
+            if wal.durable() > object.slot && !wal.buckets.wants_superfluous_objects() {
                 return;
             }
         }
     };
     let landing = tokio::select! {
         biased;
-        landing = write_slot(&bucket, wal.keys, &object) => Some(landing),
+        landing = write_slot(&wal.buckets, wal.keys, &object) => Some(landing),
         () = superfluous => None,
     };
     (landing, object)
@@ -274,5 +273,11 @@ async fn put_object(
 /// one.
 fn min_interval(capacity: &LogCapacity) -> Duration {
     let queueing_delay = capacity.queueing_delay.unwrap_or_default();
-    WAL_INTERVAL_WITHOUT_CARRY.mul_f64(1.0 - capacity.carry_share.powi(2)) + queueing_delay / 8
+    let without_carry = scale_to_store(WAL_INTERVAL_WITHOUT_CARRY, capacity);
+    without_carry.mul_f64(1.0 - capacity.carry_share.powi(2)) + queueing_delay / 8
+}
+
+/// Shortens a timer in proportion, if the WAL's buckets are faster than those that it was sized for.
+fn scale_to_store(timer: Duration, capacity: &LogCapacity) -> Duration {
+    timer.mul_f64(capacity.baseline.div_duration_f64(USUAL_STORE_BASELINE).min(1.0))
 }

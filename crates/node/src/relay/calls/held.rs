@@ -28,7 +28,7 @@ pub(crate) struct HeldCalls {
 
 impl HeldCalls {
     pub fn new(calls: Arc<CallTable>, isolation: Arc<IsolationDetector>) -> Self {
-        let in_doubt = InDoubtWrites::new(calls.context.clone(), calls.hold_signal.clone());
+        let in_doubt = InDoubtWrites::new(calls.clone());
         Self { calls, isolation, in_doubt }
     }
 

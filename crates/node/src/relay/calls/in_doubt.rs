@@ -4,19 +4,26 @@
 //! repeat of one. But each write in a WAL carries the ID of its call, and once an epoch is finished,
 //! its WAL is a complete record of what it did. So the relay reads the last batches of that WAL,
 //! while the new owners are still adopting the shards.
+//!
+//! A WAL in three buckets may end elsewhere for a later recovery, such as that of a rebuild. So what
+//! it shows is told only once the stream's new owner has answered a call. That owner has saved a
+//! progress marker by then, which makes the committed end final.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use freshet_admission::Tenant;
 use freshet_core::cluster::{ClusterMap, FinishedLog};
-use freshet_core::stream::{Ack, Change, Entry, Op};
+use freshet_core::stream::{Ack, Change, Entry, Op, Refusal};
 use freshet_core::{BatchNo, LogicalTime, NodeEpoch, Seq, StreamId, StreamName};
 use freshet_host::{Task, ThreadPool};
 use freshet_storage::keys::WalKeys;
 use freshet_storage::wal::read_finished;
 
 use super::hold_signal::HoldSignal;
+use super::table::CallTable;
 use crate::context::NodeContext;
 use crate::peer::wire::{Call, CallKind};
 
@@ -36,11 +43,19 @@ pub(super) enum WriteResolution {
 }
 
 pub(super) struct InDoubtWrites {
-    context: Arc<NodeContext>,
-    hold_signal: Arc<HoldSignal>,
+    calls: Arc<CallTable>,
     /// The WALs that calls have asked about in this scan, each with the earliest batch that matters.
     wanted: BTreeMap<NodeEpoch, (FinishedLog, BatchNo)>,
     reads: BTreeMap<NodeEpoch, WalSuffixRead>,
+    /// The streams whose adoption calls have asked about in this scan, each with its last owner.
+    wanted_adoptions: BTreeSet<(NodeEpoch, StreamName)>,
+    adoptions: BTreeMap<(NodeEpoch, StreamName), AdoptionCheck>,
+}
+
+/// A call to a stream's new owner, which may be under way or done.
+struct AdoptionCheck {
+    has_passed: Arc<AtomicBool>,
+    _task: Task<()>,
 }
 
 /// A read of a WAL's last batches, which may be under way or done.
@@ -66,8 +81,14 @@ struct LoggedWrite {
 }
 
 impl InDoubtWrites {
-    pub fn new(context: Arc<NodeContext>, hold_signal: Arc<HoldSignal>) -> Self {
-        Self { context, hold_signal, wanted: BTreeMap::new(), reads: BTreeMap::new() }
+    pub fn new(calls: Arc<CallTable>) -> Self {
+        Self {
+            calls,
+            wanted: BTreeMap::new(),
+            reads: BTreeMap::new(),
+            wanted_adoptions: BTreeSet::new(),
+            adoptions: BTreeMap::new(),
+        }
     }
 
     /// What became of a call that was `sent` to `owner`, or `None` if it is too early to tell.
@@ -83,20 +104,51 @@ impl InDoubtWrites {
         let Some(wal) = map.finished_log(owner) else {
             return (!map.members.contains_key(&owner)).then_some(WriteResolution::Unknown);
         };
-        let (_, from) = self.wanted.entry(owner).or_insert((wal, wal.end));
+        let (_, from) = self.wanted.entry(owner).or_insert_with(|| (wal.clone(), wal.end));
         *from = sent.batch.min(*from);
+        if wal.log_buckets.len() > 1 {
+            let stream = (owner, call.name.clone());
+            let check = self.adoptions.get(&stream);
+            self.wanted_adoptions.insert(stream);
+            check.filter(|check| check.has_passed.load(Relaxed))?;
+        }
         Some(self.reads.get(&owner)?.suffix.get()?.resolve(call, sent, own_epoch))
     }
 
-    /// Starts to read the WALs that were asked about in this scan, and forgets all others.
+    /// Starts the reads and checks that were asked for in this scan, and forgets all others.
     pub fn end_scan(&mut self) {
+        let CallTable { context, hold_signal, .. } = &*self.calls;
         let wanted = std::mem::take(&mut self.wanted);
         self.reads.retain(|node, _| wanted.contains_key(node));
         for (node, (wal, from)) in wanted {
             self.reads.entry(node).or_insert_with(|| {
-                WalSuffixRead::start(self.context.clone(), self.hold_signal.clone(), wal, from)
+                WalSuffixRead::start(context.clone(), hold_signal.clone(), wal, from)
             });
         }
+        let wanted = std::mem::take(&mut self.wanted_adoptions);
+        self.adoptions.retain(|stream, _| wanted.contains(stream));
+        for stream in wanted {
+            let name = stream.1.clone();
+            self.adoptions.entry(stream).or_insert_with(|| AdoptionCheck::start(&self.calls, name));
+        }
+    }
+}
+
+impl AdoptionCheck {
+    /// If the check fails, the calls that wait for it end at their deadlines, with an unknown outcome.
+    fn start(calls: &CallTable, name: StreamName) -> Self {
+        let outcome = calls.submit(Tenant::DEFAULT, name, CallKind::Do(Op::Inspect));
+        let hold_signal = calls.hold_signal.clone();
+        let has_passed = Arc::<AtomicBool>::default();
+        let result = has_passed.clone();
+        let check = async move {
+            result.store(
+                matches!(outcome.await, Ok(_) | Err(Refusal::NotFound | Refusal::Gone)),
+                Relaxed,
+            );
+            hold_signal.request_scan();
+        };
+        Self { has_passed, _task: calls.context.host.spawn(ThreadPool::Requests, check) }
     }
 }
 
@@ -107,7 +159,7 @@ impl WalSuffixRead {
         wal: FinishedLog,
         from: BatchNo,
     ) -> Self {
-        let FinishedLog { node, window, end } = wal;
+        let FinishedLog { node, window, log_buckets, end } = wal;
         let from = from.max(BatchNo(end.0.saturating_sub(MAX_BATCHES)));
         let host = context.host.clone();
         let result = Arc::<OnceLock<_>>::default();
@@ -120,8 +172,8 @@ impl WalSuffixRead {
                 None => suffix = WalSuffix::starting_at(batch + 1),
             };
             let keys = WalKeys { node, window };
-            read_finished(&context.bucket, &context.recovery_budget, keys, from..end, on_batch)
-                .await;
+            let buckets = context.log_stores.buckets(&log_buckets);
+            read_finished(&buckets, &context.recovery_budget, keys, from..end, on_batch).await;
             result.get_or_init(|| suffix);
             hold_signal.request_scan();
         };

@@ -7,6 +7,7 @@ use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, Result, RetryConfig};
 
+use super::express;
 use super::uploads::UploadChecksum;
 use crate::timing;
 
@@ -20,8 +21,12 @@ pub fn s3(mut builder: AmazonS3Builder, path: &str) -> Result<impl ObjectStore> 
     for (key, value) in http_settings() {
         builder = builder.with_config(AmazonS3ConfigKey::Client(key), value);
     }
-    let builder = builder.with_bucket_name(bucket).with_retry(no_retries());
-    Ok(PrefixStore::new(builder.with_http_connector(UploadChecksum::S3).build()?, prefix))
+    builder = builder.with_bucket_name(bucket).with_retry(no_retries());
+    builder = builder.with_http_connector(UploadChecksum::S3);
+    if express::is_directory_bucket(bucket) {
+        builder = express::configure(builder, bucket)?;
+    }
+    Ok(PrefixStore::new(builder.build()?, prefix))
 }
 
 pub fn gcs(mut builder: GoogleCloudStorageBuilder, path: &str) -> Result<impl ObjectStore> {
@@ -45,7 +50,7 @@ pub fn azure(mut builder: MicrosoftAzureBuilder, path: &str) -> Result<impl Obje
     Ok(PrefixStore::new(builder.with_http_connector(checksum).build()?, prefix))
 }
 
-fn split(path: &str) -> (&str, &str) {
+pub fn split(path: &str) -> (&str, &str) {
     path.split_once('/').unwrap_or((path, ""))
 }
 

@@ -3,6 +3,7 @@
 
 mod clients;
 mod errors;
+mod express;
 mod uploads;
 
 use std::ops::Range;
@@ -29,6 +30,8 @@ pub struct ObjectStoreBackend {
     /// The runtime on which all requests run, since they share one pool of connections.
     runtime: Handle,
     corrupts_uploads: bool,
+    /// Whether listings come in the order of their keys, so that they can be cut short.
+    lists_in_order: bool,
 }
 
 impl ObjectStoreBackend {
@@ -38,7 +41,8 @@ impl ObjectStoreBackend {
 
     /// Opens `path`, which is `bucket` or `bucket/prefix`. `builder` has the endpoint and credentials.
     pub fn s3(builder: AmazonS3Builder, path: &str) -> object_store::Result<Self> {
-        clients::s3(builder, path).map(Self::new)
+        let lists_in_order = !express::is_directory_bucket(clients::split(path).0);
+        Ok(Self { lists_in_order, ..Self::new(clients::s3(builder, path)?) })
     }
 
     /// As [`Self::s3`], for Google Cloud Storage.
@@ -52,7 +56,12 @@ impl ObjectStoreBackend {
     }
 
     fn new(objects: impl ObjectStore) -> Self {
-        Self { objects: Arc::new(objects), runtime: Handle::current(), corrupts_uploads: false }
+        Self {
+            objects: Arc::new(objects),
+            runtime: Handle::current(),
+            corrupts_uploads: false,
+            lists_in_order: true,
+        }
     }
 
     /// A handle that flips a bit in each upload on its way, for [`crate::contract`] to test that the
@@ -121,18 +130,26 @@ impl Store for ObjectStoreBackend {
         keys: Range<&str>,
         limit: usize,
     ) -> Result<Vec<ListedObject>, StoreError> {
-        let found = self.objects.list_with_offset(Some(&folder.into()), &keys.start.into());
+        let (found, stop_at, most) = if self.lists_in_order {
+            let found = self.objects.list_with_offset(Some(&folder.into()), &keys.start.into());
+            (found, Some(keys.end.to_owned()), limit)
+        } else {
+            (self.objects.list(Some(&folder.into())), None, usize::MAX)
+        };
         let start = keys.start.to_owned();
         let end = keys.end.to_owned();
         let found = found
             .map_ok(|object| ListedObject { key: object.location.into(), bytes: object.size })
-            .try_take_while(move |listed| future::ok(listed.key < end))
+            .try_take_while(move |listed| {
+                future::ok(stop_at.as_ref().is_none_or(|it| listed.key < *it))
+            })
             // Some stores ignore the key to start after, as Azure's emulator does.
-            .try_filter(move |listed| future::ready(start < listed.key))
-            .take(limit)
+            .try_filter(move |listed| future::ready(start < listed.key && listed.key < end))
+            .take(most)
             .map_err(errors::of_request);
         let mut found: Vec<_> = self.run(found.try_collect()).await?;
         found.sort();
+        found.truncate(limit);
         Ok(found)
     }
 

@@ -16,7 +16,7 @@ use object_store::client::{
 };
 use object_store::{ClientOptions, PutPayload};
 
-type BoxError = Box<dyn std::error::Error + Send + Sync>;
+pub type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
 /// The extension that marks a request as the upload of an object.
 #[derive(Clone)]

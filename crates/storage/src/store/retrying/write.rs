@@ -55,6 +55,17 @@ impl RetryingStore {
         stored
     }
 
+    /// Creates a [cookie](freshet_core::cluster::LogBucket::cookie), and returns its number. Each
+    /// attempt has a number of its own, so that none can land late and restore a cookie that was lost.
+    pub(crate) async fn create_cookie(&self) -> u64 {
+        let call = |store: Arc<dyn Store>| {
+            let number = self.host.random();
+            let key = keys::cookie(number);
+            async move { store.put(&key, Vec::new(), Put::Overwrite).await.map(|()| number) }
+        };
+        self.retry_forever("a new cookie", put_of(&[]), call).await
+    }
+
     /// Deletes the objects, always with the class [`StorePriority::GarbageCollection`].
     pub async fn delete(&self, keys: &[String]) {
         let this = self.with_priority(StorePriority::GarbageCollection);

@@ -6,6 +6,8 @@ import { byId, dollars, duration, rate } from "./view.js";
 const MONTH_S = 30 * 24 * 3600;
 // S3's list prices, in dollars for each request.
 const PRICES = { put: 5e-6, list: 5e-6, get: 0.4e-6 };
+// Those of S3 Express, for log buckets.
+const EXPRESS_PRICES = { put: 1.13e-6, list: 1.13e-6, get: 0.03e-6 };
 
 const line = (label, color, read) => ({ label, color: `var(--${color})`, read });
 const calls = (...call) => (it) => it.rate("freshet_requests_total", { call });
@@ -13,14 +15,23 @@ const writes = (fraction) => (it) =>
   it.quantile(fraction, "freshet_request_duration_seconds", { call: ["append", "batch"] });
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 
+const logBuckets = (interval) => interval.last.metrics.sum("freshet_log_buckets");
+
 function ownCost(interval) {
-  const perS = (method) => interval.rate("freshet_store_requests_total", { method: [method] });
-  return MONTH_S * sum(Object.entries(PRICES).map(([method, price]) => perS(method) * price));
+  const cost = (prices, labels) => {
+    const perS = (method) =>
+      interval.rate("freshet_store_requests_total", { method: [method], ...labels });
+    return MONTH_S * sum(Object.entries(prices).map(([method, price]) => perS(method) * price));
+  };
+  const wal = { folder: ["log", "cookies"] };
+  const saving = logBuckets(interval) > 0 ? cost(PRICES, wal) - cost(EXPRESS_PRICES, wal) : 0;
+  return cost(PRICES) - saving;
 }
 
 function walCost(interval) {
   const putsPerS = [...interval.last.batches.keys()].map((epoch) => interval.walPutsPerS(epoch));
-  return MONTH_S * PRICES.put * sum(putsPerS);
+  const price = logBuckets(interval) * EXPRESS_PRICES.put || PRICES.put;
+  return MONTH_S * price * sum(putsPerS);
 }
 
 export const charts = [

@@ -11,7 +11,7 @@ const SAMPLES: usize = 16;
 pub(super) struct LatencyEstimator {
     /// A low estimate of the lower quartile of small requests. The minimum, which LEDBAT uses,
     /// says too little about a store whose own latency spreads over a factor of five.
-    baseline: Duration,
+    pub baseline: Duration,
     samples: Vec<Duration>,
     /// What a timeout allows for each byte. It follows the slowest recent transfers.
     time_per_byte: Duration,

@@ -56,6 +56,8 @@ pub struct LogCapacity {
     pub wait: Duration,
     /// While the store is congested, by how much the log's PUTs have been late.
     pub queueing_delay: Option<Duration>,
+    /// About the lower quartile of the latency of small PUTs, when nothing queues.
+    pub baseline: Duration,
 }
 
 pub(super) struct CongestionController {
@@ -157,6 +159,7 @@ impl CongestionController {
             carried_batches: state.carry.batches(now) as usize,
             carry_share: state.carry.share(now),
             queueing_delay: state.queueing_delay(now),
+            baseline: state.puts.baseline,
         }
     }
 

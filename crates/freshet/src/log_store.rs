@@ -1,0 +1,49 @@
+//! Opening log buckets, whose URLs a process learns from `--log-store` and from other nodes' epochs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_metrics::Metered;
+use freshet_storage::wal::StoreOpener;
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
+use tokio::sync::OnceCell;
+
+use crate::store;
+
+pub fn opener() -> StoreOpener {
+    Arc::new(|url| Arc::new(Metered(LazyBucket { url: url.to_owned(), backend: OnceCell::new() })))
+}
+
+/// A bucket that is opened by its first request, and whose connections run on that request's runtime.
+struct LazyBucket {
+    url: String,
+    backend: OnceCell<ObjectStoreBackend>,
+}
+
+impl LazyBucket {
+    async fn backend(&self) -> Result<&ObjectStoreBackend, StoreError> {
+        let opened = self.backend.get_or_try_init(|| store::open_log_bucket(&self.url)).await;
+        opened.map_err(|error| StoreError::Failed(format!("cannot open {}: {error:#}", self.url)))
+    }
+}
+
+#[async_trait]
+impl Store for LazyBucket {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        self.backend().await?.put(key, body, mode).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.backend().await?.get(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.backend().await?.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.backend().await?.delete(keys).await
+    }
+}

@@ -1,0 +1,88 @@
+//! The rig's log buckets, which can go down, slow down and be emptied.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_host::{Host, RealMachine};
+use freshet_storage::wal::StoreOpener;
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, Store, StoreError};
+use parking_lot::Mutex;
+
+pub const ZONES: [&str; 3] = ["a", "b", "c"];
+
+#[derive(Default)]
+pub struct LogStores {
+    /// By the URL of a cluster's folder, which is `{bucket}/{folder}`.
+    folders: Mutex<BTreeMap<String, ObjectStoreBackend>>,
+    /// By bucket: how long each request takes. With `None`, each fails.
+    latencies: Mutex<BTreeMap<String, Option<Duration>>>,
+}
+
+impl LogStores {
+    pub fn opener(self: &Arc<Self>) -> StoreOpener {
+        let stores = self.clone();
+        Arc::new(move |url| Arc::new(Folder { stores: stores.clone(), url: url.to_owned() }))
+    }
+
+    pub fn take_down(&self, bucket: &str) {
+        self.latencies.lock().insert(bucket.to_owned(), None);
+    }
+
+    pub fn bring_up(&self, bucket: &str, latency: Duration) {
+        self.latencies.lock().insert(bucket.to_owned(), Some(latency));
+    }
+
+    pub fn empty(&self, bucket: &str) {
+        self.folders.lock().retain(|url, _| !url.starts_with(bucket));
+    }
+
+    /// The WAL objects and fences in the bucket.
+    pub async fn slots(&self, bucket: &str) -> Vec<ListedObject> {
+        let folders = self.folders.lock().clone();
+        let mut slots = Vec::new();
+        for (_, folder) in folders.iter().filter(|(url, _)| url.starts_with(bucket)) {
+            slots.extend(folder.list("log/", "log/".."~").await.unwrap());
+        }
+        slots
+    }
+}
+
+struct Folder {
+    stores: Arc<LogStores>,
+    url: String,
+}
+
+impl Folder {
+    async fn reach(&self) -> Result<ObjectStoreBackend, StoreError> {
+        let (bucket, _) = self.url.split_once('/').unwrap();
+        let latency = self.stores.latencies.lock().get(bucket).copied();
+        let latency = latency.unwrap_or(Some(Duration::from_millis(5)));
+        let latency = latency.ok_or(StoreError::Failed("the zone is down".to_owned()))?;
+        Host::new(RealMachine::on_current_runtime()).sleep(latency).await;
+        let mut folders = self.stores.folders.lock();
+        Ok(folders.entry(self.url.clone()).or_insert_with(ObjectStoreBackend::in_memory).clone())
+    }
+}
+
+#[async_trait]
+impl Store for Folder {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        self.reach().await?.put(key, body, mode).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.reach().await?.get(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.reach().await?.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.reach().await?.delete(keys).await
+    }
+}

@@ -1,0 +1,210 @@
+//! A WAL in three log buckets, any one of which may be down, slow or emptied.
+
+use std::time::Duration;
+
+use freshet_core::cluster::Command;
+use freshet_core::stream::{Answer, Append, Op, Refusal};
+use freshet_core::{Bodies, StreamName};
+use freshet_node::{Node, adopt_copy};
+
+use crate::log_stores::ZONES;
+use crate::rebuild::lose_and_rebuild;
+use crate::rig::{Rig, append, create, name_at, read_all, soon};
+
+const FAST: Duration = Duration::from_millis(5);
+
+/// A rig whose records stay in the WAL.
+fn rig_with(buckets: &[&str]) -> Rig {
+    let mut rig = Rig::new();
+    rig.config.log_stores = buckets.iter().map(ToString::to_string).collect();
+    rig.config.checkpoint_every = Duration::from_secs(3600);
+    rig
+}
+
+/// Creates a stream that `node` owns, with one record.
+async fn stream_at(node: &Node) -> StreamName {
+    let name = name_at(node);
+    create(node, &name).await;
+    append(node, &name, 0, "first").await;
+    name
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_waits_for_no_single_bucket() {
+    let rig = rig_with(&ZONES);
+    let node = &rig.start(1).await[0];
+    let name = stream_at(node).await;
+    let mut counter = 0;
+    let mut assert_prompt = async |case| {
+        for _ in 0..300 {
+            counter += 1;
+            let began = rig.host.now();
+            append(node, &name, counter, "x").await;
+            assert!(rig.host.now() - began < Duration::from_millis(40), "with a bucket {case}");
+        }
+    };
+    rig.log_stores.bring_up("a", Duration::from_millis(150));
+    assert_prompt("slow").await;
+    rig.log_stores.take_down("a");
+    assert_prompt("down").await;
+    assert_eq!(node.gauges().working_log_buckets, 2);
+    rig.log_stores.bring_up("a", FAST);
+    assert_prompt("back").await;
+    assert_eq!(node.gauges().working_log_buckets, 3);
+    rig.log_stores.empty("a");
+    assert_prompt("emptied").await;
+    assert_eq!(node.gauges().working_log_buckets, 2);
+    assert!(rig.keys("log/").await.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_lost_when_a_node_dies_with_a_bucket_that_had_one_of_two_copies() {
+    for comes_back_empty in [false, true] {
+        let rig = rig_with(&ZONES);
+        let mut nodes = rig.start(2).await;
+        rig.log_stores.take_down("c");
+        let name = stream_at(&nodes[1]).await;
+        nodes.pop();
+        rig.host.sleep(Duration::from_millis(1)).await;
+        rig.log_stores.bring_up("c", FAST);
+        // The only copy that is left comes last.
+        rig.log_stores.bring_up("b", Duration::from_millis(700));
+        if comes_back_empty {
+            rig.log_stores.empty("a")
+        } else {
+            rig.log_stores.take_down("a")
+        }
+        assert_eq!(read_all(&nodes[0], &name).await.unwrap(), ["first"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_joins_while_a_bucket_is_down_and_uses_it_once_it_is_back() {
+    let rig = rig_with(&ZONES);
+    let first = rig.start(1).await.remove(0);
+    rig.log_stores.take_down("a");
+    let second = soon(rig.start(1)).await.remove(0);
+    rig.log_stores.bring_up("a", FAST);
+    rig.log_stores.take_down("b");
+    let name = stream_at(&second).await;
+    drop(second);
+    assert_eq!(read_all(&first, &name).await.unwrap(), ["first"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_with_and_without_log_buckets_recover_each_other() {
+    let mut rig = rig_with(&[]);
+    let mut node = rig.start(1).await.remove(0);
+    let name = stream_at(&node).await;
+    for (counter, buckets) in (1..).zip([&ZONES[..], &["d"], &[]]) {
+        drop(node);
+        rig.config.log_stores = rig_with(buckets).config.log_stores;
+        node = rig.start(1).await.remove(0);
+        append(&node, &name, counter, "next").await;
+    }
+    assert_eq!(read_all(&node, &name).await.unwrap(), ["first", "next", "next", "next"]);
+
+    // A node without the flag sweeps the log buckets too, and leaves only fences.
+    for bucket in ["a", "b", "c", "d"] {
+        let is_swept = async || rig.log_stores.slots(bucket).await.iter().all(|it| it.bytes == 0);
+        rig.until("a sweep of the log bucket", is_swept).await;
+        assert!(rig.log_stores.slots(bucket).await.len() >= rig.config.tuning.window.into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_trim_the_wal_while_a_bucket_is_down() {
+    let mut rig = rig_with(&ZONES);
+    rig.config.checkpoint_every = Duration::from_millis(200);
+    let node = &rig.start(1).await[0];
+    rig.log_stores.take_down("a");
+    let name = stream_at(node).await;
+    for counter in 1..4 {
+        append(node, &name, counter, "x").await;
+        rig.until("a trimmed WAL", async || rig.log_stores.slots("b").await.is_empty()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_a_majority_stops_shards_until_an_operator_accepts_it() {
+    for (buckets, lost, kept) in [(&ZONES[..], &["a", "b"][..], true), (&["a"], &["a"], false)] {
+        let rig = rig_with(buckets);
+        let mut nodes = rig.start(2).await;
+        let name = stream_at(&nodes[1]).await;
+        let dead = nodes.pop().unwrap().epoch().unwrap();
+        lost.iter().for_each(|bucket| rig.log_stores.empty(bucket));
+        let read = read_all(&nodes[0], &name).await;
+        assert!(
+            matches!(&read, Err(Refusal::Damaged(why)) if why.contains("cookies/")),
+            "{read:?}"
+        );
+
+        nodes[0].propose(Command::Resume(dead)).await.unwrap();
+        rig.until("a recovery", async || !nodes[0].map().members.contains_key(&dead)).await;
+        let expected = if kept { Ok(vec!["first".to_owned()]) } else { Err(Refusal::NotFound) };
+        assert_eq!(read_all(&nodes[0], &name).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_finds_the_log_buckets_by_itself() {
+    let mut rig = rig_with(&ZONES);
+    let name = stream_at(&rig.start(1).await[0]).await;
+    rig.config.log_stores.clear();
+    rig.log_stores.empty("a");
+    lose_and_rebuild(&rig).await;
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["first"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_that_only_one_bucket_took_is_acknowledged_only_if_a_rebuild_would_keep_it() {
+    for marker_lands in [false, true] {
+        let rig = rig_with(&ZONES);
+        let owner = rig.start(1).await.remove(0);
+        let (relay, faults) = rig.start_faulty().await;
+        let name = stream_at(&owner).await;
+        let hold = (!marker_lands).then(|| faults.hold("put marks/"));
+        ["b", "c"].iter().for_each(|bucket| rig.log_stores.take_down(bucket));
+        let bodies = Bodies::one(b"in doubt").unwrap();
+        let in_doubt = relay.call(name.clone(), Op::Append(Append { bodies, ..Append::default() }));
+        rig.host.sleep(Duration::from_millis(100)).await;
+        drop(owner);
+        rig.host.sleep(Duration::from_millis(1)).await;
+        rig.log_stores.bring_up("b", FAST);
+        let is_acknowledged = matches!(in_doubt.await, Ok(Answer::Appended(_)));
+        assert_eq!(is_acknowledged, marker_lands);
+
+        drop(relay);
+        rig.host.sleep(Duration::from_secs(1)).await;
+        drop(hold);
+        rig.log_stores.bring_up("c", FAST);
+        rig.log_stores.take_down("a");
+        lose_and_rebuild(&rig).await;
+        rig.log_stores.bring_up("a", FAST);
+        let records = read_all(&rig.start(1).await[0], &name).await.unwrap();
+        assert_eq!(records.len(), 1 + usize::from(is_acknowledged));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_cluster_never_touches_the_originals_wals() {
+    let rig = rig_with(&ZONES);
+    let original = rig.start(1).await.remove(0);
+    let (name, epoch) = (stream_at(&original).await, original.epoch());
+
+    let mut copy = rig.copy().await;
+    copy.config.bucket_name = "copy".to_owned();
+    let Rig { host, store, log_stores, database, .. } = &copy;
+    adopt_copy(host.clone(), store.clone(), log_stores.opener(), database.clone(), "copy")
+        .await
+        .unwrap();
+    let stranger = copy.try_start().await.unwrap();
+    assert!(matches!(read_all(&stranger, &name).await, Err(Refusal::Damaged(_))));
+    stranger.propose(Command::Resume(epoch.unwrap())).await.unwrap();
+    rig.host.sleep(Duration::from_secs(60)).await;
+
+    append(&original, &name, 1, "second").await;
+    assert_eq!(original.epoch(), epoch);
+    drop(original);
+    assert_eq!(read_all(&rig.start(1).await[0], &name).await.unwrap(), ["first", "second"]);
+}

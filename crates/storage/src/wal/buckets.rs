@@ -1,0 +1,218 @@
+//! The buckets of one WAL, and what a majority of them says.
+//!
+//! Each slot is written to all of them and fenced in all of them, and either counts once a majority
+//! has taken it. Any two majorities share a bucket, in which the object and the fence cannot both
+//! have won. That is BookKeeper's ack quorum. The main store alone is the case of one bucket.
+//!
+//! A bucket that comes back empty has lost its objects and its fences. So its answer counts only if
+//! its cookie is found *afterwards*. A look beforehand would not do: a request can be on its way
+//! for any length of time. `journal/three-zones.md` has the alternatives.
+
+use std::cmp::Reverse;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use freshet_core::NodeEpoch;
+use freshet_core::cluster::{FailingRequest, LogBuckets};
+use freshet_host::{Event, Host, Instant, ThreadPool};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::{LogCapacity, RetryingStore, StorePriority, keys, timing};
+
+pub(super) fn majority_of(buckets: usize) -> usize {
+    buckets / 2 + 1
+}
+
+/// One of the buckets of a WAL. Cheap to clone.
+#[derive(Clone)]
+pub struct WalBucket {
+    pub(super) store: RetryingStore,
+    /// `None` in the main store, whose claim shows that it has not been emptied.
+    cookie: Option<Arc<Cookie>>,
+}
+
+struct Cookie {
+    key: String,
+    /// The URL of the folder that the key is in.
+    location: String,
+    /// When it was first found to be missing.
+    lost_at: OnceLock<Instant>,
+}
+
+impl WalBucket {
+    pub(super) fn with_cookie(store: RetryingStore, location: String, cookie: u64) -> Self {
+        let cookie = Cookie { key: keys::cookie(cookie), location, lost_at: OnceLock::new() };
+        Self { store, cookie: Some(cookie.into()) }
+    }
+
+    /// Whether the bucket still had all that was ever put into it when this was called. If not, it is
+    /// *lost* to this WAL, and is left out from then on.
+    pub async fn is_intact(&self) -> bool {
+        let Some(cookie) = &self.cookie else { return true };
+        // As a request of the log's own class, it would dilute that class's signal of congestion.
+        let store = self.store.with_priority(StorePriority::Load);
+        let is_present = !self.is_lost() && store.get(&cookie.key, 0).await.is_some();
+        if !is_present && cookie.lost_at.set(store.host().now()).is_ok() {
+            store.host().note(Event::LogBucketLost);
+            tracing::warn!(cookie.location, cookie.key, "a log bucket has lost its cookie");
+        }
+        is_present
+    }
+
+    /// Whether the bucket is intact, and yet overwrites an object despite `If-None-Match`.
+    pub async fn ignores_conditions(&self, node: NodeEpoch) -> bool {
+        !self.store.honours_conditions(node).await && self.is_intact().await
+    }
+
+    fn is_lost(&self) -> bool {
+        self.cookie.as_ref().is_some_and(|cookie| cookie.lost_at.get().is_some())
+    }
+}
+
+/// The buckets of one WAL. Cheap to clone. Clones share their knowledge of which buckets are lost.
+#[derive(Clone)]
+pub struct WalBuckets {
+    buckets: Arc<[WalBucket]>,
+    recorded: LogBuckets,
+}
+
+impl WalBuckets {
+    /// For a WAL in the main store.
+    pub fn main(store: &RetryingStore) -> Self {
+        Self::new([WalBucket { store: store.clone(), cookie: None }].into(), LogBuckets::default())
+    }
+
+    pub(super) fn new(buckets: Arc<[WalBucket]>, recorded: LogBuckets) -> Self {
+        Self { buckets, recorded }
+    }
+
+    /// What the WAL's node epoch has recorded.
+    pub fn recorded(&self) -> &LogBuckets {
+        &self.recorded
+    }
+
+    /// The buckets other than the main store.
+    pub fn log_buckets(&self) -> impl Iterator<Item = &WalBucket> {
+        self.buckets.iter().filter(|bucket| bucket.cookie.is_some())
+    }
+
+    pub(super) fn host(&self) -> &Host {
+        self.buckets[0].store.host()
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.buckets.len()
+    }
+
+    pub(super) fn majority(&self) -> usize {
+        majority_of(self.count())
+    }
+
+    /// The buckets that are not known to be lost.
+    pub(super) fn remaining(&self) -> impl Iterator<Item = &WalBucket> {
+        self.buckets.iter().filter(|bucket| !bucket.is_lost())
+    }
+
+    pub(super) fn has_lost_majority(&self) -> bool {
+        self.remaining().count() < self.majority()
+    }
+
+    /// The missing cookie of each lost bucket, in the form in which operators are shown failures.
+    pub fn losses(&self) -> impl Iterator<Item = FailingRequest> {
+        self.buckets.iter().filter_map(|bucket| {
+            let Cookie { key, location, lost_at } = &**bucket.cookie.as_ref()?;
+            Some(FailingRequest {
+                key: format!("{location}/{key}"),
+                error: "the bucket has been emptied; restart this node to use it again".to_owned(),
+                lasted: self.host().now() - *lost_at.get()?,
+            })
+        })
+    }
+
+    /// How many log buckets are neither lost nor have left all requests unanswered for `silence`.
+    pub fn count_working(&self, silence: Duration) -> usize {
+        self.log_buckets().filter(|it| !it.is_lost() && it.store.stalled() < silence).count()
+    }
+
+    /// For how long no majority has answered.
+    pub fn stalled(&self) -> Duration {
+        self.slowest_of_best_majority(RetryingStore::stalled, |&stalled| stalled)
+    }
+
+    /// How much of the WAL's traffic a majority can take. One congested bucket slows nothing down.
+    pub fn log_capacity(&self) -> LogCapacity {
+        self.slowest_of_best_majority(RetryingStore::log_capacity, |it| {
+            (it.wait, it.queueing_delay, Reverse(it.carried_batches), it.is_backed_up, it.baseline)
+        })
+    }
+
+    fn slowest_of_best_majority<T, K: Ord>(
+        &self,
+        measure: impl Fn(&RetryingStore) -> T,
+        slowness: impl Fn(&T) -> K,
+    ) -> T {
+        let measured = self.buckets.iter().map(|bucket| (bucket.is_lost(), measure(&bucket.store)));
+        let mut measured = Vec::from_iter(measured);
+        measured.sort_by_key(|(is_lost, value)| (*is_lost, slowness(value)));
+        measured.swap_remove(self.majority() - 1).1
+    }
+
+    /// Whether a batch that is durable already is still worth writing to its own slot. It is in a
+    /// single bucket with capacity to spare, which then has a second copy of the batch.
+    pub fn wants_superfluous_objects(&self) -> bool {
+        matches!(&*self.buckets, [only] if only.store.with_priority(StorePriority::Log).has_spare_capacity())
+    }
+
+    /// Returns once a majority has accepted [a probe](RetryingStore::probe), or at once if the WAL is in
+    /// the main store, which the caller probes itself. It never returns if the probes fail.
+    pub async fn until_probed(&self) {
+        let probe = async |bucket: WalBucket| {
+            if bucket.cookie.is_some() && !bucket.store.probe().await {
+                std::future::pending().await
+            }
+        };
+        self.ask_all(Duration::ZERO, probe).await;
+    }
+
+    pub async fn delete(&self, keys: Vec<String>) {
+        let keys = Arc::<[String]>::from(keys);
+        let delete = |bucket: WalBucket| {
+            let keys = keys.clone();
+            async move { bucket.store.delete(&keys).await }
+        };
+        self.ask_all(Duration::ZERO, delete).await;
+    }
+
+    /// Asks each remaining bucket. Returns the answers of a majority, and any that follow within `grace`.
+    pub(super) async fn ask_all<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        grace: Duration,
+        ask: impl Fn(WalBucket) -> F,
+    ) -> Vec<F::Output> {
+        let mut pending = FuturesUnordered::from_iter(self.remaining().cloned().map(ask));
+        let mut answers = pending.by_ref().take(self.majority()).collect::<Vec<_>>().await;
+        while !pending.is_empty()
+            && let Some(Some(answer)) = self.host().timeout(grace, pending.next()).await
+        {
+            answers.push(answer);
+        }
+        self.linger(pending, timing::RARE_REQUEST_LINGER);
+        answers
+    }
+
+    /// Lets requests that nobody waits for any more go on in the background, for at most `limit`.
+    pub(super) fn linger<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        pending: FuturesUnordered<F>,
+        limit: Duration,
+    ) {
+        if !pending.is_empty() {
+            let host = self.host().clone();
+            let finish = async move {
+                host.timeout(limit, pending.count()).await;
+            };
+            self.host().detach_on(ThreadPool::Store, finish);
+        }
+    }
+}

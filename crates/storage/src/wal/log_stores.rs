@@ -1,0 +1,132 @@
+//! A process's connections to the log buckets, which it opens as it meets their URLs.
+//!
+//! Each node epoch records where its WAL is. So any node can recover any other, whatever its own
+//! flags say, and a rolling restart can move a cluster's WALs to other buckets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use freshet_core::HashSeed;
+use freshet_core::cluster::{ClusterMap, FailingRequest, LogBucket, LogBuckets};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+
+use super::buckets::{WalBucket, WalBuckets, majority_of};
+use crate::{RetryingStore, Store, StorePriority, keys, timing};
+
+/// Opens the store at a URL. It makes no request, and a URL that is no good fails in each request.
+pub type StoreOpener = Arc<dyn Fn(&str) -> Arc<dyn Store> + Send + Sync>;
+
+/// The cluster's folder in one log bucket.
+pub struct LogFolder {
+    pub url: String,
+    pub store: RetryingStore,
+}
+
+pub struct LogStores {
+    main: RetryingStore,
+    opener: StoreOpener,
+    /// The cluster's folder in each log bucket.
+    folder: String,
+    /// By the bucket's URL. Each has a congestion controller of its own.
+    opened: Mutex<BTreeMap<String, RetryingStore>>,
+}
+
+impl LogStores {
+    /// The log buckets of the cluster with this seed, whose `main` store is called `bucket_name`.
+    pub fn new(
+        main: &RetryingStore,
+        opener: StoreOpener,
+        seed: HashSeed,
+        bucket_name: &str,
+    ) -> Self {
+        let folder = keys::log_bucket_folder(seed, bucket_name);
+        Self { main: main.clone(), opener, folder, opened: Mutex::default() }
+    }
+
+    /// The buckets of a WAL, as its node epoch recorded them.
+    pub fn buckets(&self, recorded: &LogBuckets) -> WalBuckets {
+        if recorded.is_empty() {
+            return WalBuckets::main(&self.main);
+        }
+        let open = |bucket: &LogBucket| {
+            WalBucket::with_cookie(
+                self.store(&bucket.url),
+                self.location(&bucket.url),
+                bucket.cookie,
+            )
+        };
+        WalBuckets::new(recorded.iter().map(open).collect(), recorded.clone())
+    }
+
+    /// Puts a cookie into each of these buckets, and returns what a new node epoch is to record.
+    ///
+    /// A node can join while a minority of them is down, with the cookies that `map` has for those.
+    /// An old cookie that has been lost is harmless, since it keeps its bucket from being counted.
+    pub async fn prepare(&self, urls: &[String], map: &ClusterMap) -> LogBuckets {
+        let known = |url: &String| map.log_buckets().find(|it| it.url == *url).cloned();
+        let mut buckets = Vec::from_iter(urls.iter().map(known));
+        let create = async |(index, url): (usize, &String)| {
+            let cookie =
+                self.store(url).with_priority(StorePriority::Recovery).create_cookie().await;
+            (index, LogBucket { url: url.clone(), cookie })
+        };
+        let mut pending = FuturesUnordered::from_iter(urls.iter().enumerate().map(create));
+        while !pending.is_empty() {
+            let has_majority = urls.len() - pending.len() >= majority_of(urls.len());
+            let created = if has_majority && buckets.iter().all(Option::is_some) {
+                self.main
+                    .host()
+                    .timeout(timing::LAST_LOG_BUCKET_WAIT, pending.next())
+                    .await
+                    .flatten()
+            } else {
+                pending.next().await
+            };
+            let Some((index, bucket)) = created else { break };
+            buckets[index] = Some(bucket);
+        }
+        buckets.into_iter().flatten().collect()
+    }
+
+    /// The cluster's folder in each log bucket that a WAL in `map` uses.
+    pub fn known_to(&self, map: &ClusterMap) -> Vec<LogFolder> {
+        let urls = BTreeSet::from_iter(map.log_buckets().map(|bucket| &bucket.url));
+        urls.into_iter()
+            .map(|url| LogFolder { url: self.location(url), store: self.store(url) })
+            .collect()
+    }
+
+    /// [`RetryingStore::failing_requests`] of the main store and of each log bucket.
+    pub fn failing_requests(&self) -> Vec<FailingRequest> {
+        let mut failing = self.main.failing_requests();
+        for (url, store) in &*self.opened.lock() {
+            let locate = |request: FailingRequest| FailingRequest {
+                key: format!("{}/{}", self.location(url), request.key),
+                ..request
+            };
+            failing.extend(store.failing_requests().into_iter().take(1).map(locate));
+        }
+        failing
+    }
+
+    /// [`RetryingStore::longest_failing`] of the main store, or else of a log bucket.
+    pub fn longest_failing(&self, prefix: &str) -> Option<String> {
+        let in_log_bucket = |(url, store): (&String, &RetryingStore)| {
+            Some(format!("{}/{}", self.location(url), store.longest_failing(prefix)?))
+        };
+        let in_main = self.main.longest_failing(prefix);
+        in_main.or_else(|| self.opened.lock().iter().find_map(in_log_bucket))
+    }
+
+    fn location(&self, url: &str) -> String {
+        format!("{}/{}", url.trim_end_matches('/'), self.folder)
+    }
+
+    fn store(&self, url: &str) -> RetryingStore {
+        let open =
+            || RetryingStore::new((self.opener)(&self.location(url)), self.main.host().clone());
+        self.opened.lock().entry(url.to_owned()).or_insert_with(open).clone()
+    }
+}

@@ -1,0 +1,214 @@
+//! What a writer and a recovery make of a WAL in three buckets, when they reach different ones.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_core::cluster::{ClusterMap, LogBuckets};
+use freshet_core::stream::{Change, Entry};
+use freshet_core::{BatchNo, HashSeed, NodeEpoch, StreamId, StreamName, Timestamp};
+use freshet_host::{Host, RealMachine};
+use freshet_storage::keys::WalKeys;
+use freshet_storage::wal::{
+    Landing, LogStores, RecoveryBudget, SealedLog, SlotObject, WalBuckets, WalRecovery, WalWindow,
+    encode_batch, read_finished, write_slot,
+};
+use freshet_storage::{ListedObject, ObjectStoreBackend, Put, RetryingStore, Store, StoreError};
+
+const LOG: WalKeys = WalKeys { node: NodeEpoch(7), window: 4 };
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A bucket whose every request takes this long.
+struct Distant(ObjectStoreBackend, Duration);
+
+impl Distant {
+    async fn reach(&self) -> &ObjectStoreBackend {
+        host().sleep(self.1).await;
+        &self.0
+    }
+}
+
+#[async_trait]
+impl Store for Distant {
+    async fn put(&self, key: &str, body: Vec<Bytes>, mode: Put) -> Result<(), StoreError> {
+        self.reach().await.put(key, body, mode).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, StoreError> {
+        self.reach().await.get(key, range).await
+    }
+
+    async fn list(&self, folder: &str, keys: Range<&str>) -> Result<Vec<ListedObject>, StoreError> {
+        self.reach().await.list(folder, keys).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.reach().await.delete(keys).await
+    }
+}
+
+fn host() -> Host {
+    Host::new(RealMachine::on_current_runtime())
+}
+
+/// The latency of a bucket that cannot be reached.
+const DOWN: u64 = 1 << 30;
+
+struct Zones {
+    buckets: [ObjectStoreBackend; 3],
+    recorded: LogBuckets,
+    window: WalWindow,
+}
+
+impl Zones {
+    async fn new() -> Self {
+        let buckets = [(); 3].map(|()| ObjectStoreBackend::in_memory());
+        let mut this =
+            Self { buckets, recorded: LogBuckets::default(), window: WalWindow::new(LOG, 0) };
+        let urls = ["0", "1", "2"].map(str::to_owned);
+        this.recorded = this.stores([1; 3]).prepare(&urls, &ClusterMap::default()).await;
+        this
+    }
+
+    fn stores(&self, latencies_ms: [u64; 3]) -> LogStores {
+        let buckets = self.buckets.clone();
+        let open = move |url: &str| {
+            let index: usize = url[..1].parse().unwrap();
+            Arc::new(Distant(buckets[index].clone(), Duration::from_millis(latencies_ms[index])))
+                as _
+        };
+        let main = RetryingStore::new(Arc::new(ObjectStoreBackend::in_memory()), host());
+        LogStores::new(&main, Arc::new(open), HashSeed(0), "main")
+    }
+
+    /// The buckets as a new process finds them.
+    fn view(&self, latencies_ms: [u64; 3]) -> WalBuckets {
+        self.stores(latencies_ms).buckets(&self.recorded)
+    }
+
+    /// An object whose one entry is about `bytes` long.
+    fn cut(&mut self, bytes: usize) -> SlotObject {
+        let random = |_| char::from(b'a' + (host().random() % 26) as u8);
+        let name = StreamName::new(&String::from_iter((0..bytes).map(random))).unwrap();
+        let entry =
+            Entry { name, stream: StreamId::default(), change: Change::Touch { at: Timestamp(0) } };
+        self.window.cut(encode_batch(&[entry]), false)
+    }
+
+    /// `None` if the writer is still waiting.
+    async fn write(&self, latencies_ms: [u64; 3], object: &SlotObject) -> Option<Landing> {
+        host().timeout(PATIENCE, write_slot(&self.view(latencies_ms), LOG, object)).await
+    }
+
+    async fn put(&self, bucket: usize, slot: BatchNo, bytes: Bytes) {
+        self.buckets[bucket].put(&LOG.slot(slot), vec![bytes], Put::Overwrite).await.unwrap();
+    }
+
+    async fn empty(&self, bucket: usize) {
+        let listed = self.buckets[bucket].list("", "".."~").await.unwrap();
+        self.buckets[bucket]
+            .delete(&Vec::from_iter(listed.into_iter().map(|it| it.key)))
+            .await
+            .unwrap();
+    }
+
+    /// The end of the log, `Some(None)` for a gap, or `None` if the recovery is still waiting.
+    async fn seal(&self, latencies_ms: [u64; 3], budget_bytes: usize) -> Option<Option<u64>> {
+        let (trim, reported, report_age) = Default::default();
+        let sealed = SealedLog { log: LOG, trim, reported, report_age };
+        let budget = RecoveryBudget::new(budget_bytes);
+        let recover = async {
+            let mut recovery = WalRecovery::open(&self.view(latencies_ms), &budget, sealed).await;
+            while recovery.next_range(usize::MAX).await.unwrap().is_some() {}
+            recovery.outcome().ok().map(|end| end.0)
+        };
+        host().timeout(PATIENCE, recover).await
+    }
+}
+
+const ROOMY: usize = 64 << 20;
+
+#[tokio::test(start_paused = true)]
+async fn an_object_lands_in_two_buckets_and_not_in_one() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(1);
+    assert_eq!(zones.write([1, DOWN, DOWN], &object).await, None);
+    assert_eq!(zones.write([1, 1, DOWN], &object).await, Some(Landing::Landed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_needs_two_buckets_and_then_stops_a_writer_that_has_any_two() {
+    let mut zones = Zones::new().await;
+    assert_eq!(zones.seal([1, DOWN, DOWN], ROOMY).await, None);
+    assert_eq!(zones.seal([1, 50, DOWN], ROOMY).await, Some(Some(0)));
+    let object = zones.cut(1);
+    assert_eq!(zones.write([DOWN, 50, 1], &object).await, Some(Landing::Fenced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_recovered_from_one_copy_however_late_that_comes() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(1);
+    assert_eq!(zones.write([1, 1, DOWN], &object).await, Some(Landing::Landed));
+    assert_eq!(zones.seal([DOWN, 900, 1], ROOMY).await, Some(Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_silence_of_an_emptied_bucket_does_not_count() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(1);
+    assert_eq!(zones.write([1, 1, DOWN], &object).await, Some(Landing::Landed));
+    zones.empty(0).await;
+    assert_eq!(zones.seal([1, DOWN, 1], ROOMY).await, None);
+    assert_eq!(zones.seal([1, 900, 1], ROOMY).await, Some(Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_has_lost_its_fences_lets_no_sealed_writer_land() {
+    let mut zones = Zones::new().await;
+    let writer = zones.view([1, DOWN, 1]);
+    for bucket in writer.log_buckets().step_by(2) {
+        assert!(bucket.is_intact().await);
+    }
+    assert_eq!(zones.seal([1, 1, DOWN], ROOMY).await, Some(Some(0)));
+    zones.empty(0).await;
+    let object = zones.cut(1);
+    assert_eq!(host().timeout(PATIENCE, write_slot(&writer, LOG, &object)).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_is_passed_over_for_a_sound_one() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(1);
+    zones.put(0, object.slot, vec![7; object.bytes()].into()).await;
+    zones.put(1, object.slot, object.to_bytes()).await;
+    assert_eq!(zones.seal([1, DOWN, 1], ROOMY).await, Some(None));
+    assert_eq!(zones.seal([1, 100, 1], ROOMY).await, Some(Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_torn_upload_in_one_bucket_is_no_fence() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(200);
+    zones.put(0, object.slot, object.to_bytes().slice(..100)).await;
+    assert_eq!(zones.seal([1, 20, 20], 0).await, Some(Some(0)));
+    assert_eq!(zones.write([DOWN, 1, 1], &object).await, Some(Landing::Fenced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn recoveries_may_differ_on_an_unacknowledged_batch_and_a_reader_finds_its_one_copy() {
+    let mut zones = Zones::new().await;
+    let object = zones.cut(1);
+    zones.put(0, object.slot, object.to_bytes()).await;
+    let ends = [zones.seal([DOWN, 1, 1], ROOMY).await, zones.seal([1, 20, DOWN], ROOMY).await];
+    assert_eq!(ends, [Some(Some(0)), Some(Some(1))]);
+
+    let mut found = BTreeSet::new();
+    let take = |batch, entries: Option<_>| found.extend(entries.map(|_| batch));
+    let budget = RecoveryBudget::new(ROOMY);
+    read_finished(&zones.view([100, 1, 1]), &budget, LOG, BatchNo(0)..BatchNo(1), take).await;
+    assert_eq!(found, [BatchNo(0)].into());
+}
