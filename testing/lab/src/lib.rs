@@ -5,4 +5,5 @@
 
 pub mod bench;
 pub mod chaos;
+mod log_bucket_fault;
 pub mod up;

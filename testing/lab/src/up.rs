@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use freshet_fake_s3::Conditions;
+use freshet_fake_s3::{Conditions, LogStores};
 use freshet_harness::{Cluster, ClusterOptions, NodeState, State, StoreChoice};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
@@ -31,10 +31,12 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     tenants: usize,
     /// Use SeaweedFS instead of the in-memory store.
-    #[arg(long, conflicts_with_all = ["latency", "bandwidth_mb_s", "put_failure_rate", "Limits"])]
+    #[arg(long, conflicts_with_all = ["latency", "bandwidth_mb_s", "put_failure_rate", "Limits", "LogStores"])]
     seaweedfs: bool,
     #[command(flatten)]
     conditions: Conditions,
+    #[command(flatten)]
+    log_stores: LogStores,
     /// Flags for each `freshet serve`.
     #[arg(last = true)]
     node_flags: Vec<String>,
@@ -88,6 +90,7 @@ async fn start(args: &Args) -> Result<Cluster> {
         nodes: args.nodes,
         node_flags: args.node_flags.clone(),
         store,
+        log_stores: args.log_stores,
         tenants: args.tenants,
         pgbouncer: args.pgbouncer,
         balancer: args.balancer,

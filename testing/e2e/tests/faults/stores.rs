@@ -3,7 +3,7 @@
 use std::process::Output;
 
 use anyhow::{Result, ensure};
-use freshet_fake_s3::{Conditions, Faults};
+use freshet_fake_s3::{Conditions, Faults, LOG_BUCKETS};
 use freshet_harness::{Cluster, ClusterOptions, StoreChoice};
 
 async fn start(store: StoreChoice, nodes: usize) -> Result<Cluster> {
@@ -36,6 +36,14 @@ async fn azurite_passes() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_stand_in_passes_as_google_cloud_storage() -> Result<()> {
     passes(StoreChoice::LabAsGcs(Conditions::perfect())).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_stand_in_passes_as_a_directory_bucket_of_s3_express() -> Result<()> {
+    let cluster = start(StoreChoice::Lab(Conditions::perfect()), 0).await?;
+    let output = cluster.run(&["check-store", &format!("s3://{}", LOG_BUCKETS[0])]).await?;
+    ensure!(output.status.success(), "{}", report(&output));
+    cluster.stop().await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -136,7 +136,7 @@ impl Cluster {
     }
 
     /// Runs `freshet` with the store's credentials.
-    async fn run(&self, args: &[&str]) -> Result<Output> {
+    pub async fn run(&self, args: &[&str]) -> Result<Output> {
         let mut command = tokio::process::Command::new(&self.recipe.server);
         command.args(args).env_clear().envs(self.recipe.store.client_env(self.store.address()));
         Ok(command.kill_on_drop(true).output().await?)

@@ -8,7 +8,7 @@ use std::path::{self, Path, PathBuf};
 use std::process::ExitStatus;
 
 use anyhow::{Context, Result};
-use freshet_fake_s3::StoreControl;
+use freshet_fake_s3::{LogStores, StoreControl};
 use futures::future::try_join_all;
 use nix::sys::signal::Signal;
 
@@ -42,6 +42,8 @@ pub struct ClusterOptions {
     /// With more than 0, the nodes ask for tokens, and [`State::tokens`] has one for each tenant.
     pub tenants: usize,
     pub store: StoreChoice,
+    /// Only with the lab's own store.
+    pub log_stores: LogStores,
     /// Put PgBouncer, in transaction mode, in front of PostgreSQL.
     pub pgbouncer: bool,
     /// Spread connections to [`State::balancer_url`] over the nodes.
@@ -63,6 +65,7 @@ impl Default for ClusterOptions {
             pinning: None,
             tenants: 0,
             store: StoreChoice::default(),
+            log_stores: LogStores::default(),
             pgbouncer: false,
             balancer: false,
             cuttable: false,
@@ -100,13 +103,21 @@ impl Cluster {
             Postgres::start(&sql_log, options.pgbouncer),
             StoreServer::start(options.store, &store_log),
         )?;
+        if let Some(control) = &store.control {
+            control.set_log_latency(options.log_stores.log_latency).await?;
+        }
         let issuer = (options.tenants > 0).then(Issuer::new).transpose()?;
         let admin_token = issuer.as_ref().map(Issuer::admin_token).transpose()?;
         let admin = Admin::with_token(admin_token.as_deref().map(str::parse).transpose()?)?;
         let recipe = Recipe {
             server: options.server.map_or_else(programs::freshet, |it| Ok(path::absolute(it)?))?,
             store: options.store,
-            flags: issuer.iter().map(Issuer::node_flag).chain(options.node_flags).collect(),
+            flags: issuer
+                .iter()
+                .map(Issuer::node_flag)
+                .chain(options.log_stores.node_flag())
+                .chain(options.node_flags)
+                .collect(),
             nice: options.nice_nodes,
         };
         let mut cluster = Self {

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::Context;
+use freshet_fake_s3::StoreControl;
 use freshet_harness::procfs;
 use freshet_load::{ClientKind, Load, Plan, Share};
 use futures::FutureExt;
@@ -44,6 +45,10 @@ pub async fn measure(target: &Target, plan: Plan, timing: Timing) -> anyhow::Res
 
     let peer_meter = PeerMeter::start(&target.admin_urls, target.admin_token.clone()).await?;
     let cpu_before = procfs::cpu_time(&target.pids);
+    if let Some(fault) = timing.log_bucket_fault {
+        let url = target.store_url.as_deref().context("a fault needs the stand-in store")?;
+        fault.inflict(&StoreControl::new(url)?.log_bucket(0)).await?;
+    }
     load.measure();
     let period = load.run_for(timing.duration).shared();
     let store = match store_meter {

@@ -6,6 +6,7 @@ use clap::Args;
 use freshet_load::{ClientKind, Clients, Http, IMPATIENT_TIMEOUT, Plan, Share, Sizes, Workload};
 
 use super::target::Target;
+use crate::log_bucket_fault::LogBucketFault;
 
 /// Quantities are for the whole cluster and for all shares together.
 #[derive(Args, Clone, Debug)]
@@ -67,6 +68,9 @@ pub struct Timing {
     /// Begin at this time (as in 2027-01-04T10:30:00Z), so that shares begin together
     #[arg(long, value_parser = humantime::parse_rfc3339)]
     pub begin_at: Option<SystemTime>,
+    /// With --log-stores 3, make the first log bucket fail just as measuring starts
+    #[arg(long, value_enum, value_name = "FAULT")]
+    pub log_bucket_fault: Option<LogBucketFault>,
 }
 
 impl LoadOptions {

@@ -59,7 +59,9 @@ impl Report {
     }
 
     fn delivery_p99_over_bare_put(&self) -> Option<f64> {
-        let bare_put = self.store.as_ref()?.bare_put.percentile_ms(99.0)?;
+        // The bare PUTs go to the main store, which says nothing of a WAL in log buckets.
+        let store = self.store.as_ref().filter(|store| store.log_buckets.is_none())?;
+        let bare_put = store.bare_put.percentile_ms(99.0)?;
         Some(self.tally.delivery.percentile_ms(99.0)? / bare_put)
     }
 
@@ -95,7 +97,8 @@ impl Report {
             ("node_rss_mib", json!(self.resident_mib())),
             ("put_per_s", json!(store.map(|store| store.per_s.put))),
             ("store_requests_per_s", json!(store.map(|store| store.per_s))),
-            ("dollars_per_month", json!(store.map(|store| store.per_s.dollars_per_month()))),
+            ("dollars_per_month", json!(store.map(StoreUse::dollars_per_month))),
+            ("log_buckets", json!(store.and_then(|store| store.log_buckets))),
             ("longest_unavailable_ms", json!(tally.longest_unavailable.as_millis())),
             ("longest_wait_ms", json!(tally.longest_wait.as_millis())),
             ("retries", json!(tally.retries)),
@@ -159,6 +162,11 @@ impl fmt::Display for Report {
         if let Some(StoreUse { per_s, .. }) = &self.store {
             line("store", format!("{per_s}: ${:.0} a month", per_s.dollars_per_month()))?;
         }
+        if let Some(log) = self.store.as_ref().and_then(|store| store.log_buckets) {
+            let uploads = format!("{:.1} MB a second uploaded", log.uploaded_bytes_per_s / 1e6);
+            let dollars = log.dollars_per_month();
+            line("log buckets", format!("{}, {uploads}: ${dollars:.0} a month", log.per_s))?;
+        }
         if self.peers.nodes() > 0 {
             let peers = &self.peers;
             let bytes_each = peers.cross_zone_bytes_per_s() * seconds / count as f64;
@@ -170,7 +178,7 @@ impl fmt::Display for Report {
             line("between zones", format!("{bytes}: ${dollars:.0} a month"))?;
             line("writers", format!("{} of {} nodes", peers.writers(), peers.nodes()))?;
             if let Some(store) = &self.store {
-                let total = store.per_s.dollars_per_month() + dollars;
+                let total = store.dollars_per_month() + dollars;
                 line("bill", format!("${total:.0} a month, without storage and machines"))?;
             }
         }

@@ -24,6 +24,32 @@ pub struct StoreUse {
     pub per_s: Requests,
     /// Of those that succeeded at the first attempt.
     pub bare_put: Latencies,
+    /// Of all log buckets together, if any is in use.
+    #[serde(default)]
+    pub log_buckets: Option<LogBucketUse>,
+}
+
+impl StoreUse {
+    pub fn dollars_per_month(&self) -> f64 {
+        self.per_s.dollars_per_month()
+            + self.log_buckets.map_or(0.0, LogBucketUse::dollars_per_month)
+    }
+}
+
+/// What the log buckets did in each second.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogBucketUse {
+    pub per_s: Requests,
+    pub uploaded_bytes_per_s: f64,
+}
+
+impl LogBucketUse {
+    /// At the list prices of S3 Express One Zone. It stores only seconds of log, which costs cents.
+    pub fn dollars_per_month(self) -> f64 {
+        let Requests { put, get, head, list, .. } = self.per_s;
+        let requests = ((put + list) * 1.13 + (get + head) * 0.03) / 1e6;
+        (requests + self.uploaded_bytes_per_s / 1e9 * 0.0032) * SECONDS_PER_MONTH
+    }
 }
 
 /// Requests by kind.
@@ -106,7 +132,25 @@ impl StoreMeter {
             list: rate(|stats| stats.list),
             delete: rate(|stats| stats.delete),
         };
-        Ok(StoreUse { per_s, bare_put })
+        let log_rate = |count: fn(&Stats) -> u64| {
+            let sum = |stats: &Stats| stats.log_buckets.iter().map(count).sum::<u64>();
+            (sum(&after) - sum(&before)) as f64 / seconds
+        };
+        let log_buckets = LogBucketUse {
+            per_s: Requests {
+                put: log_rate(|stats| stats.put),
+                get: log_rate(|stats| stats.get),
+                head: log_rate(|stats| stats.head),
+                list: log_rate(|stats| stats.list),
+                delete: log_rate(|stats| stats.delete),
+            },
+            uploaded_bytes_per_s: log_rate(|stats| stats.bytes_in),
+        };
+        Ok(StoreUse {
+            per_s,
+            bare_put,
+            log_buckets: Some(log_buckets).filter(|it| it.per_s.put > 0.0),
+        })
     }
 
     /// Stores the object that [`Self::bare_get`] reads.

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use freshet_client::Token;
-use freshet_fake_s3::Conditions;
+use freshet_fake_s3::{Conditions, LogStores};
 use freshet_harness::procfs;
 use freshet_harness::{Cluster, ClusterOptions, State, StoreChoice};
 
-const OWN_CLUSTER_ONLY: [&str; 8] = [
+const OWN_CLUSTER_ONLY: [&str; 9] = [
     "nodes",
     "tenants",
     "logs",
@@ -18,6 +18,7 @@ const OWN_CLUSTER_ONLY: [&str; 8] = [
     "bandwidth_mb_s",
     "put_failure_rate",
     "Limits",
+    "LogStores",
     "node_flags",
 ];
 
@@ -61,6 +62,8 @@ pub struct OwnCluster {
     logs: Option<PathBuf>,
     #[command(flatten)]
     conditions: Conditions,
+    #[command(flatten)]
+    log_stores: LogStores,
     /// Flags for each `freshet serve`
     #[arg(last = true)]
     pub node_flags: Vec<String>,
@@ -109,6 +112,7 @@ impl OwnCluster {
             nodes,
             node_flags: self.node_flags,
             store: StoreChoice::Lab(self.conditions),
+            log_stores: self.log_stores,
             log_dir: self.logs,
             ..ClusterOptions::default()
         }

@@ -20,6 +20,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use freshet_fake_s3::LogStores;
 use serde::Serialize;
 
 pub use self::peak::{
@@ -42,6 +43,9 @@ pub struct Chaos {
     /// Keep each scenario's logs under this directory [default: only after a failure].
     #[arg(long, global = true, value_name = "DIR")]
     logs: Option<PathBuf>,
+    /// Keep the write-ahead log in this many fast buckets, and not in the main store.
+    #[arg(long, global = true, value_name = "N", default_value = "0", value_parser = LogStores::count_parser())]
+    log_stores: usize,
 }
 
 #[derive(Debug, Subcommand)]
@@ -58,7 +62,8 @@ enum What {
 
 impl Chaos {
     pub async fn run(self) -> Result<()> {
-        let Self { what, size, json, logs } = self;
+        let Self { what, size, json, logs, log_stores } = self;
+        let log_stores = LogStores { log_stores, ..LogStores::default() };
         let logs = logs.as_deref();
         let mut verdicts = Verdicts { json, failed: Vec::new() };
         let (scenarios, peak_scenarios) = match what {
@@ -72,10 +77,11 @@ impl Chaos {
             }
         };
         for scenario in scenarios {
-            let report = scenario.run(size, logs).await?;
+            let report = scenario.run(size, log_stores, logs).await?;
             verdicts.tell(&report, &report.scenario, report.has_passed())?;
         }
-        for scenario in peak_scenarios {
+        for mut scenario in peak_scenarios {
+            scenario.options_mut().log_stores = log_stores;
             let tell =
                 |report: PeakReport| verdicts.tell(&report, &report.scenario, report.has_passed());
             scenario.run(size, logs, tell).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshet_checker::Micros;
-use freshet_fake_s3::{self as fake_s3, StoreControl};
+use freshet_fake_s3::{self as fake_s3, LOG_BUCKETS, StoreControl};
 use freshet_harness::{Cluster, ClusterOptions, ClusterView, Direction, Link};
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore};
@@ -160,11 +160,16 @@ impl Trial {
         Ok(bucket.list(Some(&folder.into())).try_collect().await?)
     }
 
-    /// The slots that are left of a node epoch's log.
-    pub async fn log_of(&self, epoch: u64) -> Result<Vec<ObjectMeta>> {
-        let mut slots = self.objects("log").await?;
-        slots.retain(|slot| slot.location.as_ref().starts_with(&format!("log/{epoch}-")));
-        Ok(slots)
+    /// The key and size of each slot that is left of a node epoch's log, for each bucket that has any.
+    pub async fn log_of(&self, epoch: u64) -> Result<Vec<(StoreControl, Vec<(String, u64)>)>> {
+        let log_buckets = (0..LOG_BUCKETS.len()).map(|index| self.store().log_bucket(index));
+        let mut logs = Vec::new();
+        for bucket in log_buckets.chain([self.store()]) {
+            let mut slots = bucket.objects().await?;
+            slots.retain(|(key, _)| key.contains(&format!("log/{epoch}-")));
+            logs.extend((!slots.is_empty()).then_some((bucket, slots)));
+        }
+        Ok(logs)
     }
 
     /// Judges the run, which the scenario has ended with `outcome`. A failed one keeps its logs.

@@ -1,9 +1,10 @@
 //! Every chaos scenario at its small size: real processes, real faults, and a checked history.
 
+use freshet_fake_s3::LogStores;
 use freshet_lab::chaos::{Scenario, Size};
 
 async fn passes(scenario: Scenario) {
-    let report = scenario.run(Size::Small, None).await.unwrap();
+    let report = scenario.run(Size::Small, LogStores::default(), None).await.unwrap();
     assert!(report.has_passed(), "{report}");
 }
 
@@ -21,6 +22,7 @@ scenarios! {
     a_node_that_wakes_from_a_pause_tells_no_lies: Scenario::Zombie,
     a_recovery_outlives_its_sealer: Scenario::SealerDies,
     the_death_of_every_node_loses_nothing: Scenario::MassFailure,
+    a_third_of_the_nodes_die_with_a_log_bucket_and_nothing_is_lost: Scenario::ZoneLoss,
     a_rolling_restart_shows_clients_no_error: Scenario::RollingRestart,
     many_streams_change_epoch_at_once_and_lose_nothing: Scenario::EpochBurst,
     a_node_that_is_cut_off_gives_way: Scenario::Partition,

@@ -69,7 +69,8 @@ pub async fn run(options: SoakOptions) -> Result<()> {
         let scaled = |count: u64| (count as f64 * scale).ceil() as u64;
         let (streams, tailers) = (scaled(usual.streams), scaled(usual.tailers));
         let plan = Plan { appends_per_s: usual.appends_per_s * scale, streams, tailers, ..usual };
-        let timing = Timing { warm_up: duration / 60, duration, begin_at: None };
+        let timing =
+            Timing { warm_up: duration / 60, duration, begin_at: None, log_bucket_fault: None };
         let shelf = Shelf::new("churn", rig.seed);
 
         let (before, stop) = (rig.stats().await?, CancellationToken::new());

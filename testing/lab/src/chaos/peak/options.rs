@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use freshet_fake_s3::LogStores;
 use freshet_load::Clients;
 
 /// Changes to a scenario's cluster and load, for experiments.
@@ -19,6 +20,9 @@ pub struct PeakOptions {
     /// The server to run [default: $FRESHET_BIN, or the `freshet` beside this program]
     #[arg(long, value_name = "FILE")]
     pub server: Option<PathBuf>,
+    /// From the flag that all scenarios share
+    #[arg(skip)]
+    pub log_stores: LogStores,
     /// Further flags for each `freshet serve`
     #[arg(last = true)]
     pub node_flags: Vec<String>,

@@ -63,6 +63,7 @@ impl Stage {
             nodes,
             node_flags: options.node_flags.clone(),
             server: options.server.clone(),
+            log_stores: options.log_stores,
             tenants: TENANTS,
             nice_nodes: !is_to_pin,
             pinning,

@@ -63,12 +63,15 @@ async fn damage(trial: &mut Trial) -> Result<()> {
     trial.story.damaged_from = Some(trial.clients.now());
 
     // Not the very end of a log: if that is lost, nothing is left to say that it ever was.
-    let inner_slot = async |epoch| {
-        let slot = trial.log_of(epoch).await?.into_iter().nth_back(20);
-        slot.map(|slot| slot.location.to_string()).context("the log is too short")
-    };
-    store.lose(&inner_slot(epochs[0]).await?).await?;
-    store.flip_bit(&inner_slot(epochs[1]).await?, 200).await?;
+    for (epoch, is_lost) in epochs.into_iter().zip([true, false]) {
+        let logs = trial.log_of(epoch).await?;
+        let inner_slot = logs.first().and_then(|(_, slots)| slots.iter().nth_back(20));
+        let (key, _) = inner_slot.context("the log is too short")?;
+        let copies = logs.iter().filter(|(_, slots)| slots.iter().any(|(other, _)| other == key));
+        for (bucket, _) in copies {
+            if is_lost { bucket.lose(key).await? } else { bucket.flip_bit(key, 200).await? }
+        }
+    }
 
     // Some of the objects are no longer in use, and nothing outside the nodes says which.
     let mut runs = trial.objects("runs").await?;

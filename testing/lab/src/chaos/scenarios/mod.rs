@@ -7,10 +7,12 @@ mod nodes;
 mod overload;
 mod random;
 mod sealer;
+mod zone;
 
 use std::path::Path;
 
 use anyhow::Result;
+use freshet_fake_s3::LogStores;
 use freshet_harness::ClusterOptions;
 
 use super::clients::Mix;
@@ -27,6 +29,8 @@ pub enum Scenario {
     SealerDies,
     /// Half of the nodes are killed at once, and then all of them.
     MassFailure,
+    /// A third of the nodes die with one of three log buckets, which later comes back empty.
+    ZoneLoss,
     /// Each node in turn gets SIGTERM and is started again. No client may see an error.
     RollingRestart,
     /// All of a node's streams change epoch at once, and then commands pour into the log.
@@ -48,13 +52,14 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    pub fn all() -> [Self; 13] {
+    pub fn all() -> [Self; 14] {
         use Scenario::*;
         [
             Kill,
             Zombie,
             SealerDies,
             MassFailure,
+            ZoneLoss,
             RollingRestart,
             EpochBurst,
             Partition,
@@ -73,6 +78,7 @@ impl Scenario {
             Self::Zombie => "zombie",
             Self::SealerDies => "sealer-dies",
             Self::MassFailure => "mass-failure",
+            Self::ZoneLoss => "zone-loss",
             Self::RollingRestart => "rolling-restart",
             Self::EpochBurst => "epoch-burst",
             Self::Partition => "partition",
@@ -86,9 +92,18 @@ impl Scenario {
     }
 
     /// Fails only if the scenario could not be set up. What it found is in the report.
-    pub async fn run(self, size: Size, logs: Option<&Path>) -> Result<Report> {
+    pub async fn run(
+        self,
+        size: Size,
+        mut log_stores: LogStores,
+        logs: Option<&Path>,
+    ) -> Result<Report> {
+        if let Self::ZoneLoss = self {
+            log_stores.log_stores = 3;
+        }
         let options = ClusterOptions {
-            nodes: 4,
+            nodes: if let Self::ZoneLoss = self { 6 } else { 4 },
+            log_stores,
             node_flags: self.node_flags(size).split(' ').map(str::to_owned).collect(),
             cuttable: matches!(
                 self,
@@ -128,6 +143,7 @@ impl Scenario {
             Self::Zombie => nodes::zombie(trial).await,
             Self::SealerDies => sealer::dies(trial).await,
             Self::MassFailure => nodes::mass_failure(trial).await,
+            Self::ZoneLoss => zone::lose(trial).await,
             Self::RollingRestart => nodes::rolling_restart(trial).await,
             Self::EpochBurst => burst::epoch_burst(trial).await,
             Self::Partition => nodes::partition(trial).await,

@@ -29,7 +29,8 @@ pub async fn zombie(trial: &mut Trial) -> Result<()> {
     trial.endure(LASTING).await?;
     // Of a log that has been collected, only fences are left.
     let collected = async || {
-        let largest = trial.log_of(epoch).await?.iter().map(|slot| slot.size).max();
+        let slots = trial.log_of(epoch).await?.into_iter().flat_map(|(_, slots)| slots);
+        let largest = slots.map(|(_, size)| size).max();
         Ok((largest.context("the paused node's log has lost its fences")? == 0).then_some(()))
     };
     wait_for("the collection of the paused node's log", collected).await?;

@@ -47,16 +47,19 @@ pub async fn dies(trial: &mut Trial) -> Result<()> {
 pub async fn interrupt(trial: &mut Trial, step: Step, harm: Harm) -> Result<bool> {
     let (store, ms) = (trial.store(), ROUND_TRIP.as_millis() as f64);
     let usual = store.conditions().await?;
+    let usual_log_latency = store.log_bucket(0).conditions().await?.latency;
     let (victim, _) = trial.largest_owner().await?;
     let epoch = trial.epoch_of(victim).await?;
     let seals = |trial: &Trial| -> Result<Vec<_>> {
         trial.nodes().map(|node| trial.times_said(node, "sealed a node")).collect()
     };
-    let log_reads = |stats: Stats| stats.prefixes.get("log/").map_or(0, |log| log.get);
+    let log_reads = |stats: Stats| stats.wal_puts_and_gets().1;
 
     trial.phase(format!("{harm:?} the sealer: {step:?}").to_lowercase());
     let latency = Latency::Uniform { min_ms: ms, max_ms: ms };
     store.set_conditions(Conditions { latency, ..Conditions::perfect() }).await?;
+    // In a log bucket, each step is a request and then a look at the bucket's cookie.
+    store.set_log_latency(Latency::Uniform { min_ms: ms / 2.0, max_ms: ms / 2.0 }).await?;
     let (seals_before, reads_before) = (seals(trial)?, log_reads(store.stats().await?));
     trial.hurt(victim, Harm::Kill).await?;
     let sealed = async || Ok(seals(trial)?.iter().zip(&seals_before).position(|(a, b)| a > b));
@@ -75,6 +78,7 @@ pub async fn interrupt(trial: &mut Trial, step: Step, harm: Harm) -> Result<bool
     trial.hurt(sealer, harm).await?;
     let was_in_time = trial.view().await?.nodes.iter().any(|node| node.epoch == epoch);
     store.set_conditions(usual).await?;
+    store.set_log_latency(usual_log_latency).await?;
     trial.cluster.wait_balanced().await?;
     come_back(trial).await?;
     Ok(was_in_time)

@@ -88,6 +88,19 @@ impl PeakScenario {
         ]
     }
 
+    pub fn options_mut(&mut self) -> &mut PeakOptions {
+        match self {
+            Self::Bursts(options)
+            | Self::Resize(options)
+            | Self::DatabaseFailover(options)
+            | Self::FailureAtPeak { options, .. }
+            | Self::ShortStore { options, .. }
+            | Self::Surge { options, .. }
+            | Self::ManyNodes { options, .. }
+            | Self::NoisyNeighbour { options, .. } => options,
+        }
+    }
+
     /// Runs each of the scenario's variants, and hands its report to `tell`. Fails only if one
     /// could not be set up.
     pub async fn run(

@@ -177,9 +177,9 @@ async fn throttle(trial: &mut Trial) -> Result<f64> {
     let control = control(trial)?;
     let allowed = LOG_PUTS_PER_WRITER * trial.cluster.writers().await?.len() as u32;
     run_short_of(trial, Limits { prefix_writes_per_s: Some(allowed), ..Limits::default() }).await?;
-    let (before, began) = (control.stats().await?.prefixes["log/"].put, Instant::now());
+    let (before, began) = (control.stats().await?.wal_puts_and_gets().0, Instant::now());
     trial.run_phase_for(trial.size.seconds(3, 30)).await?;
-    let attempts = control.stats().await?.prefixes["log/"].put - before;
+    let attempts = control.stats().await?.wal_puts_and_gets().0 - before;
     let ratio = attempts as f64 / began.elapsed().as_secs_f64() / f64::from(allowed);
     trial.recover(end_trouble).await?;
 
