@@ -26,3 +26,22 @@ replay grows with them, and a recovery's speed follows its node's memory. `one_n
 fills seven nodes of 256 MiB until they refuse, kills them all, and has one node recover every WAL. After its limit of 60 s that
 node had finished one of the seven. So the waiting checkpoints now hold at most four times the WAL's memory, and an outage can be
 five times as long as before, on a node of any size.
+
+## Measured
+
+`freshet-lab chaos database-failover --idle-streams-per-node 300000`: three writers of 4 threads and 4 GiB take 84,000 appends a
+second with 99,000 tailers, and PostgreSQL is down for 120 s. One run each, on an otherwise idle machine of 32 cores.
+
+| | Accepted a second, during the outage | Delivery p99 then | Longest unavailable |
+|---|---|---|---|
+| Before (`fde4765`) | 24,907 | 127 s | 149 s |
+| After (`8edfe15`) | 83,995 | 260 ms, 1.18 times quiet | 0.5 s |
+| After, with `--memory 2GiB` | 70,016 | 85 s | 64 s |
+| After, and one writer is killed as the database returns | 83,986 | 268 ms | 62 s |
+
+With 2 GiB the tailers did not fit even before the outage, and the WAL's bound was reached before its end. A writer at the target
+load needs 4 GiB.
+
+The last row is the price. The dead writer leaves 120 s of WAL, 3.4 million appends, and the two survivors replay it while they take
+its load and more tailers than their memory allows. That run's read-back was not finished in its 45 s. We did not measure a kill
+of this cluster without an outage, so we cannot say how much of the 62 s is the long WAL's. The second option would remove that part.
