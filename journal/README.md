@@ -38,6 +38,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Outages of the database](database-outages.md): a checkpoint serves reads before it is committed, so appends go on for minutes.
 - [Restored command logs](restored-logs.md): the database keeps a running hash of the commands, which tells a restored log from the real one.
 - [Rebuilding the database](rebuild.md): progress markers are roots of garbage collection, so the bucket is enough by itself.
+- [Backups](backups.md): a backup only reads the bucket, and begins a shard again if garbage collection gets to an object first.
 - [Copies](copies.md): a chain of claims ties a bucket to its database, so a copy of either cannot harm the original.
 
 ## Stores

@@ -156,7 +156,7 @@ impl<'a> BatchEntry<'a> {
 /// later stream, which a second close, trim or delete would harm for good.
 fn is_idempotent(op: &Op) -> bool {
     match op {
-        Op::Create(_) | Op::Read(_) | Op::Inspect => true,
+        Op::Create(_) | Op::Import(_) | Op::Read(_) | Op::Inspect => true,
         Op::Append(append) => append.stamp.is_some(),
         Op::Trim { .. } | Op::Delete => false,
     }

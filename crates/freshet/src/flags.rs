@@ -15,8 +15,8 @@ use sysinfo::System;
 use crate::logging::LogFormat;
 use crate::security::{PortKind, SecurityFlags};
 
-const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
-const LOCAL_STORE: &str = "freshet-data/bucket";
+pub const LOCAL_SQL: &str = "sqlite:freshet-data/meta.db";
+pub const LOCAL_STORE: &str = "freshet-data/bucket";
 
 /// Where a cluster keeps its data.
 #[derive(Args)]

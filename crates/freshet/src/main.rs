@@ -3,6 +3,7 @@
 mod adopt_copy;
 mod allocator;
 mod aws;
+mod backup;
 mod bucket_name;
 mod check_store;
 mod cli;
@@ -11,6 +12,7 @@ mod listen;
 mod log_store;
 mod logging;
 mod rebuild;
+mod restore;
 mod security;
 mod serve;
 mod store;
@@ -51,6 +53,10 @@ enum TopLevelCommand {
     AdoptCopy(adopt_copy::AdoptCopyFlags),
     /// Write a new database from the bucket alone, with every acknowledged record
     Rebuild(rebuild::RebuildFlags),
+    /// Copy a running cluster as it is now to another bucket, or list, check and prune such backups
+    Backup(backup::BackupFlags),
+    /// Make a new cluster from a backup, or bring some of its streams back into a running one
+    Restore(Box<restore::RestoreFlags>),
     /// Print a script that completes this command in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -72,6 +78,8 @@ fn main() -> ExitCode {
         Some(TopLevelCommand::CheckStore(flags)) => check_store::run(flags),
         Some(TopLevelCommand::AdoptCopy(flags)) => adopt_copy::run(flags),
         Some(TopLevelCommand::Rebuild(flags)) => rebuild::run(flags),
+        Some(TopLevelCommand::Backup(flags)) => backup::run(flags),
+        Some(TopLevelCommand::Restore(flags)) => restore::run(*flags),
         Some(TopLevelCommand::Client(command)) => return cli::run(*command),
         Some(TopLevelCommand::Completions { shell }) => {
             return cli::print_completions(shell, Cli::command());

@@ -1,17 +1,21 @@
 //! Opening the store that `--store` names.
 
+use std::ffi::OsString;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use freshet_metrics::Metered;
 use freshet_storage::{DirectoryStore, ObjectStoreBackend, Store};
-use object_store::aws::AmazonS3ConfigKey;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 
 use crate::flags::Locations;
 use crate::{aws, bucket_name, timing};
+
+/// What the names of the backups' own settings begin with, as in `FRESHET_BACKUPS_AWS_REGION`.
+const BACKUP_VARIABLES: &str = "FRESHET_BACKUPS_";
 
 /// Who is opening the store.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,6 +61,37 @@ pub async fn open_for_check(url: &str) -> anyhow::Result<(Arc<dyn Store>, Option
         }
         StoreUrl::Directory(path) => Ok((Arc::new(DirectoryStore::new(path)?), None)),
     }
+}
+
+/// Opens the store that holds backups. It may be in another account or at another endpoint than the
+/// cluster's, so if any variable begins with [`BACKUP_VARIABLES`], those alone are its settings.
+pub async fn open_for_backups(url: &str) -> anyhow::Result<Arc<dyn Store>> {
+    let (provider, path) = match StoreUrl::parse(url)? {
+        StoreUrl::Remote(provider, path) => (provider, path),
+        StoreUrl::Directory(path) => return Ok(Arc::new(DirectoryStore::new(path)?)),
+    };
+    let own_setting = |(name, value): (OsString, OsString)| {
+        let key = name.to_str()?.strip_prefix(BACKUP_VARIABLES)?.to_lowercase();
+        Some((key, value.into_string().ok()?))
+    };
+    let settings = Vec::from_iter(std::env::vars_os().filter_map(own_setting));
+    macro_rules! with_settings {
+        ($builder:ty) => {
+            settings.into_iter().try_fold(<$builder>::new(), |builder, (key, value)| {
+                key.parse().map(|key| builder.with_config(key, value))
+            })?
+        };
+    }
+    Ok(Arc::new(match provider {
+        _ if settings.is_empty() => bucket(provider, path).await?.0,
+        CloudProvider::S3 => ObjectStoreBackend::s3(with_settings!(AmazonS3Builder), path)?,
+        CloudProvider::Gcs => {
+            ObjectStoreBackend::gcs(with_settings!(GoogleCloudStorageBuilder), path)?
+        }
+        CloudProvider::Azure => {
+            ObjectStoreBackend::azure(with_settings!(MicrosoftAzureBuilder), path)?
+        }
+    }))
 }
 
 enum StoreUrl<'a> {

@@ -35,3 +35,5 @@ pub const ADMIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 pub const POLL_CLUSTER_EVERY: Duration = Duration::from_millis(100);
 /// How often a progress bar is redrawn, so that its spinner turns while nothing else moves.
 pub const REDRAW_PROGRESS_EVERY: Duration = Duration::from_millis(100);
+/// How often a long copy writes a line of progress, where no terminal can show a bar.
+pub const LOG_PROGRESS_EVERY: Duration = Duration::from_secs(10);

@@ -16,7 +16,7 @@ mod timing;
 
 pub use database::Database;
 pub use error::{Answered, OpenError, Unavailable};
-pub use memory::{Backup, MemoryDatabase};
+pub use memory::{MemoryBackup, MemoryDatabase};
 pub use open::{open, open_existing, sqlite_path};
 pub use pairing::{BucketClaim, Incarnation, Pairing};
 pub use postgres::Postgres;

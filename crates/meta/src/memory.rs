@@ -20,7 +20,7 @@ pub struct MemoryDatabase {
 
 /// All that a [`MemoryDatabase`] held at one moment. The default is an empty database.
 #[derive(Clone, Debug, Default)]
-pub struct Backup(MemoryRows);
+pub struct MemoryBackup(MemoryRows);
 
 #[derive(Clone, Debug, Default)]
 struct MemoryRows {
@@ -51,11 +51,11 @@ impl MemoryDatabase {
         Self { clock: Box::new(clock), state: Mutex::default() }
     }
 
-    pub fn backup(&self) -> Backup {
-        Backup(self.state.lock().clone())
+    pub fn backup(&self) -> MemoryBackup {
+        MemoryBackup(self.state.lock().clone())
     }
 
-    pub fn restore(&self, backup: Backup) {
+    pub fn restore(&self, backup: MemoryBackup) {
         let mut state = self.state.lock();
         *state = MemoryRows { incarnation: Incarnation(state.incarnation.0 + 1), ..backup.0 };
     }

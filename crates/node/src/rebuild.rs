@@ -179,16 +179,7 @@ async fn read_roots(bucket: &RetryingStore) -> Result<(Vec<ProgressMarker>, Root
     if let Some(error) = roots.damaged().first() {
         return Err(RebuildError::Marker(error.clone()));
     }
-    let mut uncovered = Some(HashRange::ALL);
-    for root in roots.all() {
-        match uncovered {
-            Some(rest) if rest.start == root.range.start => {
-                uncovered = rest.cut_after(root.range.last).1;
-            }
-            _ => break,
-        }
-    }
-    uncovered.map_or(Ok((markers, roots)), |range| Err(RebuildError::NoRoot(range)))
+    roots.uncovered().map_or(Ok((markers, roots)), |range| Err(RebuildError::NoRoot(range)))
 }
 
 fn free_shard(root: &Root) -> Shard {

@@ -10,8 +10,19 @@
 //! ```
 //!
 //! A log bucket has only `log/` and `cookies/`, below [a folder](log_bucket_folder) of the cluster's own.
+//!
+//! A place for backups has `runs/` and `streams/` too, and these:
+//!
+//! ```text
+//! backups/{time}                                      the list: one object for each backup
+//! backup-pending                                      the last backup that was about to enter it
+//! backup-pruning                                      whether a prune is under way
+//! backup-source                                       the cluster that the backups are of
+//! ```
 
-use freshet_core::{BatchNo, Generation, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId};
+use freshet_core::{
+    BatchNo, Generation, HashSeed, NameHash, NodeEpoch, ObjectId, StreamId, Timestamp,
+};
 use sha2::{Digest, Sha256};
 
 pub const CLAIMS: &str = "claims/";
@@ -20,6 +31,10 @@ pub const LOG: &str = "log/";
 pub const RUNS: &str = "runs/";
 pub const STREAMS: &str = "streams/";
 pub const MARKERS: &str = "marks/";
+pub const BACKUPS: &str = "backups/";
+pub(crate) const BACKUP_SOURCE: &str = "backup-source";
+pub(crate) const BACKUP_PENDING: &str = "backup-pending";
+pub(crate) const BACKUP_PRUNING: &str = "backup-pruning";
 pub(crate) const CHECKS: &str = "checks/";
 /// The folder in which the tests of [the contract](crate::contract) write.
 pub const CONTRACT: &str = "checks/contract/";
@@ -87,6 +102,10 @@ pub fn cookie(number: u64) -> String {
 
 pub fn claim(generation: Generation) -> String {
     format!("{CLAIMS}{:012}", generation.0)
+}
+
+pub(crate) fn backup(time: Timestamp) -> String {
+    format!("{BACKUPS}{:015}", time.0)
 }
 
 pub fn run_object(object: ObjectId) -> String {

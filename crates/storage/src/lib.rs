@@ -3,8 +3,10 @@
 //! A record is first written to its node's [`wal`]. A [checkpoint](lsm::checkpoint) later sorts it
 //! into a run of its shard's [`lsm`] tree, and [compaction](lsm::compaction) combines runs. [`gc`]
 //! finds the objects that are left over. [`markers`] and [`claim`] guard the bucket against a stale
-//! or copied database. Requests go through [`RetryingStore`], and [`keys`] has the bucket's layout.
+//! or copied database, and [`backup`] copies it. Requests go through [`RetryingStore`], and [`keys`]
+//! has the bucket's layout.
 
+pub mod backup;
 pub mod claim;
 mod compression;
 pub mod frame;

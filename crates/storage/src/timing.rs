@@ -93,6 +93,15 @@ pub const CONTRACT_RETRY_PAUSE: Duration = Duration::from_millis(600);
 pub const SLOWEST_USABLE_STORE: Duration =
     HIGHEST_BASELINE.saturating_mul(2).saturating_add(LATENESS_MARGIN);
 
+// Backups
+
+/// A backup whose shards were cut within this time of each other needs no further round. It allows
+/// for a few shards to be begun again.
+pub const NARROW_BACKUP_WINDOW: Duration = Duration::from_secs(10);
+/// A run that is younger than this is copied as soon as its shard is cut, without waiting for the
+/// shard's turn. It covers the lowest two tiers of a busy shard, which are compacted within minutes.
+pub const YOUNG_RUN: Duration = Duration::from_secs(180);
+
 // Reports and prefetching
 
 /// How long an object's requests must fail before operators are told, so that blips go unreported.

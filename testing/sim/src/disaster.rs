@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_meta::Backup;
+use freshet_meta::MemoryBackup;
 use freshet_node::{Environment, RebuildConsent, RebuildError, rebuild};
 use freshet_storage::keys::{self, WalKeys};
 use freshet_storage::wal::Contents;
@@ -56,10 +56,10 @@ fn loss_shows(objects: &BTreeMap<String, Bytes>, key: &str) -> bool {
 pub struct Restored {
     pub at: Duration,
     /// What it held before.
-    pub latest: Backup,
+    pub latest: MemoryBackup,
 }
 
-pub fn restore(cluster: &Cluster, backup: Backup) -> Restored {
+pub fn restore(cluster: &Cluster, backup: MemoryBackup) -> Restored {
     tracing::info!(target: "nemesis", "the database is restored");
     tally::count(Fault::DatabaseRestored);
     cluster.audit.suspend();
@@ -81,7 +81,7 @@ pub async fn lose_and_rebuild(cluster: &Cluster) -> Result<(), String> {
     cluster.weather.cut(&cuts);
     // Requests that were on their way still arrive.
     sleep(dice::millis(1..3000)).await;
-    cluster.audit.memory.restore(Backup::default());
+    cluster.audit.memory.restore(MemoryBackup::default());
     if dice::percent(30) {
         let rival = async {
             sleep(dice::millis(1..6000)).await;
@@ -124,7 +124,7 @@ pub async fn shut_down(cluster: &Cluster) {
 }
 
 /// Starts the cluster on the database as it is. If it refuses that, it gets `latest` back.
-pub async fn start_or_fall_back(cluster: &Arc<Cluster>, latest: Backup) {
+pub async fn start_or_fall_back(cluster: &Arc<Cluster>, latest: MemoryBackup) {
     cluster.machines().for_each(|index| cluster.start(index));
     sleep(Duration::from_secs(8)).await;
     if cluster.excuse_fatal() {

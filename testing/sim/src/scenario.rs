@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use freshet_meta::Backup;
+use freshet_meta::MemoryBackup;
 use futures::future::join;
 
 use crate::calm::Calm;
@@ -118,7 +118,7 @@ async fn suffer(workload: &Arc<Workload>) -> Result<Option<Restored>, String> {
     let sometime = || sleep(plan.storm / 100 * dice::below(50) as u32);
     let backup = async {
         sometime().await;
-        if dice::percent(10) { Backup::default() } else { cluster.audit.memory.backup() }
+        if dice::percent(10) { MemoryBackup::default() } else { cluster.audit.memory.backup() }
     };
     match plan.plot {
         Plot::Storm => nemesis::storm(cluster).await,

@@ -9,6 +9,8 @@ use crate::{Bodies, RecordTooLarge, Timestamp};
 
 /// The largest number in the protocol: JavaScript's `Number.MAX_SAFE_INTEGER`.
 pub const MAX_NUMBER: u64 = (1 << 53) - 1;
+/// The highest number at which an imported stream may begin, so that it never reaches that one.
+const MAX_IMPORTED_SEQ: u64 = MAX_NUMBER / 2;
 /// The end of the year 9999, the last time that a header can state.
 const LATEST_EXPIRY: Timestamp = Timestamp(253_402_300_799_999);
 /// The size limit of a writer's sequence, which stays in the stream's head until the next replaces
@@ -42,6 +44,11 @@ pub enum Invalid {
     Expiry,
     #[error("split the batch: at most {MAX_READS} reads fit in one")]
     TooManyReads,
+    #[error(
+        "give an import an expiry, a producer's counter of 0, and a first number of at most \
+         {MAX_IMPORTED_SEQ}"
+    )]
+    Import,
 }
 
 /// Validates a batch. An error gives the index of the first invalid item.
@@ -60,13 +67,21 @@ pub fn check_op(op: &Op) -> Result<(), Invalid> {
             check_expiry(settings.expiry)?;
             check_bodies(bodies, &settings.content_type)
         }
-        Op::Append(append) => check_append(append),
+        Op::Append(append) => {
+            require(append.close || !append.bodies.is_empty(), Invalid::EmptyAppend)?;
+            check_append(append)
+        }
+        Op::Import(append) => {
+            let is_first = append.stamp.as_ref().is_some_and(|stamp| stamp.counter == 0);
+            let has_room = append.if_next.is_some_and(|first| first.0 <= MAX_IMPORTED_SEQ);
+            require(is_first && has_room && append.or_create.is_some(), Invalid::Import)?;
+            check_append(append)
+        }
         Op::Read(_) | Op::Inspect | Op::Trim { .. } | Op::Delete => Ok(()),
     }
 }
 
 fn check_append(append: &Append) -> Result<(), Invalid> {
-    require(append.close || !append.bodies.is_empty(), Invalid::EmptyAppend)?;
     if let Some(stamp) = &append.stamp {
         let fits = (1..=ProducerId::MAX_BYTES).contains(&stamp.producer.as_str().len());
         require(fits, BadProducerId.into())?;

@@ -76,6 +76,7 @@ impl StreamHead {
                 if let Some(creation) = &write.creation {
                     let (settings, cleared) = (creation.settings.clone(), creation.cleared);
                     self.origin = Origin::Created { settings, cleared };
+                    self.first = write.span.first;
                     if let Some(lineage) = &creation.lineage {
                         self.first = lineage.fork_ref.records.start;
                         self.fork_links.get_or_insert_default().lineage = Some(lineage.clone());

@@ -19,6 +19,10 @@ pub enum Op {
         before: Seq,
     },
     Delete,
+    /// The first append of a stream that is copied from elsewhere. It creates the stream so that its
+    /// records are numbered from `if_next` on, as if the earlier ones had been trimmed. If the stream
+    /// exists, it is refused, unless the append's producer has written to that stream.
+    Import(Append),
 }
 
 /// Creates a stream, with its first records. It also succeeds if the same stream already exists.
@@ -91,9 +95,9 @@ impl Op {
     /// The records that the op would store.
     pub fn records(&self) -> impl Iterator<Item = &[u8]> {
         let bodies = match self {
-            Self::Create(Create { bodies, .. }) | Self::Append(Append { bodies, .. }) => {
-                Some(bodies)
-            }
+            Self::Create(Create { bodies, .. })
+            | Self::Append(Append { bodies, .. })
+            | Self::Import(Append { bodies, .. }) => Some(bodies),
             _ => None,
         };
         bodies.into_iter().flat_map(Bodies::iter)
@@ -102,7 +106,9 @@ impl Op {
     /// The producer that the op names, if it is an append with a stamp.
     pub fn producer(&self) -> Option<&ProducerId> {
         match self {
-            Self::Append(append) => append.stamp.as_ref().map(|stamp| &stamp.producer),
+            Self::Append(append) | Self::Import(append) => {
+                append.stamp.as_ref().map(|stamp| &stamp.producer)
+            }
             _ => None,
         }
     }
@@ -110,9 +116,9 @@ impl Op {
     /// The size in bytes of the records that the op would store.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Create(Create { bodies, .. }) | Self::Append(Append { bodies, .. }) => {
-                bodies.packed().len()
-            }
+            Self::Create(Create { bodies, .. })
+            | Self::Append(Append { bodies, .. })
+            | Self::Import(Append { bodies, .. }) => bodies.packed().len(),
             _ => 0,
         }
     }

@@ -82,8 +82,18 @@ pub fn decide(head: &StreamHead, op: Op, context: &Context) -> Decision {
             let same = same && head.lineage().is_none();
             Decision::Answer(if same { Ok(Answer::Found(info)) } else { Err(Refusal::Exists) })
         }
-        (Op::Append(append), None) => create_by_append(head, append, context),
+        (Op::Append(append), None) => create_by_append(head, Seq(0), append, context),
         (Op::Append(append), Some(info)) => self::append(head, &info.settings, append, context),
+        (Op::Import(append), None) => {
+            create_by_append(head, append.if_next.unwrap_or_default(), append, context)
+        }
+        (Op::Import(append), Some(info)) => {
+            let inline = append.stamp.as_ref().and_then(|it| head.producers.get(&it.producer));
+            match inline.or(context.producer_row) {
+                Some(_) => self::append(head, &info.settings, append, context),
+                None => refuse(Refusal::Exists),
+            }
+        }
         (_, None) => refuse(Refusal::NotFound),
         (Op::Read(read), Some(info)) => Decision::Read(read, info),
         (Op::Inspect, Some(info)) => Decision::Answer(Ok(Answer::Found(info))),
@@ -135,11 +145,14 @@ fn create(head: &StreamHead, create: Create, context: &Context) -> Decision {
     Decision::Log(id, Change::Write(write), Answer::Created(info))
 }
 
-fn create_by_append(head: &StreamHead, append: Append, context: &Context) -> Decision {
+/// Creates the stream with an append, whose first record gets the number `first`.
+fn create_by_append(head: &StreamHead, first: Seq, append: Append, context: &Context) -> Decision {
     let Some(expiry) = append.or_create else { return refuse(Refusal::NotFound) };
     let (content_type, retention) = (append.content_type.clone(), append.retention);
     let settings = Settings { content_type, expiry, retention };
-    let created = StreamHead { id: context.call, changed: head.changed, ..StreamHead::default() };
+    let StreamHead { changed, .. } = *head;
+    let created =
+        StreamHead { id: context.call, first, next: first, changed, ..StreamHead::default() };
     let mut decision = self::append(&created, &settings, append, context);
     if let Decision::Log(_, Change::Write(write), _) = &mut decision {
         write.creation =

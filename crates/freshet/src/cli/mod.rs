@@ -14,7 +14,9 @@ use std::process::ExitCode;
 
 use clap::Subcommand;
 
-pub use self::output::print_completions;
+pub use self::connection::ConnectionFlags;
+pub use self::failure::CommandFailure;
+pub use self::output::{OutputFormat, print_completions, with_progress};
 
 #[derive(Subcommand)]
 pub enum ClientCommand {

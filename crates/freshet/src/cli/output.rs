@@ -38,6 +38,27 @@ pub fn progress(template: &str, length: Option<u64>) -> ProgressBar {
     bar
 }
 
+/// Runs `work`, and meanwhile shows what `describe` says on standard error. A terminal gets one line
+/// that changes, and a log gets a line now and then.
+pub async fn with_progress<T>(work: impl Future<Output = T>, describe: impl Fn() -> String) -> T {
+    let bar = progress("{spinner} {elapsed} {msg}", None);
+    let show = async {
+        loop {
+            if bar.is_hidden() {
+                tokio::time::sleep(timing::LOG_PROGRESS_EVERY).await;
+                eprintln!("{}", describe());
+            } else {
+                tokio::time::sleep(timing::REDRAW_PROGRESS_EVERY).await;
+                bar.set_message(describe());
+            }
+        }
+    };
+    tokio::select! {
+        result = work => result,
+        never = show => never,
+    }
+}
+
 /// Resolves when nobody reads standard output any more, which a write might never find out.
 pub async fn stdout_closed() {
     let watch = || {

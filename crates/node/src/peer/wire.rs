@@ -100,7 +100,7 @@ impl CallKind {
     /// Whether the call's answer comes no sooner if the call reaches the owner long before the next
     /// WAL batch is cut.
     pub(crate) fn can_wait_for_cut(&self) -> bool {
-        matches!(self, Self::Do(Op::Append(_) | Op::Create(_)) | Self::Unsubscribe)
+        matches!(self, Self::Do(Op::Append(_) | Op::Create(_) | Op::Import(_)) | Self::Unsubscribe)
     }
 
     /// Whether the call is idempotent: making it twice has the effect and the answer of making it once.
@@ -109,7 +109,11 @@ impl CallKind {
     }
 
     pub fn stamp(&self) -> Option<&Stamp> {
-        if let Self::Do(Op::Append(append)) = self { append.stamp.as_ref() } else { None }
+        if let Self::Do(Op::Append(append) | Op::Import(append)) = self {
+            append.stamp.as_ref()
+        } else {
+            None
+        }
     }
 
     /// Roughly the memory that a call takes while it waits, with the request that it came in.

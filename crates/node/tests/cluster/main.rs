@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_types, reason = "the rig may use tokio's watch: no test is replayed")]
 
 mod answers;
+mod backups;
 mod cold;
 mod congestion;
 mod copies;
@@ -27,6 +28,7 @@ mod quarantine;
 mod rebuild;
 mod recovery;
 mod repeats;
+mod restored_streams;
 mod retention;
 mod rig;
 mod rollbacks;

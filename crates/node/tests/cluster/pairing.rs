@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_core::StreamName;
-use freshet_meta::{Backup, Database, Wanted};
+use freshet_meta::{Database, MemoryBackup, Wanted};
 use freshet_node::{Fatal, Mismatch, Node};
 use freshet_storage::{ObjectStoreBackend, Store};
 
@@ -123,7 +123,7 @@ async fn a_first_node_does_not_join_a_cluster_that_was_created_anew_while_it_sta
     let overtaken = faults.hold("sql snapshot");
     let (first, second) = tokio::join!(rig.try_start_with(faults.clone(), faults.clone()), async {
         overtaken.caught(1).await;
-        rig.database.restore(Backup::default());
+        rig.database.restore(MemoryBackup::default());
         let second = rig.try_start().await;
         drop(overtaken);
         second

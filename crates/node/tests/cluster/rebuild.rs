@@ -8,7 +8,7 @@ use freshet_core::cluster::Plan;
 use freshet_core::stream::{Op, Refusal};
 use freshet_core::{NodeEpoch, StreamName};
 use freshet_host::Event;
-use freshet_meta::{Backup, Database, Wanted};
+use freshet_meta::{Database, MemoryBackup, Wanted};
 use freshet_node::{Node, RebuildConsent, RebuildError, rebuild};
 use freshet_storage::markers::{ProgressMarker, Roots};
 use freshet_storage::{Put, RetryingStore, StoreError};
@@ -49,7 +49,7 @@ async fn rebuild_through(rig: &Rig, faults: &Arc<Faults>) -> Result<(), RebuildE
 }
 
 pub async fn lose_and_rebuild(rig: &Rig) {
-    rig.database.restore(Backup::default());
+    rig.database.restore(MemoryBackup::default());
     try_rebuild(rig, RebuildConsent::default()).await.unwrap();
 }
 
@@ -263,7 +263,7 @@ async fn a_torn_marker_is_passed_over_and_a_corrupt_one_is_not() {
 async fn a_slow_rebuild_leaves_alone_the_cluster_that_another_has_rebuilt() {
     let rig = Rig::new();
     drop(rig.start(1).await);
-    rig.database.restore(Backup::default());
+    rig.database.restore(MemoryBackup::default());
     let faults = Faults::new(rig.store.clone(), rig.database.clone());
     let reading = faults.hold("get marks/");
     let rival = async {

@@ -164,18 +164,27 @@ impl Rig {
         .await
     }
 
+    /// A rig on the same network, with an empty database and an empty bucket.
+    pub fn empty_beside(&self) -> Self {
+        Self {
+            host: self.host.clone(),
+            config: self.config.clone(),
+            store: Arc::new(ObjectStoreBackend::in_memory()),
+            log_stores: self.log_stores.clone(),
+            database: new_database(&self.host),
+            listeners: self.listeners.clone(),
+        }
+    }
+
     /// A rig on the same network, with copies of the database and the main bucket as they are now.
     pub async fn copy(&self) -> Self {
-        let (database, store) =
-            (new_database(&self.host), Arc::new(ObjectStoreBackend::in_memory()));
-        database.restore(self.database.backup());
+        let copy = self.empty_beside();
+        copy.database.restore(self.database.backup());
         for key in self.keys("").await {
             let body = self.store.get(&key, None).await.unwrap();
-            store.put(&key, vec![body], Put::Overwrite).await.unwrap();
+            copy.store.put(&key, vec![body], Put::Overwrite).await.unwrap();
         }
-        let (host, config) = (self.host.clone(), self.config.clone());
-        let log_stores = self.log_stores.clone();
-        Self { host, config, store, log_stores, database, listeners: self.listeners.clone() }
+        copy
     }
 }
 

@@ -7,14 +7,14 @@ use freshet_core::cluster::{Command, Plan};
 use freshet_core::codec::Versioned;
 use freshet_core::{LogPosition, NodeEpoch, ObjectId};
 use freshet_host::Event;
-use freshet_meta::{Backup, Database, Wanted};
+use freshet_meta::{Database, MemoryBackup, Wanted};
 use freshet_node::{Fatal, Node};
 use freshet_storage::{Put, keys};
 
 use crate::faults::Faults;
 use crate::rig::{Rig, append, create, is_behind, name, name_at, plan_shard, soon};
 
-async fn is_refused(rig: &Rig, backup: Backup) -> bool {
+async fn is_refused(rig: &Rig, backup: MemoryBackup) -> bool {
     rig.database.restore(backup);
     rig.try_start().await.err().is_some_and(is_behind)
 }

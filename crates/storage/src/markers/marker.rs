@@ -69,6 +69,11 @@ impl MarkedShard {
         }
     }
 
+    pub(crate) fn manifest(&self) -> Manifest {
+        let rows = Vec::from_iter(self.tables.iter().map(|table| table.row(self.range.start)));
+        Manifest::from_rows(self.range, &rows).expect("this release has just encoded them")
+    }
+
     /// Orders the adoptions of a range. The generation comes first, since a database that loses its
     /// last commands in a failover uses their stream epochs again.
     pub(super) fn adoption(&self) -> (Generation, StreamEpoch) {

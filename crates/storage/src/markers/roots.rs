@@ -97,6 +97,18 @@ impl Roots {
         &self.roots
     }
 
+    /// The hashes from the first one that has no root, if there is one.
+    pub fn uncovered(&self) -> Option<HashRange> {
+        let mut uncovered = HashRange::ALL;
+        for root in &self.roots {
+            if root.range.start != uncovered.start {
+                break;
+            }
+            uncovered = uncovered.cut_after(root.range.last).1?;
+        }
+        Some(uncovered)
+    }
+
     pub fn damaged(&self) -> &[ReadError] {
         &self.damaged
     }

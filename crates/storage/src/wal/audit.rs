@@ -5,7 +5,7 @@ use freshet_core::cluster::FinishedLog;
 
 use super::{WalBucket, WalBuckets};
 use crate::keys::{self, WalKeys};
-use crate::{StorePriority, timing};
+use crate::{RetryingStore, StorePriority, timing};
 
 /// Lists the slots that the writer could have started only after acknowledging more than was
 /// recovered. Returns a description of the loss if it has written any.
@@ -21,7 +21,7 @@ pub async fn audit(buckets: &WalBuckets, finished: &FinishedLog) -> Option<Strin
     ))
 }
 
-/// The last slot from `from` on that holds more than a fence, by a listing. `from` is above 0.
+/// The last slot from `from` on that holds more than a fence, by a listing.
 pub(super) async fn last_written(
     buckets: &WalBuckets,
     priority: StorePriority,
@@ -29,10 +29,19 @@ pub(super) async fn last_written(
     from: BatchNo,
 ) -> Option<BatchNo> {
     let list = |bucket: WalBucket| async move {
-        let after = log.slot(BatchNo(from.0 - 1));
-        bucket.store.with_priority(priority).list(&log.folder(), after.as_str()..keys::END).await
+        last_written_in(&bucket.store.with_priority(priority), log, from).await
     };
-    let listed = buckets.ask_all(timing::LAST_LOG_BUCKET_WAIT, list).await.concat();
+    buckets.ask_all(timing::LAST_LOG_BUCKET_WAIT, list).await.into_iter().max().flatten()
+}
+
+/// The same for one bucket.
+pub(super) async fn last_written_in(
+    bucket: &RetryingStore,
+    log: WalKeys,
+    from: BatchNo,
+) -> Option<BatchNo> {
+    let after = from.0.checked_sub(1).map_or(log.folder(), |before| log.slot(BatchNo(before)));
+    let listed = bucket.list(&log.folder(), after.as_str()..keys::END).await;
     let written = listed.iter().filter(|object| object.bytes > 0);
     written.filter_map(|object| Some(WalKeys::parse_slot(&object.key)?.1)).max()
 }

@@ -10,6 +10,7 @@
 mod audit;
 mod buckets;
 mod budget;
+mod live;
 mod log_stores;
 mod object;
 mod reader;
@@ -21,6 +22,7 @@ mod window;
 pub use audit::audit;
 pub use buckets::{WalBucket, WalBuckets};
 pub use budget::RecoveryBudget;
+pub use live::{LiveWalReader, written_end};
 pub use log_stores::{LogFolder, LogStores, StoreOpener};
 pub use object::{Contents, SlotObject, encode_batch};
 pub use seal::{BatchRange, SealedLog, WalRecovery, read_finished};

@@ -279,7 +279,11 @@ pub async fn read_finished(
 
 /// The first reads of the next slots from `unvisited` towards `goal`. They are as many however little
 /// room there is: objects that do not fit state their lengths, and later rounds then fill it exactly.
-fn next_round(unvisited: &mut BatchNo, goal: BatchNo, visit: Visit) -> Vec<(BatchNo, Visit)> {
+pub(super) fn next_round(
+    unvisited: &mut BatchNo,
+    goal: BatchNo,
+    visit: Visit,
+) -> Vec<(BatchNo, Visit)> {
     let start = *unvisited;
     *unvisited = goal.clamp(start, start + PARALLEL_READS);
     slots(start..*unvisited).map(|slot| (slot, visit)).collect()

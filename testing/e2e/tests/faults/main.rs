@@ -1,5 +1,6 @@
 //! The server keeps its promises while real processes are hurt under load.
 
+mod backup;
 mod database;
 mod failover;
 mod stores;

@@ -130,15 +130,21 @@ impl Cluster {
         self.run(&[arguments, &locations].concat()).await
     }
 
+    /// Runs `freshet backup` from the cluster's bucket to `backups`.
+    pub fn back_up(&self, backups: &str) -> impl Future<Output = Result<Output>> + use<> {
+        let store = self.recipe.store.url();
+        self.run(&["backup", "--json", "--store", &store, "--backups", backups])
+    }
+
     /// Runs `freshet check-store` on the cluster's bucket.
     pub async fn check_store(&self) -> Result<Output> {
         self.run(&["check-store", &self.recipe.store.url()]).await
     }
 
     /// Runs `freshet` with the store's credentials.
-    pub async fn run(&self, args: &[&str]) -> Result<Output> {
+    pub fn run(&self, args: &[&str]) -> impl Future<Output = Result<Output>> + use<> {
         let mut command = tokio::process::Command::new(&self.recipe.server);
         command.args(args).env_clear().envs(self.recipe.store.client_env(self.store.address()));
-        Ok(command.kill_on_drop(true).output().await?)
+        async move { Ok(command.kill_on_drop(true).output().await?) }
     }
 }

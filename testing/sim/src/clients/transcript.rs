@@ -117,6 +117,7 @@ impl Transcript {
             Op::Inspect => Request::Inspect,
             Op::Trim { before } => Request::Trim { before: before.0 },
             Op::Delete => Request::Delete,
+            Op::Import(_) => unreachable!("no workload imports a stream"),
         }
     }
 

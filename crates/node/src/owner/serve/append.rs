@@ -73,7 +73,7 @@ impl Sequencer {
             producer_row: None,
         };
         let call_bytes = kind.bytes();
-        let is_create = matches!(kind, CallKind::Do(Op::Create(_)));
+        let is_create = matches!(kind, CallKind::Do(Op::Create(_) | Op::Import(_)));
         let cost = kind.record_bytes() + if is_create { CREATE_COST } else { 0 };
         let is_inspect = matches!(kind, CallKind::Do(Op::Inspect));
         self.apply_expiry_and_retention(stream, &mut batch, &kind, &context);

@@ -1,0 +1,185 @@
+//! `freshet backup`: takes, lists, checks and prunes backups.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use freshet_client::Timestamp;
+use freshet_host::{Host, RealMachine};
+use freshet_storage::RetryingStore;
+use freshet_storage::backup::{
+    self, Backup, BackupProgress, BackupSource, BackupStore, CopyCounts, EarlierCopies, Pruned,
+};
+use serde_json::json;
+
+use crate::cli::{OutputFormat, with_progress};
+use crate::flags::{LOCAL_SQL, LOCAL_STORE, Locations};
+use crate::log_store;
+use crate::store::{self, StoreUser};
+
+#[derive(Args)]
+pub struct BackupFlags {
+    #[command(subcommand)]
+    command: Option<BackupCommand>,
+    #[command(flatten)]
+    place: BackupPlaceFlags,
+    /// The cluster's bucket, which is only read
+    #[arg(long, env = "FRESHET_STORE", value_name = "URL", default_value = LOCAL_STORE)]
+    #[arg(hide_env_values = true)]
+    store: String,
+    /// The name that earlier backups know that bucket by, if it has a new address
+    #[arg(long, env = "FRESHET_STORE_NAME", value_name = "NAME")]
+    store_name: Option<String>,
+    /// Also read the objects that earlier backups have copied, and replace those that are damaged
+    #[arg(long)]
+    recheck: bool,
+    #[command(flatten)]
+    output: OutputFormat,
+}
+
+#[derive(Subcommand)]
+enum BackupCommand {
+    /// List the backups, oldest first
+    #[command(alias = "ls")]
+    List,
+    /// Read all of one backup, and check every checksum
+    Verify(BackupChoiceFlags),
+    /// Delete old backups, and the objects that no backup needs. The latest is always kept
+    Prune(PruneFlags),
+}
+
+#[derive(Args)]
+#[group(required = true, multiple = true)]
+struct PruneFlags {
+    /// Keep this many of the latest
+    #[arg(long, value_name = "N")]
+    keep: Option<usize>,
+    /// Keep all that are younger than this
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    keep_within: Option<Duration>,
+}
+
+/// Where the backups are.
+#[derive(Args)]
+pub struct BackupPlaceFlags {
+    /// Where the backups are kept: s3://BUCKET[/PREFIX], the same with gs:// or az://, or a directory
+    #[arg(
+        long,
+        global = true,
+        env = "FRESHET_BACKUPS",
+        value_name = "URL",
+        hide_env_values = true
+    )]
+    backups: Option<String>,
+}
+
+/// Which of the backups to use.
+#[derive(Args)]
+pub struct BackupChoiceFlags {
+    /// Use the last backup from this time or earlier, such as 2027-01-05T13:00:00Z [default: the latest]
+    #[arg(long, value_name = "TIME")]
+    at: Option<jiff::Timestamp>,
+}
+
+impl BackupPlaceFlags {
+    pub async fn open(&self, host: &Host) -> anyhow::Result<BackupStore> {
+        let url =
+            self.backups.as_deref().context("say where the backups are kept, with --backups")?;
+        let store = store::open_for_backups(url).await.context("cannot use --backups")?;
+        Ok(BackupStore::new(store, host.clone()))
+    }
+}
+
+impl BackupChoiceFlags {
+    pub async fn find(&self, backups: &BackupStore) -> anyhow::Result<Backup> {
+        let at = self.at.map(|at| Timestamp(at.as_millisecond().max(0) as u64));
+        let backup = backups.find(at).await?;
+        eprintln!("Using the backup of {}", show_time(backup.time));
+        Ok(backup)
+    }
+}
+
+/// A host with a thread for each core, since checksums and decompression limit a copy.
+pub fn host_on_all_cores() -> anyhow::Result<Host> {
+    Ok(Host::new(RealMachine::with_thread_pools(std::thread::available_parallelism()?.get())?))
+}
+
+#[tokio::main]
+pub async fn run(flags: BackupFlags) -> anyhow::Result<()> {
+    let host = host_on_all_cores()?;
+    let backups = flags.place.open(&host).await?;
+    let output = flags.output;
+    match &flags.command {
+        None => take(&flags, &backups, host).await,
+        Some(BackupCommand::List) => {
+            backups.list().await?.iter().try_for_each(|backup| print(backup, output))
+        }
+        Some(BackupCommand::Verify(choice)) => {
+            let backup = choice.find(&backups).await?;
+            let progress = BackupProgress::default();
+            let check = backup::verify(&backups, &backup, progress.clone());
+            with_progress(check, || {
+                format!("{:.0}% checked", 100.0 * progress.counts().share_done)
+            })
+            .await?;
+            output.print(json!({"clean": true}), "Every checksum holds.")
+        }
+        Some(BackupCommand::Prune(PruneFlags { keep, keep_within })) => {
+            let now = host.wall();
+            let is_kept = |backup: &Backup, later| {
+                keep.is_some_and(|keep| later < keep)
+                    || keep_within.is_some_and(|age| now < backup.time + age)
+            };
+            let Pruned { backups, bytes } = backup::prune(&backups, is_kept).await?;
+            let text = format!("Deleted {backups} backups, and {} of objects.", ByteSize(bytes));
+            output.print(json!({"backups": backups, "bytes": bytes}), text)
+        }
+    }
+}
+
+async fn take(flags: &BackupFlags, backups: &BackupStore, host: Host) -> anyhow::Result<()> {
+    // No database is opened. Its place only decides how a directory is named.
+    let locations = Locations {
+        sql: LOCAL_SQL.to_owned(),
+        store: flags.store.clone(),
+        store_name: flags.store_name.clone(),
+    };
+    let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
+    let source = BackupSource {
+        bucket: RetryingStore::new(store, host),
+        bucket_name,
+        open_log_store: log_store::opener(),
+    };
+    let earlier_copies = if flags.recheck { EarlierCopies::Recheck } else { EarlierCopies::Trust };
+    let progress = BackupProgress::default();
+    let describe = || {
+        let counts = progress.counts();
+        let CopyCounts { rounds, restarts, .. } = counts;
+        format!("Round {}: {}; {restarts} shards begun again", rounds.max(1), describe_copy(counts))
+    };
+    let taking = backup::take(source, backups, earlier_copies, progress.clone());
+    let backup = with_progress(taking, describe).await?;
+    eprintln!("{}", describe());
+    print(&backup, flags.output)
+}
+
+pub fn describe_copy(counts: CopyCounts) -> String {
+    let CopyCounts { share_done, objects_copied, bytes_copied, .. } = counts;
+    let percent = 100.0 * share_done;
+    format!("{percent:.0}% done, {objects_copied} objects of {} copied", ByteSize(bytes_copied))
+}
+
+fn print(backup: &Backup, output: OutputFormat) -> anyhow::Result<()> {
+    let Backup { streams, bytes, .. } = *backup;
+    let time = show_time(backup.time);
+    let window = backup.until.since(backup.time).as_secs_f64();
+    output.print(
+        json!({"time": time, "until": show_time(backup.until), "streams": streams, "bytes": bytes}),
+        format!("{time}  +{window:.1}s  {streams} streams  {}", ByteSize(bytes)),
+    )
+}
+
+fn show_time(Timestamp(millis): Timestamp) -> String {
+    format!("{:.3}", jiff::Timestamp::from_millisecond(millis as i64).unwrap_or_default())
+}

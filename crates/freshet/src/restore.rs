@@ -1,0 +1,146 @@
+//! `freshet restore`: makes a new cluster out of a backup, or brings some of its streams into a running one.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use freshet_client::{Answer, Client, Error, Item, Refusal, StreamName};
+use freshet_host::Host;
+use freshet_node::{NodeConfig, StreamOutcome, StreamRestore, StreamSelection};
+use freshet_storage::backup::{Backup, BackupProgress, BackupReader, BackupStore};
+use parking_lot::Mutex;
+use serde_json::json;
+
+use crate::backup::{BackupChoiceFlags, BackupPlaceFlags, describe_copy, host_on_all_cores};
+use crate::cli::{CommandFailure, ConnectionFlags, OutputFormat, with_progress};
+use crate::flags::LocationFlags;
+use crate::store::{self, StoreUser};
+
+const NOT_KEPT: &str = "Records keep their numbers and offsets, and streams their settings. Records have \
+    new timestamps, so TTLs and retention count from now. Streams have new IDs and remember no producers, \
+    and forks have become streams of their own.";
+
+#[derive(Args)]
+pub struct RestoreFlags {
+    #[command(flatten)]
+    place: BackupPlaceFlags,
+    #[command(flatten)]
+    choice: BackupChoiceFlags,
+    #[command(flatten)]
+    output: OutputFormat,
+    #[command(flatten, next_help_heading = "A new cluster, in an empty database and bucket")]
+    locations: LocationFlags,
+    #[command(flatten)]
+    streams: StreamSelectionFlags,
+    #[command(flatten)]
+    connection: ConnectionFlags,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Some streams, into a running cluster")]
+struct StreamSelectionFlags {
+    /// Restore the streams whose names begin with this, through --server
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Put this in place of that prefix
+    #[arg(long = "as", value_name = "PREFIX", requires = "prefix")]
+    new_prefix: Option<String>,
+    /// Delete a live stream that has the name of a restored one. Otherwise it is left as it is
+    #[arg(long, requires = "prefix")]
+    overwrite: bool,
+}
+
+#[tokio::main]
+pub async fn run(flags: RestoreFlags) -> anyhow::Result<()> {
+    let host = host_on_all_cores()?;
+    let backups = flags.place.open(&host).await?;
+    let backup = flags.choice.find(&backups).await?;
+    let StreamSelectionFlags { prefix, new_prefix, overwrite } = flags.streams;
+    let Some(prefix) = prefix else {
+        restore_cluster(host, &backups, &backup, &flags.locations).await?;
+        let text = "The cluster is restored. Start its nodes with the same --sql and --store.";
+        return flags.output.print(json!({"restored": backup.streams}), text);
+    };
+    let client = flags.connection.open().await?;
+    let new_prefix = new_prefix.unwrap_or_else(|| prefix.clone());
+    let restore = StreamRestore {
+        host,
+        backup: &backup,
+        reader: BackupReader::new(&backups, &backup),
+        selection: StreamSelection { prefix, new_prefix, overwrite },
+        send: |items| send(&client, items),
+    };
+    let tally = Mutex::new(OutcomeTally::default());
+    let restoring = restore.run(|name, outcome| tally.lock().add(name, outcome));
+    with_progress(restoring, || tally.lock().describe()).await?;
+    tally.into_inner().conclude(flags.output)
+}
+
+async fn restore_cluster(
+    host: Host,
+    backups: &BackupStore,
+    backup: &Backup,
+    locations: &LocationFlags,
+) -> anyhow::Result<()> {
+    let locations = locations.resolve()?;
+    let database = freshet_meta::open(&locations.sql).await.context("cannot use --sql")?;
+    let (store, bucket_name) = store::open(&locations, StoreUser::Command).await?;
+    let config = NodeConfig { bucket_name, ..NodeConfig::default() };
+    let progress = BackupProgress::default();
+    let restoring =
+        freshet_node::restore(host, (backups, backup), store, database, config, progress.clone());
+    Ok(with_progress(restoring, || describe_copy(progress.counts())).await?)
+}
+
+/// Makes a batch call. A stream's own refusal concerns only that stream, and any other error all.
+async fn send(client: &Client, items: Vec<Item>) -> anyhow::Result<Vec<Result<Answer, Refusal>>> {
+    let outcomes = client.batch(items).await.into_iter().map(|result| match result {
+        Ok(answer) => Ok(Ok(answer)),
+        Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+        Err(error) => Err(CommandFailure::from(error).into()),
+    });
+    outcomes.collect()
+}
+
+/// The number of streams with each kind of outcome.
+#[derive(Default)]
+struct OutcomeTally(BTreeMap<&'static str, u64>);
+
+impl OutcomeTally {
+    /// Counts a stream, and says why if it is not restored.
+    fn add(&mut self, name: &StreamName, outcome: StreamOutcome) {
+        let (kind, why) = match &outcome {
+            StreamOutcome::Restored => ("restored", None),
+            StreamOutcome::RestoredBefore => ("restored_before", None),
+            StreamOutcome::NameTaken => ("skipped", Some("a live stream has the name")),
+            StreamOutcome::Expired => ("expired", Some("its time of expiry has passed")),
+            StreamOutcome::Failed(why) => ("failed", Some(why.as_str())),
+        };
+        why.inspect(|why| eprintln!("{kind}: {name}: {why}"));
+        *self.0.entry(kind).or_default() += 1;
+    }
+
+    fn describe(&self) -> String {
+        let counts =
+            self.0.iter().map(|(kind, count)| format!("{count} {}", kind.replace('_', " ")));
+        format!("Streams: {}", Vec::from_iter(counts).join(", "))
+    }
+
+    fn conclude(self, output: OutputFormat) -> anyhow::Result<()> {
+        ensure!(!self.0.is_empty(), "the backup has no stream with that prefix");
+        output.print(json!(self.0), self.describe())?;
+        if self.0.contains_key("restored") {
+            eprintln!("{NOT_KEPT}");
+        }
+        if self.0.contains_key("skipped") {
+            eprintln!(
+                "Use --as to restore the skipped streams beside the live ones, or --overwrite."
+            );
+        }
+        ensure!(
+            !self.0.contains_key("failed"),
+            "some streams failed; a second run tries only those"
+        );
+        Ok(())
+    }
+}

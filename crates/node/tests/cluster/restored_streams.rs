@@ -1,0 +1,169 @@
+//! Streams are brought back from a backup into a running cluster, with their numbers and settings.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_core::batch::{Item, check};
+use freshet_core::stream::fork::Fork;
+use freshet_core::stream::{
+    Answer, Append, ContentType, Create, Expiry, Info, Op, Refusal, Retention, Settings,
+};
+use freshet_core::{Bodies, Seq, StreamName};
+use freshet_node::{Node, StreamOutcome, StreamRestore, StreamSelection};
+use freshet_storage::backup::{Backup, BackupError, BackupReader};
+use futures::future::join_all;
+
+use crate::backups::Vault;
+use crate::rig::{Rig, append, create, name, read_all};
+
+type Outcomes = BTreeMap<StreamName, StreamOutcome>;
+
+fn select(new_prefix: &str, overwrite: bool) -> StreamSelection {
+    StreamSelection { prefix: "streams/".to_owned(), new_prefix: new_prefix.to_owned(), overwrite }
+}
+
+/// Restores the streams. It fails after `calls` batch calls, without the answers to the last.
+async fn restore_until(
+    node: &Node,
+    (vault, backup): (&Vault, &Backup),
+    selection: StreamSelection,
+    calls: usize,
+) -> Result<Outcomes, BackupError> {
+    let calls_made = Cell::new(0);
+    let restore = StreamRestore {
+        host: node.host().clone(),
+        backup,
+        reader: BackupReader::new(&vault.backups, backup),
+        selection,
+        send: async |items: Vec<Item>| {
+            check(&items).unwrap();
+            let outcomes = join_all(items.into_iter().map(|it| node.call(it.name, it.op))).await;
+            calls_made.set(calls_made.get() + 1);
+            if calls_made.get() < calls { Ok(outcomes) } else { Err(BackupError::NoCluster) }
+        },
+    };
+    let outcomes = RefCell::new(Outcomes::new());
+    restore.run(|name, outcome| drop(outcomes.borrow_mut().insert(name.clone(), outcome))).await?;
+    Ok(outcomes.take())
+}
+
+async fn restore(node: &Node, from: (&Vault, &Backup), selection: StreamSelection) -> Outcomes {
+    restore_until(node, from, selection, usize::MAX).await.unwrap()
+}
+
+/// All that a client can see of a stream, but its ID, its epoch and its timestamps.
+async fn state(node: &Node, name: &StreamName) -> (Settings, Seq, Seq, bool, Vec<String>) {
+    let Ok(Answer::Found(Info { settings, first, next, closed, .. })) =
+        node.call(name.clone(), Op::Inspect).await
+    else {
+        panic!("{name} does not exist")
+    };
+    (settings, first, next, closed, read_all(node, name).await.unwrap())
+}
+
+fn renamed(stream: usize) -> StreamName {
+    StreamName::new(&format!("again/{stream}")).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn numbers_settings_closings_and_inherited_records_are_kept() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(3);
+    let node = &rig.start(2).await[0];
+    for stream in 0..3 {
+        create(node, &name(stream)).await;
+        for counter in 0..5 {
+            append(node, &name(stream), counter, &counter.to_string()).await;
+        }
+    }
+    // Stream 4 inherits from 3 and from 0, which are deleted.
+    node.fork(name(3), Fork { offset: Some(Seq(3)), ..Fork::of(name(0)) }).await.unwrap();
+    append(node, &name(3), 0, "of the first fork").await;
+    node.fork(name(4), Fork::of(name(3))).await.unwrap();
+    append(node, &name(4), 0, "of the second").await;
+    join_all([0, 3].map(|stream| node.call(name(stream), Op::Delete))).await;
+    node.call(name(1), Op::Trim { before: Seq(2) }).await.unwrap();
+    node.call(name(2), Op::Trim { before: Seq(5) }).await.unwrap();
+    let settings = Settings {
+        content_type: ContentType::JSON,
+        expiry: Expiry::Idle { seconds: 3600 },
+        retention: Retention::from_secs(7200).ok(),
+    };
+    let closed = Create { settings, bodies: Bodies::one(b"1").unwrap(), closed: true };
+    node.call(name(5), Op::Create(closed)).await.unwrap();
+    let expiry = Expiry::At(rig.host.wall() + Duration::from_secs(5));
+    let settings = Settings { expiry, ..Settings::default() };
+    node.call(name(6), Op::Create(Create { settings, ..Create::default() })).await.unwrap();
+    create(node, &StreamName::new("streams-of-another-prefix").unwrap()).await;
+    let live = [1, 2, 4, 5];
+    let expected = join_all(live.map(async |stream| state(node, &name(stream)).await)).await;
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    rig.host.sleep(Duration::from_secs(5)).await;
+
+    let outcomes = restore(node, (&vault, &backup), select("again/", false)).await;
+    let restored = live.map(|stream| (name(stream), StreamOutcome::Restored));
+    assert_eq!(outcomes, restored.into_iter().chain([(name(6), StreamOutcome::Expired)]).collect());
+    // The second time they are read from compacted runs, by another owner.
+    for node in [node, &rig.start(3).await[2]] {
+        assert_eq!(join_all(live.map(async |it| state(node, &renamed(it)).await)).await, expected);
+        rig.host.sleep(Duration::from_secs(10)).await;
+    }
+    assert_eq!(append(node, &renamed(2), 0, "next").await.records, Some(Seq(5)..Seq(6)));
+    assert_eq!(rig.verify().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_live_stream_is_replaced_only_on_request_even_if_it_is_empty() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    for stream in 0..3 {
+        create(node, &name(stream)).await;
+        append(node, &name(stream), 0, "old").await;
+    }
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+    append(node, &name(0), 1, "new").await;
+    join_all([1, 2].map(|stream| node.call(name(stream), Op::Delete))).await;
+    create(node, &name(1)).await;
+
+    use StreamOutcome::{NameTaken, Restored, RestoredBefore};
+    let outcomes = restore(node, (&vault, &backup), select("streams/", false)).await;
+    assert_eq!(Vec::from_iter(outcomes.into_values()), [NameTaken, NameTaken, Restored]);
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["old", "new"]);
+    assert_eq!(read_all(node, &name(1)).await, Ok(Vec::new()));
+
+    append(node, &name(2), 0, "after the restore").await;
+    let outcomes = restore(node, (&vault, &backup), select("streams/", true)).await;
+    assert_eq!(Vec::from_iter(outcomes.into_values()), [Restored, Restored, RestoredBefore]);
+    assert_eq!(read_all(node, &name(0)).await.unwrap(), ["old"]);
+    assert_eq!(read_all(node, &name(2)).await.unwrap(), ["old", "after the restore"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_killed_again_and_again_stores_each_record_once() {
+    for inline_producers in [0, 8] {
+        let mut rig = Rig::new();
+        rig.config.tuning.inline_producers = inline_producers;
+        let node = &rig.start(1).await[0];
+        create(node, &name(0)).await;
+        for counter in 0..12 {
+            append(node, &name(0), counter, &counter.to_string().repeat(300_000)).await;
+        }
+        let writer_seq = Some("5".into());
+        let last = Append { bodies: Bodies::one(b"x").unwrap(), writer_seq, ..Append::default() };
+        node.call(name(0), Op::Append(last.clone())).await.unwrap();
+        let vault = Vault::of(&rig);
+        let backup = vault.take().await;
+
+        let mut calls = 1;
+        while restore_until(node, (&vault, &backup), select("again/", true), calls).await.is_err() {
+            calls += 1;
+            rig.until_trimmed().await;
+        }
+        assert!(calls > 2);
+        assert!(state(node, &renamed(0)).await == state(node, &name(0)).await);
+        assert_eq!(node.call(renamed(0), Op::Append(last)).await, Err(Refusal::WriterSeqRegressed));
+    }
+}

@@ -1,0 +1,160 @@
+//! Copying objects from one bucket to another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::progress::BackupProgress;
+use crate::lsm::{BlockRef, Table};
+use crate::store::retrying::READS_BEFORE_DAMAGE;
+use crate::{Put, ReadError, RetryingStore, StorePriority, keys};
+
+/// The most objects that are on their way, and so in memory. Few are larger than 16 MiB.
+pub(super) const PARALLEL_OBJECTS: usize = 64;
+
+/// Run objects by their keys, each with its least size in bytes.
+pub(super) type RunObjects = BTreeMap<String, u64>;
+
+/// The objects that hold these tables.
+pub(super) fn run_objects<'a>(tables: impl IntoIterator<Item = &'a Table>) -> RunObjects {
+    tables.into_iter().map(|table| (table.object_key(), table.offset + table.bytes())).collect()
+}
+
+/// A stream object, with the blocks of it that are in use. One of a deleted stream has none.
+pub(super) struct StreamObject {
+    pub key: String,
+    pub blocks: Vec<BlockRef>,
+}
+
+impl StreamObject {
+    /// Its least size.
+    pub fn bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.range().end).max().unwrap_or(0)
+    }
+
+    /// Reads it, and checks its blocks.
+    pub async fn read(&self, bucket: &RetryingStore) -> Result<Bytes, ReadError> {
+        for _ in 0..READS_BEFORE_DAMAGE {
+            let body = fetch(bucket, &self.key, self.bytes()).await?;
+            if self.blocks.iter().all(|block| block.stored(&body, 0).is_some()) {
+                return Ok(body);
+            }
+        }
+        Err(ReadError::Damaged(format!("{} fails its checksum", self.key)))
+    }
+}
+
+pub(super) struct ObjectCopier {
+    from: RetryingStore,
+    pub to: RetryingStore,
+    /// The run objects that are known to be in `to`. One may be torn until it has been checked.
+    present_runs: Mutex<BTreeSet<String>>,
+    turns: Semaphore,
+    pub progress: BackupProgress,
+}
+
+impl ObjectCopier {
+    pub async fn open(from: &RetryingStore, to: &RetryingStore, progress: BackupProgress) -> Self {
+        let listed = to.list_all(keys::RUNS).await;
+        Self {
+            from: from.with_priority(StorePriority::Replay),
+            to: to.with_priority(StorePriority::Checkpoint),
+            present_runs: Mutex::new(listed.into_iter().map(|object| object.key).collect()),
+            turns: Semaphore::new(PARALLEL_OBJECTS),
+            progress,
+        }
+    }
+
+    pub fn has_run_object(&self, key: &str) -> bool {
+        self.present_runs.lock().contains(key)
+    }
+
+    /// Records a run object that is in the destination now.
+    pub fn add_run_object(&self, key: String) {
+        self.present_runs.lock().insert(key);
+    }
+
+    /// Copies those of the run objects that are not there yet, in the order given.
+    pub async fn copy_run_objects(
+        &self,
+        objects: impl IntoIterator<Item = (String, u64)>,
+    ) -> Result<(), ReadError> {
+        let missing = objects.into_iter().filter(|(key, _)| !self.has_run_object(key));
+        let copies = stream::iter(Vec::from_iter(missing))
+            .map(|(key, bytes)| self.copy_run_object(key, bytes));
+        copies.buffer_unordered(PARALLEL_OBJECTS).try_collect().await
+    }
+
+    async fn copy_run_object(&self, key: String, bytes: u64) -> Result<(), ReadError> {
+        let _turn = self.turns.acquire().await;
+        // Shards share objects, so another may have copied this one meanwhile.
+        if !self.has_run_object(&key) {
+            self.store(&key, fetch(&self.from, &key, bytes).await?).await;
+            self.add_run_object(key);
+        }
+        Ok(())
+    }
+
+    /// Copies run objects again. Other backups may need the sound parts of a copy, so it is replaced
+    /// only by an original that reads the same twice.
+    pub async fn repair_run_objects(&self, objects: RunObjects) -> Result<(), ReadError> {
+        for (key, bytes) in objects {
+            let _turn = self.turns.acquire().await;
+            let mut body = fetch(&self.from, &key, bytes).await?;
+            for _ in 0..READS_BEFORE_DAMAGE {
+                let again = fetch(&self.from, &key, bytes).await?;
+                if std::mem::replace(&mut body, again) == body {
+                    self.replace(&key, &body).await;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies a stream object, if it passes its checksums. With `may_be_there`, a sound copy will do.
+    pub async fn copy_stream_object(
+        &self,
+        object: &StreamObject,
+        may_be_there: bool,
+    ) -> Result<(), ReadError> {
+        let _turn = self.turns.acquire().await;
+        if may_be_there && object.read(&self.to).await.is_ok() {
+            return Ok(());
+        }
+        match object.read(&self.from).await {
+            Ok(body) => self.store(&object.key, body).await,
+            // Only compaction would look at it, and does without.
+            Err(_) if object.blocks.is_empty() => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    /// The first PUT is conditional, so that a torn attempt cannot land late on top of a sound copy.
+    async fn store(&self, key: &str, body: Bytes) {
+        let bytes = body.len() as u64;
+        let body = [body];
+        if !self.to.put(key, &body, Put::IfAbsent).await {
+            self.replace(key, &body[0]).await;
+        }
+        self.progress.update(|counts| {
+            counts.objects_copied += 1;
+            counts.bytes_copied += bytes;
+        });
+    }
+
+    /// Writes the object, unless the destination has just these bytes.
+    async fn replace(&self, key: &str, body: &Bytes) {
+        if self.to.get(key, body.len() as u64).await.as_ref() != Some(body) {
+            self.to.put(key, std::slice::from_ref(body), Put::Overwrite).await;
+        }
+    }
+}
+
+async fn fetch(bucket: &RetryingStore, key: &str, bytes: u64) -> Result<Bytes, ReadError> {
+    bucket.try_get(key, bytes, None).await?.ok_or_else(|| ReadError::Gone(key.to_owned()))
+}

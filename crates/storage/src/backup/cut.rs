@@ -1,0 +1,200 @@
+//! Cutting shards: fixing the moment of each that a backup holds.
+//!
+//! A cut is a root's manifest, and a prefix of the WAL that follows it. The WAL's end is listed first,
+//! and the root is read afterwards. That order has two effects:
+//!
+//! - The WAL up to that end has no entry from an adoption that the root does not show.
+//! - A writer cannot outrun the reader. If it deletes the slots first, its next marker has them in its
+//!   manifests, and the cut needs less of the WAL or none.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_core::cluster::{Ownership, Shard};
+use freshet_core::stream::Entry;
+use freshet_core::{BatchNo, HashRange, HashSeed, NodeEpoch};
+use freshet_host::ThreadPool;
+use futures::future::{join, try_join_all};
+
+use super::copier::run_objects;
+use super::error::BackupError;
+use super::shard::ShardCopier;
+use crate::keys::WalKeys;
+use crate::lsm::TableSizes;
+use crate::lsm::checkpoint::Checkpoint;
+use crate::markers::{MarkedShard, Root, Roots};
+use crate::wal::{BatchRange, LiveWalReader, LogStores, RecoveryBudget, written_end};
+use crate::{ObjectIdAllocator, RetryingStore, timing};
+
+/// The memory for reading WALs.
+const WAL_BUDGET_BYTES: usize = 1 << 30;
+/// About the most bytes of a WAL's entries that go into one checkpoint.
+const CHECKPOINT_BYTES: usize = 32 << 20;
+
+pub(super) struct ShardCutter {
+    source: RetryingStore,
+    log_stores: LogStores,
+    seed: HashSeed,
+    copier: Arc<ShardCopier>,
+    budget: RecoveryBudget,
+}
+
+/// Reads the roots, and fails unless they describe a whole cluster.
+pub(super) async fn read_roots(source: &RetryingStore) -> Result<Roots, BackupError> {
+    let roots = Roots::read(source).await;
+    match roots.damaged().first() {
+        Some(error) => Err(BackupError::in_cluster(error.clone())),
+        None if roots.uncovered().is_some() => Err(BackupError::NoCluster),
+        None => Ok(roots),
+    }
+}
+
+impl ShardCutter {
+    pub fn new(
+        source: RetryingStore,
+        log_stores: LogStores,
+        seed: HashSeed,
+        copier: Arc<ShardCopier>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            source,
+            log_stores,
+            seed,
+            copier,
+            budget: RecoveryBudget::new(WAL_BUDGET_BYTES),
+        })
+    }
+
+    /// Cuts the shards that cover `ranges`. Each has every change that was acknowledged before this call.
+    pub async fn cut(
+        self: &Arc<Self>,
+        mut ranges: Vec<HashRange>,
+    ) -> Result<Vec<MarkedShard>, BackupError> {
+        let mut wal_ends = BTreeMap::new();
+        let mut shards = Vec::new();
+        while !ranges.is_empty() {
+            let roots = read_roots(&self.source).await?;
+            let by_node = roots_within(&roots, &std::mem::take(&mut ranges));
+            let (listed, unlisted): (Vec<_>, Vec<_>) =
+                by_node.into_values().partition(|roots| wal_ends.contains_key(&roots[0].node));
+            let cuts = listed.iter().map(|roots| {
+                let cut = self.clone().cut_node(roots.clone(), wal_ends[&roots[0].node]);
+                self.source.host().spawn(ThreadPool::Compute, cut)
+            });
+            let listings = unlisted.iter().map(|roots| self.list_wal(&roots[0]));
+            let (cuts, ends) = join(try_join_all(cuts), try_join_all(listings)).await;
+            wal_ends.extend(ends?);
+            for (roots, cut) in listed.iter().zip(cuts?) {
+                match cut {
+                    Some(cut) => shards.extend(cut),
+                    None => ranges.extend(roots.iter().map(|root| root.range)),
+                }
+            }
+            ranges.extend(unlisted.iter().flatten().map(|root| root.range));
+        }
+        Ok(shards)
+    }
+
+    async fn list_wal(&self, root: &Root) -> Result<(NodeEpoch, BatchNo), BackupError> {
+        let buckets = self.log_stores.buckets(&root.body.log_buckets);
+        let end = written_end(&buckets, wal_of(root), root.body.trim).await;
+        Ok((root.node, end.ok_or(BackupError::LogBucketsLost(root.node))?))
+    }
+
+    /// Cuts the shards of one node. Returns `None` if its WAL has been trimmed meanwhile.
+    async fn cut_node(
+        self: Arc<Self>,
+        roots: Vec<Root>,
+        wal_end: BatchNo,
+    ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
+        let now = self.source.host().wall();
+        let tables = roots.iter().flat_map(|root| &root.shard().tables);
+        let young = run_objects(tables.filter(|table| now < table.written + timing::YOUNG_RUN));
+        // A failure shows again when the shard is copied.
+        let young = self.copier.objects.copy_run_objects(young);
+        join(self.replay_wal(&roots, wal_end), young).await.0
+    }
+
+    async fn replay_wal(
+        &self,
+        roots: &[Root],
+        wal_end: BatchNo,
+    ) -> Result<Option<Vec<MarkedShard>>, BackupError> {
+        let narrowed = |root: &Root| MarkedShard { range: root.range, ..root.shard().clone() };
+        let mut shards = Vec::from_iter(roots.iter().map(narrowed));
+        let log = wal_of(&roots[0]);
+        let trim = roots[0].body.trim;
+        if wal_end <= trim {
+            return Ok(Some(shards));
+        }
+        let buckets = self.log_stores.buckets(&roots[0].body.log_buckets);
+        let mut wal = LiveWalReader::open(&buckets, &self.budget, log, trim..wal_end).await;
+        while let Some(range) = wal.next_range(CHECKPOINT_BYTES).await? {
+            self.add_checkpoint(log.node, &mut shards, range).await;
+        }
+        if wal.next() < wal_end {
+            // A marker precedes every deletion. So if the roots still need the missing batch, it has
+            // not been deleted: it was not durable yet, or else it is lost.
+            let needed_from = read_roots(&self.source).await?.need_wal_from(log.node);
+            if needed_from.is_none_or(|from| from > wal.next()) {
+                return Ok(None);
+            }
+            if wal.has_gap() {
+                let slot = log.slot(wal.next());
+                return Err(BackupError::DamagedCluster(format!("{slot} is lost or unreadable")));
+            }
+        }
+        Ok(Some(shards))
+    }
+
+    /// Writes those of the entries that belong to `shards` into the destination, as one more run of
+    /// each. The objects are named after `node`.
+    pub async fn add_checkpoint(
+        &self,
+        node: NodeEpoch,
+        shards: &mut [MarkedShard],
+        BatchRange { mut batches, end }: BatchRange,
+    ) {
+        let index_of = |shards: &[MarkedShard], hash| {
+            let index = shards.partition_point(|shard| shard.range.last < hash);
+            shards.get(index)?.range.contains(hash).then_some(index)
+        };
+        for batch in &mut batches {
+            batch.retain(|entry: &Entry| index_of(shards, self.seed.hash(&entry.name)).is_some());
+        }
+        let free = |shard: &MarkedShard| Shard::new(shard.range, shard.epoch, Ownership::Free);
+        let checkpoint = Checkpoint {
+            seed: self.seed,
+            sizes: TableSizes::default(),
+            stream_object_bytes: usize::MAX,
+            shards: &Vec::from_iter(shards.iter().map(free)),
+            end,
+        };
+        let objects = &self.copier.objects;
+        let lease = ObjectIdAllocator::on_behalf_of(node, objects.to.host().random()).lease();
+        let written = checkpoint.write(&objects.to, &lease, &batches).await;
+        for written in written.expect("the other shards' entries have been dropped") {
+            objects.add_run_object(written.table.object_key());
+            let index = index_of(shards, written.table.hashes.start).expect("it is for a shard");
+            shards[index].tables.push(written.table);
+        }
+    }
+}
+
+fn wal_of(root: &Root) -> WalKeys {
+    WalKeys { node: root.node, window: root.body.window }
+}
+
+/// The parts of the roots that lie within `ranges`, by their nodes and in order.
+fn roots_within(roots: &Roots, ranges: &[HashRange]) -> BTreeMap<NodeEpoch, Vec<Root>> {
+    let mut by_node = BTreeMap::<_, Vec<Root>>::new();
+    for root in roots.all() {
+        for range in ranges.iter().filter_map(|range| range.overlap(root.range)) {
+            let mut part = root.clone();
+            part.range = range;
+            by_node.entry(root.node).or_default().push(part);
+        }
+    }
+    by_node.values_mut().for_each(|parts| parts.sort_by_key(|part| part.range.start));
+    by_node
+}

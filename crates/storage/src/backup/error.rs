@@ -1,0 +1,60 @@
+//! The ways in which taking, pruning or restoring a backup can fail.
+
+use freshet_core::NodeEpoch;
+use freshet_core::codec::DecodeError;
+
+use crate::ReadError;
+
+/// Why the work has stopped. Every backup that was complete before is as it was.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error("the bucket holds no cluster, or one that has yet to start; check --store")]
+    NoCluster,
+    #[error("no backup was found; check the URL, and see `freshet backup list`")]
+    NoBackup,
+    #[error("{0} is not empty; choose a prefix that nothing else uses")]
+    NotEmpty(&'static str),
+    #[error(
+        "the backups there are of another cluster, at {0}; choose another prefix. If it is this \
+         cluster at another address, give that name with --store-name"
+    )]
+    OtherCluster(String),
+    #[error("the cluster's bucket is damaged, so see `freshet verify`: {0}")]
+    DamagedCluster(String),
+    #[error(
+        "most log buckets lack the cookie of node {0}'s WAL. Give the nodes' --store-name, if they \
+         have one; otherwise those buckets have been emptied"
+    )]
+    LogBucketsLost(NodeEpoch),
+    #[error("{0}. If the cluster still has the object, `freshet backup --recheck` copies it again")]
+    DamagedBackup(ReadError),
+    #[error("{0} of the backups fails its checksum; restore that object, or delete it")]
+    DamagedMetadata(String),
+    #[error("{0}; run this again")]
+    Unavailable(ReadError),
+    #[error(
+        "a prune has run meanwhile, is running, or was interrupted. Let it finish or run it again, \
+         and then run this again"
+    )]
+    Pruning,
+    #[error(transparent)]
+    Format(#[from] DecodeError),
+}
+
+impl BackupError {
+    /// The error for a failed read of what the cluster wrote.
+    pub(super) fn in_cluster(error: ReadError) -> Self {
+        match error {
+            ReadError::Unavailable(_) => Self::Unavailable(error),
+            _ => Self::DamagedCluster(error.to_string()),
+        }
+    }
+
+    /// The error for a failed read of a complete backup.
+    pub(super) fn in_backup(error: ReadError) -> Self {
+        match error {
+            ReadError::Unavailable(_) => Self::Unavailable(error),
+            _ => Self::DamagedBackup(error),
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Backups: copies of a cluster's state in another bucket, taken by only reading the cluster's.
+//!
+//! A [`Backup`] is a manifest for each shard, and the objects that those need. Objects never change
+//! and keep their keys, so backups share them, as RocksDB's share their SST files. A backup has no
+//! WAL: what was only there is written out as a checkpoint.
+//!
+//! Nothing holds the cluster's objects for a backup. So [`take`] starts from the same
+//! [roots](crate::markers::Roots) as a rebuild, and begins a shard again, from its new root, whenever
+//! garbage collection has got to an object first.
+
+mod copier;
+mod cut;
+mod error;
+mod forks;
+mod progress;
+mod prune;
+mod reader;
+mod restore;
+mod rounds;
+mod shard;
+mod store;
+
+pub use error::BackupError;
+pub use progress::{BackupProgress, CopyCounts};
+pub use prune::{Pruned, prune};
+pub use reader::{BackupReader, SavedStream};
+pub use restore::{fill_bucket, verify};
+pub use rounds::{BackupSource, take};
+pub use shard::EarlierCopies;
+pub use store::{Backup, BackupStore};

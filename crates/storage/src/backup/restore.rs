@@ -1,0 +1,85 @@
+//! Reading a whole backup: to check it, or to copy it into the bucket of a new cluster.
+
+use freshet_core::{Generation, NodeEpoch};
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::copier::ObjectCopier;
+use super::error::BackupError;
+use super::progress::BackupProgress;
+use super::shard::{EarlierCopies, ShardCopier};
+use super::store::{Backup, BackupStore, is_empty_but_for};
+use crate::RetryingStore;
+use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
+
+/// Reads every block of the backup, and checks its checksum.
+pub async fn verify(
+    store: &BackupStore,
+    backup: &Backup,
+    progress: BackupProgress,
+) -> Result<(), BackupError> {
+    // A copy onto itself reads everything back, and has nothing to write.
+    copy_all(store, backup, &store.bucket, progress).await
+}
+
+/// Makes an empty `bucket` look like that of a cluster whose one node held the backup's state, and whose
+/// database is lost. A rebuild does the rest. This only reads the backup, and goes on where an earlier
+/// call with the same backup was interrupted.
+pub async fn fill_bucket(
+    store: &BackupStore,
+    backup: &Backup,
+    bucket: &RetryingStore,
+    progress: BackupProgress,
+) -> Result<(), BackupError> {
+    // The first marker keeps nodes out meanwhile, and says which backup the objects are from.
+    let begun = ProgressMarker {
+        node: NodeEpoch(backup.position.0),
+        commits: backup.time.0,
+        position: backup.position,
+        ..ProgressMarker::default()
+    };
+    let complete = ProgressMarker { serial: 1, shards: backup.shards.len() as u64, ..begun };
+    let markers = ProgressMarker::list(bucket).await;
+    let is_own = |it: &ProgressMarker| {
+        [begun, complete, ProgressMarker::of_rebuild(it.generation)].contains(it)
+    };
+    let is_resumed = markers.contains(&begun) && markers.iter().all(is_own);
+    if !is_resumed && !is_empty_but_for(bucket, &[]).await {
+        return Err(BackupError::NotEmpty("--store"));
+    }
+    begun.save(bucket, &MarkerBody::default()).await;
+    copy_all(store, backup, bucket, progress).await?;
+
+    let restored =
+        |shard: &MarkedShard| MarkedShard { adopted_under: Generation(0), ..shard.clone() };
+    let shards = backup.shards.iter().map(restored).collect();
+    let body = MarkerBody {
+        seed: backup.seed,
+        window: 1,
+        floor: u64::MAX,
+        shards,
+        ..MarkerBody::default()
+    };
+    complete.save(bucket, &body).await;
+    Ok(())
+}
+
+async fn copy_all(
+    store: &BackupStore,
+    backup: &Backup,
+    to: &RetryingStore,
+    progress: BackupProgress,
+) -> Result<(), BackupError> {
+    let objects = ObjectCopier::open(&store.bucket, to, progress.clone()).await;
+    let copier = ShardCopier::new(objects, backup.seed, EarlierCopies::Recheck);
+    let copies = backup.shards.iter().map(|shard| {
+        let task = copier.copy(shard.manifest());
+        let share = shard.range.share();
+        async move { task.await.map(|_| share) }
+    });
+    let mut copies = FuturesUnordered::from_iter(copies);
+    while let Some(share) = copies.try_next().await.map_err(BackupError::in_backup)? {
+        progress.update(|counts| counts.share_done += share);
+    }
+    Ok(())
+}

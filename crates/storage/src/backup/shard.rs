@@ -1,0 +1,179 @@
+//! Copying one shard, with every checksum checked.
+//!
+//! Runs are checked by reading their copies back, and stream objects on their way. Only a shard's own
+//! stream objects are listed, so memory follows the size of a shard and not that of the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
+use std::sync::Arc;
+
+use freshet_core::{HashRange, HashSeed, NameHash, ObjectId};
+use freshet_host::{Task, ThreadPool};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::copier::{ObjectCopier, PARALLEL_OBJECTS, StreamObject, run_objects};
+use super::forks::ForkGraph;
+use super::store::Backup;
+use crate::gc::stream_object_pages;
+use crate::lsm::{CacheSizes, Manifest, Run, RunReader, Scan, ScannedStream};
+use crate::markers::MarkedShard;
+use crate::{ReadError, RetryingStore, keys};
+
+/// The most shards that are worked on at once. They are few, so that each gets enough of the bandwidth
+/// to be done before compaction has rewritten it.
+pub(super) const PARALLEL_SHARDS: usize = 8;
+
+/// A reader for scans, which read each index once and no block through the cache.
+pub(super) fn scan_reader(bucket: &RetryingStore) -> RunReader {
+    let sizes = CacheSizes {
+        index_bytes: 16 << 20,
+        block_bytes: 1 << 20,
+        fresh_bytes: 0,
+        reading_bytes: 1 << 20,
+        window_bytes: 1 << 20,
+    };
+    RunReader::new(bucket.clone(), sizes)
+}
+
+/// What the copying of shards has found in them.
+#[derive(Default)]
+pub(super) struct ShardContents {
+    pub streams: u64,
+    /// The size of their runs and stream objects.
+    pub bytes: u64,
+    pub forks: ForkGraph,
+}
+
+impl ShardContents {
+    pub fn add(&mut self, other: Self) {
+        self.streams += other.streams;
+        self.bytes += other.bytes;
+        self.forks.add(other.forks);
+    }
+}
+
+/// What to do about the objects that the destination has already.
+#[derive(Clone, Copy, PartialEq)]
+pub enum EarlierCopies {
+    /// Read only those that an interrupted copy may have left unchecked.
+    Trust,
+    /// Read all of them, and copy again those that are damaged.
+    Recheck,
+}
+
+pub(super) struct ShardCopier {
+    pub objects: ObjectCopier,
+    seed: HashSeed,
+    earlier_copies: EarlierCopies,
+    /// The runs whose copies have been checked, each by its shard and its first table's object. A check
+    /// covers only the shard's own part of a run.
+    checked_runs: Mutex<BTreeSet<(NameHash, ObjectId)>>,
+    turns: Semaphore,
+}
+
+fn run_id(range: HashRange, run: &Run) -> (NameHash, ObjectId) {
+    (range.start, run.tables()[0].object)
+}
+
+impl ShardCopier {
+    pub fn new(objects: ObjectCopier, seed: HashSeed, earlier_copies: EarlierCopies) -> Arc<Self> {
+        let turns = Semaphore::new(PARALLEL_SHARDS);
+        Arc::new(Self { objects, seed, earlier_copies, checked_runs: Mutex::default(), turns })
+    }
+
+    /// Takes the runs of an earlier backup in the destination as checked, unless they have vanished.
+    pub fn trust_runs_of(&self, earlier: &Backup) {
+        let is_there =
+            |run: &&Run| run_objects(run.tables()).keys().all(|it| self.objects.has_run_object(it));
+        for manifest in earlier.shards.iter().map(MarkedShard::manifest) {
+            let runs = manifest.runs.iter().filter(is_there);
+            self.checked_runs.lock().extend(runs.map(|run| run_id(manifest.range, run)));
+        }
+    }
+
+    /// Copies all that the shard needs, when its turn comes. Fails with [`ReadError::Gone`] if the
+    /// origin no longer has some of it.
+    pub fn copy(self: &Arc<Self>, manifest: Manifest) -> Task<Result<ShardContents, ReadError>> {
+        let this = self.clone();
+        self.objects.to.host().spawn(ThreadPool::Compute, async move {
+            let _turn = this.turns.acquire().await;
+            // Newest first, since those are the first to be compacted away.
+            let runs = manifest.runs.iter().rev();
+            let objects = Vec::from_iter(runs.flat_map(|run| run_objects(run.tables())));
+            this.objects.copy_run_objects(objects).await?;
+            let checks = manifest.runs.iter().map(|run| this.check_run(manifest.range, run));
+            futures::future::try_join_all(checks).await?;
+            this.copy_stream_objects(&manifest).await
+        })
+    }
+
+    async fn check_run(&self, range: HashRange, run: &Run) -> Result<(), ReadError> {
+        if self.checked_runs.lock().contains(&run_id(range, run)) {
+            return Ok(());
+        }
+        if self.read_run(range, run).await.is_err() {
+            self.objects.repair_run_objects(run_objects(run.tables())).await?;
+            self.read_run(range, run).await?;
+        }
+        self.checked_runs.lock().insert(run_id(range, run));
+        Ok(())
+    }
+
+    async fn read_run(&self, range: HashRange, run: &Run) -> Result<(), ReadError> {
+        let run_reader = scan_reader(&self.objects.to);
+        let runs = slice::from_ref(run);
+        let mut scan = Scan::open(&run_reader, self.seed, range, runs, true).await?;
+        while let Some(stream) = scan.next().await? {
+            for block in stream.sources.iter().filter_map(|source| source.block.as_ref()) {
+                block.raw()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Scans the copied runs, and copies the stream objects that they refer to.
+    async fn copy_stream_objects(&self, manifest: &Manifest) -> Result<ShardContents, ReadError> {
+        let listed = stream_object_pages(&self.objects.to, manifest.range).next(usize::MAX).await;
+        let sizes = BTreeMap::from_iter(listed.into_iter().map(|it| (it.key, it.bytes)));
+        let mut contents = ShardContents { bytes: manifest.bytes(), ..ShardContents::default() };
+        let mut wanted = Vec::new();
+        let run_reader = scan_reader(&self.objects.to);
+        let runs = &manifest.runs;
+        let mut scan = Scan::open(&run_reader, self.seed, manifest.range, runs, false).await?;
+        while let Some(stream) = scan.next().await? {
+            contents.streams += u64::from(stream.head.settings().is_some());
+            contents.forks.add_stream(&stream.name, &stream.head);
+            for object in stream_objects(stream) {
+                contents.bytes += object.bytes();
+                // A copy that is too short is a torn upload.
+                let is_there = sizes.get(&object.key).is_some_and(|&size| size >= object.bytes());
+                if !is_there || self.earlier_copies == EarlierCopies::Recheck {
+                    wanted.push((object, is_there));
+                }
+            }
+        }
+        // Small objects first, since compaction joins those and deletes them.
+        wanted.sort_by_cached_key(|(object, _)| object.bytes());
+        let copies = stream::iter(wanted).map(|(object, is_there)| async move {
+            self.objects.copy_stream_object(&object, is_there).await
+        });
+        // One that is gone does not stop the others, which the shard's next attempt will need too.
+        let results: Vec<_> = copies.buffer_unordered(PARALLEL_OBJECTS).collect().await;
+        results.into_iter().collect::<Result<(), _>>().map(|()| contents)
+    }
+}
+
+/// The objects of a stream, and those of the deleted streams of its name that compaction has yet to drop.
+fn stream_objects(stream: ScannedStream) -> impl Iterator<Item = StreamObject> {
+    let mut blocks_by_key = BTreeMap::new();
+    for extent in stream.sources.iter().map(|source| &source.extent) {
+        if let Some(object) = extent.object.filter(|_| !extent.is_lost()) {
+            let key = keys::stream_object(stream.hash, stream.head.id, object);
+            blocks_by_key.entry(key).or_insert_with(Vec::new).push(extent.block);
+        }
+    }
+    blocks_by_key.extend(stream.superseded.into_iter().map(|key| (key, Vec::new())));
+    blocks_by_key.into_iter().map(|(key, blocks)| StreamObject { key, blocks })
+}

@@ -1,0 +1,144 @@
+//! The place where backups are kept, and the list of them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_core::codec::Versioned;
+use freshet_core::{Generation, HashSeed, LogPosition, Timestamp};
+use freshet_host::Host;
+use freshet_meta::BucketClaim;
+use serde::{Deserialize, Serialize};
+
+use super::error::BackupError;
+use crate::markers::{MarkedShard, MarkerBody, ProgressMarker};
+use crate::store::retrying::READS_BEFORE_DAMAGE;
+use crate::{Put, RetryingStore, Store, StorePriority, frame, keys};
+
+/// The generation of the marker that keeps nodes out. No database reaches it, so each is refused.
+const UNREACHABLE_GENERATION: Generation = Generation(999_999_999_999);
+
+/// One point in time of a cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Backup {
+    /// Every change that was acknowledged before this time is in the backup. It also names the backup.
+    pub time: Timestamp,
+    /// No change that was sent after this time is in it.
+    pub until: Timestamp,
+    pub streams: u64,
+    /// The size of its objects, most of which it shares with other backups.
+    pub bytes: u64,
+    pub(super) seed: HashSeed,
+    /// The latest position of the command log that any of the cluster's markers showed.
+    pub(super) position: LogPosition,
+    /// In the order of their ranges, which cover all hashes.
+    pub(super) shards: Vec<MarkedShard>,
+}
+
+impl Versioned for Backup {
+    const VERSION: u8 = MarkerBody::VERSION;
+}
+
+/// The cluster whose backups a store holds. A copy of that cluster, or one that was restored from
+/// it, may use the same keys for other objects, so its backups must go elsewhere.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) struct SourceIdentity {
+    pub bucket_name: String,
+    pub first_claim: Option<BucketClaim>,
+}
+
+impl Versioned for SourceIdentity {
+    const VERSION: u8 = 1;
+}
+
+/// A bucket or prefix that holds the backups of one cluster. Cheap to clone.
+#[derive(Clone)]
+pub struct BackupStore {
+    pub(super) bucket: RetryingStore,
+}
+
+impl BackupStore {
+    pub fn new(store: Arc<dyn Store>, host: Host) -> Self {
+        Self { bucket: RetryingStore::new(store, host).with_priority(StorePriority::Checkpoint) }
+    }
+
+    /// The complete backups, oldest first.
+    pub async fn list(&self) -> Result<Vec<Backup>, BackupError> {
+        let mut backups = Vec::new();
+        for listed in self.bucket.list_all(keys::BACKUPS).await {
+            backups.extend(self.read(&listed.key).await?);
+        }
+        Ok(backups)
+    }
+
+    /// The latest backup whose time is no later than `at`, or the latest of all.
+    pub async fn find(&self, at: Option<Timestamp>) -> Result<Backup, BackupError> {
+        let last_key = at.map_or(keys::END.to_owned(), keys::backup);
+        let listed = self.bucket.list_all(keys::BACKUPS).await;
+        for listed in listed.iter().rev().filter(|listed| listed.key <= last_key) {
+            if let Some(backup) = self.read(&listed.key).await? {
+                return Ok(backup);
+            }
+        }
+        Err(BackupError::NoBackup)
+    }
+
+    /// Checks that the store is for the backups of `source`, or makes it so if it is empty.
+    pub(super) async fn reserve_for(&self, source: &SourceIdentity) -> Result<(), BackupError> {
+        let guard = ProgressMarker::of_rebuild(UNREACHABLE_GENERATION);
+        match self.read::<SourceIdentity>(keys::BACKUP_SOURCE).await? {
+            Some(found) if found == *source => return Ok(()),
+            Some(found) => return Err(BackupError::OtherCluster(found.bucket_name)),
+            None if !is_empty_but_for(&self.bucket, &[guard]).await => {
+                return Err(BackupError::NotEmpty("the place for the backups"));
+            }
+            None => {}
+        }
+        // A node that was given this store by mistake would take every object for garbage.
+        guard.save(&self.bucket, &MarkerBody::default()).await;
+        self.write(keys::BACKUP_SOURCE, source, Put::Overwrite).await;
+        Ok(())
+    }
+
+    /// Adds a backup to the list. If its time is taken, it gets the last earlier one that is free.
+    pub(super) async fn publish(&self, backup: &mut Backup) -> Result<(), BackupError> {
+        loop {
+            let key = keys::backup(backup.time);
+            if self.write(&key, backup, Put::IfAbsent).await
+                || self.read(&key).await?.as_ref() == Some(backup)
+            {
+                return Ok(());
+            }
+            backup.time.0 -= 1;
+        }
+    }
+
+    /// Returns whether this call is known to have stored the value.
+    pub(super) async fn write(&self, key: &str, value: &impl Versioned, mode: Put) -> bool {
+        let mut body = Vec::new();
+        frame::write(&mut body, |payload| payload.extend(value.to_bytes()));
+        self.bucket.put(key, &[Bytes::from(body)], mode).await
+    }
+
+    /// Reads a value. `None` means that it is absent, or that its upload was torn.
+    pub(super) async fn read<T: Versioned>(&self, key: &str) -> Result<Option<T>, BackupError> {
+        let mut is_torn = false;
+        for _ in 0..READS_BEFORE_DAMAGE {
+            let Some(found) = self.bucket.get(key, 0).await else { return Ok(None) };
+            if let Some(payload) = frame::read(&found) {
+                return Ok(Some(T::from_bytes(&payload)?));
+            }
+            is_torn = frame::size(&found).is_none_or(|size| found.len() < size);
+        }
+        if is_torn { Ok(None) } else { Err(BackupError::DamagedMetadata(key.to_owned())) }
+    }
+}
+
+/// Whether the bucket holds nothing of a cluster or of backups, except perhaps these markers.
+pub(super) async fn is_empty_but_for(bucket: &RetryingStore, markers: &[ProgressMarker]) -> bool {
+    for folder in [keys::CLAIMS, keys::BACKUPS, keys::RUNS, keys::STREAMS] {
+        if !bucket.all_pages(folder).next(1).await.is_empty() {
+            return false;
+        }
+    }
+    ProgressMarker::list(bucket).await.iter().all(|found| markers.contains(found))
+}
