@@ -29,6 +29,7 @@ where it matters: "with LTO" is today's `dist` profile, and "without LTO" is tod
 - [Listing and retention](listing.md): a listing reads the runs and the durable log, and there is no index of names.
 - [TTLs and tails](ttl-and-tails.md): the owner logs that readers have come and gone, so a tailed stream does not expire.
 - [Many cold reads at once](many-cold-reads.md): reads that wait for memory are grouped by their first block, so a shared block is charged and fetched once.
+- [Record headers](record-headers.md): headers lie inside a record's packed bytes, behind its flags, so no other layer knows of them.
 - [Large bodies](large-bodies.md): a record may be as large as a body, 8 MiB.
 
 ## The database

@@ -72,6 +72,24 @@ class Plain(TestCase):
         self.client.close_stream("bytes")
         self.assertTrue(values(self.client.tail("bytes")) == ["é".encode(), large, large])
 
+    def test_headers_stay_with_their_record_and_bad_ones_fail_no_other(self):
+        producer = self.client.producer(create=True)
+        largest = {"a": "é" * 8190}
+        given = [{"type": 'pai"d', "é": ""}, {}, largest]
+        for headers in given:
+            producer.append("headed", 1, headers=headers)
+        for bad in [{"": "a"}, {"a": "\n"}, {"a": 1}, {"a": "\ud83d"}, {"a": largest["a"] + "x"}]:
+            with fails_with("invalid"):
+                producer.append("headed", 1, headers=bad)
+        with fails_with("invalid"):
+            producer.append("headed", "x" * ((8 << 20) - 2), headers={"a": "b"})
+        producer.flush()
+
+        self.client.fork("headed/fork", source="headed")
+        producer.append_all("headed/fork", [1, 1], headers={"a": "b"})
+        found = [record.headers for record in self.client.read("headed/fork")]
+        self.assertEqual(found, [*given, {"a": "b"}, {"a": "b"}])
+
     def test_a_line_separator_from_another_client_does_not_split_a_tails_line(self):
         headers = {"authorization": f"Bearer {mint()}", "stream-closed": "true"}
         headers["content-type"] = "application/json"

@@ -3,6 +3,6 @@
 export { Freshet, type ListedStream, type StreamInfo } from "./client.js";
 export type { ClientOptions } from "./cluster.js";
 export { type ErrorCode, FreshetError } from "./error.js";
-export type { Producer, ProducerOptions } from "./producer.js";
-export type { StreamRecord, StreamSettings } from "./records.js";
+export type { AppendOptions, Producer, ProducerOptions } from "./producer.js";
+export type { RecordHeaders, StreamRecord, StreamSettings } from "./records.js";
 export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";

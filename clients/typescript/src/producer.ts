@@ -7,7 +7,13 @@
 import { sendBatch } from "./batch.js";
 import type { Cluster } from "./cluster.js";
 import { FreshetError } from "./error.js";
-import { checkName, encodeRecord, encodeSettings, type StreamSettings } from "./records.js";
+import {
+  checkName,
+  encodeRecord,
+  encodeSettings,
+  type RecordHeaders,
+  type StreamSettings,
+} from "./records.js";
 import { type Append, type Appended, type QueuedRecord, StreamQueue } from "./stream-queue.js";
 import { DEFAULT_LINGER_MS, DEFAULT_SLOW_CALL_MS } from "./timing.js";
 
@@ -23,6 +29,10 @@ export interface ProducerOptions extends StreamSettings {
   slowCallMs?: number;
   /** How much may be unacknowledged before `ready` waits: 64 MiB by default. */
   bufferBytes?: number;
+}
+
+export interface AppendOptions {
+  headers?: RecordHeaders;
 }
 
 /** The items and the bytes at which a call is full. Several small calls use more of a node's cores. */
@@ -70,22 +80,26 @@ export class Producer<T = unknown> {
    * Queues a record behind the earlier ones of its stream, and resolves to its number once it is
    * durable. If a record fails, so do those that are queued behind it then. Later ones start afresh.
    */
-  async append(stream: string, value: T): Promise<number> {
-    return this.#enqueue(stream, value);
+  async append(stream: string, value: T, options: AppendOptions = {}): Promise<number> {
+    return this.#enqueue(stream, value, options);
   }
 
   /**
    * Appends values as they come, without waiting for each to be durable, and resolves once all are.
    * It stops at the first failure, so what is stored is always a beginning of the values.
    */
-  async appendAll(stream: string, values: Iterable<T> | AsyncIterable<T>): Promise<void> {
+  async appendAll(
+    stream: string,
+    values: Iterable<T> | AsyncIterable<T>,
+    options: AppendOptions = {},
+  ): Promise<void> {
     let failure: FreshetError | undefined;
     let allSettled: Promise<unknown> | undefined;
     try {
       for await (const value of values) {
         while (this.#freeBytes <= 0) await this.ready();
         if (failure) break;
-        const stored = this.#enqueue(stream, value, (error) => (failure ??= error));
+        const stored = this.#enqueue(stream, value, options, (error) => (failure ??= error));
         allSettled = Promise.allSettled([allSettled, stored]).then(() => {});
       }
     } finally {
@@ -105,8 +119,13 @@ export class Producer<T = unknown> {
   }
 
   /** Queues a record. `onFailure` is called at once, before any later record can be queued. */
-  #enqueue(stream: string, value: T, onFailure?: (error: FreshetError) => void): Promise<number> {
-    const { json, bytes } = encodeRecord(value, this.#isJson);
+  #enqueue(
+    stream: string,
+    value: T,
+    { headers }: AppendOptions,
+    onFailure?: (error: FreshetError) => void,
+  ): Promise<number> {
+    const { json, headersJson, bytes } = encodeRecord(value, this.#isJson, headers);
     const queue = this.#queueOf(stream);
     const stored = new Promise<number>((resolve, reject) => {
       const settle: QueuedRecord["settle"] = (result) => {
@@ -116,7 +135,7 @@ export class Producer<T = unknown> {
         onFailure?.(result);
         reject(result);
       };
-      queue.push({ json, bytes, settle });
+      queue.push({ json, headersJson, bytes, settle });
     });
     this.#freeBytes -= bytes + RECORD_OVERHEAD_BYTES;
     this.#unsettled.add(stored);
@@ -171,7 +190,10 @@ export class Producer<T = unknown> {
     const { create } = this.#options;
     const fields = JSON.stringify({ stream, producer, create, ...encodeSettings(this.#options) });
     const bodies = records.map((record) => record.json).join(",");
-    return `{"append":{"${this.#isJson ? "records" : "base64"}":[${bodies}],${fields.slice(1)}}`;
+    const headers = records.some((record) => record.headersJson)
+      ? `"headers":[${records.map((record) => record.headersJson ?? "null").join(",")}],`
+      : "";
+    return `{"append":{"${this.#isJson ? "records" : "base64"}":[${bodies}],${headers}${fields.slice(1)}}`;
   }
 
   async #send(items: CallItem[]): Promise<void> {

@@ -21,7 +21,11 @@ export interface StreamRecord<T = unknown> {
   timestampMs: number;
   /** The parsed value in a JSON stream, and a `Uint8Array` in any other. */
   value: T;
+  headers: RecordHeaders;
 }
+
+/** Text about a record, by name: up to 16 KiB, with no control characters. */
+export type RecordHeaders = Readonly<Record<string, string>>;
 
 /** The result of a `read`, which is also a line of a tail. */
 export interface Page {
@@ -31,18 +35,24 @@ export interface Page {
   records?: unknown[];
   base64?: string[];
   timestamps_ms: number[];
+  headers?: RecordHeaders[];
   up_to_date: boolean;
   closed: boolean;
 }
 
-/** A record as JSON text, and the length of that text in UTF-8. */
+/** A record's value and headers as JSON text, and the length of both in UTF-8. */
 export interface EncodedRecord {
   json: string;
+  headersJson?: string;
   bytes: number;
 }
 
 const MAX_NAME_BYTES = 512;
 const MAX_RECORD_BYTES = 8 << 20;
+const MAX_HEADERS_BYTES = 16 << 10;
+const NO_HEADERS: RecordHeaders = Object.freeze({});
+/** A control character, or half of a surrogate pair. */
+const BAD_TEXT = /[\x00-\x1f\x7f\p{Cs}]/u;
 /** A control character, half of a surrogate pair, an empty, `.` or `..` segment, or `__ds`. */
 const BAD_NAME = /[\x00-\x1f\x7f\p{Cs}]|(^|\/)\.{0,2}(\/|$)|^__ds(\/|$)/u;
 const utf8 = new TextEncoder();
@@ -74,18 +84,39 @@ export function encodeSettings(settings: StreamSettings): object {
   };
 }
 
-/** Encodes a record as an element of `records` if its stream is JSON, and of `base64` otherwise. */
-export function encodeRecord(value: unknown, isJson: boolean): EncodedRecord {
+/** Encodes a record, or throws if a node would refuse it. */
+export function encodeRecord(
+  value: unknown,
+  isJson: boolean,
+  headers?: RecordHeaders,
+): EncodedRecord {
+  if (!headers) return encodeValue(value, isJson, MAX_RECORD_BYTES);
+  let storedBytes = 0;
+  for (const text of Object.entries(headers).flat()) {
+    if (typeof text !== "string" || BAD_TEXT.test(text) || "" in headers) {
+      throw invalid("give each header a name and a string, without control characters");
+    }
+    const bytes = byteLength(text);
+    storedBytes += bytes + (bytes < 128 ? 1 : 2);
+  }
+  if (storedBytes > MAX_HEADERS_BYTES) throw invalid("a record's headers may be 16 KiB");
+  const { json, bytes } = encodeValue(value, isJson, MAX_RECORD_BYTES - storedBytes);
+  const headersJson = JSON.stringify({ ...headers });
+  return { json, headersJson, bytes: bytes + byteLength(headersJson) };
+}
+
+/** Encodes a value as an element of `records` if its stream is JSON, and of `base64` otherwise. */
+function encodeValue(value: unknown, isJson: boolean, maxBytes: number): EncodedRecord {
   if (isJson) {
     const json = value instanceof Uint8Array ? undefined : JSON.stringify(value);
     if (json === undefined) throw invalid("give a JSON value, or the producer another contentType");
-    return { json, bytes: checkSize(byteLength(json)) };
+    return { json, bytes: checkSize(byteLength(json), maxBytes) };
   }
   const body = typeof value === "string" ? utf8.encode(value) : value;
   if (!(body instanceof Uint8Array) || body.length === 0) {
     throw invalid("give a string or a Uint8Array that is not empty");
   }
-  checkSize(body.length);
+  checkSize(body.length, maxBytes);
   let binary = "";
   for (let at = 0; at < body.length; at += 8192) {
     binary += String.fromCharCode(...body.subarray(at, at + 8192));
@@ -94,8 +125,8 @@ export function encodeRecord(value: unknown, isJson: boolean): EncodedRecord {
   return { json, bytes: json.length };
 }
 
-function checkSize(bytes: number): number {
-  if (bytes > MAX_RECORD_BYTES) throw invalid("a record may be 8 MiB; split this one");
+function checkSize(bytes: number, maxBytes: number): number {
+  if (bytes > maxBytes) throw invalid("a record may be 8 MiB; split this one");
   return bytes;
 }
 
@@ -106,6 +137,7 @@ export function decodeRecords<T>(stream: string, page: Page): StreamRecord<T>[] 
     seq: page.first + place,
     timestampMs: page.timestamps_ms[place]!,
     value: value as T,
+    headers: page.headers?.[place] ?? NO_HEADERS,
   }));
 }
 

@@ -61,6 +61,24 @@ const cases = {
     );
   },
 
+  async "headers stay with their record, and bad ones fail no other"({ client }) {
+    const producer = client.producer({ create: true });
+    const largest = { a: "é".repeat(8190) };
+    const given = [{ type: 'pai"d', é: "" }, undefined, largest];
+    const bad = [{ "": "a" }, { a: "\n" }, { a: 1 }, { a: "\ud83d" }, { a: `${largest.a}x` }];
+    const appends = [...given, ...bad].map((headers) => producer.append("headed", 1, { headers }));
+    appends.push(producer.append("headed", "x".repeat((8 << 20) - 2), { headers: { a: "b" } }));
+    const results = (await Promise.allSettled(appends)).map((it) => it.reason?.code ?? it.value);
+    assert.deepEqual(results, [0, 1, 2, ...Array(6).fill("invalid")]);
+
+    await client.fork("headed/fork", { source: "headed" });
+    await producer.appendAll("headed/fork", [1, 1], { headers: { a: "b" } });
+    await client.close("headed/fork");
+    const found = [];
+    for await (const { headers } of client.tail("headed/fork")) found.push(headers);
+    assert.deepEqual(found, [given[0], {}, largest, { a: "b" }, { a: "b" }]);
+  },
+
   async "thousands of streams share a few calls, one tail and a listing"({ client, requests }) {
     const names = range(2500).map((number) => `many/${1000 + number}`);
     const producer = client.producer({ create: true });

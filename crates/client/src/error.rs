@@ -2,7 +2,7 @@
 
 use freshet_core::batch::Invalid;
 use freshet_core::stream::Refusal;
-use freshet_core::{BadName, RecordTooLarge};
+use freshet_core::{BadHeaders, BadName, RecordTooLarge};
 
 /// Why a call failed. After any error but [`Error::UNKNOWN`], the call has had no effect and will
 /// have none.
@@ -39,6 +39,12 @@ impl Error {
 
 impl From<RecordTooLarge> for Error {
     fn from(error: RecordTooLarge) -> Self {
+        Self::Invalid(error.into())
+    }
+}
+
+impl From<BadHeaders> for Error {
+    fn from(error: BadHeaders) -> Self {
         Self::Invalid(error.into())
     }
 }

@@ -48,7 +48,7 @@ pub use freshet_core::stream::{
     Ack, Answer, Append, Chunk, ContentType, Create, Expiry, Info, Op, ProducerId, Read, Refusal,
     Retention, Settings, Stamp, Start,
 };
-pub use freshet_core::{Bodies, Seq, Span, StreamName, Timestamp};
+pub use freshet_core::{BadHeaders, Bodies, Headers, Record, Seq, Span, StreamName, Timestamp};
 
 pub use self::client::Client;
 pub use self::config::Config;

@@ -9,6 +9,7 @@ pub mod batch;
 pub mod cluster;
 pub mod codec;
 pub mod feed;
+mod headers;
 pub mod listing;
 mod name;
 mod numbers;
@@ -18,10 +19,11 @@ mod record;
 pub mod stream;
 pub mod timing;
 
+pub use headers::{BadHeaders, Headers};
 pub use name::{BadName, HashRange, HashSeed, NameHash, StreamName};
 pub use numbers::{
     BatchNo, Generation, LogPosition, LogicalTime, NodeEpoch, ObjectId, Seq, StreamEpoch, StreamId,
     Timestamp,
 };
 pub use portion::portion;
-pub use record::{Bodies, RecordTooLarge, Span};
+pub use record::{Bodies, Record, RecordTooLarge, Span};

@@ -9,12 +9,41 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::codec::{self, DecodeError};
-use crate::{Seq, Timestamp};
+use crate::{Headers, Seq, Timestamp};
 
-/// The bodies of the records of one append, packed into one buffer. Cheap to clone.
+/// What a client gives and gets as one record.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub headers: Headers<'a>,
+    pub body: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    pub fn without_headers(body: &'a [u8]) -> Self {
+        Self { headers: Headers::NONE, body }
+    }
+
+    /// The bytes that count towards the limits of a record and of an append.
+    pub fn size(&self) -> usize {
+        self.headers.packed().len() + self.body.len()
+    }
+
+    fn packed_size(&self) -> usize {
+        let with_length = |bytes: &[u8]| match bytes.len() {
+            length @ ..0x80 => 1 + length,
+            length @ ..0x4000 => 2 + length,
+            length @ ..0x20_0000 => 3 + length,
+            length => 4 + length,
+        };
+        let headers = if self.headers.is_empty() { 0 } else { with_length(self.headers.packed()) };
+        size_of_val(&NO_FLAGS) + headers + with_length(self.body)
+    }
+}
+
+/// The records of one append, packed into one buffer. Cheap to clone.
 ///
-/// Each record is a byte of flags, which is reserved for future headers, then a varint length, then
-/// the body.
+/// Each record is a byte of flags, its headers if the flags say so, and its body. Each of those two
+/// begins with its length, as a varint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "Bytes")]
 pub struct Bodies {
@@ -30,12 +59,13 @@ pub struct RecordTooLarge {
 }
 
 impl RecordTooLarge {
-    pub fn check(record: &[u8], limit_bytes: usize) -> Result<(), Self> {
-        if record.len() <= limit_bytes { Ok(()) } else { Err(Self { limit_bytes }) }
+    pub fn check(record_bytes: usize, limit_bytes: usize) -> Result<(), Self> {
+        if record_bytes <= limit_bytes { Ok(()) } else { Err(Self { limit_bytes }) }
     }
 }
 
 const NO_FLAGS: u8 = 0;
+const HAS_HEADERS: u8 = 1;
 
 impl Bodies {
     /// The largest record that can be stored. A node may be set to accept only smaller ones.
@@ -49,19 +79,27 @@ impl Bodies {
     }
 
     pub fn new(bodies: &[impl AsRef<[u8]>]) -> Result<Self, RecordTooLarge> {
-        let packed_bytes = |body: &[u8]| match body.len() {
-            length @ ..0x80 => 2 + length,
-            length @ ..0x4000 => 3 + length,
-            length @ ..0x20_0000 => 4 + length,
-            length => 5 + length,
-        };
-        let mut packed = Vec::with_capacity(bodies.iter().map(|b| packed_bytes(b.as_ref())).sum());
-        for body in bodies.iter().map(AsRef::as_ref) {
-            RecordTooLarge::check(body, Self::MAX_RECORD_BYTES)?;
-            codec::encode(&(NO_FLAGS, body.len()), &mut packed);
-            packed.extend_from_slice(body);
+        Self::from_records(bodies.iter().map(|body| Record::without_headers(body.as_ref())))
+    }
+
+    pub fn from_records<'a>(
+        records: impl Iterator<Item = Record<'a>> + Clone,
+    ) -> Result<Self, RecordTooLarge> {
+        let mut packed = Vec::with_capacity(records.clone().map(|it| it.packed_size()).sum());
+        let mut count = 0usize;
+        for record in records {
+            RecordTooLarge::check(record.size(), Self::MAX_RECORD_BYTES)?;
+            if record.headers.is_empty() {
+                codec::encode(&(NO_FLAGS, record.body.len()), &mut packed);
+            } else {
+                codec::encode(&(HAS_HEADERS, record.headers.packed().len()), &mut packed);
+                packed.extend_from_slice(record.headers.packed());
+                codec::encode(&record.body.len(), &mut packed);
+            }
+            packed.extend_from_slice(record.body);
+            count += 1;
         }
-        let count = u32::try_from(bodies.len())
+        let count = u32::try_from(count)
             .map_err(|_| RecordTooLarge { limit_bytes: Self::MAX_APPEND_BYTES })?;
         Ok(Self { count, packed: packed.into() })
     }
@@ -79,9 +117,14 @@ impl Bodies {
         &self.packed
     }
 
+    /// The records' bodies, without their headers.
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.records().map(|record| record.body)
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> + Clone {
         let mut rest = &self.packed[..];
-        std::iter::from_fn(move || take_body(&mut rest).ok())
+        std::iter::from_fn(move || take_record(&mut rest).ok())
     }
 
     /// The same records in an allocation of their own, so that they keep no larger one alive.
@@ -92,23 +135,27 @@ impl Bodies {
     /// A copy of the records at these positions. A slice would keep the others in memory too,
     /// where nothing accounts for them.
     fn part(&self, records: Range<u64>) -> Self {
-        let from_start = skip_bodies(&self.packed, records.start);
+        let from_start = skip_records(&self.packed, records.start);
         let count = records.end - records.start;
-        let length = from_start.len() - skip_bodies(from_start, count).len();
+        let length = from_start.len() - skip_records(from_start, count).len();
         Self { count: count as u32, packed: Bytes::copy_from_slice(&from_start[..length]) }
     }
 }
 
-fn skip_bodies(mut packed: &[u8], count: u64) -> &[u8] {
+fn skip_records(mut packed: &[u8], count: u64) -> &[u8] {
     for _ in 0..count {
-        take_body(&mut packed).expect("bodies are checked when they are made");
+        take_record(&mut packed).expect("bodies are checked when they are made");
     }
     packed
 }
 
-fn take_body<'a>(packed: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
-    match codec::take(packed)? {
-        (NO_FLAGS, body) => Ok(body),
+#[inline]
+fn take_record<'a>(packed: &mut &'a [u8]) -> Result<Record<'a>, DecodeError> {
+    match codec::take::<(u8, &[u8])>(packed)? {
+        (NO_FLAGS, body) => Ok(Record::without_headers(body)),
+        (HAS_HEADERS, headers @ [_, ..]) => {
+            Ok(Record { headers: Headers::from_packed(headers), body: codec::take(packed)? })
+        }
         _ => Err(DecodeError::Malformed),
     }
 }
@@ -120,7 +167,7 @@ impl TryFrom<Bytes> for Bodies {
         let mut rest = &packed[..];
         let mut count = 0u32;
         while !rest.is_empty() {
-            take_body(&mut rest)?;
+            take_record(&mut rest)?;
             count = count.checked_add(1).ok_or(DecodeError::Malformed)?;
         }
         Ok(Self { count, packed })
@@ -182,15 +229,27 @@ mod tests {
     proptest! {
         #[test]
         fn a_span_can_be_entered_at_any_record(
-            bodies in vec(vec(any::<u8>(), 0..300), 0..8),
+            given in vec((vec(("[a-z]{1,3}", "[ -~é]{0,99}"), 0..3), vec(any::<u8>(), 0..300)), 0..8),
             skip in 0usize..10,
         ) {
-            let packed = Bodies::new(&bodies).unwrap().packed;
+            let records = given.iter().map(|(headers, body)| {
+                Record { headers: Headers::new(headers.clone()).unwrap(), body }
+            });
+            let packed = Bodies::from_records(records.clone()).unwrap().packed;
+            prop_assert_eq!(packed.len(), records.clone().map(|it| it.packed_size()).sum::<usize>());
             let span = Span { first: Seq(5), timestamp: Timestamp(1), bodies: packed.try_into()? };
             let rest = span.starting_at(Seq(5 + skip as u64));
-            let found: Vec<_> = rest.iter().flat_map(|span| span.bodies.iter()).collect();
-            prop_assert_eq!(found, bodies.iter().skip(skip).collect::<Vec<_>>());
+            let found: Vec<_> = rest.iter().flat_map(|span| span.bodies.records()).collect();
+            prop_assert_eq!(found, records.skip(skip).collect::<Vec<_>>());
         }
+    }
+
+    #[test]
+    fn only_a_record_with_headers_pays_for_them() {
+        let with_headers = Record { headers: Headers::new([("n", "v")]).unwrap(), body: b"b" };
+        let records = [Record::without_headers(b"a"), with_headers];
+        let bodies = Bodies::from_records(records.into_iter()).unwrap();
+        assert_eq!(bodies.packed, b"\x00\x01a\x01\x04\x01n\x01v\x01b"[..]);
     }
 
     #[test]

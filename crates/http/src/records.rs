@@ -1,11 +1,13 @@
 //! Splits a request's body into records, and joins records into a response's body.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::iter::once;
 
 use bytes::Bytes;
+use freshet_core::batch::Invalid;
 use freshet_core::stream::{Chunk, ContentType, Op};
-use freshet_core::{Bodies, RecordTooLarge, Span, portion};
+use freshet_core::{BadHeaders, Bodies, Headers, Record, RecordTooLarge, Span, portion};
 use serde::Deserializer;
 use serde::de::{SeqAccess, Visitor};
 use serde_json::value::RawValue;
@@ -23,6 +25,9 @@ const MAX_NUMBERED_RECORDS: usize = 1 << 16;
 /// Records of this size on average are not copied into a response. Beside them, a slice of a
 /// vectored write for each costs little time or memory.
 const LARGE_RECORD_BYTES: usize = 8 << 10;
+/// The longest JSON for one record's headers that is parsed. It leaves room for every character to
+/// be escaped.
+const MAX_HEADERS_JSON_BYTES: usize = 8 * Headers::MAX_BYTES;
 
 /// Splits a body into records. A JSON array gives a record for each element. Any other body is one
 /// record, unless it is empty, or is not JSON and is larger than `record_bytes`.
@@ -46,7 +51,7 @@ pub fn split(
         )));
     }
     for value in &values {
-        RecordTooLarge::check(value.as_bytes(), record_bytes).map_err(ApiError::too_large)?;
+        RecordTooLarge::check(value.len(), record_bytes).map_err(ApiError::too_large)?;
     }
     Bodies::new(&values).map_err(ApiError::too_large)
 }
@@ -65,10 +70,31 @@ fn pieces(mut rest: &[u8], piece_bytes: usize, is_text: bool) -> SmallVec<[&[u8]
     pieces
 }
 
+/// Gives each record its headers. `array` is JSON, with an object or null for each record.
+pub fn add_headers(bodies: &Bodies, array: &str) -> Result<Bodies, ApiError> {
+    let advice = "give headers as an array, with an object of strings or null for each record";
+    let objects = json_values(array.as_bytes()).unwrap_or_default();
+    if !array.starts_with('[') || objects.len() as u64 != bodies.count() {
+        return Err(ApiError::bad_request(advice));
+    }
+    let parse = |object: &&str| {
+        if object.len() > MAX_HEADERS_JSON_BYTES {
+            return Err(Invalid::from(BadHeaders::TooLarge).into());
+        }
+        let pairs: Option<BTreeMap<String, String>> =
+            serde_json::from_str(object).map_err(|_| ApiError::bad_request(advice))?;
+        Ok(Headers::new(pairs.unwrap_or_default()).map_err(Invalid::from)?)
+    };
+    let headers = objects.iter().map(parse).collect::<Result<Vec<_>, ApiError>>()?;
+    let records = bodies.records().zip(&headers);
+    let records = records.map(|(record, headers)| Record { headers: headers.borrowed(), ..record });
+    Bodies::from_records(records).map_err(ApiError::too_large)
+}
+
 /// Refuses an op of a batch call if one of its records is larger than `record_bytes`.
 pub fn check_sizes(op: &Op, record_bytes: usize) -> Result<(), ApiError> {
     op.records()
-        .try_for_each(|record| RecordTooLarge::check(record, record_bytes))
+        .try_for_each(|record| RecordTooLarge::check(record.size(), record_bytes))
         .map_err(ApiError::too_large)
 }
 
@@ -136,13 +162,17 @@ pub fn join(chunk: &Chunk) -> Bytes {
     } else {
         chunk.bodies().for_each(|record| body.extend_from_slice(record));
     }
+    // Only the length is charged to the client, so the room that headers took must be given back.
+    body.shrink_to_fit();
     body.into()
 }
 
-/// Whether the chunk's records are large enough to [`share`] instead of copying them.
+/// Whether the chunk's records are large enough to [`share`] instead of copying them. Records with
+/// headers are never shared, since the response would keep those in memory without being charged.
 pub fn are_large(chunk: &Chunk) -> bool {
     let count = (chunk.end() - chunk.start) as usize;
     size(chunk) / count.max(1) >= LARGE_RECORD_BYTES
+        && chunk.records().all(|record| record.headers.is_empty())
 }
 
 /// The same bytes as [`join`] gives, in pieces that share the records' memory.
@@ -169,14 +199,20 @@ pub mod testing {
     /// Chunks that grow the most when they are encoded: long numbers, short records, and escapes.
     pub fn awkward_chunk() -> impl Strategy<Value = Chunk> {
         let content_type = select(&["application/json", "text/plain", "image/png"]);
-        (content_type, vec("[\x01\n\"1é]{0,40}|1|\x01{40}", 0..20)).prop_map(|(name, records)| {
+        let headers = vec(("\"{1,2}", "\"{0,200}"), 0..3);
+        let record = (prop_oneof![Just(vec![]), headers], "[\x01\n\"1é]{0,40}|1|\x01{40}");
+        (content_type, vec(record, 0..20)).prop_map(|(name, records)| {
             let (start, timestamp) = (Seq(u64::MAX - 100), Timestamp(u64::MAX));
             let settings =
                 Settings { content_type: ContentType::new(name).unwrap(), ..Settings::default() };
             let id = StreamId { node: NodeEpoch(u64::MAX), serial: u64::MAX };
             let epoch = StreamEpoch(u64::MAX);
             let info = Info { id, settings, first: start, next: start + 50, closed: false, epoch };
-            let bodies = Bodies::new(&records).unwrap();
+            let records = records.iter().map(|(headers, body)| Record {
+                headers: Headers::new(headers.clone()).unwrap(),
+                body: body.as_bytes(),
+            });
+            let bodies = Bodies::from_records(records).unwrap();
             Chunk { info, start, spans: vec![Span { first: start, timestamp, bodies }] }
         })
     }
@@ -195,6 +231,16 @@ mod tests {
         fn shared_records_read_the_same_as_joined_ones(chunk in testing::awkward_chunk()) {
             let mut shared = share(&chunk);
             prop_assert_eq!(shared.copy_to_bytes(shared.remaining()), join(&chunk));
+        }
+
+        #[test]
+        fn a_plain_response_keeps_no_memory_for_headers(mut chunk in testing::awkward_chunk()) {
+            let headers = Headers::new([("name", "x".repeat(LARGE_RECORD_BYTES))]).unwrap();
+            let records = [Record { headers, body: b"1" }].into_iter();
+            chunk.spans[0].bodies = Bodies::from_records(records).unwrap();
+            prop_assert!(!are_large(&chunk));
+            let body = Vec::from(join(&chunk));
+            prop_assert_eq!(body.capacity(), body.len());
         }
     }
 

@@ -15,6 +15,7 @@ from ._cluster import Cluster, Request, Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
 from ._error import FreshetError
 from ._records import (
+    Headers,
     ListedStream,
     Record,
     StreamInfo,
@@ -36,7 +37,9 @@ class AsyncProducer:
     def __init__(self, dispatcher: Dispatcher) -> None:
         self._dispatcher = dispatcher
 
-    async def append(self, stream: str, value: Any) -> asyncio.Future[int]:
+    async def append(
+        self, stream: str, value: Any, *, headers: Headers | None = None
+    ) -> asyncio.Future[int]:
         """Queues a record behind the earlier ones of its stream, waiting only for room to do so.
 
         The future gives the record's number once it is durable. If a record fails, so do those that
@@ -44,10 +47,16 @@ class AsyncProducer:
         """
         receipt = asyncio.get_running_loop().create_future()
         on_settled = partial(self._dispatcher.resolve, receipt)
-        await self._enqueue(self._dispatcher.encode(stream, value, on_settled))
+        await self._enqueue(self._dispatcher.encode(stream, value, headers, on_settled))
         return receipt
 
-    async def append_all(self, stream: str, values: Iterable[Any] | AsyncIterable[Any]) -> None:
+    async def append_all(
+        self,
+        stream: str,
+        values: Iterable[Any] | AsyncIterable[Any],
+        *,
+        headers: Headers | None = None,
+    ) -> None:
         """Appends values as they come, and returns once all are durable.
 
         It stops at the first failure, so what is stored is always a beginning of the values.
@@ -56,7 +65,7 @@ class AsyncProducer:
         async for value in values if isinstance(values, AsyncIterable) else _iterate(values):
             if sequence.failure:
                 break
-            record = self._dispatcher.encode(stream, value, sequence.on_settled)
+            record = self._dispatcher.encode(stream, value, headers, sequence.on_settled)
             await self._enqueue(record, sequence)
         await self._dispatcher.finish(sequence)
 

@@ -20,7 +20,7 @@ from . import _timing
 from ._batch import send_batch
 from ._cluster import Cluster
 from ._error import FreshetError
-from ._records import StreamSettings, check_name, encode_record, encode_settings
+from ._records import Headers, StreamSettings, check_name, encode_record, encode_settings
 from ._stream_queue import Append, Outcome, QueuedRecord, StreamQueue
 
 # The items and the bytes at which a call is full. Several small calls use more of a node's cores.
@@ -88,10 +88,14 @@ class Dispatcher:
         self._call_finished = asyncio.Event()
 
     def encode(
-        self, stream: str, value: Any, on_settled: Callable[[Outcome], None]
+        self,
+        stream: str,
+        value: Any,
+        headers: Headers | None,
+        on_settled: Callable[[Outcome], None],
     ) -> QueuedRecord:
         check_name(stream)
-        return QueuedRecord(stream, encode_record(value, self._is_json), on_settled)
+        return QueuedRecord(stream, *encode_record(value, self._is_json, headers), on_settled)
 
     def resolve(
         self, receipt: asyncio.Future[int] | concurrent.futures.Future[int], outcome: Outcome
@@ -111,7 +115,7 @@ class Dispatcher:
         with self._free_bytes_lock:
             if self._free_bytes <= 0:
                 return False
-            self._free_bytes -= len(record.json) + _RECORD_OVERHEAD_BYTES
+            self._free_bytes -= record.size + _RECORD_OVERHEAD_BYTES
             return True
 
     async def wait_for_room(self) -> None:
@@ -154,7 +158,7 @@ class Dispatcher:
 
     def _settle(self, record: QueuedRecord, outcome: Outcome) -> None:
         with self._free_bytes_lock:
-            self._free_bytes += len(record.json) + _RECORD_OVERHEAD_BYTES
+            self._free_bytes += record.size + _RECORD_OVERHEAD_BYTES
         self._unsettled.discard(record)
         record.on_settled(outcome)
 
@@ -206,8 +210,12 @@ class Dispatcher:
     def _encode_item(self, queue: StreamQueue, append: Append) -> str:
         producer = f'{{"id":"{self._id}","epoch":{queue.epoch},"seq":{append.counter}}}'
         bodies = ",".join(record.json for record in append.records)
+        headers = ""
+        if any(record.headers_json for record in append.records):
+            objects = ",".join(record.headers_json or "null" for record in append.records)
+            headers = f'"headers":[{objects}],'
         return (
-            f'{{"append":{{"stream":{json.dumps(queue.stream)},"producer":{producer},'
+            f'{{"append":{{"stream":{json.dumps(queue.stream)},"producer":{producer},{headers}'
             f'"{"records" if self._is_json else "base64"}":[{bodies}],{self._shared_fields}}}}}'
         )
 

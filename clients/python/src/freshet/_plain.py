@@ -18,7 +18,7 @@ from . import _tail, _timing
 from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
-from ._records import ListedStream, Record, StreamInfo, StreamSettings
+from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord
 from ._tail import OnEnd, Start, TailSources
 
@@ -68,20 +68,24 @@ class Producer:
         self._thread = thread
         self._dispatcher = dispatcher
 
-    def append(self, stream: str, value: Any) -> Future[int]:
+    def append(self, stream: str, value: Any, *, headers: Headers | None = None) -> Future[int]:
         """Queues a record. The future gives its number once it is durable."""
         receipt: Future[int] = Future()
         receipt.set_running_or_notify_cancel()
         on_settled = partial(self._dispatcher.resolve, receipt)
-        self._enqueue(self._dispatcher.encode(stream, value, on_settled))
+        self._enqueue(self._dispatcher.encode(stream, value, headers, on_settled))
         return receipt
 
-    def append_all(self, stream: str, values: Iterable[Any]) -> None:
+    def append_all(
+        self, stream: str, values: Iterable[Any], *, headers: Headers | None = None
+    ) -> None:
         sequence = RecordSequence()
         for value in values:
             if sequence.failure:
                 break
-            self._enqueue(self._dispatcher.encode(stream, value, sequence.on_settled), sequence)
+            self._enqueue(
+                self._dispatcher.encode(stream, value, headers, sequence.on_settled), sequence
+            )
         self._thread.run(self._dispatcher.finish(sequence))
 
     def flush(self) -> None:

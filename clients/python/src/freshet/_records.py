@@ -3,8 +3,10 @@
 import json
 import re
 from base64 import b64decode, b64encode
+from collections.abc import Mapping
 from dataclasses import dataclass
 from datetime import datetime
+from itertools import chain, count
 from typing import Any, TypedDict
 from urllib.parse import quote
 
@@ -12,9 +14,15 @@ from ._error import FreshetError
 
 _MAX_NAME_BYTES = 512
 _MAX_RECORD_BYTES = 8 << 20
+_MAX_HEADERS_BYTES = 16 << 10
+# A control character, or half of a surrogate pair.
+_BAD_TEXT = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]")
 # A control character, half of a surrogate pair, an empty, `.` or `..` segment, or `__ds`.
 _BAD_NAME = re.compile(r"[\x00-\x1f\x7f\ud800-\udfff]|(^|/)\.{0,2}(/|$)|^__ds(/|$)")
 _to_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False).encode
+
+# Text about a record, by name: up to 16 KiB, with no control characters.
+Headers = Mapping[str, str]
 
 
 class StreamSettings(TypedDict, total=False):
@@ -38,6 +46,7 @@ class Record:
     """When the record was stored, by its owner's clock, in milliseconds since 1970."""
     value: Any
     """The parsed value in a JSON stream, and `bytes` in any other."""
+    headers: Headers
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,22 +94,40 @@ def encode_settings(settings: StreamSettings) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def encode_record(value: Any, is_json: bool) -> str:
-    """A record as an element of `records` if its stream is JSON, and of `base64` otherwise."""
+def encode_record(value: Any, is_json: bool, headers: Headers | None) -> tuple[str, str]:
+    """A record's value and its headers as JSON text. Raises if a node would refuse the record.
+
+    The value is an element of `records` if its stream is JSON, and of `base64` otherwise. If there
+    are no headers, their text is empty.
+    """
     body = _to_json(value) if is_json else value
     if isinstance(body, str):
         body = body.encode()
     if not isinstance(body, bytes | bytearray):
         raise TypeError("give str or bytes, or use a producer of JSON")
-    if not 0 < len(body) <= _MAX_RECORD_BYTES:
+    if not 0 < len(body) <= _MAX_RECORD_BYTES - (_check_headers(headers) if headers else 0):
         raise FreshetError("invalid", "give a record of 1 byte to 8 MiB")
-    return body.decode() if is_json else f'"{b64encode(body).decode()}"'
+    text = body.decode() if is_json else f'"{b64encode(body).decode()}"'
+    return text, _to_json(dict(headers)) if headers else ""
+
+
+def _check_headers(headers: Headers) -> int:
+    """Returns the bytes that the headers take in a record, or raises if a node would refuse them."""
+    texts = list(chain.from_iterable(headers.items()))
+    if "" in headers or any(not isinstance(text, str) or _BAD_TEXT.search(text) for text in texts):
+        raise FreshetError("invalid", "give each header a name and a str, without control codes")
+    sizes = [len(text.encode()) for text in texts]
+    stored_bytes = sum(size + (1 if size < 128 else 2) for size in sizes)
+    if stored_bytes > _MAX_HEADERS_BYTES:
+        raise FreshetError("invalid", "a record's headers may be 16 KiB")
+    return stored_bytes
 
 
 def decode_records(stream: str, page: dict[str, Any]) -> list[Record]:
     values = page["records"] if "records" in page else map(b64decode, page["base64"])
-    stamped = enumerate(zip(page["timestamps_ms"], values), page["first"])
-    return [Record(stream, seq, timestamp_ms, value) for seq, (timestamp_ms, value) in stamped]
+    headers = page.get("headers") or [{} for _ in page["timestamps_ms"]]
+    columns = zip(count(page["first"]), page["timestamps_ms"], values, headers)
+    return [Record(stream, *fields) for fields in columns]
 
 
 def decode_listed(fields: dict[str, Any]) -> ListedStream:

@@ -25,8 +25,14 @@ Outcome = int | FreshetError
 class QueuedRecord:
     stream: str
     json: str
-    """The record as JSON text, in ASCII."""
+    """The record's value as JSON text, in ASCII."""
+    headers_json: str
+    """Its headers likewise, or nothing."""
     on_settled: Callable[[Outcome], None]
+
+    @property
+    def size(self) -> int:
+        return len(self.json) + len(self.headers_json)
 
 
 @dataclass(slots=True, eq=False)
@@ -74,7 +80,7 @@ class StreamQueue:
         count = 0
         size = 0
         for record in self.records:
-            size += len(record.json)
+            size += record.size
             if count > 0 and (size > _APPEND_BYTES or count == _APPEND_RECORDS):
                 break
             count += 1

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::Seq;
+use freshet_core::{Headers, Record, Seq};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
@@ -37,8 +37,15 @@ impl Drop for BufferPermit {
 }
 
 pub struct QueuedRecord {
+    pub headers: Headers<'static>,
     pub body: Bytes,
     pub waiter: ReceiptSender,
+}
+
+impl QueuedRecord {
+    pub fn record(&self) -> Record<'_> {
+        Record { headers: self.headers.borrowed(), body: &self.body }
+    }
 }
 
 /// The other end of a record's [`crate::Receipt`].

@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use freshet_core::batch::check_record;
-use freshet_core::{Seq, StreamName};
+use freshet_core::{Headers, Record, Seq, StreamName};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -56,15 +56,25 @@ impl Producer {
         name: &StreamName,
         record: impl Into<Bytes>,
     ) -> Result<Receipt, Error> {
-        let body = record.into();
-        check_record(&body, self.json)?;
-        let bytes = ((body.len() + RECORD_OVERHEAD_BYTES) as u32).min(self.buffer.bytes);
+        self.append_with_headers(name, Headers::NONE, record).await
+    }
+
+    /// Like [`Self::append`], for a record that has headers.
+    pub async fn append_with_headers(
+        &self,
+        name: &StreamName,
+        headers: Headers<'static>,
+        body: impl Into<Bytes>,
+    ) -> Result<Receipt, Error> {
+        let body = body.into();
+        let record = Record { headers: headers.borrowed(), body: &body };
+        check_record(&record, self.json)?;
+        let bytes = ((record.size() + RECORD_OVERHEAD_BYTES) as u32).min(self.buffer.bytes);
         self.buffer.room.acquire_many(bytes).await.expect("never closed").forget();
         let (reply, receipt) = oneshot::channel();
         let permit = BufferPermit { buffer: self.buffer.clone(), bytes };
-        _ = self
-            .records
-            .send((name.clone(), QueuedRecord { body, waiter: ReceiptSender { reply, permit } }));
+        let waiter = ReceiptSender { reply, permit };
+        _ = self.records.send((name.clone(), QueuedRecord { headers, body, waiter }));
         Ok(Receipt(receipt))
     }
 

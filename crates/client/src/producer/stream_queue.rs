@@ -95,15 +95,15 @@ impl StreamQueue {
             return None;
         }
         let mut bytes = 0;
-        let fits = |record: &&QueuedRecord| {
+        let fits = |queued: &&QueuedRecord| {
             let had_room = bytes < APPEND_BYTES;
-            bytes += record.body.len();
+            bytes += queued.record().size();
             had_room && bytes <= Bodies::MAX_APPEND_BYTES
         };
         let count = self.records.iter().take(Bodies::MAX_APPEND_RECORDS).take_while(fits).count();
-        let (bodies, waiters): (Vec<_>, _) =
-            self.records.drain(..count).map(|record| (record.body, record.waiter)).unzip();
-        let bodies = Bodies::new(&bodies).expect("records are checked when they are taken");
+        let bodies = Bodies::from_records(self.records[..count].iter().map(QueuedRecord::record))
+            .expect("records are checked when they are taken");
+        let waiters = self.records.drain(..count).map(|queued| queued.waiter).collect();
         self.appends.push_back(PendingAppend { bodies, waiters, state: AppendState::Due });
         Some(self.appends.len() - 1)
     }
@@ -173,7 +173,7 @@ mod tests {
         let (reply, receipt) = oneshot::channel();
         let waiter =
             ReceiptSender { reply, permit: BufferPermit { buffer: Arc::new(buffer), bytes: 1 } };
-        queue.push(QueuedRecord { body: "x".into(), waiter });
+        queue.push(QueuedRecord { headers: Default::default(), body: "x".into(), waiter });
         Receipt(receipt)
     }
 

@@ -5,7 +5,7 @@ use serde::de::IgnoredAny;
 
 use super::{Item, MAX_READS};
 use crate::stream::{Append, BadProducerId, ContentType, Create, Expiry, Op, ProducerId};
-use crate::{Bodies, RecordTooLarge, Timestamp};
+use crate::{BadHeaders, Bodies, Record, RecordTooLarge, Timestamp};
 
 /// The largest number in the protocol: JavaScript's `Number.MAX_SAFE_INTEGER`.
 pub const MAX_NUMBER: u64 = (1 << 53) - 1;
@@ -24,6 +24,8 @@ pub enum Invalid {
     RecordTooLarge(#[from] RecordTooLarge),
     #[error(transparent)]
     ProducerId(#[from] BadProducerId),
+    #[error(transparent)]
+    Headers(#[from] BadHeaders),
     #[error("put at least one byte in each record")]
     EmptyRecord,
     #[error("make each record of a JSON stream one valid JSON value")]
@@ -103,18 +105,19 @@ fn check_expiry(expiry: Expiry) -> Result<(), Invalid> {
 }
 
 fn check_bodies(bodies: &Bodies, content_type: &ContentType) -> Result<(), Invalid> {
-    let bytes: usize = bodies.iter().map(<[u8]>::len).sum();
+    let bytes: usize = bodies.records().map(|record| record.size()).sum();
     require(bytes <= Bodies::MAX_APPEND_BYTES, Invalid::AppendTooLarge)?;
     require(bodies.count() <= Bodies::MAX_APPEND_RECORDS as u64, Invalid::AppendTooLarge)?;
     let json = content_type.is_json();
-    bodies.iter().try_for_each(|record| check_record(record, json))
+    bodies.records().try_for_each(|record| check_record(&record, json))
 }
 
-pub fn check_record(record: &[u8], json: bool) -> Result<(), Invalid> {
-    require(!record.is_empty(), Invalid::EmptyRecord)?;
-    RecordTooLarge::check(record, Bodies::MAX_RECORD_BYTES)?;
+pub fn check_record(record: &Record, json: bool) -> Result<(), Invalid> {
+    require(!record.body.is_empty(), Invalid::EmptyRecord)?;
+    RecordTooLarge::check(record.size(), Bodies::MAX_RECORD_BYTES)?;
+    record.headers.check()?;
     let is_json = |text| serde_json::from_str::<IgnoredAny>(text).is_ok();
-    require(!json || str::from_utf8(record).is_ok_and(is_json), Invalid::NotJson)
+    require(!json || str::from_utf8(record.body).is_ok_and(is_json), Invalid::NotJson)
 }
 
 fn require(holds: bool, otherwise: Invalid) -> Result<(), Invalid> {
@@ -127,7 +130,7 @@ mod tests {
 
     use super::*;
     use crate::stream::{Stamp, Start};
-    use crate::{StreamName, codec};
+    use crate::{Headers, StreamName, codec};
 
     /// Makes a value as the wire would, past the checks of its constructor.
     fn smuggled<T: serde::de::DeserializeOwned>(value: impl serde::Serialize) -> T {
@@ -146,7 +149,12 @@ mod tests {
         };
         let mut oversized = Vec::new();
         codec::encode(&(0u8, Bytes::from(vec![1; Bodies::MAX_RECORD_BYTES + 1])), &mut oversized);
+        let headers = Headers::new([("name", "x".repeat(16_000))]).unwrap();
+        let mostly_headers = std::iter::repeat_n(Record { headers, body: b"x" }, 600);
+        let unnamed_header = Bytes::from_static(b"\x01\x02\x00\x00\x01x");
         let cases = [
+            (with(Bodies::from_records(mostly_headers).unwrap()), Invalid::AppendTooLarge),
+            (with(smuggled(unnamed_header)), BadHeaders::Text.into()),
             (with(Bodies::default()), Invalid::EmptyAppend),
             (with(Bodies::one(b"").unwrap()), Invalid::EmptyRecord),
             (with(smuggled(Bytes::from(oversized))), Invalid::AppendTooLarge),
@@ -166,6 +174,7 @@ mod tests {
 
     #[test]
     fn a_json_record_is_exactly_one_value_in_utf8() {
+        let check_record = |body, json| check_record(&Record::without_headers(body), json);
         assert_eq!(check_record(br#"{"a":[1,"b"]}"#, true), Ok(()));
         for record in [&b"1,2"[..], b"1 2", b"{", b" ", b"\"\xff\""] {
             assert_eq!(check_record(record, true), Err(Invalid::NotJson));

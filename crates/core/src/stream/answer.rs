@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fork::{Fork, ForkReply};
 use super::{ContentType, Info};
-use crate::{Seq, Span, StreamEpoch};
+use crate::{Record, Seq, Span, StreamEpoch};
 
 /// The result of an [`Op`](super::Op).
 pub type Outcome = Result<Answer, Refusal>;
@@ -72,6 +72,11 @@ impl Chunk {
 
     pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
         self.spans.iter().flat_map(|span| span.bodies.iter())
+    }
+
+    /// The bodies with their headers.
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.spans.iter().flat_map(|span| span.bodies.records())
     }
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{ContentType, Expiry, ProducerId, Retention, Settings, Stamp};
-use crate::{Bodies, Seq, StreamId, Timestamp};
+use crate::{Bodies, Record, Seq, StreamId, Timestamp};
 
 /// One operation of a client on one stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,14 +93,14 @@ impl Op {
     }
 
     /// The records that the op would store.
-    pub fn records(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
         let bodies = match self {
             Self::Create(Create { bodies, .. })
             | Self::Append(Append { bodies, .. })
             | Self::Import(Append { bodies, .. }) => Some(bodies),
             _ => None,
         };
-        bodies.into_iter().flat_map(Bodies::iter)
+        bodies.into_iter().flat_map(Bodies::records)
     }
 
     /// The producer that the op names, if it is an append with a stamp.

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
-use freshet_client::{Chunk, Error, Seq, Start, Timestamp};
+use freshet_client::{Chunk, Error, Headers, Record, Seq, Start, Timestamp};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use indicatif::ProgressBar;
@@ -106,13 +106,19 @@ impl ReadFlags {
 struct PrintedRecord<'a> {
     number: u64,
     timestamp: Timestamp,
+    headers: Headers<'a>,
     body: &'a [u8],
 }
 
 fn records(chunk: &Chunk) -> impl Iterator<Item = PrintedRecord<'_>> {
     chunk.spans.iter().flat_map(|span| {
-        let numbered = (span.first.0..).zip(span.bodies.iter());
-        numbered.map(|(number, body)| PrintedRecord { number, timestamp: span.timestamp, body })
+        let numbered = (span.first.0..).zip(span.bodies.records());
+        numbered.map(|(number, Record { headers, body })| PrintedRecord {
+            number,
+            timestamp: span.timestamp,
+            headers,
+            body,
+        })
     })
 }
 
@@ -126,6 +132,9 @@ impl PrintedRecord<'_> {
     /// Writes the record as a JSON object, with the field names of a read with `format=records`.
     fn write_described(&self, out: &mut impl Write, json: bool) -> io::Result<()> {
         write!(out, r#"{{"seq":{},"timestamp_ms":{},"#, self.number, self.timestamp.0)?;
+        if !self.headers.is_empty() {
+            write!(out, r#""headers":{},"#, serde_json::to_string(&self.headers)?)?;
+        }
         match str::from_utf8(self.body) {
             _ if json => write!(out, r#""json":"#).and_then(|()| self.write_value(out))?,
             Ok(text) => write!(out, r#""text":{}"#, Value::from(text))?,

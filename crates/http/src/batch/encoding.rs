@@ -2,6 +2,7 @@
 
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item};
 use freshet_core::stream::{Chunk, Outcome};
+use freshet_core::{BadHeaders, Record};
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
@@ -15,7 +16,7 @@ use crate::records;
 /// begins, since the result of a change cannot be refused afterwards.
 pub const RESULT_BYTES: usize = 768;
 /// The most that a timestamp and punctuation add to a record in JSON.
-const JSON_RECORD_BYTES: usize = 24;
+const JSON_RECORD_BYTES: usize = 25;
 /// The most that a span's number, time and length add to its records in the binary encoding.
 const BINARY_SPAN_BYTES: usize = 24;
 
@@ -79,7 +80,10 @@ impl BatchEncoding {
         match self {
             Self::Json => {
                 records::shorten(chunk);
-                chunk.bodies().map(|body| records::base64_size(body) + JSON_RECORD_BYTES).sum()
+                let size = |Record { headers, body }| {
+                    JSON_RECORD_BYTES + headers.json_size() + records::base64_size(body)
+                };
+                r#""headers":[],"#.len() + chunk.records().map(size).sum::<usize>()
             }
             Self::Binary => records::size(chunk) + chunk.spans.len() * BINARY_SPAN_BYTES,
         }
@@ -113,7 +117,9 @@ fn binary_list<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<Vec<T>, ApiErro
 impl From<Invalid> for ApiError {
     fn from(invalid: Invalid) -> Self {
         match invalid {
-            Invalid::RecordTooLarge(_) | Invalid::AppendTooLarge => Self::too_large(invalid),
+            Invalid::RecordTooLarge(_)
+            | Invalid::AppendTooLarge
+            | Invalid::Headers(BadHeaders::TooLarge) => Self::too_large(invalid),
             _ => Self::bad_request(invalid),
         }
     }

@@ -1,10 +1,12 @@
 //! The two formats of a read's body: the protocol's own, and `format=records`, which gives each
-//! record its number and time.
+//! record its number, time and headers.
+
+use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use freshet_core::stream::{Chunk, ContentType};
-use freshet_core::{Seq, Timestamp};
+use freshet_core::{Headers, Record, Seq, Timestamp};
 use schemars::JsonSchema;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -29,6 +31,9 @@ pub enum ReadFormat {
 pub struct NumberedRecord<'a> {
     seq: Seq,
     timestamp_ms: Timestamp,
+    #[serde(skip_serializing_if = "Headers::is_empty")]
+    #[schemars(with = "Option<BTreeMap<String, String>>")]
+    headers: Headers<'a>,
     #[serde(flatten)]
     body: NumberedRecordBody<'a>,
 }
@@ -60,11 +65,13 @@ impl ReadFormat {
             return records::size(chunk);
         }
         let is_text = chunk.info.settings.content_type.is_text();
-        let size = |body: &[u8]| {
+        let size = |Record { headers, body }| {
             let as_text = is_text.then(|| escaped_size(body)).flatten().unwrap_or(0);
-            RECORD_METADATA_BYTES + records::base64_size(body).max(as_text)
+            let headers =
+                if headers.is_empty() { 0 } else { r#""headers":,"#.len() + headers.json_size() };
+            RECORD_METADATA_BYTES + headers + records::base64_size(body).max(as_text)
         };
-        "[]".len() + chunk.bodies().map(size).sum::<usize>()
+        "[]".len() + chunk.records().map(size).sum::<usize>()
     }
 
     pub fn body(self, chunk: &Chunk) -> Bytes {
@@ -73,10 +80,11 @@ impl ReadFormat {
         }
         let content_type = &chunk.info.settings.content_type;
         let records = chunk.spans.iter().flat_map(|span| {
-            span.bodies.iter().zip(span.first.0..).map(|(body, seq)| NumberedRecord {
+            span.bodies.records().zip(span.first.0..).map(|(record, seq)| NumberedRecord {
                 seq: Seq(seq),
                 timestamp_ms: span.timestamp,
-                body: NumberedRecordBody::new(body, content_type),
+                headers: record.headers,
+                body: NumberedRecordBody::new(record.body, content_type),
             })
         });
         let mut json = serde_json::Serializer::new(Vec::with_capacity(self.size(chunk)));

@@ -4,6 +4,7 @@ mod batch_json;
 mod client;
 mod extensions;
 mod forks;
+mod headers;
 
 use anyhow::Result;
 use freshet_harness::{Cluster, ClusterOptions};

@@ -39,8 +39,8 @@ impl Clients {
     }
 
     pub fn bodies(&self, count: u64) -> Bodies {
-        let body = |_| records::body(self.fresh(), dice::scale(1..self.most_words + 1) as usize);
-        Bodies::new(&(0..count).map(body).collect::<Vec<_>>()).expect("records are small")
+        let record = |_| (self.fresh(), dice::scale(1..self.most_words + 1) as usize);
+        records::pack((0..count).map(record))
     }
 
     /// Dropping the future hangs up, and leaves the outcome unknown.

@@ -173,7 +173,7 @@ impl Transcript {
             }
             Ok(Answer::Read(chunk)) => {
                 self.timestamps.check_spans(chunk, self.fastest_clock());
-                let marks = chunk.bodies().map(mark_of).collect();
+                let marks = chunk.records().map(mark_of).collect();
                 Reply::Records { start: chunk.start.0, marks, view: view(&chunk.info) }
             }
             Ok(Answer::Deleted) => Reply::Deleted,

@@ -1,7 +1,5 @@
 //! A client's request for a fork.
 
-use bytes::Bytes;
-
 use super::links::Lineage;
 use crate::stream::{ContentType, Expiry, Info, Retention};
 use crate::{Bodies, Seq, StreamName};
@@ -59,9 +57,9 @@ impl Fork {
 
     /// The records to store under the fork's name: `part`, the inherited beginning of a record, if
     /// any, and then the fork's own.
-    pub fn bodies_after(&self, part: Option<&Bytes>) -> Bodies {
+    pub fn bodies_after(&self, part: Option<&Bodies>) -> Bodies {
         let Some(part) = part else { return self.bodies.clone() };
-        let bodies: Vec<_> = [&part[..]].into_iter().chain(self.bodies.iter()).collect();
-        Bodies::new(&bodies).expect("each was a record, or a part of one")
+        let records = part.records().chain(self.bodies.records());
+        Bodies::from_records(records).expect("each was a record, or a part of one")
     }
 }

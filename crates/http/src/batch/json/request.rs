@@ -42,6 +42,10 @@ pub struct JsonWrite<'a> {
     /// The records in base64, for any stream, in place of `records`.
     #[schemars(with = "Option<Vec<String>>")]
     base64: Option<Bounded<String>>,
+    /// For each record, an object of its headers, or null.
+    #[serde(borrow)]
+    #[schemars(with = "Option<Vec<Option<std::collections::BTreeMap<String, String>>>>")]
+    headers: Option<&'a RawValue>,
     #[serde(default)]
     close: bool,
     /// The seconds without a read or a write after which the stream expires. `retention` is in
@@ -171,6 +175,14 @@ impl JsonWrite<'_> {
     }
 
     fn bodies(&self, content_type: &ContentType) -> Result<Bodies, ApiError> {
+        let bodies = self.bodies_without_headers(content_type)?;
+        match self.headers {
+            Some(array) => records::add_headers(&bodies, array.get()),
+            None => Ok(bodies),
+        }
+    }
+
+    fn bodies_without_headers(&self, content_type: &ContentType) -> Result<Bodies, ApiError> {
         match (self.records.map(RawValue::get), &self.base64) {
             (None, None) => Ok(Bodies::default()),
             (Some(array), None) if content_type.is_json() && array.starts_with('[') => {

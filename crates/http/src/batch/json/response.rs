@@ -1,8 +1,10 @@
 //! Writes the results of batch calls as JSON.
 
+use std::collections::BTreeMap;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, Refusal};
-use freshet_core::{Seq, StreamEpoch, StreamName, Timestamp};
+use freshet_core::{Headers, Seq, StreamEpoch, StreamName, Timestamp};
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -64,6 +66,10 @@ pub struct JsonPage<'a> {
     #[serde(flatten)]
     records: JsonRecords<'a>,
     timestamps_ms: Vec<Timestamp>,
+    /// Each record's headers. It is left out if no record has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<Vec<BTreeMap<String, String>>>")]
+    headers: Option<Vec<Headers<'a>>>,
     up_to_date: bool,
     closed: bool,
 }
@@ -156,12 +162,14 @@ fn page(chunk: &Chunk) -> JsonPage<'_> {
         }
     };
     let stamps = chunk.spans.iter().flat_map(|span| span.bodies.iter().map(|_| span.timestamp));
+    let headers = || chunk.records().map(|record| record.headers);
     JsonPage {
         id: chunk.info.id.to_string(),
         first: chunk.start,
         next: chunk.end(),
         records,
         timestamps_ms: stamps.collect(),
+        headers: headers().any(|it| !it.is_empty()).then(|| headers().collect()),
         up_to_date: chunk.is_up_to_date(),
         closed: chunk.is_final(),
     }

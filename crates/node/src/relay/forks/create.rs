@@ -6,10 +6,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_core::stream::fork::{Fork, ForkRefCheck, ForkReply, ForkStep, Lineage};
 use freshet_core::stream::{Answer, Create, Info, Op, Outcome, Read, Refusal, Start};
-use freshet_core::{LogicalTime, Seq, StreamName};
+use freshet_core::{Bodies, LogicalTime, Record, Seq, StreamName};
 
 use super::requests::{fork_step, inspect};
 use crate::admission::Requester;
@@ -150,7 +149,7 @@ impl ForkCreator {
         requester: Requester,
         fork: &Fork,
         source: &Info,
-    ) -> Result<(Option<Seq>, Option<Bytes>), Refusal> {
+    ) -> Result<(Option<Seq>, Option<Bodies>), Refusal> {
         let offset = match fork.offset {
             _ if fork.sub_offset == 0 => return Ok((fork.offset, None)),
             None => return Err(Refusal::BeyondRecord),
@@ -162,11 +161,14 @@ impl ForkCreator {
         let read = Op::Read(Read { from: Start::At(offset), stream: Some(source.id) });
         let answer = self.calls.submit(requester, fork.source.clone(), CallKind::Do(read)).await?;
         let Answer::Read(chunk) = answer else { return Err(Refusal::Unavailable) };
-        let record = chunk.bodies().next().unwrap_or_default();
-        match record.split_at_checked(usize::try_from(fork.sub_offset).unwrap_or(usize::MAX)) {
+        let Record { headers, body } = chunk.records().next().unwrap_or_default();
+        match body.split_at_checked(usize::try_from(fork.sub_offset).unwrap_or(usize::MAX)) {
             None => Err(Refusal::BeyondRecord),
             Some((_, [])) => Ok((Some(offset + 1), None)),
-            Some((part, _)) => Ok((Some(offset), Some(Bytes::copy_from_slice(part)))),
+            Some((part, _)) => {
+                let part = Bodies::from_records([Record { headers, body: part }].into_iter());
+                Ok((Some(offset), Some(part.expect("the whole record was not too large"))))
+            }
         }
     }
 }
