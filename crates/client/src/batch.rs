@@ -69,16 +69,16 @@ async fn send_with_retries(
             Err(failure) => sent.for_each(|entry| entry.fail(&failure)),
         }
         keep_order(&mut entries);
-        let Some(first) = entries.iter().find(|entry| entry.open) else {
+        let mut open = entries.iter().filter(|entry| entry.open);
+        let Some(error) = open.find_map(|entry| entry.result.as_ref().err()) else {
             if !entries.iter().any(|entry| entry.result.as_ref().is_err_and(Error::is_transient)) {
                 backoff.succeed();
             }
             break;
         };
         // Any other node would only relay to the one that is overloaded.
-        failed =
-            (!matches!(first.result, Err(Error::Refused(Refusal::Overloaded(_))))).then_some(node);
-        if !backoff.pause().await {
+        failed = (!matches!(error, Error::Refused(Refusal::Overloaded(_)))).then_some(node);
+        if !backoff.pause(error).await {
             break;
         }
     }

@@ -44,7 +44,7 @@ pub async fn create(
                 return Err(Error::UNKNOWN);
             }
             error if !error.is_transient() => return Err(error),
-            _ if backoff.pause().await => failed = Some(node),
+            error if backoff.pause(&error).await => failed = Some(node),
             error => return Err(if in_doubt { Error::UNKNOWN } else { error }),
         }
     }

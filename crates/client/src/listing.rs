@@ -29,7 +29,7 @@ pub async fn page(
             serde_json::from_slice(&body).map_err(|error| node.mark_unreachable(error))
         });
         match page.map_err(|failure| failure.error) {
-            Err(error) if error.is_transient() && backoff.pause().await => {}
+            Err(error) if error.is_transient() && backoff.pause(&error).await => {}
             page => return page.inspect(|_| backoff.succeed()),
         }
     }

@@ -13,7 +13,7 @@ use http::{Method, Request, StatusCode, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use tokio::sync::{Mutex, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::connection::{Http2Connection, NodeEndpoint, StreamSlot};
 use crate::{Config, Error, Token, timing};
@@ -30,6 +30,7 @@ pub struct NodeClient {
     connections: Mutex<Vec<Http2Connection>>,
     window: Semaphore,
     answering: AtomicBool,
+    last_answer: parking_lot::Mutex<Option<Instant>>,
 }
 
 /// The body of a successful response, as it arrives.
@@ -56,6 +57,7 @@ impl NodeClient {
             connections: Mutex::default(),
             window: Semaphore::new(MAX_UNANSWERED),
             answering: AtomicBool::new(true),
+            last_answer: None.into(),
         })
     }
 
@@ -63,6 +65,12 @@ impl NodeClient {
         self.endpoint.tls.is_some()
     }
 
+    /// Whether the node has just answered, and so has outlived any failure that is noticed now.
+    pub fn has_just_answered(&self) -> bool {
+        self.last_answer.lock().is_some_and(|at| at.elapsed() < timing::JUST_ANSWERED_WITHIN)
+    }
+
+    /// Whether the node is not known to have failed. One that has never been asked counts too.
     pub fn is_answering(&self) -> bool {
         self.answering.load(Relaxed)
     }
@@ -105,7 +113,7 @@ impl NodeClient {
         let (head, frames) =
             self.within(timing::RESPONSE_TIMEOUT, slot.send(request)).await?.into_parts();
         let body = IncomingBody { frames, _slot: slot };
-        self.answering.store(true, Relaxed);
+        self.note_answer();
         if matches!(head.status, StatusCode::OK | StatusCode::CREATED) {
             return Ok(body);
         }
@@ -156,6 +164,11 @@ impl NodeClient {
         let mut bytes = Vec::new();
         while self.receive(&mut body, &mut bytes).await? {}
         Ok(bytes)
+    }
+
+    pub fn note_answer(&self) {
+        self.answering.store(true, Relaxed);
+        *self.last_answer.lock() = Some(Instant::now());
     }
 
     /// Keeps requests away from the node until it has answered again.

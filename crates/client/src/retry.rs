@@ -3,6 +3,9 @@
 //! Backoff alone lets retries grow with the number of calls that are failing, which keeps an
 //! overloaded cluster overloaded. The budget ties them to successes, as Finagle's `RetryBudget` and
 //! gRPC's retry throttling do. Unlike those, it delays a retry instead of failing its call.
+//!
+//! Only retries after a refusal draw on the budget. An outage would empty it without relieving any
+//! node, and the backlog would then return at ten calls a second.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +13,14 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout_at};
 
-use crate::timing;
+use crate::{Error, timing};
 
 /// The tokens that a retry takes. A success earns one.
 const RETRY_TOKENS: usize = 10;
 /// The most tokens that can be saved, which is what a client starts with.
 const MAX_TOKENS: usize = 100 * RETRY_TOKENS;
 
-/// A token bucket that all of a client's retries draw from.
+/// A token bucket that all of a client's retries after a refusal draw from.
 pub struct RetryBudget {
     tokens: Semaphore,
     free_retries: Mutex<Interval>,
@@ -50,27 +53,30 @@ pub struct CallBackoff {
     budget: Arc<RetryBudget>,
     pause: Duration,
     deadline: Instant,
-    has_retried: bool,
+    has_withdrawn: bool,
 }
 
 impl CallBackoff {
     pub fn new(budget: Arc<RetryBudget>, patience: Duration) -> Self {
         let deadline = Instant::now() + patience;
-        Self { budget, pause: timing::FIRST_RETRY_PAUSE, deadline, has_retried: false }
+        Self { budget, pause: timing::FIRST_RETRY_PAUSE, deadline, has_withdrawn: false }
     }
 
-    /// Waits until the next attempt may go. Returns `false` if the call's patience has run out.
+    /// Waits until the next attempt may go, after one that ended in `error`. Returns `false` if the
+    /// call's patience has run out.
     ///
     /// A call that is still waiting for the budget at its deadline makes a last attempt anyway, so
     /// that it never fails for lack of tokens alone.
-    pub async fn pause(&mut self) -> bool {
+    pub async fn pause(&mut self, error: &Error) -> bool {
         if Instant::now() >= self.deadline {
             return false;
         }
         sleep(self.pause.mul_f64(rand::random_range(0.5..1.5))).await;
         self.pause = (self.pause * 2).min(timing::LONGEST_RETRY_PAUSE);
-        _ = timeout_at(self.deadline, self.budget.withdraw()).await;
-        self.has_retried = true;
+        if !matches!(error, Error::Unreachable(_)) {
+            _ = timeout_at(self.deadline, self.budget.withdraw()).await;
+            self.has_withdrawn = true;
+        }
         true
     }
 
@@ -79,17 +85,19 @@ impl CallBackoff {
     /// A retry that succeeds is refunded, as in the AWS SDKs' retry quota. So only retries that fail
     /// are rationed, and thousands of tails can resume at once after a failover.
     pub fn succeed(self) {
-        self.budget.deposit(1 + if self.has_retried { RETRY_TOKENS } else { 0 });
+        self.budget.deposit(1 + if self.has_withdrawn { RETRY_TOKENS } else { 0 });
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use freshet_core::stream::Refusal;
     use futures::future::join_all;
 
     use super::*;
 
     const PATIENCE: Duration = Duration::from_secs(60);
+    const REFUSED: Error = Error::Refused(Refusal::Unavailable);
 
     fn calls(count: usize, budget: &Arc<RetryBudget>) -> impl Iterator<Item = CallBackoff> {
         (0..count).map(|_| CallBackoff::new(budget.clone(), PATIENCE))
@@ -100,7 +108,7 @@ mod tests {
         let (budget, start) = (Arc::new(RetryBudget::new()), Instant::now());
         let retries = join_all(calls(1000, &budget).map(async |mut backoff| {
             let mut retries = 0;
-            while backoff.pause().await {
+            while backoff.pause(&REFUSED).await {
                 retries += 1;
             }
             assert!(
@@ -111,6 +119,19 @@ mod tests {
         let retries: usize = retries.await.into_iter().sum();
         // The savings, the free retries, and each call's last attempt.
         assert!((1690..1710).contains(&retries), "{retries}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_call_is_retried_within_one_pause_of_the_end_of_an_outage() {
+        let budget = Arc::new(RetryBudget::new());
+        let outage_ends = Instant::now() + Duration::from_secs(8);
+        join_all(calls(1000, &budget).map(async |mut backoff| {
+            while Instant::now() < outage_ends {
+                assert!(backoff.pause(&Error::Unreachable("refused".to_owned())).await);
+            }
+        }))
+        .await;
+        assert!(outage_ends.elapsed() < 2 * timing::LONGEST_RETRY_PAUSE);
     }
 
     #[tokio::test(start_paused = true)]
@@ -129,7 +150,7 @@ mod tests {
     async fn retries_that_succeed_are_not_rationed() {
         let (budget, start) = (Arc::new(RetryBudget::new()), Instant::now());
         join_all(calls(10_000, &budget).map(async |mut backoff| {
-            assert!(backoff.pause().await);
+            assert!(backoff.pause(&REFUSED).await);
             backoff.succeed();
         }))
         .await;

@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_core::StreamName;
 use freshet_core::batch::Routes;
+use freshet_core::{LogPosition, StreamName};
 use futures::future::select_ok;
 use http::Method;
 use parking_lot::Mutex;
@@ -85,8 +85,23 @@ impl RoutingTable {
         let fit = |link: &Arc<NodeClient>| {
             link.is_answering() && failed.is_none_or(|f| !Arc::ptr_eq(f, link))
         };
-        let owner = self.owner(name).map(|owner| &self.nodes[owner].1);
-        owner.filter(|owner| fit(owner)).cloned().unwrap_or_else(|| self.any(fit))
+        match self.owner(name).map(|owner| &self.nodes[owner].1) {
+            Some(owner) if fit(owner) => owner.clone(),
+            None if failed.is_none() => self.any(fit),
+            _ => self.survivor(fit),
+        }
+    }
+
+    /// Like [`Self::any`], but prefers the nodes that have just answered. Nodes fail together, as a
+    /// zone does, and each silent one that is tried costs a call two more seconds.
+    fn survivor(&self, fit: impl Fn(&Arc<NodeClient>) -> bool) -> Arc<NodeClient> {
+        let survivors = self.links().filter(|link| fit(link) && link.has_just_answered());
+        survivors.choose(&mut rand::rng()).cloned().unwrap_or_else(|| self.any(fit))
+    }
+
+    /// The position in the cluster's command log as of which the owners are known.
+    pub fn position(&self) -> LogPosition {
+        self.routes.position
     }
 
     fn owner(&self, name: &StreamName) -> Option<usize> {
@@ -155,7 +170,7 @@ async fn refresh(shared: Arc<Mutex<Arc<RoutingTable>>>, direct: bool) -> Infalli
             }
         }
         if direct
-            && let Ok(routes) = fetch_routes(&view.any(|link| link.is_answering())).await
+            && let Ok(routes) = fetch_routes(&view.survivor(|link| link.is_answering())).await
             && routes.position > view.routes.position
         {
             *shared.lock() = Arc::new(view.with(routes));
@@ -183,5 +198,18 @@ mod tests {
         owner.mark_unreachable("refused");
         let refreshed = view.with(view.routes.clone());
         assert!(Arc::ptr_eq(&refreshed.pick(&name, None), balancer));
+    }
+
+    #[test]
+    fn after_a_failure_a_node_that_has_just_answered_is_tried_before_unknown_ones() {
+        let urls = (0..30).map(|number| format!("http://node{number}"));
+        let nodes = Vec::from_iter(urls.filter_map(|url| node(url, &Config::default())));
+        let view = RoutingTable { given: nodes.len(), nodes, ..RoutingTable::default() };
+        let [(_, failed), (_, survivor), ..] = &view.nodes[..] else { panic!("many nodes") };
+        let name = StreamName::new("s").unwrap();
+        survivor.note_answer();
+
+        assert!((0..20).all(|_| Arc::ptr_eq(&view.pick(&name, Some(failed)), survivor)));
+        assert!(!(0..20).all(|_| Arc::ptr_eq(&view.pick(&name, None), survivor)));
     }
 }

@@ -127,7 +127,7 @@ impl TailRequest {
     async fn recover(&mut self, error: Error) {
         self.response = None;
         let backoff = self.backoff.get_or_insert_with(|| self.cluster.backoff());
-        if !(error.is_transient() && backoff.pause().await) {
+        if !(error.is_transient() && backoff.pause(&error).await) {
             let unended = self.cursors.drain(..).filter(|cursor| !cursor.ended);
             self.final_errors
                 .extend(unended.map(|cursor| (cursor.follow.name, Err(error.clone()))));

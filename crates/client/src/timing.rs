@@ -25,6 +25,11 @@ pub const PROBE_AFTER: Duration = Duration::from_secs(1);
 /// The silence on both connections after which the node counts as frozen. That is a little after
 /// its peers have sealed it, and before its shards have new owners.
 pub const FROZEN_AFTER: Duration = Duration::from_millis(2250);
+/// For how long an answer shows that a node has survived the failure of another. It is less than the
+/// time that it takes to notice a failure.
+pub const JUST_ANSWERED_WITHIN: Duration = Duration::from_secs(1);
+const _: () = assert!(JUST_ANSWERED_WITHIN.as_millis() < CONNECT_TIMEOUT.as_millis());
+const _: () = assert!(JUST_ANSWERED_WITHIN.as_millis() < FROZEN_AFTER.as_millis());
 /// The tick in which the failure detector counts silence.
 pub const CHECK_SILENCE_EVERY: Duration = Duration::from_millis(250);
 

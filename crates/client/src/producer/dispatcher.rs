@@ -11,9 +11,9 @@ use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
-use freshet_core::StreamName;
 use freshet_core::batch::Item;
 use freshet_core::stream::{Answer, Append, Op, ProducerId, Stamp};
+use freshet_core::{LogPosition, StreamName};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -58,6 +58,8 @@ pub struct Dispatcher {
     lingering: Vec<StreamName>,
     /// The nodes that have a call in flight.
     destinations: HashMap<OwnerUrl, Destination>,
+    /// The position of the routes by which streams were put in the destinations' queues.
+    queued_by_routes: LogPosition,
     calls: JoinSet<SettledCall>,
 }
 
@@ -65,8 +67,18 @@ impl Dispatcher {
     pub fn new(cluster: ClusterHandle, config: ProducerConfig) -> Self {
         let id = format!("{:020x}", rand::random::<u128>() >> 48);
         let id = ProducerId::new(&id).expect("20 bytes fit");
-        let (stream_queues, lingering, destinations, calls) = Default::default();
-        Self { cluster, config, id, next_epoch: 0, stream_queues, lingering, destinations, calls }
+        let (stream_queues, lingering, destinations, queued_by_routes, calls) = Default::default();
+        Self {
+            cluster,
+            config,
+            id,
+            next_epoch: 0,
+            stream_queues,
+            lingering,
+            destinations,
+            queued_by_routes,
+            calls,
+        }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<(StreamName, QueuedRecord)>) {
@@ -114,7 +126,13 @@ impl Dispatcher {
     /// Queues the streams that have lingered, each at its owner's window.
     fn enqueue(&mut self) {
         let view = self.cluster.router.view();
-        for names in view.group(std::mem::take(&mut self.lingering), |name| name) {
+        let mut waiting = Vec::new();
+        // A failed owner's window stays full for seconds, while its streams' new owners have room.
+        if std::mem::replace(&mut self.queued_by_routes, view.position()) != view.position() {
+            waiting.extend(self.destinations.values_mut().flat_map(|it| it.queue.drain(..)));
+        }
+        waiting.append(&mut self.lingering);
+        for names in view.group(waiting, |name| name) {
             let owner = view.owner_url(&names[0]).map(str::to_owned);
             let mut destination = self.destinations.remove(&owner).unwrap_or_else(|| Destination {
                 window: CallWindow::new(&self.config),
