@@ -1,12 +1,22 @@
 -- Installs the schema once, however many nodes start together. The names in braces are filled in.
 
 do $identify$
+declare
+    _function regprocedure;
 begin
     perform set_config('lock_timeout', '8s', true);
     -- Any number would do. This one spells "freshet".
     perform pg_advisory_xact_lock(x'66726573686574'::bigint);
     if not exists (select from pg_tables where schemaname = 'freshet' and tablename = 'cluster') then
         execute $install$ {schema} {guards} {reads} {writes} $install$;
+        -- The planner takes a table that it has not analysed for a thousand rows, so it would have a
+        -- join of two tables of one row compiled by LLVM, at up to half a second for each call.
+        for _function in
+            select pg_proc.oid from pg_proc join pg_language on pg_language.oid = prolang
+            where pronamespace = 'freshet'::regnamespace and lanname = 'plpgsql'
+        loop
+            execute format('alter function %s set jit = off', _function);
+        end loop;
         insert into freshet.cluster values ({version}, {fresh});
     end if;
     perform freshet.make_durable();

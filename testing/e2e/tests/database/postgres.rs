@@ -248,3 +248,13 @@ async fn a_database_that_is_made_from_a_template_is_another_incarnation() -> Res
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn no_statement_is_compiled_however_costly_the_planner_thinks_it() -> Result<()> {
+    let (server, _db, _logs) = start().await?;
+    let compiled = "select count(*) from pg_proc
+        where pronamespace = 'freshet'::regnamespace and proname <> 'fingerprint'
+        and proconfig is distinct from array['jit=off']";
+    assert_eq!(server.query(compiled).await?, "0");
+    Ok(())
+}
