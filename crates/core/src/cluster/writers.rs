@@ -20,8 +20,9 @@ use crate::timing::{
 pub const FEWEST_WRITERS: usize = 3;
 /// A failover spreads shards over this many times the usual number of writers, so they go to several
 /// standbys. Those have the threads to spare for cold loads and a backlog, and no other streams to
-/// delay. The balancer gathers the shards again afterwards.
-pub const FAILOVER_SPREAD: usize = 2;
+/// delay. A writer has little to spare, so four are needed to clear a backlog in less time than it took
+/// to build up. The balancer gathers the shards again afterwards.
+pub const FAILOVER_SPREAD: usize = 4;
 /// A new number of writers leaves room for the load to grow by this factor. It is also the
 /// hysteresis between adding a writer and removing it again.
 const HEADROOM: f64 = 1.1;

@@ -35,7 +35,8 @@ impl ExpectedNodes {
         let is_failing_over = map.is_failing_over();
         if !is_failing_over || size.nodes == 0 {
             size.nodes = cluster_size(map, heartbeats);
-            size.writers = map.owners().len();
+            size.writers = count_former_writers(map);
+            size.nodes = size.nodes.max(size.writers);
             // A rebuilt map has no members, but its shards tell how many writers there have been.
             if size.writers == 0 {
                 size.writers = map.shards().len() / SHARDS_PER_WRITER;
@@ -67,4 +68,12 @@ impl ExpectedNodes {
     pub fn writers(&self) -> usize {
         self.0.lock().writers
     }
+}
+
+/// The owners of shards, and as many more as would own the free shards at the same rate. A node that
+/// joins while shards are being assigned must not take the first few owners for all that there were.
+fn count_former_writers(map: &ClusterMap) -> usize {
+    let shards = map.shards().len();
+    let owned = shards - map.free_shards().count();
+    (map.owners().len() * shards).checked_div(owned).unwrap_or(0)
 }

@@ -68,7 +68,7 @@ async fn a_dead_writers_shards_go_to_several_standbys_and_then_to_one() {
     let before = hashes_of_others(&nodes[0]);
     nodes.retain(|node| node.epoch() != Some(dead));
     rig.until("the recovery", async || !nodes[0].map().members.contains_key(&dead)).await;
-    assert_eq!((count_writers(&nodes[0]), hashes_of_others(&nodes[0])), (6, before));
+    assert_eq!((count_writers(&nodes[0]), hashes_of_others(&nodes[0])), (7, before));
 
     rig.until("three writers", async || count_writers(&nodes[0]) == 3).await;
     assert!(others.is_subset(&nodes[0].map().owners()));
