@@ -222,12 +222,21 @@ impl Cluster {
         let patience = Patience::new();
         loop {
             self.ensure_no_crash()?;
-            let views = try_join_all(self.well_nodes().map(|node| self.view(node))).await;
-            match views.and_then(|views| admin::ensure_balanced(&views)) {
+            match self.check_balanced().await {
                 Ok(()) => return Ok(()),
                 Err(why) => patience.pause(why).await.context("the cluster is not balanced")?,
             }
         }
+    }
+
+    /// Asks one node first, and all only if that one sees balance. Each answer lists every shard, so
+    /// polling 80 nodes would take several cores from the cluster that is being measured.
+    async fn check_balanced(&self) -> Result<()> {
+        if let Some(first) = self.well_nodes().next() {
+            let is_balanced = self.view(first).await?.balanced;
+            anyhow::ensure!(is_balanced, "node {first} still expects shards to move");
+        }
+        admin::ensure_balanced(&try_join_all(self.well_nodes().map(|node| self.view(node))).await?)
     }
 
     /// Fails if a node or the store has ended although the lab did not end it.
