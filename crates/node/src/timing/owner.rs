@@ -83,6 +83,8 @@ pub const SHARD_LOAD_MIN_SAMPLE: Duration = Duration::from_millis(500);
 /// The time constant of the moving average of a shard's request rate. It is long enough that a
 /// brief burst moves no shard.
 pub const SHARD_LOAD_AVERAGE_WINDOW: Duration = Duration::from_secs(15);
+/// The least time in which that average doubles, however high a burst is.
+pub const SHARD_LOAD_DOUBLING_TIME: Duration = Duration::from_secs(10);
 /// How long a planned move waits for the new owner to fill its caches. After that the shard is
 /// released anyway, so that a slow node cannot hold up a drain.
 pub const NEW_OWNER_READY_TIMEOUT: Duration = Duration::from_secs(2);

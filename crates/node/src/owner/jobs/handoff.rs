@@ -100,6 +100,7 @@ impl Handoff {
                     let manifest = Manifest { range, runs: parent.manifest.runs.clone() };
                     OwnedShard {
                         is_read_only: parent.is_read_only,
+                        meter: Arc::new(parent.meter.for_half(host.now())),
                         uncommitted_grace: parent.uncommitted_grace,
                         ..OwnedShard::new(manifest, parent.epoch, parent.adopted_under, host)
                     }

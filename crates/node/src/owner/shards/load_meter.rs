@@ -6,10 +6,14 @@ use std::time::Duration;
 use freshet_host::Instant;
 use parking_lot::Mutex;
 
-use crate::timing::owner::{SHARD_LOAD_AVERAGE_WINDOW, SHARD_LOAD_MIN_SAMPLE};
+use crate::timing::owner::{
+    SHARD_LOAD_AVERAGE_WINDOW, SHARD_LOAD_DOUBLING_TIME, SHARD_LOAD_MIN_SAMPLE,
+};
 
 /// A call counts as one more operation for each this many bytes that it appends, or reads from runs.
 const BYTES_PER_OP: u64 = 4096;
+/// An average may rise as fast as if it were higher by this much, so that it can rise from zero.
+const RISE_BASE_OPS_PER_S: f64 = 1000.0;
 
 pub(crate) struct LoadMeter {
     /// The operations since the last sample.
@@ -18,6 +22,9 @@ pub(crate) struct LoadMeter {
 }
 
 /// An exponentially weighted moving average, which is a plain average until its window has filled.
+///
+/// Its rate of rise is limited. Otherwise a few seconds of one tenant's flood at one stream would
+/// have the node's other shards moved away, which delays their streams more than the flood does.
 struct MovingAverage {
     begun_at: Instant,
     /// How long earlier owners had measured the shard.
@@ -25,6 +32,8 @@ struct MovingAverage {
     sampled_at: Instant,
     ops_per_s: f64,
     latest_sample: f64,
+    /// The value from which the average's next rise is counted. Infinite if nothing is known.
+    rises_from: f64,
 }
 
 impl LoadMeter {
@@ -35,8 +44,16 @@ impl LoadMeter {
             sampled_at: now,
             ops_per_s: 0.0,
             latest_sample: 0.0,
+            rises_from: f64::INFINITY,
         };
         Self { ops: AtomicU64::new(0), average: Mutex::new(average) }
+    }
+
+    /// A meter for one half of this meter's shard. All of the load may be in either half.
+    pub fn for_half(&self, now: Instant) -> Self {
+        let half = Self::new(now);
+        half.average.lock().rises_from = self.average.lock().rises_from;
+        half
     }
 
     pub fn count_call(&self, record_bytes: usize) {
@@ -52,6 +69,7 @@ impl LoadMeter {
         let mut average = self.average.lock();
         average.ops_per_s = ops_per_s.into();
         average.latest_sample = ops_per_s.into();
+        average.rises_from = ops_per_s.into();
         average.inherited_age = SHARD_LOAD_AVERAGE_WINDOW;
     }
 
@@ -64,11 +82,41 @@ impl LoadMeter {
         if elapsed >= SHARD_LOAD_MIN_SAMPLE {
             let rate = self.ops.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
             let weight = elapsed.div_duration_f64(age.min(SHARD_LOAD_AVERAGE_WINDOW)).min(1.0);
-            average.ops_per_s += (rate - average.ops_per_s) * weight;
+            let growth = elapsed.div_duration_f64(SHARD_LOAD_DOUBLING_TIME).exp2();
+            let highest = (average.rises_from + RISE_BASE_OPS_PER_S) * growth - RISE_BASE_OPS_PER_S;
+            average.ops_per_s =
+                highest.min(average.ops_per_s + (rate - average.ops_per_s) * weight);
+            average.rises_from = average.ops_per_s;
             average.latest_sample = rate;
             average.sampled_at = now;
         }
         (age >= SHARD_LOAD_MIN_SAMPLE)
             .then_some((average.ops_per_s as u32, average.latest_sample as u32))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The average after so many `seconds` at a steady rate.
+    fn run(meter: &LoadMeter, now: &mut Instant, ops_per_s: u64, seconds: u32) -> u32 {
+        let second = |_| {
+            *now = *now + Duration::from_secs(1);
+            meter.ops.fetch_add(ops_per_s, Relaxed);
+            meter.ops_per_s(*now).unwrap().0
+        };
+        (0..seconds).map(second).fold(0, |_, latest| latest)
+    }
+
+    #[test]
+    fn a_flood_counts_only_once_it_has_lasted_even_if_its_shard_is_split() {
+        let mut now = Instant::default();
+        let whole = LoadMeter::new(now);
+        assert_eq!(run(&whole, &mut now, 200, 20), 200);
+        assert!(run(&whole, &mut now, 50_000, 5) < 1000);
+        let half = whole.for_half(now);
+        assert!(run(&half, &mut now, 50_000, 5) < 2000);
+        assert!(run(&half, &mut now, 50_000, 80) > 45_000);
     }
 }
