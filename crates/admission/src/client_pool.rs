@@ -148,7 +148,7 @@ impl ClientPool {
     /// such as file descriptors.
     pub fn evict_some(&self) {
         let shortfall_bytes = self.memory().used() / SLACK_DIVISOR;
-        self.inner.evict(&UnmetDemand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes });
+        self.inner.evict(&UnmetDemand { shortfall_bytes, ..UnmetDemand::default() });
     }
 
     /// Allows the pool to evict `holder`.
@@ -236,6 +236,7 @@ impl ClientPoolInner {
         queue.waiters.front().map(|waiter| UnmetDemand {
             held_bytes: self.memory.held_by(tenant),
             wanted_bytes: waiter.bytes,
+            is_long_lived: priority.is_long_lived,
             shortfall_bytes: shortfall(waiter) + self.memory.limit() / SLACK_DIVISOR,
         })
     }
@@ -243,7 +244,7 @@ impl ClientPoolInner {
     /// The demand that brings the pool back to its limit, if it is far over it.
     fn overdraft(&self) -> Option<UnmetDemand> {
         let shortfall_bytes = self.memory.used().saturating_sub(self.memory.limit());
-        let demand = UnmetDemand { held_bytes: 0, wanted_bytes: 0, shortfall_bytes };
+        let demand = UnmetDemand { shortfall_bytes, ..UnmetDemand::default() };
         (shortfall_bytes > OVERDRAFT_BYTES).then_some(demand)
     }
 

@@ -13,6 +13,12 @@ use freshet_host::Instant;
 use crate::timing::HOLDER_STALLED_AFTER;
 use crate::{MemoryPool, Tenant};
 
+/// One new tail is not worth ending more requests than this, unless their tenant is a
+/// [hog](HOG_DIVISOR). Telephone networks, too, block a new call rather than drop those under way.
+const MAX_REQUESTS_ENDED_PER_TAIL: usize = 64;
+/// A tenant is a hog if it holds more than the pool's size divided by this.
+const HOG_DIVISOR: usize = 4;
+
 /// Something that holds memory until its client acts, and can be closed instead: a connection, a
 /// tail, an unfinished upload or an unread response.
 pub trait Holder: Send + Sync {
@@ -21,15 +27,22 @@ pub trait Holder: Send + Sync {
     /// When the holder began to wait for its client. `None` if it is in use, which a tail of a
     /// quiet stream is.
     fn idle_since(&self) -> Option<Instant>;
+    /// How many requests would fail if the holder were evicted.
+    fn open_requests(&self) -> usize {
+        1
+    }
     /// Closes the holder, so that its memory comes free soon.
     fn evict(&self);
 }
 
 /// A request for memory that the pool cannot meet yet.
+#[derive(Default)]
 pub(crate) struct UnmetDemand {
     /// The bytes that the requesting tenant holds already.
     pub held_bytes: usize,
     pub wanted_bytes: usize,
+    /// Whether the memory is for a tail, and so would be held for as long as its client likes.
+    pub is_long_lived: bool,
     /// The bytes to free, if the policy allows that many to be evicted.
     pub shortfall_bytes: usize,
 }
@@ -55,7 +68,8 @@ struct TenantUsage {
 ///
 /// A stalled holder is evicted if its tenant holds at least as much as the requesting tenant, which
 /// may be the same one. Any other holder is evicted only if its tenant holds over twice what the
-/// requesting tenant would, so that two tenants never evict each other back and forth.
+/// requesting tenant would, so that two tenants never evict each other back and forth. Neither kind
+/// is evicted for a tail that is [far larger](MAX_REQUESTS_ENDED_PER_TAIL) than its own requests.
 pub(crate) fn evict_for(
     demand: &UnmetDemand,
     holders: impl Iterator<Item = (u64, Arc<dyn Holder>)>,
@@ -82,8 +96,17 @@ pub(crate) fn evict_for(
             && usage.bytes >= demand.held_bytes
             && !is_small
     };
-    let is_much_heavier = |bytes| bytes > 2 * (demand.held_bytes + demand.wanted_bytes);
-    candidates.retain(|it| is_stalled(it) || is_much_heavier(tenants[&it.tenant].bytes));
+    let may_evict = |candidate: &EvictionCandidate, tenant_bytes: usize| {
+        let is_much_heavier = tenant_bytes > 2 * (demand.held_bytes + demand.wanted_bytes);
+        let bytes_per_request = || candidate.bytes / candidate.holder.open_requests().max(1);
+        let is_worth_it = || {
+            !demand.is_long_lived
+                || tenant_bytes > pool.limit() / HOG_DIVISOR
+                || bytes_per_request() * MAX_REQUESTS_ENDED_PER_TAIL >= demand.wanted_bytes
+        };
+        (is_stalled(candidate) || is_much_heavier) && is_worth_it()
+    };
+    candidates.retain(|it| may_evict(it, tenants[&it.tenant].bytes));
     candidates.sort_by_cached_key(|it| {
         // Among holders in use, the newest is evicted first. That spares a gateway's connection,
         // which is large but old.
@@ -99,7 +122,7 @@ pub(crate) fn evict_for(
         }
         let own_freed = freed.entry(candidate.tenant).or_default();
         let left_bytes = tenants[&candidate.tenant].bytes.saturating_sub(*own_freed);
-        if is_stalled(&candidate) || is_much_heavier(left_bytes) {
+        if may_evict(&candidate, left_bytes) {
             candidate.holder.evict();
             *own_freed += candidate.bytes;
             freed_bytes += candidate.bytes;

@@ -34,11 +34,16 @@ pub use timing::MIN_RETRY_AFTER_S;
 /// waits for memory that only its own progress could free.
 pub struct Admission {
     pub host: Host,
+    /// Starts the work of this node's clients.
     pub scheduler: Scheduler,
+    /// Starts the loads of cold streams, whichever node their clients are on. Those requests have
+    /// been admitted already, so they do not compete with new ones for permits.
+    pub load_scheduler: Scheduler,
     /// Memory for connections and tails, which is freed when the client closes them.
     pub connections: ClientPool,
-    /// A second count of the part of `connections` that tails use. Its limit is half of that pool.
-    pub tails: Arc<MemoryPool>,
+    /// A second count of the part of `connections` that tails of one stream use. Its limit is half
+    /// of that pool.
+    pub single_tails: Arc<MemoryPool>,
     /// Memory for request bodies that are still arriving, which is freed by reading from the
     /// client.
     pub uploads: ClientPool,
@@ -63,8 +68,9 @@ impl Admission {
         Arc::new(Self {
             host: host.clone(),
             scheduler: Scheduler::new(host, threads),
+            load_scheduler: Scheduler::new(host, threads),
             connections: ClientPool::new(host, memory.connections),
-            tails: MemoryPool::new(memory.connections / 2),
+            single_tails: MemoryPool::new(memory.connections / 2),
             uploads: ClientPool::new(host, memory.uploads),
             requests: ClientPool::new(host, memory.requests),
             responses: ClientPool::new(host, memory.responses),

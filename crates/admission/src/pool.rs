@@ -16,17 +16,22 @@ pub struct Priority {
     /// The part of the pool that a tenant may fill if no other tenant uses it, in 256ths.
     fraction: u8,
     pub(crate) is_long_lived: bool,
+    is_bulky: bool,
 }
 
 impl Priority {
     /// The priority that may fill nearly the whole pool. It is for pools that are not divided
     /// between tenants.
-    pub const MAX: Self = Self { fraction: u8::MAX, is_long_lived: false };
+    pub const MAX: Self = Self { fraction: u8::MAX, is_long_lived: false, is_bulky: false };
 
     /// The priority with which a single tenant may fill this fraction of the pool.
     pub const fn fraction(numerator: usize, denominator: usize) -> Self {
         assert!(numerator < denominator, "a part of the pool must stay free");
-        Self { fraction: (256 * numerator / denominator) as u8, is_long_lived: false }
+        Self {
+            fraction: (256 * numerator / denominator) as u8,
+            is_long_lived: false,
+            is_bulky: false,
+        }
     }
 
     /// Marks the priority as one for memory that is held for as long as a client likes, such as a
@@ -34,6 +39,13 @@ impl Priority {
     /// however many tenants ask.
     pub const fn long_lived(self) -> Self {
         Self { is_long_lived: true, ..self }
+    }
+
+    /// Marks the priority as one for large allocations, a few of which could fill the pool to its
+    /// last byte. Such an allocation must fit whole, and leave a sixteenth of the pool to small ones.
+    /// One of over half of the pool is exempt, since it might never fit.
+    pub const fn bulky(self) -> Self {
+        Self { is_bulky: true, ..self }
     }
 }
 
@@ -74,8 +86,14 @@ impl MemoryPool {
     pub(crate) fn shortfall(&self, tenant: Tenant, bytes: usize, priority: Priority) -> usize {
         let fraction = u64::from(priority.fraction);
         let headroom = (self.held_by(tenant) as u64 * (256 - fraction) / fraction) as usize + 1;
-        let reserve = if priority.is_long_lived { self.limit / 8 + bytes } else { 0 };
-        (self.used() + headroom + reserve).saturating_sub(self.limit)
+        let must_be_free = if priority.is_long_lived {
+            headroom + self.limit / 8 + bytes
+        } else if priority.is_bulky && bytes <= self.limit / 2 {
+            headroom.max(self.limit / 16 + bytes)
+        } else {
+            headroom
+        };
+        (self.used() + must_be_free).saturating_sub(self.limit)
     }
 
     /// Whether more than one tenant holds memory in the pool.
@@ -172,6 +190,16 @@ mod tests {
         assert_eq!((normal.len(), urgent.len()), (750, 125));
         drop((normal, urgent));
         assert_eq!(pool.used(), 0);
+    }
+
+    #[test]
+    fn a_few_large_allocations_of_different_tenants_leave_room_for_small_ones() {
+        let pool = MemoryPool::new(1000);
+        let take = |tenant| pool.try_take(Tenant::from_hash(tenant), 340, NORMAL.bulky());
+        let large = Vec::from_iter((1..=5).filter_map(take));
+        assert_eq!(large.len(), 2);
+        assert!(pool.try_take(Tenant::DEFAULT, 1, NORMAL).is_some());
+        assert!(pool.try_take(Tenant::DEFAULT, 2000, NORMAL.bulky()).is_some());
     }
 
     #[test]

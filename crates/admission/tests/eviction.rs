@@ -96,6 +96,21 @@ async fn a_tenant_that_wants_more_than_its_share_evicts_nobodys_tails() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_large_tail_displaces_many_small_ones_only_from_a_tenant_that_hogs_the_pool() {
+    for (tenants, is_admitted) in [(5, false), (2, true)] {
+        let node = Node::new();
+        let mut small = Vec::new();
+        for tenant in (1..=tenants).cycle() {
+            let Some(tail) = node.hold(tenant, TAIL_BYTES / 20, TAIL).await else { break };
+            small.push(tail);
+        }
+        assert_eq!(node.hold(9, 7 * TAIL_BYTES, TAIL).await.is_some(), is_admitted);
+        assert_eq!(small.iter().any(|(tail, _)| tail.usage().1 == 0), is_admitted);
+        assert!(node.hold(10, 3 * TAIL_BYTES, TAIL).await.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_holder_gives_way_at_once_to_a_lighter_tenant_and_after_a_second_to_its_own() {
     for (tenant, waits_ms) in [(2, 0..100), (1, 1000..1100)] {
         let node = Node::new();

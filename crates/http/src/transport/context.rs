@@ -49,7 +49,7 @@ struct RequestMemory {
     /// tail or a response instead.
     request: Option<MemoryPermit>,
     /// The memory of the request's tails, in the pool for connections and in the second count of
-    /// tails.
+    /// single tails.
     tails: Option<(Arc<EvictableMemory>, MemoryPermit)>,
     /// The size of the response for which [`RequestContext::room_for`] last found no memory.
     wanted_bytes: Option<usize>,
@@ -201,18 +201,19 @@ impl RequestContext {
     pub async fn reserve_tails(&self, streams: usize) -> Result<(), Refusal> {
         let pool = &self.admission().connections;
         let bytes = self.own_bytes() + streams * TAIL_BYTES;
-        let Admission { tails, .. } = self.admission();
+        let Admission { single_tails, .. } = self.admission();
         let tenant = self.requester.tenant;
         let memory = match streams {
             // A tail over HTTP/1.1 is not refused: most of its cost is its connection, which has
             // been admitted.
             1 if !self.is_multiplexed() => pool.charge(tenant, bytes),
-            1 if tails.used() < tails.limit() => {
+            1 if single_tails.used() < single_tails.limit() => {
                 self.take_within(TAIL_MEMORY_WAIT, pool, bytes, priority::EARLY_TAIL).await?
             }
             _ => self.take_within(TAIL_MEMORY_WAIT, pool, bytes, priority::TAIL).await?,
         };
-        let tails = Some((self.hold(pool, memory), tails.charge(tenant, bytes)));
+        let counted = single_tails.charge(tenant, if streams == 1 { bytes } else { 0 });
+        let tails = Some((self.hold(pool, memory), counted));
         *self.memory.lock() = RequestMemory { tails, ..RequestMemory::default() };
         Ok(())
     }

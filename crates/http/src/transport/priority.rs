@@ -14,8 +14,9 @@ const MEDIUM_BODY_BYTES: usize = 128 << 10;
 pub(super) const CONNECTION: Priority = Priority::fraction(15, 16);
 /// Letting a connection's buffers grow, which only makes it faster.
 pub(super) const BUFFERS: Priority = Priority::fraction(1, 2);
-/// A tail, while tails have under half of the pool. It then goes ahead of new connections, so that
-/// a flood of those cannot displace readers that poll.
+/// A tail of one stream, while such tails have under half of the pool. A reader that polls gives up
+/// its memory after each answer, so it goes ahead of new connections and batch tails, which would
+/// otherwise displace it.
 pub(super) const EARLY_TAIL: Priority = Priority::fraction(63, 64);
 /// Any further tail. These are refused before connections are, so that a node that is full of
 /// readers still takes appends.
@@ -26,7 +27,7 @@ pub(super) const MORE_REQUESTS: Priority = Priority::fraction(7, 8);
 pub(super) const READ_AHEAD: Priority = Priority::fraction(1, 2);
 const SMALL_BODY: Priority = Priority::fraction(15, 16);
 const MEDIUM_BODY: Priority = Priority::fraction(7, 8);
-const LARGE_BODY: Priority = Priority::fraction(3, 4);
+const LARGE_BODY: Priority = Priority::fraction(3, 4).bulky();
 
 /// The priority of an upload or a response of this size.
 pub(super) fn of_body(bytes: usize) -> Priority {

@@ -305,6 +305,10 @@ impl Holder for ConnectionState {
         if is_unused { Some(state.last_used) } else { state.write_blocked_since }
     }
 
+    fn open_requests(&self) -> usize {
+        self.state.lock().open_requests
+    }
+
     fn evict(&self) {
         freshet_metrics::count_eviction();
         self.hang_up.abort();

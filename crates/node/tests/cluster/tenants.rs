@@ -7,8 +7,9 @@ use freshet_core::stream::{Append, Create, Op, Outcome, Refusal, Shortage};
 use freshet_core::{Bodies, StreamName};
 use freshet_host::{Event, Network};
 use freshet_node::{Node, NodeConfig, Requester, Streams};
-use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::rig::{Rig, create, impatient, name, read_all, soon};
@@ -223,6 +224,24 @@ async fn a_cold_load_does_not_wait_behind_a_flood_of_them_even_for_a_block_that_
     let [flood, trickle] = [flood, trickle].map(|times| times.into_iter().max().unwrap());
     println!("the flood took {flood:?}, and the slowest of the others {trickle:?}");
     assert!(flood > Duration::from_secs(2) && trickle < Duration::from_millis(200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_load_does_not_wait_for_the_processor_behind_a_flood_of_them() {
+    let rig = Rig::new();
+    let first = rig.start(1).await.remove(0);
+    join_all((0..3000).map(async |n| create(&first, &name(n)).await)).await;
+    first.leave().await;
+    let node = rig.start(1).await.remove(0);
+    let inspect = |streams: Streams, n| streams.call(name(n), Op::Inspect).map(move |_| n);
+    // These bring every block into the cache, so that the other loads need only the thread.
+    join_all((0..3000).step_by(5).map(|n| inspect(noisy(&node), n))).await;
+
+    let flood = (2..3000).filter(|n| n % 5 != 0).map(|n| inspect(noisy(&node), n));
+    let calls = FuturesUnordered::from_iter(flood.chain([inspect(quiet(&node), 1)]));
+    let answered: Vec<_> = calls.collect().await;
+    let place = answered.iter().position(|&n| n == 1).unwrap();
+    assert!(place < answered.len() / 2, "answered after {place} others");
 }
 
 #[tokio::test(start_paused = true)]

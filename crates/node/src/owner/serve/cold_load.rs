@@ -2,12 +2,18 @@
 //!
 //! The stream's calls wait in order meanwhile, so what is being loaded cannot change. The calls of
 //! other streams do not wait.
+//!
+//! After a failover, or in one tenant's flood, tens of thousands of loads are ready to run at once.
+//! The runtime polls its tasks in turn, so every step of the WAL's writer, of an adoption or of a
+//! warm request would wait for them all. A scheduler therefore starts only a few in each round.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 
-use freshet_admission::Tenant;
+use freshet_admission::{Patience, Tenant, cost};
 use freshet_core::stream::{ProducerId, ProducerState, Refusal, StreamHead};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
@@ -66,11 +72,11 @@ impl ColdLoader {
         self.context.host.note(Event::StreamLoaded);
         self.heads_in_flight.fetch_add(1, Relaxed);
         let loaded = loop {
-            let error =
-                match self.context.run_reader.head(tenant, &shard.manifest, name, hash).await {
-                    Ok(head) => break Some(Loaded::Head(Box::new(head))),
-                    Err(error) => error,
-                };
+            let lookup = self.context.run_reader.head(tenant, &shard.manifest, name, hash);
+            let error = match run_in_turns(&self.context, tenant, pin!(lookup)).await {
+                Ok(head) => break Some(Loaded::Head(Box::new(head))),
+                Err(error) => error,
+            };
             if let Some(refusal) = self.shards.diagnose_read_error(&shard, hash, error).await {
                 break Some(Loaded::UnreadableHead(refusal));
             }
@@ -127,14 +133,35 @@ impl ColdLoader {
             return false;
         };
         let Ok(permit) = self.prefetches.clone().try_acquire_owned() else { return false };
-        let run_reader = self.context.run_reader.clone();
+        let context = self.context.clone();
         let manifest = manifest.clone();
         let name = name.clone();
         self.context.host.note(Event::HeadPrefetched);
         self.context.host.detach(async move {
-            run_reader.prefetch_head(tenant, &manifest, &name, hash).await;
+            let lookup = context.run_reader.prefetch_head(tenant, &manifest, &name, hash);
+            run_in_turns(&context, tenant, pin!(lookup)).await;
             drop(permit);
         });
         true
+    }
+}
+
+/// Runs a lookup, and waits for the scheduler before each of its steps. The first is not enough, since
+/// one GET can bring the block that thousands of lookups are waiting for.
+async fn run_in_turns<F: Future>(
+    context: &NodeContext,
+    tenant: Tenant,
+    mut lookup: Pin<&mut F>,
+) -> F::Output {
+    loop {
+        context
+            .admission
+            .load_scheduler
+            .acquire_cpu(tenant, Patience::Waits, cost::COLD_LOAD)
+            .await;
+        match futures::poll!(&mut lookup) {
+            Poll::Ready(output) => return output,
+            Poll::Pending => futures::pending!(),
+        }
     }
 }
