@@ -300,8 +300,13 @@ impl Holder for ConnectionState {
 
     fn idle_since(&self) -> Option<Instant> {
         let state = self.state.lock();
-        let is_unused = state.memory.tenant() == Tenant::UNAUTHENTICATED
-            || state.open_requests == 0 && !self.is_paused();
+        let is_anonymous = state.memory.tenant() == Tenant::UNAUTHENTICATED;
+        // Many requests at once, and none with a valid token, are a flood. It counts as stalled from
+        // the start, or honest connections would be evicted to make room for its first second.
+        if is_anonymous && state.paid_slots > 0 {
+            return Some(Instant::default());
+        }
+        let is_unused = is_anonymous || state.open_requests == 0 && !self.is_paused();
         if is_unused { Some(state.last_used) } else { state.write_blocked_since }
     }
 
