@@ -36,9 +36,9 @@ pub struct Admission {
     pub host: Host,
     /// Starts the work of this node's clients.
     pub scheduler: Scheduler,
-    /// Starts the loads of cold streams, whichever node their clients are on. Those requests have
-    /// been admitted already, so they do not compete with new ones for permits.
-    pub load_scheduler: Scheduler,
+    /// Runs loads of cold streams and reads of old records, whichever node their clients are on.
+    /// Those requests have been admitted already, so they do not compete with new ones for permits.
+    pub run_read_scheduler: Scheduler,
     /// Memory for connections and tails, which is freed when the client closes them.
     pub connections: ClientPool,
     /// A second count of the part of `connections` that tails of one stream use. Its limit is half
@@ -68,7 +68,7 @@ impl Admission {
         Arc::new(Self {
             host: host.clone(),
             scheduler: Scheduler::new(host, threads),
-            load_scheduler: Scheduler::new(host, threads),
+            run_read_scheduler: Scheduler::new(host, threads),
             connections: ClientPool::new(host, memory.connections),
             single_tails: MemoryPool::new(memory.connections / 2),
             uploads: ClientPool::new(host, memory.uploads),

@@ -2,18 +2,13 @@
 //!
 //! The stream's calls wait in order meanwhile, so what is being loaded cannot change. The calls of
 //! other streams do not wait.
-//!
-//! After a failover, or in one tenant's flood, tens of thousands of loads are ready to run at once.
-//! The runtime polls its tasks in turn, so every step of the WAL's writer, of an adoption or of a
-//! warm request would wait for them all. A scheduler therefore starts only a few in each round.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::Poll;
 
-use freshet_admission::{Patience, Tenant, cost};
+use freshet_admission::Tenant;
 use freshet_core::stream::{ProducerId, ProducerState, Refusal, StreamHead};
 use freshet_core::{NameHash, StreamName};
 use freshet_host::Event;
@@ -21,6 +16,7 @@ use freshet_storage::lsm::StreamRef;
 use futures::future::join_all;
 use tokio::sync::Semaphore;
 
+use super::turns::run_in_turns;
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShard, OwnedShards, ShardSet};
 
@@ -143,25 +139,5 @@ impl ColdLoader {
             drop(permit);
         });
         true
-    }
-}
-
-/// Runs a lookup, and waits for the scheduler before each of its steps. The first is not enough, since
-/// one GET can bring the block that thousands of lookups are waiting for.
-async fn run_in_turns<F: Future>(
-    context: &NodeContext,
-    tenant: Tenant,
-    mut lookup: Pin<&mut F>,
-) -> F::Output {
-    loop {
-        context
-            .admission
-            .load_scheduler
-            .acquire_cpu(tenant, Patience::Waits, cost::COLD_LOAD)
-            .await;
-        match futures::poll!(&mut lookup) {
-            Poll::Ready(output) => return output,
-            Poll::Pending => futures::pending!(),
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! Answers reads: the latest records from memory, and older ones from the runs.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_admission::MemoryPool;
@@ -12,6 +13,7 @@ use freshet_storage::lsm::RecordReader;
 use super::pending_call::PendingCall;
 use super::read_barrier::ReadBarrier;
 use super::stream::ResidentStream;
+use super::turns::run_in_turns;
 use crate::context::NodeContext;
 use crate::owner::responder::Responder;
 use crate::owner::shards::{OwnedShard, OwnedShards};
@@ -125,7 +127,9 @@ impl StreamReader {
             bytes: max_bytes,
         };
         shard.recent_reads.note(&reader, self.context.host.now());
-        match reader.read(&self.context.run_reader).await {
+        let reading = reader.read(&self.context.run_reader);
+        let spans = run_in_turns(&self.context, pending.tenant(), pin!(reading)).await;
+        match spans {
             Ok(mut spans) => {
                 shard.meter.count_replay(spans.iter().map(Span::bytes).sum());
                 if spans.last().is_none_or(|last| last.end() == first_in_memory) {
