@@ -13,7 +13,8 @@ text and bytes. S2, PicoMQ and Kafka have headers for this.
 
 `Bodies` travels as opaque bytes through the relay, the WAL, checkpoints, compaction and forks, and none of those changed. The
 exception is the fork that cuts a record, which builds a new one and now copies the headers too. `Bodies::iter` still gives bodies alone, so
-plain reads and their offsets could not go wrong. The headers have one length in front, and a reader that does not want them skips them in one step.
+plain reads and their offsets could not go wrong. The price is that code which rebuilds records from it drops their headers, as `restore --prefix` did at first.
+The headers have one length in front, and a reader that does not want them skips them in one step.
 
 One thing did go wrong, and was found by reading. A response is charged by its length, and a plain read of large records shares their
 buffer. With 16 KiB of headers on bodies of one byte, a client could have held megabytes and paid for a few hundred bytes. Such records are now copied.

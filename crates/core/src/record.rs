@@ -127,6 +127,15 @@ impl Bodies {
         std::iter::from_fn(move || take_record(&mut rest).ok())
     }
 
+    /// Each record by itself. They all share this buffer.
+    pub fn split(&self) -> impl Iterator<Item = Self> {
+        let mut rest = self.packed.clone();
+        (0..self.count).map(move |_| {
+            let length = rest.len() - skip_records(&rest, 1).len();
+            Self { count: 1, packed: rest.split_to(length) }
+        })
+    }
+
     /// The same records in an allocation of their own, so that they keep no larger one alive.
     pub fn copied(&self) -> Self {
         Self { packed: Bytes::copy_from_slice(&self.packed), ..*self }

@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use freshet_core::batch::Item;
 use freshet_core::listing::NameRange;
 use freshet_core::stream::{Answer, Append, Expiry, Op, Outcome, ProducerId, Refusal, Stamp};
@@ -65,7 +64,7 @@ struct StreamCopy {
     /// The first record of the next append.
     next: Seq,
     /// The records from `next` on that have been read.
-    records: VecDeque<Bytes>,
+    records: VecDeque<Bodies>,
     /// The highest counter that the cluster is known to have stored.
     stored: Option<u64>,
     has_written: bool,
@@ -228,18 +227,19 @@ impl StreamCopy {
             if self.records.is_empty() {
                 let unread = self.next..self.saved.head.next;
                 for span in reader.read(&self.saved, unread, APPEND_BYTES).await? {
-                    let packed = span.bodies.packed();
-                    self.records.extend(span.bodies.iter().map(|body| packed.slice_ref(body)));
+                    self.records.extend(span.bodies.split());
                 }
             }
-            let fits =
-                |record: &mut Bytes| taken.is_empty() || bytes + record.len() <= APPEND_BYTES;
+            let fits = |record: &mut Bodies| {
+                taken.is_empty() || bytes + record.packed().len() <= APPEND_BYTES
+            };
             let Some(record) = self.records.pop_front_if(fits) else { break };
-            bytes += record.len();
+            bytes += record.packed().len();
             taken.push(record);
             self.next = self.next + 1;
         }
-        Ok(Bodies::new(&taken).expect("each was a record before"))
+        let records = taken.iter().flat_map(Bodies::records);
+        Ok(Bodies::from_records(records).expect("each was a record before"))
     }
 
     /// Takes in the answer to the last append. Returns the stream's outcome, unless appends remain.

@@ -7,9 +7,9 @@ use std::time::Duration;
 use freshet_core::batch::{Item, check};
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{
-    Answer, Append, ContentType, Create, Expiry, Info, Op, Refusal, Retention, Settings,
+    Answer, Append, ContentType, Create, Expiry, Info, Op, Refusal, Retention, Settings, Start,
 };
-use freshet_core::{Bodies, Seq, StreamName};
+use freshet_core::{Bodies, Headers, Record, Seq, StreamName};
 use freshet_node::{Node, StreamOutcome, StreamRestore, StreamSelection};
 use freshet_storage::backup::{Backup, BackupError, BackupReader};
 use futures::future::join_all;
@@ -112,6 +112,24 @@ async fn numbers_settings_closings_and_inherited_records_are_kept() {
     }
     assert_eq!(append(node, &renamed(2), 0, "next").await.records, Some(Seq(5)..Seq(6)));
     assert_eq!(rig.verify().await.problems, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_keep_their_headers() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let with_headers = Record { headers: Headers::new([("type", "paid")]).unwrap(), body: b"a" };
+    let records = [with_headers, Record::without_headers(b"b")];
+    let bodies = Bodies::from_records(records.iter().cloned()).unwrap();
+    node.call(name(0), Op::Create(Create { bodies, ..Create::default() })).await.unwrap();
+    let vault = Vault::of(&rig);
+    let backup = vault.take().await;
+
+    restore(node, (&vault, &backup), select("again/", false)).await;
+    let Ok(Answer::Read(chunk)) = node.call(renamed(0), Op::read(Start::Oldest)).await else {
+        panic!("the stream was not restored")
+    };
+    assert_eq!(Vec::from_iter(chunk.records()), records);
 }
 
 #[tokio::test(start_paused = true)]
