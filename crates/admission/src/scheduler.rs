@@ -30,6 +30,8 @@ pub mod cost {
     pub const LISTING: u32 = 1000;
     /// An owner's look at its new WAL batches, for one change feed.
     pub const FEED_POLL: u32 = 50;
+    /// Writing one change of a feed to its client.
+    pub const FEED_CHANGE: u32 = 1;
     /// Parsing a request's headers, which is most of what a refusal costs.
     pub const PARSE_HEADERS: u32 = 12;
     /// Verifying the signature of a token that is not in the cache.

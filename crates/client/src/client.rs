@@ -2,12 +2,15 @@
 
 use freshet_core::StreamName;
 use freshet_core::batch::Item;
+use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest};
 use freshet_core::listing::{ListPage, ListedStream};
 use freshet_core::stream::{Answer, Chunk, Start};
 use futures::stream::BoxStream;
 
 use crate::cluster::ClusterHandle;
-use crate::{Config, Error, Producer, ProducerConfig, Stream, batch, listing, tail};
+use crate::{
+    Config, Error, FeedWorker, Producer, ProducerConfig, Stream, batch, feed, listing, tail,
+};
 
 /// A connection to a cluster. Cheap to clone, and needs a tokio runtime.
 #[derive(Clone)]
@@ -56,6 +59,17 @@ impl Client {
         streams: impl IntoIterator<Item = (StreamName, Start)>,
     ) -> BoxStream<'static, (StreamName, Result<Chunk, Error>)> {
         tail::start(&self.cluster, streams)
+    }
+
+    /// Follows every stream under a prefix, as `docs/feed.md` describes. When a node fails, the feed goes
+    /// on from its last position, so it may repeat changes but misses none. It ends after an error.
+    pub fn feed(&self, request: FeedRequest) -> BoxStream<'static, Result<FeedEvent, Error>> {
+        feed::start(&self.cluster, request)
+    }
+
+    /// A worker of a group that shares a feed. It joins at the first call of [`FeedWorker::next`].
+    pub fn feed_worker(&self, join: CommitRequest, with_records: bool) -> FeedWorker {
+        FeedWorker::new(self.cluster.clone(), join, with_records)
     }
 
     /// One page of up to `limit` streams whose names begin with `prefix` and sort after `after`.

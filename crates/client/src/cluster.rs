@@ -3,6 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use http::Method;
+use serde::de::DeserializeOwned;
+
 use crate::retry::{CallBackoff, RetryBudget};
 use crate::router::OwnerRouter;
 use crate::{Config, Error};
@@ -24,5 +28,25 @@ impl ClusterHandle {
     /// Starts the backoff of one call, whose patience runs from now.
     pub fn backoff(&self) -> CallBackoff {
         CallBackoff::new(self.retry_budget.clone(), self.patience)
+    }
+
+    /// Makes a call whose answer is JSON through any node, and repeats it after transient failures.
+    pub async fn call_any<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, Error> {
+        let mut backoff = self.backoff();
+        loop {
+            let node = self.router.view().any(|node| node.is_answering());
+            let answer = node.call(method.clone(), path, body.clone()).await.and_then(|answer| {
+                serde_json::from_slice(&answer).map_err(|error| node.mark_unreachable(error))
+            });
+            match answer.map_err(|failure| failure.error) {
+                Err(error) if error.is_transient() && backoff.pause(&error).await => {}
+                answer => return answer.inspect(|_| backoff.succeed()),
+            }
+        }
     }
 }

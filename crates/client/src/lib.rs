@@ -31,7 +31,9 @@ mod config;
 mod connection;
 mod credentials;
 mod error;
+mod feed;
 mod fork;
+mod frames;
 mod handshake;
 mod listing;
 mod node_client;
@@ -41,14 +43,18 @@ mod router;
 mod stream;
 mod tail;
 mod timing;
+mod worker;
 
 pub use freshet_core::batch::{Invalid, Item};
+pub use freshet_core::feed::{CommitRequest, FeedEvent, FeedRequest, FeedStart, StreamChange};
 pub use freshet_core::listing::{ListPage, ListedStream};
 pub use freshet_core::stream::{
     Ack, Answer, Append, Chunk, ContentType, Create, Expiry, Info, Op, ProducerId, Read, Refusal,
     Retention, Settings, Stamp, Start,
 };
-pub use freshet_core::{BadHeaders, Bodies, Headers, Record, Seq, Span, StreamName, Timestamp};
+pub use freshet_core::{
+    BadHeaders, Bodies, Headers, Record, Seq, Span, StreamId, StreamName, Timestamp,
+};
 
 pub use self::client::Client;
 pub use self::config::Config;
@@ -57,3 +63,4 @@ pub use self::error::Error;
 pub use self::handshake::explain_tls;
 pub use self::producer::{Producer, ProducerConfig, Receipt};
 pub use self::stream::Stream;
+pub use self::worker::FeedWorker;

@@ -22,17 +22,7 @@ pub async fn page(
     let [prefix, after] = [prefix, after].map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
     let limit = limit.min(MAX_LIMIT);
     let path = format!("/v1/streams?prefix={prefix}&after={after}&limit={limit}");
-    let mut backoff = cluster.backoff();
-    loop {
-        let node = cluster.router.view().any(|node| node.is_answering());
-        let page = node.call(Method::GET, &path, Bytes::new()).await.and_then(|body| {
-            serde_json::from_slice(&body).map_err(|error| node.mark_unreachable(error))
-        });
-        match page.map_err(|failure| failure.error) {
-            Err(error) if error.is_transient() && backoff.pause(&error).await => {}
-            page => return page.inspect(|_| backoff.succeed()),
-        }
-    }
+    cluster.call_any(Method::GET, &path, Bytes::new()).await
 }
 
 /// Fetches page after page, each when the one before it has been consumed.

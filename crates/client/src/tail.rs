@@ -3,16 +3,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use freshet_core::batch::{self, Delivery, Follow, MAX_ITEMS};
+use freshet_core::batch::{Delivery, Follow, MAX_ITEMS};
 use freshet_core::stream::{Chunk, Refusal, Start};
 use freshet_core::{StreamId, StreamName};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use http::Method;
 
 use crate::Error;
 use crate::cluster::ClusterHandle;
-use crate::node_client::{IncomingBody, NodeClient};
+use crate::frames::FrameReader;
+use crate::node_client::NodeClient;
 use crate::retry::CallBackoff;
 
 type TailEvent = (StreamName, Result<Chunk, Error>);
@@ -70,7 +70,7 @@ struct TailRequest {
     cluster: ClusterHandle,
     cursors: Vec<TailCursor>,
     unended: usize,
-    response: Option<DeliveryReader>,
+    response: Option<FrameReader>,
     /// The node that was last asked.
     node: Option<Arc<NodeClient>>,
     /// The backoff, from a failure until the next delivery.
@@ -104,7 +104,8 @@ impl TailRequest {
                 let view = self.cluster.router.view();
                 let node = view.pick(&self.cursors[0].follow.name, self.node.as_ref());
                 self.node = Some(node.clone());
-                self.response.insert(DeliveryReader::open(node, &self.cursors).await?)
+                let follows = Vec::from_iter(self.cursors.iter().map(|cursor| &cursor.follow));
+                self.response.insert(FrameReader::open(node, "/v1/tail", &follows).await?)
             }
         };
         let Delivery { index, chunk } = response.next().await?;
@@ -132,40 +133,6 @@ impl TailRequest {
             self.final_errors
                 .extend(unended.map(|cursor| (cursor.follow.name, Err(error.clone()))));
             self.unended = 0;
-        }
-    }
-}
-
-/// The response to one tail request, decoded as it arrives.
-struct DeliveryReader {
-    node: Arc<NodeClient>,
-    body: IncomingBody,
-    arrived: Vec<u8>,
-    taken: usize,
-}
-
-impl DeliveryReader {
-    async fn open(node: Arc<NodeClient>, cursors: &[TailCursor]) -> Result<Self, Error> {
-        let mut request = Vec::new();
-        batch::encode(&Vec::from_iter(cursors.iter().map(|cursor| &cursor.follow)), &mut request);
-        let body =
-            node.open(Method::POST, "/v1/tail", request.into()).await.map_err(|f| f.error)?;
-        Ok(Self { node, body, arrived: Vec::new(), taken: 0 })
-    }
-
-    async fn next(&mut self) -> Result<Delivery, Error> {
-        loop {
-            let mut rest = &self.arrived[self.taken..];
-            let delivery =
-                Delivery::unframe(&mut rest).map_err(|e| self.node.mark_unreachable(e).error)?;
-            self.taken = self.arrived.len() - rest.len();
-            if let Some(delivery) = delivery {
-                return Ok(delivery);
-            }
-            self.arrived.drain(..std::mem::take(&mut self.taken));
-            if !self.node.receive(&mut self.body, &mut self.arrived).await.map_err(|f| f.error)? {
-                return Err(Refusal::Unavailable.into());
-            }
         }
     }
 }

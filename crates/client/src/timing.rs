@@ -9,6 +9,9 @@ pub const DEFAULT_LINGER: Duration = Duration::from_millis(5);
 /// The default of [`crate::ProducerConfig::slow_call`]. It is well above an append's usual latency.
 pub const DEFAULT_SLOW_CALL: Duration = Duration::from_millis(500);
 
+/// How often a feed's worker saves its position and renews its lease.
+pub const WORKER_COMMIT_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The timeout for getting a connection. Nothing has been sent yet, so another node can be tried.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout for the head of a response, and for each later part of it. A node may hold a request

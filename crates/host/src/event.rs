@@ -60,6 +60,8 @@ events! {
     RecoveryOvertaken,
     /// The node was sealed, and joined again under a new epoch.
     Rejoined,
+    /// A change feed read a page from the runs, because it was behind the WAL in memory.
+    FeedScanned,
     /// The node claimed the bucket for its database, because that is new or has restarted, or
     /// because a copy of it tried to take the bucket.
     BucketClaimed,

@@ -118,7 +118,7 @@ fn call_kind(head: &Parts) -> RequestKind {
     let is_live = || head.uri.query().is_some_and(|query| query.contains("live="));
     match (&head.method, head.uri.path()) {
         (&Method::POST, "/v1/batch") => RequestKind::Batch,
-        (&Method::POST, "/v1/tail") => RequestKind::Live,
+        (&Method::POST, "/v1/tail" | "/v1/feed") => RequestKind::Live,
         (_, path) if streams::name_in(path).is_none() => RequestKind::Other,
         (&Method::POST, _) => RequestKind::Append,
         (&Method::PUT, _) => RequestKind::Create,

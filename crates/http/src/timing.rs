@@ -99,6 +99,9 @@ pub const SSE_LIFETIME_JITTER_MS: u64 = 20_000;
 /// quiet streams from a dead node.
 pub const TAIL_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
+/// How often a change feed sends its position, which is also its keep-alive.
+pub const FEED_POSITION_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The seconds for which live reads get the same cursor, as the protocol recommends.
 pub const CURSOR_INTERVAL_S: u64 = 20;
 

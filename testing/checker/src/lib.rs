@@ -12,6 +12,7 @@ mod breach;
 mod causes;
 mod earlier;
 mod endings;
+mod feeds;
 mod forks;
 mod lives;
 mod operation;
@@ -23,6 +24,7 @@ mod tails;
 mod timing;
 
 pub use breach::{Breach, Promise};
+pub use feeds::{FeedChange, FeedHistory};
 pub use operation::{
     Append, Expiry, Mark, Micros, Operation, Reply, Request, Retention, Stamp, View,
 };
@@ -34,6 +36,11 @@ use self::operation::by_stream;
 /// The first breach found in each stream, in the order of the streams' names. If a fork does not
 /// even fit onto its source, only that.
 pub fn check(history: &[Operation]) -> Vec<Breach> {
+    check_with_feeds(history, &[])
+}
+
+/// The same, for a history in which these change feeds were read too.
+pub fn check_with_feeds(history: &[Operation], feeds: &[FeedHistory]) -> Vec<Breach> {
     let forks = Forks::new(history);
     let mut restated = Vec::new();
     for op in history {
@@ -45,7 +52,7 @@ pub fn check(history: &[Operation]) -> Vec<Breach> {
     let streams = by_stream(history.iter().chain(&restated));
     let vacancies = Vacancies::new(&streams, &forks);
     let sent = history.iter().map(|op| op.marks_sent().len() as u64).sum();
-    let check = |operations| check_stream(operations, sent, &forks, &vacancies).err();
+    let check = |operations| check_stream(operations, sent, &forks, &vacancies, feeds).err();
     streams.iter().map(Vec::as_slice).filter_map(check).collect()
 }
 
@@ -55,6 +62,7 @@ fn check_stream(
     sent: u64,
     forks: &Forks,
     vacancies: &Vacancies,
+    feeds: &[FeedHistory],
 ) -> Result<(), Breach> {
     let may_inherit = operations.iter().any(|op| op.source().is_some() && op.may_apply());
     let appends = appends::Appends::new(operations, if may_inherit { sent } else { 0 });
@@ -68,5 +76,6 @@ fn check_stream(
     progress::check_epochs(&sightings)?;
     lives.iter().try_for_each(|life| vacancies.check(life))?;
     forks.check_gone(operations)?;
+    feeds.iter().try_for_each(|feed| feeds::check(feed, operations, &lives))?;
     tails::check(operations)
 }

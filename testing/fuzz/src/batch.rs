@@ -17,7 +17,7 @@ pub fn run(input: &[u8]) -> Option<()> {
         1 => assert_travels(&batch::decode::<Bounded<Follow>>(message).ok()?.0),
         2 => batch::decode::<Vec<Outcome>>(message).ok()?.iter().for_each(use_outcome),
         3 => {
-            while let Some(delivery) = Delivery::unframe(&mut message).ok()? {
+            while let Some(delivery) = batch::unframe::<Delivery>(&mut message).ok()? {
                 assert_travels(&delivery);
                 delivery.chunk.iter().for_each(use_chunk);
             }

@@ -9,7 +9,7 @@ use freshet_node::{Environment, Verification};
 use freshet_storage::keys;
 use futures::future::join_all;
 
-use crate::clients::{Stream, Workload};
+use crate::clients::{FeedReader, Stream, Workload};
 use crate::cluster::Cluster;
 use crate::world::executor::{Process, sleep, timeout};
 use crate::world::{Machine, dice};
@@ -60,6 +60,17 @@ pub async fn read_back(workload: &Arc<Workload>) -> Result<(), String> {
         }
     })
     .await
+}
+
+/// Each feed catches up, so that the history holds its last word.
+pub async fn feeds(workload: &Workload, mut feeds: Vec<Vec<FeedReader>>) -> Result<(), String> {
+    const LIMIT: Duration = Duration::from_secs(600);
+    let catching_up =
+        join_all(feeds.iter_mut().map(|readers| workload.catch_up_with_feed(readers)));
+    timeout(LIMIT, catching_up)
+        .await
+        .map(drop)
+        .ok_or(format!("a feed did not catch up in {LIMIT:?}"))
 }
 
 /// Once every stream is deleted, no fork reference that the faults left behind keeps a name taken.

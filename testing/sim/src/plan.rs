@@ -160,6 +160,8 @@ pub struct Plan {
     pub dabblers: usize,
     pub producers: usize,
     pub tailers: usize,
+    /// How many change feeds are read, each by one reader or by a group.
+    pub feeds: usize,
     pub rest_ms: u64,
     pub record_words: u64,
 }
@@ -215,6 +217,7 @@ impl Plan {
             retention_percent: dice::pick(&[0, 0, 20, 60]),
             pins_percent: dice::pick(&[0, 20, 60]),
             occasional_percent: dice::pick(&[0, 10, 50]),
+            feeds: dice::pick(&[0, 0, 1, 3]),
         }
     }
 
@@ -266,6 +269,7 @@ fn config() -> NodeConfig {
         checkpoint_every: dice::millis(100..5000),
         stream_object_bytes: dice::pick(&[0, 64, 1024, 256 << 10]),
         reclaim_within: dice::millis(1000..60_000),
+        feed_retention: Duration::from_secs(dice::pick(&[3, 86_400, 86_400])),
         sweep_every: dice::millis(500..20_000),
         idle_after: dice::millis(100..10_000),
         tuning: Tuning {

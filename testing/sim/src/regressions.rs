@@ -23,7 +23,7 @@ fn holds_with(seeds: u64, focus: fn(&mut Plan), demand: fn(Tally) -> Result<(), 
         (plan.blows, plan.order_every_ms) = (vec![ClockJump], None);
         (plan.store, plan.database, plan.skew) = Default::default();
         (plan.dabblers, plan.producers, plan.tailers, plan.streams) = (2, 0, 0, 4);
-        (plan.forks_percent, plan.listings_percent) = (0, 0);
+        (plan.forks_percent, plan.listings_percent, plan.feeds) = (0, 0, 0);
         (plan.retention_percent, plan.pins_percent, plan.occasional_percent) = (0, 0, 0);
         focus(&mut plan);
         plan

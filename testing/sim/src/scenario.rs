@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_meta::MemoryBackup;
-use futures::future::join;
+use futures::future::{join, join_all};
 
 use crate::calm::Calm;
-use crate::clients::{Clients, Stream, Workload};
+use crate::clients::{Clients, FeedReader, Stream, Workload};
 use crate::cluster::Cluster;
 use crate::disaster::Restored;
 use crate::plan::{Plan, Plot};
@@ -38,7 +38,9 @@ pub async fn play(plan: Plan) -> Verdict {
     // A wrong answer is the worst news, and often the cause of the rest.
     let transcript = workload.clients.transcript.lock();
     trace::record(format!("{:?}", transcript.operations));
-    if let Some(breach) = freshet_checker::check(&transcript.operations).first() {
+    if let Some(breach) =
+        freshet_checker::check_with_feeds(&transcript.operations, &transcript.feeds).first()
+    {
         return Err(breach.to_string());
     }
     let lived = match cluster.fatal() {
@@ -61,6 +63,14 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     let (cluster, plan) = (&workload.cluster, &workload.cluster.plan);
     let clients = workload.clone().run(plan.dabblers, plan.producers, plan.tailers);
     let clients = Process::WORLD.ask(clients);
+    let follow = |mut readers: Vec<FeedReader>| {
+        let workload = workload.clone();
+        Process::WORLD.ask(async move {
+            join_all(readers.iter_mut().map(|reader| workload.read_feed(reader))).await;
+            readers
+        })
+    };
+    let feed_readers = join_all((0..plan.feeds).map(|_| follow(workload.draw_feed_readers())));
     let meddler = Process::WORLD.ask(operator::meddle(workload.clone()));
 
     cluster.weather.set_mishaps(plan.store, plan.database);
@@ -79,6 +89,7 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
     }
     workload.over.store(true, Relaxed);
     let _ = clients.await;
+    let feed_readers = Vec::from_iter(feed_readers.await.into_iter().flatten());
     if let Some(Restored { at, latest }) = restored {
         // Nodes that have not stopped with an error must serve.
         demands::read_back(workload)
@@ -92,6 +103,9 @@ async fn live(workload: &Arc<Workload>) -> Result<Option<Calm>, String> {
         disaster::start_or_fall_back(cluster, latest).await;
     }
 
+    if plan.plot.spares_data() {
+        demands::feeds(workload, feed_readers).await?;
+    }
     demands::read_back(workload).await?;
     if dice::percent(50) {
         tracing::info!(target: "nemesis", "every node starts afresh");

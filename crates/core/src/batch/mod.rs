@@ -92,28 +92,26 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 /// A frame with nothing in it, which shows that a quiet tail is alive.
 pub const KEEP_ALIVE: [u8; 4] = [0; 4];
 
-impl Delivery {
-    /// Adds the delivery to a tail's answer as a frame: a length in four bytes, then a message.
-    pub fn frame(&self, bytes: &mut Vec<u8>) {
-        let start = bytes.len();
-        bytes.extend(KEEP_ALIVE);
-        encode(self, bytes);
-        let (length, message) = bytes[start..].split_at_mut(KEEP_ALIVE.len());
-        length.copy_from_slice(&(message.len() as u32).to_le_bytes());
-    }
+/// Adds a frame to the answer of a tail or a feed: a length in four bytes, then the message.
+pub fn frame(message: &impl Serialize, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.extend(KEEP_ALIVE);
+    encode(message, bytes);
+    let (length, message) = bytes[start..].split_at_mut(KEEP_ALIVE.len());
+    length.copy_from_slice(&(message.len() as u32).to_le_bytes());
+}
 
-    /// Takes the first delivery off the front of `bytes`, if all of it has arrived.
-    pub fn unframe(bytes: &mut &[u8]) -> Result<Option<Self>, DecodeError> {
-        while let Some((&length, rest)) = bytes.split_first_chunk() {
-            let length = u32::from_le_bytes(length) as usize;
-            let Some((message, rest)) = rest.split_at_checked(length) else { break };
-            *bytes = rest;
-            if !message.is_empty() {
-                return decode(message).map(Some);
-            }
+/// Takes the first message off the front of `bytes`, if all of its frame has arrived.
+pub fn unframe<T: de::DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>, DecodeError> {
+    while let Some((&length, rest)) = bytes.split_first_chunk() {
+        let length = u32::from_le_bytes(length) as usize;
+        let Some((message, rest)) = rest.split_at_checked(length) else { break };
+        *bytes = rest;
+        if !message.is_empty() {
+            return decode(message).map(Some);
         }
-        Ok(None)
     }
+    Ok(None)
 }
 
 #[cfg(test)]
@@ -164,14 +162,14 @@ mod tests {
             let sent = Vec::from_iter((0..20).map(delivery));
             let mut wire = Vec::new();
             for delivery in &sent {
-                delivery.frame(&mut wire);
+                frame(delivery, &mut wire);
                 wire.extend(KEEP_ALIVE);
             }
             let (mut arrived, mut received) = (Vec::new(), Vec::new());
             for piece in wire.chunks(piece) {
                 arrived.extend(piece);
                 let mut rest = &arrived[..];
-                while let Some(delivery) = Delivery::unframe(&mut rest)? {
+                while let Some(delivery) = unframe::<Delivery>(&mut rest)? {
                     received.push(delivery);
                 }
                 arrived = rest.to_vec();

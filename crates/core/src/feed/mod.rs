@@ -10,10 +10,10 @@ mod signing;
 use serde::{Deserialize, Serialize};
 
 pub use self::group::{Group, GroupRecord, WorkerCommit};
-pub use self::position::{FeedPosition, FeedProgress, Segment, Sweep, SweepPoint, Watermark};
+pub use self::position::{CatchUpScan, FeedPosition, FeedProgress, ScanPoint, Segment, Watermark};
 pub use self::signing::FeedSigner;
 use crate::stream::{Change, Entry, Refusal};
-use crate::{Seq, Span, StreamId, StreamName};
+use crate::{Record, Seq, Span, StreamId, StreamName};
 
 /// Which streams a feed follows, and what it shows of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +95,12 @@ impl StreamChange {
         self.spans.first().map_or(self.next, |span| span.first)
     }
 
+    pub fn records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.spans.iter().flat_map(|span| span.bodies.records())
+    }
+
     pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
-        self.spans.iter().flat_map(|span| span.bodies.iter())
+        self.records().map(|record| record.body)
     }
 
     /// What the change counts against the size of a page.
@@ -126,7 +130,8 @@ pub struct FeedRequest {
     pub live: Option<bool>,
 }
 
-/// One message of the answer to a [`FeedRequest`].
+/// One message of the answer to a [`FeedRequest`]. In the binary encoding each is a frame that holds a
+/// `Result<FeedEvent, Refusal>`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedEvent {
     Change(StreamChange),
@@ -138,6 +143,12 @@ pub enum FeedEvent {
     },
     /// The feed began at a position so old that some deletions since are no longer known.
     DeletionsForgotten,
+}
+
+impl FeedEvent {
+    /// What to tell a person of [`Self::DeletionsForgotten`].
+    pub const FORGOTTEN_ADVICE: &str = "the position is so old that some deletions are no longer known; \
+        if they matter, compare what you hold with a listing";
 }
 
 /// The body of `POST /v1/feed/commit`, by which a worker joins a group, saves its position, renews its

@@ -45,14 +45,14 @@ impl Watermark {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedProgress {
     pub since: Watermark,
-    pub sweep: Option<Box<Sweep>>,
+    pub scan: Option<Box<CatchUpScan>>,
     /// While `since` claims nothing, the oldest state of any stream that the reader has had even so.
     seen: Option<Watermark>,
 }
 
 impl FeedProgress {
     pub fn at(since: Watermark) -> Self {
-        Self { since, sweep: None, seen: None }
+        Self { since, scan: None, seen: None }
     }
 
     /// The watermark after which the reader needs to learn of deletions. `None` if it knows no stream.
@@ -60,12 +60,12 @@ impl FeedProgress {
         if self.since != Watermark::default() {
             return Some(self.since);
         }
-        self.sweep.iter().map(|sweep| sweep.until).chain(self.seen).reduce(Watermark::meet)
+        self.scan.iter().map(|scan| scan.until).chain(self.seen).reduce(Watermark::meet)
     }
 
     /// Every watermark in it.
     pub fn watermarks_mut(&mut self) -> impl Iterator<Item = &mut Watermark> {
-        let until = self.sweep.iter_mut().map(|sweep| &mut sweep.until);
+        let until = self.scan.iter_mut().map(|scan| &mut scan.until);
         until.chain(&mut self.seen).chain([&mut self.since])
     }
 
@@ -73,21 +73,24 @@ impl FeedProgress {
         let since = self.since.meet(other.since);
         let seen = [self, other].into_iter().filter_map(Self::needs_deletions_since);
         let seen = seen.reduce(Watermark::meet).filter(|_| since == Watermark::default());
-        Self { since, sweep: None, seen }
+        Self { since, scan: None, seen }
     }
 }
 
 /// An unfinished pass through a shard's runs, in the order of names. The streams before `next` have
 /// been delivered up to `until`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sweep {
+pub struct CatchUpScan {
     pub until: Watermark,
-    pub next: SweepPoint,
+    /// Whether the runs had no change as late as `until` when the scan began. It then leaves the later
+    /// records to the next scan. They may have had one if an earlier owner's clock was ahead.
+    pub stops_at_until: bool,
+    pub next: ScanPoint,
 }
 
-/// Where a sweep goes on.
+/// Where a scan goes on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SweepPoint {
+pub struct ScanPoint {
     /// No name that is left sorts before this.
     pub key: String,
     /// The next record of the stream whose name is `key`, if some of its records have been delivered.
@@ -170,8 +173,8 @@ impl FeedPosition {
 /// Whether joining these would make a feed repeat only a little.
 fn are_close(a: &FeedProgress, b: &FeedProgress) -> bool {
     let apart = a.since.time.since(b.since.time).max(b.since.time.since(a.since.time));
-    a.sweep.is_none()
-        && b.sweep.is_none()
+    a.scan.is_none()
+        && b.scan.is_none()
         && a.since.epoch == b.since.epoch
         && apart <= FEED_JOIN_WITHIN
 }

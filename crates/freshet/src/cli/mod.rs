@@ -3,11 +3,14 @@
 mod append;
 mod cluster;
 mod connection;
+mod export;
 mod failure;
+mod feed;
 mod input;
 mod list;
 mod output;
 mod read;
+mod records;
 mod streams;
 
 use std::process::ExitCode;
@@ -39,6 +42,10 @@ pub enum ClientCommand {
     /// List streams, in the order of their names
     #[command(alias = "list")]
     Ls(list::ListFlags),
+    /// Print the changes to every stream under a prefix, and wait for more
+    Feed(feed::FeedFlags),
+    /// Write the records under a prefix to Parquet or JSON lines: all, or those since the last time
+    Export(export::ExportFlags),
     /// Show a stream's settings and extent
     Info(streams::StreamFlags),
     /// End a stream for good, so that its readers know that nothing follows
@@ -73,6 +80,8 @@ impl ClientCommand {
             Self::Read(flags) => read::read(flags).await,
             Self::Tail { flags, .. } => read::tail(flags).await,
             Self::Ls(flags) => list::list(flags).await,
+            Self::Feed(flags) => feed::feed(flags).await,
+            Self::Export(flags) => export::export(flags).await,
             Self::Info(flags) => streams::info(flags).await,
             Self::Close(flags) => streams::close(flags).await,
             Self::Trim(flags) => streams::trim(flags).await,

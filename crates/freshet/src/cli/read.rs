@@ -1,19 +1,18 @@
 //! `freshet read` and `freshet tail`: a stream's records on standard output.
 
-use std::io::{self, BufWriter, IsTerminal, Write, stdout};
+use std::io::{BufWriter, IsTerminal, Write, stdout};
 use std::time::SystemTime;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::Args;
-use freshet_client::{Chunk, Error, Headers, Record, Seq, Start, Timestamp};
+use freshet_client::{Chunk, Error, Seq, Start, Timestamp};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use indicatif::ProgressBar;
 use rustix::fs::{FileType, fstat};
-use serde_json::Value;
 
 use super::failure::About;
 use super::output::{progress, stdout_closed};
+use super::records::records;
 use super::streams::{StreamFlags, instant};
 
 #[derive(Args)]
@@ -79,9 +78,9 @@ impl ReadFlags {
             bar.set_length(bar.position() + wanted.min(chunk.info.next - chunk.start));
             let count = wanted.min(chunk.end() - chunk.start);
             let json = chunk.info.settings.content_type.is_json();
-            for record in records(&chunk).take(count as usize) {
+            for record in records(&chunk.spans).take(count as usize) {
                 match (self.stream.format.json, json) {
-                    (true, _) => record.write_described(&mut out, json)?,
+                    (true, _) => record.write_described(&mut out, "", json)?,
                     (false, true) => record.write_value(&mut out).and_then(|()| writeln!(out))?,
                     (false, false) => {
                         out.write_all(record.body)?;
@@ -100,46 +99,5 @@ impl ReadFlags {
             writeln!(out)?;
         }
         Ok(out.flush()?)
-    }
-}
-
-struct PrintedRecord<'a> {
-    number: u64,
-    timestamp: Timestamp,
-    headers: Headers<'a>,
-    body: &'a [u8],
-}
-
-fn records(chunk: &Chunk) -> impl Iterator<Item = PrintedRecord<'_>> {
-    chunk.spans.iter().flat_map(|span| {
-        let numbered = (span.first.0..).zip(span.bodies.records());
-        numbered.map(|(number, Record { headers, body })| PrintedRecord {
-            number,
-            timestamp: span.timestamp,
-            headers,
-            body,
-        })
-    })
-}
-
-impl PrintedRecord<'_> {
-    /// Writes a JSON record on one line. In valid JSON, line breaks are only white space.
-    fn write_value(&self, out: &mut impl Write) -> io::Result<()> {
-        let lines = self.body.split(|byte| matches!(byte, b'\n' | b'\r'));
-        lines.map(<[u8]>::trim_ascii).try_for_each(|line| out.write_all(line))
-    }
-
-    /// Writes the record as a JSON object, with the field names of a read with `format=records`.
-    fn write_described(&self, out: &mut impl Write, json: bool) -> io::Result<()> {
-        write!(out, r#"{{"seq":{},"timestamp_ms":{},"#, self.number, self.timestamp.0)?;
-        if !self.headers.is_empty() {
-            write!(out, r#""headers":{},"#, serde_json::to_string(&self.headers)?)?;
-        }
-        match str::from_utf8(self.body) {
-            _ if json => write!(out, r#""json":"#).and_then(|()| self.write_value(out))?,
-            Ok(text) => write!(out, r#""text":{}"#, Value::from(text))?,
-            Err(_) => write!(out, r#""base64":"{}""#, BASE64_STANDARD.encode(self.body))?,
-        }
-        writeln!(out, "}}")
     }
 }

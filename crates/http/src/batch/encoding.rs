@@ -1,12 +1,14 @@
 //! The two encodings of the batch calls: JSON, and the binary one that the Rust client uses.
 
 use freshet_core::batch::{self, Bounded, Delivery, Follow, Invalid, Item};
-use freshet_core::stream::{Chunk, Outcome};
+use freshet_core::feed::FeedEvent;
+use freshet_core::stream::{Chunk, Outcome, Refusal};
 use freshet_core::{BadHeaders, Record};
 use http::StatusCode;
 use http::header::CONTENT_TYPE;
 use http::request::Parts;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::json;
 use crate::error::ApiError;
@@ -63,6 +65,14 @@ impl BatchEncoding {
         }
     }
 
+    /// Decodes a request that has no list in it.
+    pub fn request<T: DeserializeOwned>(self, body: &[u8]) -> Result<T, ApiError> {
+        match self {
+            Self::Json => serde_json::from_slice(body).map_err(ApiError::bad_request),
+            Self::Binary => batch::decode(body).map_err(ApiError::bad_request),
+        }
+    }
+
     pub fn results(self, outcomes: &[Outcome]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(16 * outcomes.len());
         match self {
@@ -93,7 +103,15 @@ impl BatchEncoding {
     pub fn frame(self, follow: &Follow, delivery: &Delivery, bytes: &mut Vec<u8>) {
         match self {
             Self::Json => json::write_line(&follow.name, &delivery.chunk, bytes),
-            Self::Binary => delivery.frame(bytes),
+            Self::Binary => batch::frame(delivery, bytes),
+        }
+    }
+
+    /// Appends one message of a change feed to `bytes`.
+    pub fn feed_frame(self, event: &Result<FeedEvent, Refusal>, bytes: &mut Vec<u8>) {
+        match self {
+            Self::Json => json::write_feed_line(event, bytes),
+            Self::Binary => batch::frame(event, bytes),
         }
     }
 

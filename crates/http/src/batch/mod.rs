@@ -2,6 +2,7 @@
 
 mod encoding;
 mod execute;
+mod feed;
 pub mod json;
 mod tail;
 mod tailer;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use freshet_admission::cost;
 use freshet_core::batch::{self, Routes};
+use freshet_core::feed::CommitRequest;
 use freshet_core::stream::Refusal;
 use freshet_node::Node;
 use futures::StreamExt;
@@ -27,12 +29,19 @@ use crate::records;
 use crate::response::{ResponseBody, ResponseBuilder};
 use crate::transport::{ReceivedBody, RequestContext, Upload};
 
-/// A request to one of the three batch routes, without its body.
+/// The largest request about a feed. It holds a position that has a stream's name in each of its parts.
+const MAX_FEED_REQUEST_BYTES: usize = 1 << 20;
+
+/// A request to one of the batch routes, without its body.
 pub enum BatchCall {
     /// `POST /v1/batch`: many operations on many streams.
     Batch(BatchEncoding, ContentCoding),
     /// `POST /v1/tail`: a live read of many streams.
     Tail(BatchEncoding),
+    /// `POST /v1/feed`: the changes to every stream under a prefix.
+    Feed(BatchEncoding),
+    /// `POST /v1/feed/commit`: the commit of a worker that shares a feed. The answer is always JSON.
+    FeedCommit(BatchEncoding),
     /// `GET /v1/map`: the owners of the shards, for a client that goes straight to them.
     Map,
 }
@@ -44,8 +53,12 @@ impl BatchCall {
             ("/v1/batch", &Method::POST) => BatchEncoding::of(head)
                 .map(|encoding| Self::Batch(encoding, ContentCoding::accepted(&head.headers))),
             ("/v1/tail", &Method::POST) => BatchEncoding::of(head).map(Self::Tail),
+            ("/v1/feed", &Method::POST) => BatchEncoding::of(head).map(Self::Feed),
+            ("/v1/feed/commit", &Method::POST) => BatchEncoding::of(head).map(Self::FeedCommit),
             ("/v1/map", &Method::GET) => Ok(Self::Map),
-            ("/v1/batch" | "/v1/tail", _) => Err(ApiError::MethodNotAllowed { allowed: "POST" }),
+            ("/v1/batch" | "/v1/tail" | "/v1/feed" | "/v1/feed/commit", _) => {
+                Err(ApiError::MethodNotAllowed { allowed: "POST" })
+            }
             ("/v1/map", _) => Err(ApiError::MethodNotAllowed { allowed: "GET" }),
             _ => return None,
         })
@@ -58,7 +71,11 @@ impl BatchCall {
         node: &Node,
         context: &Arc<RequestContext>,
     ) -> Result<ResponseBuilder, ApiError> {
-        let body = upload.receive(batch::MAX_REQUEST_BYTES, context).await?;
+        let limit = match self {
+            Self::Feed(_) | Self::FeedCommit(_) => MAX_FEED_REQUEST_BYTES,
+            _ => batch::MAX_REQUEST_BYTES,
+        };
+        let body = upload.receive(limit, context).await?;
         let access = access.clone();
         let node = node.clone();
         let context = context.clone();
@@ -113,6 +130,22 @@ impl BatchCall {
                 let frames = frames.take_until(access.invalidated()).boxed();
                 response(encoding.media_type(json::LINES_MEDIA_TYPE))
                     .content(ResponseBody::Streaming(frames))
+            }
+            Self::Feed(encoding) => {
+                let frames =
+                    feed::frames(encoding.request(&body)?, encoding, access, node, context);
+                response(encoding.media_type(json::LINES_MEDIA_TYPE))
+                    .content(ResponseBody::Streaming(frames.await?))
+            }
+            Self::FeedCommit(encoding) => {
+                let request: CommitRequest = encoding.request(&body)?;
+                feed::check_prefix(&request.prefix, access)?;
+                access.may(Right::Read, &request.group)?;
+                access.may(Right::Write, &request.group)?;
+                context.acquire_cpu(cost::LISTING).await;
+                let assignment = node.streams(context.requester()).commit_feed(&request).await?;
+                let assignment = serde_json::to_vec(&assignment).expect("it is plain data");
+                response(json::MEDIA_TYPE).body(assignment)
             }
             Self::Map => {
                 access.may_see_map()?;

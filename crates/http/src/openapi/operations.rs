@@ -4,11 +4,12 @@
 //! defines.
 
 use freshet_core::batch::Routes;
+use freshet_core::feed::{Assignment, CommitRequest, FeedRequest};
 use freshet_core::listing::ListPage;
 use serde_json::{Value, json};
 
 use super::schemas::Schemas;
-use crate::batch::json::{self, JsonItem, JsonRead, JsonResult, JsonTailLine};
+use crate::batch::json::{self, JsonFeedLine, JsonItem, JsonRead, JsonResult, JsonTailLine};
 use crate::streams::format::NumberedRecord;
 
 const SETTINGS: &str = "Stream-TTL Stream-Expires-At Freshet-Retention Stream-Closed";
@@ -58,6 +59,8 @@ pub fn paths(schemas: &mut Schemas) -> Value {
         "/v1/streams": {"get": list(schemas).0},
         "/v1/batch": {"post": batch(schemas).0},
         "/v1/tail": {"post": tail(schemas).0},
+        "/v1/feed": {"post": feed(schemas).0},
+        "/v1/feed/commit": {"post": commit_feed(schemas).0},
         "/v1/map": {"get": map(schemas).0},
     })
 }
@@ -127,6 +130,22 @@ fn tail(schemas: &mut Schemas) -> Operation {
         .answers(200, "Lines of JSON, each as in the schema, or empty.", &[])
         .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonTailLine>()}))
         .fails(&[408, 413, 415])
+}
+
+fn feed(schemas: &mut Schemas) -> Operation {
+    Operation::new("feed", "Follow every stream under a prefix", &[])
+        .takes(json!({json::MEDIA_TYPE: schemas.request::<FeedRequest>()}), true)
+        .answers(200, "Lines of JSON, each as in the schema.", &[])
+        .with(json!({json::LINES_MEDIA_TYPE: schemas.response::<JsonFeedLine>()}))
+        .fails(&[408, 413, 415])
+}
+
+fn commit_feed(schemas: &mut Schemas) -> Operation {
+    Operation::new("commitFeed", "Join the workers that share a feed, and save a position", &[])
+        .takes(json!({json::MEDIA_TYPE: schemas.request::<CommitRequest>()}), true)
+        .answers(200, "The worker's share of the streams.", &[])
+        .with(json!({json::MEDIA_TYPE: schemas.response::<Assignment>()}))
+        .fails(&[408, 409, 413, 415, 507])
 }
 
 fn map(schemas: &mut Schemas) -> Operation {

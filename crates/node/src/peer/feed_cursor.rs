@@ -34,11 +34,19 @@ pub struct FeedCursor {
     pub hashes: HashRange,
     /// `None` for a feed that is to begin now, until an owner has said when that is.
     pub progress: Option<FeedProgress>,
-    /// The exact place in the WAL at which the feed goes on, once any sweep is over. It is of use only
-    /// in this stream epoch, and while that batch is in memory.
-    pub wal: Option<(StreamEpoch, WalPoint)>,
+    pub wal: Option<WalProgress>,
     /// Whether the cursor has passed every change that was acknowledged before the feed began.
     pub is_up_to_date: bool,
+}
+
+/// A cursor's exact place in the WAL of one owner, which is of no use in any other stream epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WalProgress {
+    pub epoch: StreamEpoch,
+    /// Where the feed goes on once any scan is over, if that batch is still in memory.
+    pub next: WalPoint,
+    /// The end of the durable batches when the cursor came to this owner. It is up to date once it is there.
+    pub goal: BatchNo,
 }
 
 /// The place of an entry in an owner's WAL.
@@ -55,6 +63,11 @@ impl WalPoint {
 }
 
 impl FeedCursor {
+    pub(crate) fn has_reached_goal(&self) -> bool {
+        self.progress.as_ref().is_some_and(|progress| progress.scan.is_none())
+            && self.wal.is_some_and(|wal| wal.next.batch >= wal.goal)
+    }
+
     /// Cuts the cursor at the boundaries of shards. `last_hash` gives the last hash of the shard in which
     /// a range begins.
     pub(crate) fn cut(

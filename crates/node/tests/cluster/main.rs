@@ -10,6 +10,7 @@ mod damage;
 mod database;
 mod deadlines;
 mod faults;
+mod feed;
 mod fingerprints;
 mod forks;
 mod growth;

@@ -3,6 +3,7 @@
 mod batch_json;
 mod client;
 mod extensions;
+mod feed;
 mod forks;
 mod headers;
 

@@ -14,6 +14,7 @@ type Route = (&'static str, &'static str, u16);
 
 const READ: &str = "--read a/";
 const WRITE: &str = "--write a/";
+const GROUP: &str = "--read a/ --read g/ --write g/";
 const ADMIN_AND_READ: &str = "--admin --read a/";
 
 const CLIENT_ROUTES: &[Route] = &[
@@ -33,6 +34,8 @@ const CLIENT_ROUTES: &[Route] = &[
     (r#"POST /v1/batch [{"trim":{"stream":"a/t","before":1}}]"#, WRITE, 200),
     (r#"POST /v1/batch [{"delete":{"stream":"a/t"}}]"#, WRITE, 200),
     (r#"POST /v1/tail [{"stream":"a/s"}]"#, READ, 200),
+    (r#"POST /v1/feed {"prefix":"a/"}"#, READ, 200),
+    (r#"POST /v1/feed/commit {"group":"g/1","prefix":"a/","worker":"w"}"#, GROUP, 200),
     ("GET /v1/streams?prefix=a/", READ, 200),
     ("GET /v1/map", "--read *", 200),
     ("DELETE /v1/stream/a/s?before=0000000000000001_0000000000000000", WRITE, 204),
@@ -62,6 +65,7 @@ fn all_but(needed: &str, line: &str) -> &'static str {
     match needed {
         READ | ADMIN_AND_READ => "--write * --admin --read b/ --read a/s/ --read a/t/",
         WRITE => "--read * --admin --write b/ --write a/s/ --write a/t/",
+        GROUP => "--read * --admin --write a/",
         "--read *" => "--read a/ --write a/",
         _ if line == "GET /metrics" => "--read * --write *",
         _ => "--read * --write * --metrics",

@@ -1,6 +1,7 @@
 //! Clients that reach the cluster through any node, and keep a transcript.
 
 mod calls;
+mod feeds;
 mod listing;
 mod occasional;
 mod records;
@@ -10,6 +11,7 @@ mod transcript;
 mod workload;
 
 pub use calls::Clients;
+pub use feeds::FeedReader;
 pub use stream::Stream;
 pub use transcript::micros;
 pub use workload::Workload;

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use freshet_checker::{self as checker, Micros, Operation, Reply, Request, View};
+use freshet_checker::{
+    self as checker, FeedChange, FeedHistory, Micros, Operation, Reply, Request, View,
+};
+use freshet_core::feed::StreamChange;
 use freshet_core::stream::fork::Fork;
 use freshet_core::stream::{Answer, Chunk, Expiry, Info, Op, Outcome, Refusal, Retention, Start};
-use freshet_core::{Seq, StreamName, Timestamp};
+use freshet_core::{Seq, StreamId, StreamName, Timestamp};
 
 use super::records::{mark_of, marks_of};
 use super::timestamps::Timestamps;
@@ -13,6 +16,7 @@ use crate::world::{Machine, executor};
 
 pub struct Transcript {
     pub operations: Vec<Operation>,
+    pub feeds: Vec<FeedHistory>,
     /// The first refusal that blamed damage.
     pub damage: Option<String>,
     /// How far any node's time of day may be from the truth.
@@ -33,7 +37,13 @@ pub fn start_of(from: Start) -> Option<u64> {
 
 impl Transcript {
     pub fn new(skew: Duration) -> Self {
-        Self { operations: Vec::new(), damage: None, skew, timestamps: Timestamps::default() }
+        Self {
+            operations: Vec::new(),
+            feeds: Vec::new(),
+            damage: None,
+            skew,
+            timestamps: Timestamps::default(),
+        }
     }
 
     /// Notes an operation whose outcome is not known yet, and returns its place.
@@ -59,6 +69,35 @@ impl Transcript {
         tracing::debug!(target: "client", "{operation:?}");
     }
 
+    /// Enters what a feed has just delivered as a read, which may show a state of any age.
+    pub fn note_change(&mut self, change: &StreamChange) -> FeedChange {
+        let id = number_of(change.id);
+        let records = change.first().0..change.next.0;
+        if !change.deleted {
+            let marks = Vec::from_iter(change.records().map(mark_of));
+            assert_eq!(marks.len() as u64, records.end - records.start, "a gap in {change:?}");
+            let view =
+                View { id: Some(id), closed: change.closed.then_some(true), ..View::default() };
+            let place = self.note(&change.name, Duration::ZERO, Request::Read { from: None });
+            self.operations[place].reply = Reply::Records { start: records.start, marks, view };
+        }
+        let StreamChange { name, closed, deleted, .. } = change;
+        let arrived = micros(executor::now());
+        FeedChange {
+            stream: name.as_str().into(),
+            arrived,
+            id,
+            records,
+            closed: *closed,
+            deleted: *deleted,
+        }
+    }
+
+    pub fn note_feed_failure(&mut self, refusal: Refusal) {
+        let Refusal::Damaged(what) = refusal else { panic!("a feed failed with {refusal:?}") };
+        self.damage.get_or_insert(what);
+    }
+
     /// A history can count a record's age only from its sending. Its timestamp may be seconds later.
     fn check_retention(&self, name: &str, info: &Info) {
         let Some(young) = self.timestamps.trimmed_young(info, self.fastest_clock()) else { return };
@@ -75,6 +114,9 @@ impl Transcript {
     /// database's word that their node was still the owner. Records may then be of any age, but
     /// must still be the right ones.
     pub fn doubt_confirmations(&mut self, since: Duration) {
+        for feed in &mut self.feeds {
+            feed.catch_ups.retain(|catch_up| catch_up.end < micros(since));
+        }
         for operation in &mut self.operations {
             let is_doubted = operation.end >= micros(since);
             // A tail's deliveries are kept in order by their starts, so those all move together.
@@ -213,10 +255,14 @@ impl Transcript {
 
 fn view(info: &Info) -> View {
     View {
-        id: Some(info.id.node.0 << 32 | info.id.serial),
+        id: Some(number_of(info.id)),
         first: Some(info.first.0),
         next: Some(info.next.0),
         closed: Some(info.closed),
         epoch: Some(info.epoch.0),
     }
+}
+
+fn number_of(id: StreamId) -> u64 {
+    id.node.0 << 32 | id.serial
 }

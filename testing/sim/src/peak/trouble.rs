@@ -73,6 +73,7 @@ pub fn plan(trouble: Trouble) -> Plan {
         tailers: 8,
         rest_ms: 300,
         record_words: 256,
+        feeds: 0,
         ..Plan::draw()
     }
 }

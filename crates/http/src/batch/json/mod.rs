@@ -1,8 +1,10 @@
 //! The batch calls in JSON, as docs/batch.md describes them.
 
+mod feed;
 mod request;
 mod response;
 
+pub use feed::{JsonFeedLine, write_feed_line};
 pub use request::{JsonItem, JsonRead, follows, items};
 pub use response::{JsonResult, JsonTailLine, write_line, write_results};
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use freshet_core::stream::{Ack, Answer, Chunk, ContentType, Expiry, Info, Outcome, Refusal};
-use freshet_core::{Headers, Seq, StreamEpoch, StreamName, Timestamp};
+use freshet_core::{Headers, Seq, Span, StreamEpoch, StreamName, Timestamp};
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -64,14 +64,21 @@ pub struct JsonPage<'a> {
     first: Seq,
     next: Seq,
     #[serde(flatten)]
-    records: JsonRecords<'a>,
+    records: JsonRecordList<'a>,
+    up_to_date: bool,
+    closed: bool,
+}
+
+/// Some consecutive records of a stream.
+#[derive(Serialize, JsonSchema)]
+pub(super) struct JsonRecordList<'a> {
+    #[serde(flatten)]
+    bodies: JsonRecords<'a>,
     timestamps_ms: Vec<Timestamp>,
     /// Each record's headers. It is left out if no record has any.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<Vec<BTreeMap<String, String>>>")]
     headers: Option<Vec<Headers<'a>>>,
-    up_to_date: bool,
-    closed: bool,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -80,6 +87,23 @@ enum JsonRecords<'a> {
     Json(Vec<&'a RawValue>),
     #[serde(rename = "base64")]
     Base64(Vec<String>),
+}
+
+impl<'a> JsonRecordList<'a> {
+    pub(super) fn of(spans: &'a [Span], is_json: bool) -> Self {
+        let records = || spans.iter().flat_map(|span| span.bodies.records());
+        let values = || records().map(|record| serde_json::from_slice(record.body).ok()).collect();
+        let bodies = match is_json.then(values).flatten() {
+            Some(values) => JsonRecords::Json(values),
+            None => {
+                JsonRecords::Base64(records().map(|it| BASE64_STANDARD.encode(it.body)).collect())
+            }
+        };
+        let stamps = spans.iter().flat_map(|span| span.bodies.iter().map(|_| span.timestamp));
+        let headers = || records().map(|record| record.headers);
+        let headers = headers().any(|it| !it.is_empty()).then(|| headers().collect());
+        Self { bodies, timestamps_ms: stamps.collect(), headers }
+    }
 }
 
 pub fn write_results(outcomes: &[Outcome], bytes: &mut Vec<u8>) {
@@ -112,10 +136,13 @@ pub fn write_line(stream: &StreamName, chunk: &Result<Chunk, Refusal>, bytes: &m
     write(bytes, |json| JsonTailLine { stream, result }.serialize(json));
 }
 
-type JsonSerializer<'a> = serde_json::Serializer<&'a mut Vec<u8>>;
+pub(super) type JsonSerializer<'a> = serde_json::Serializer<&'a mut Vec<u8>>;
 
 /// Appends a JSON value to `bytes`, as one line.
-fn write(bytes: &mut Vec<u8>, value: impl FnOnce(&mut JsonSerializer) -> serde_json::Result<()>) {
+pub(super) fn write(
+    bytes: &mut Vec<u8>,
+    value: impl FnOnce(&mut JsonSerializer) -> serde_json::Result<()>,
+) {
     let start = bytes.len();
     value(&mut JsonSerializer::new(bytes)).expect("a vector takes any plain data");
     // Records keep the white space that they came with. In JSON a raw line break can only be white
@@ -154,28 +181,17 @@ fn receipt(ack: &Ack) -> JsonReceipt {
 }
 
 fn page(chunk: &Chunk) -> JsonPage<'_> {
-    let values = || chunk.bodies().map(|record| serde_json::from_slice(record).ok()).collect();
-    let records = match chunk.info.settings.content_type.is_json().then(values).flatten() {
-        Some(values) => JsonRecords::Json(values),
-        None => {
-            JsonRecords::Base64(chunk.bodies().map(|body| BASE64_STANDARD.encode(body)).collect())
-        }
-    };
-    let stamps = chunk.spans.iter().flat_map(|span| span.bodies.iter().map(|_| span.timestamp));
-    let headers = || chunk.records().map(|record| record.headers);
     JsonPage {
         id: chunk.info.id.to_string(),
         first: chunk.start,
         next: chunk.end(),
-        records,
-        timestamps_ms: stamps.collect(),
-        headers: headers().any(|it| !it.is_empty()).then(|| headers().collect()),
+        records: JsonRecordList::of(&chunk.spans, chunk.info.settings.content_type.is_json()),
         up_to_date: chunk.is_up_to_date(),
         closed: chunk.is_final(),
     }
 }
 
-fn error(refusal: &Refusal) -> Value {
+pub(super) fn error(refusal: &Refusal) -> Value {
     let mut error = match refusal {
         Refusal::NotFound => json!({"code": "not_found"}),
         Refusal::Gone => json!({"code": "gone"}),

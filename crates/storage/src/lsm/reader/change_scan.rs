@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use freshet_admission::Tenant;
 use freshet_core::codec::DecodeError;
-use freshet_core::feed::{FeedQuery, StreamChange, SweepPoint, Watermark};
+use freshet_core::feed::{FeedQuery, ScanPoint, StreamChange, Watermark};
 use freshet_core::stream::StreamHead;
-use freshet_core::{HashRange, HashSeed, NameHash, Seq, StreamName, Timestamp, portion};
+use freshet_core::{HashRange, HashSeed, NameHash, Seq, Span, StreamName, Timestamp, portion};
 use futures::future::try_join_all;
 
 use super::changed_blocks::ChangedBlocks;
@@ -27,8 +27,8 @@ pub struct ChangeQuery<'a> {
     pub hashes: HashRange,
     pub feed: &'a FeedQuery,
     pub since: Watermark,
-    pub from: &'a SweepPoint,
-    /// The time from which records are left out, because the next sweep will deliver them.
+    pub from: &'a ScanPoint,
+    /// The time from which records are left out, because the next scan will deliver them.
     pub cutoff: Option<Timestamp>,
     /// Stop after about this much.
     pub bytes: usize,
@@ -38,7 +38,7 @@ pub struct ChangeQuery<'a> {
 pub struct ChangePage {
     pub changes: Vec<StreamChange>,
     /// Where the next page begins. `None` at the end.
-    pub next: Option<SweepPoint>,
+    pub next: Option<ScanPoint>,
 }
 
 /// The sum of a stream's rows that have changed.
@@ -80,7 +80,7 @@ impl ChangeQuery<'_> {
                 return Ok(ChangePage { changes, next: resume_at });
             }
         }
-        Ok(ChangePage { changes, next: end.map(|key| SweepPoint { key, record: None }) })
+        Ok(ChangePage { changes, next: end.map(|key| ScanPoint { key, record: None }) })
     }
 
     /// The first of the streams that have changed, and the key at which the search stopped, if it did.
@@ -125,7 +125,7 @@ impl ChangeQuery<'_> {
         since: Timestamp,
         name: &StreamName,
         ChangedStream { hash, head, first_stored, .. }: &ChangedStream,
-    ) -> Result<(Option<StreamChange>, Option<SweepPoint>), ReadError> {
+    ) -> Result<(Option<StreamChange>, Option<ScanPoint>), ReadError> {
         let mut change = StreamChange {
             name: name.clone(),
             id: head.id,
@@ -140,7 +140,7 @@ impl ChangeQuery<'_> {
         let first = first_stored.unwrap_or(head.next).max(head.first);
         let first = first.max(resumed.map_or(Seq(0), |(_, record)| record));
         let resume_at =
-            |record| Some(SweepPoint { key: name.to_string(), record: Some((head.id, record)) });
+            |record| Some(ScanPoint { key: name.to_string(), record: Some((head.id, record)) });
         if first < head.next && !change.deleted {
             let reader = RecordReader {
                 tenant: self.tenant,
@@ -159,19 +159,18 @@ impl ChangeQuery<'_> {
             };
         }
 
-        let is_partial = change.spans.last().is_some_and(|last| last.end() < head.next);
-        let cutoff = self.cutoff.filter(|&cutoff| self.feed.with_records && head.changed >= cutoff);
-        if !is_partial && cutoff.is_none() {
-            return Ok((Some(change), None));
+        let is_late = |span: &Span| self.cutoff.is_some_and(|cutoff| span.timestamp >= cutoff);
+        if let Some(late) = change.spans.iter().position(is_late) {
+            let next = change.spans[late].first;
+            change.spans.truncate(late);
+            return Ok((Some(StreamChange { next, closed: false, ..change }), None));
         }
-        let is_late = |time| cutoff.is_some_and(|cutoff| time >= cutoff);
-        let has_reached_cutoff = change.spans.last().is_some_and(|last| is_late(last.timestamp));
-        change.spans.retain(|span| !is_late(span.timestamp));
-        let Some(next) = change.spans.last().map(|last| last.end()) else {
-            return Ok((None, None));
-        };
-        let resume_at = resume_at(next).filter(|_| is_partial && !has_reached_cutoff);
-        Ok((Some(StreamChange { next, closed: false, ..change }), resume_at))
+        match change.spans.last().map(Span::end).filter(|&end| end < head.next) {
+            Some(next) => {
+                Ok((Some(StreamChange { next, closed: false, ..change }), resume_at(next)))
+            }
+            None => Ok((Some(change), None)),
+        }
     }
 }
 

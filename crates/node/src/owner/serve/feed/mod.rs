@@ -1,22 +1,23 @@
 //! An owner's part of a change feed. Like a listing, it is computed from the runs and the durable WAL,
 //! so it takes no stream's lock and adds nothing to an append.
 //!
-//! A cursor that is behind sweeps its shard's runs (`sweep`), and then reads the WAL's batches that
+//! A cursor that is behind scans its shard's runs (`scan`), and then reads the WAL's batches that
 //! are still in memory (`wal_read`). One that keeps up reads only those.
 
-mod sweep;
+mod scan;
 mod view;
 mod wal_read;
 
 use std::sync::Arc;
 
-use freshet_admission::{FairQueue, MemoryPool, Patience, cost};
+use freshet_admission::{FairQueue, MemoryPermit, MemoryPool, Patience, cost};
 use freshet_core::feed::StreamChange;
 use freshet_core::stream::{Refusal, Shortage};
 use freshet_core::{HashRange, NodeEpoch, StreamEpoch};
 use freshet_host::ThreadPool;
+use futures::future::OptionFuture;
 
-use self::sweep::Sweeper;
+use self::scan::RunScanner;
 use self::view::FeedView;
 use self::wal_read::read_wal;
 use super::read_barrier::ReadBarrier;
@@ -30,7 +31,7 @@ use crate::peer::wire::PeerResponse;
 use crate::timing::owner::{FEED_POLL_TIMEOUT, FEED_POLL_WAIT};
 
 /// The number of polls that read runs at once. It is low, to leave the store and the CPUs to streams.
-const PARALLEL_SWEEPS: u32 = 4;
+const PARALLEL_SCANS: u32 = 4;
 /// The memory of a waiting poll, without its cursors.
 const POLL_BYTES: usize = 4 << 10;
 const NO_MEMORY: Refusal = Refusal::Overloaded(Shortage::Memory);
@@ -42,7 +43,7 @@ pub(crate) struct FeedServer {
     shards: Arc<OwnedShards>,
     barrier: Arc<ReadBarrier>,
     waiting_memory: Arc<MemoryPool>,
-    sweeps: FairQueue,
+    scans: FairQueue,
 }
 
 impl FeedServer {
@@ -61,15 +62,15 @@ impl FeedServer {
             shards: shards.clone(),
             barrier: barrier.clone(),
             waiting_memory: waiting_memory.clone(),
-            sweeps: FairQueue::new(PARALLEL_SWEEPS),
+            scans: FairQueue::new(PARALLEL_SCANS),
         })
     }
 
     /// Starts a poll, whose response is sent to `caller`.
     pub fn submit(self: &Arc<Self>, poll: FeedPoll, caller: &Caller) {
         let serial = poll.serial;
-        let bytes = POLL_BYTES + size_of_val(&poll.cursors[..]);
-        let Some(mut memory) = self.waiting_memory.try_take(poll.tenant, bytes, NORMAL) else {
+        let Some(mut memory) = self.waiting_memory.try_take(poll.tenant, poll_bytes(&poll), NORMAL)
+        else {
             return caller.send(PeerResponse::Feed(serial, Err(NO_MEMORY)));
         };
         let this = self.clone();
@@ -77,9 +78,7 @@ impl FeedServer {
         self.context.host.detach(async move {
             let serving = async {
                 let behind = count_behind(&poll.cursors);
-                let result = this.wait_for_changes(poll, behind).await;
-                let changes = result.iter().flat_map(|response| &response.changes);
-                memory.resize(bytes + changes.map(StreamChange::bytes).sum::<usize>());
+                let result = this.wait_for_changes(poll, behind, &mut memory).await;
                 // Changes and watermarks are true even if this node has been replaced. That there
                 // are no others is not, and a sealed node's runs vanish.
                 if result.as_ref().is_ok_and(|it| count_behind(&it.cursors) == behind) {
@@ -99,6 +98,7 @@ impl FeedServer {
         self: &Arc<Self>,
         mut poll: FeedPoll,
         behind: u128,
+        memory: &mut MemoryPermit,
     ) -> Result<FeedResponse, Refusal> {
         let NodeContext { host, admission, .. } = &*self.context;
         let deadline = host.now() + FEED_POLL_WAIT;
@@ -106,9 +106,6 @@ impl FeedServer {
         let mut sets = self.shards.subscribe();
         loop {
             admission.scheduler.acquire_cpu(poll.tenant, Patience::Waits, cost::FEED_POLL).await;
-            if !self.waiting_memory.admits(poll.tenant, NORMAL) {
-                return Err(NO_MEMORY);
-            }
             drop(sets.borrow_and_update());
             let view = self.view()?;
             let last_hash = |hashes: HashRange| {
@@ -118,24 +115,35 @@ impl FeedServer {
             let epochs = poll.cursors.iter().filter_map(|it| Some(view.shard_of(it)?.epoch));
             response.newest_epoch = epochs.fold(response.newest_epoch, StreamEpoch::max);
 
-            let due = sweep::begin(&view, &mut poll.cursors, &mut response);
-            let has_swept = !due.is_empty();
-            if has_swept {
-                let _permit = self.sweeps.acquire(poll.tenant.into(), 1).await;
-                let sweeper =
-                    Sweeper { context: self.context.clone(), shards: self.shards.clone() };
-                let sweeping = sweeper.read_pages(view.set.clone(), poll, due);
-                (poll, response.changes) = host.spawn(ThreadPool::Compute, sweeping).await?;
+            let due = scan::begin(&view, &mut poll.cursors, &mut response);
+            let has_scanned = !due.is_empty();
+            let scan_permit =
+                OptionFuture::from(has_scanned.then(|| self.scans.acquire(poll.tenant.into(), 1)))
+                    .await;
+            // The poll's own memory must not count against it, or a small node would refuse every one.
+            memory.resize(0);
+            let room =
+                self.waiting_memory.try_take(poll.tenant, poll_bytes(&poll) + poll.bytes, NORMAL);
+            *memory = room.ok_or(NO_MEMORY)?;
+            if has_scanned {
+                let scanner =
+                    RunScanner { context: self.context.clone(), shards: self.shards.clone() };
+                let scanning = scanner.read_pages(view.set.clone(), poll, due);
+                (poll, response.changes) = host.spawn(ThreadPool::Compute, scanning).await?;
             }
-            let points = poll.cursors.iter().filter_map(|cursor| Some(cursor.wal?.1.batch));
+            let points = poll.cursors.iter().filter_map(|cursor| Some(cursor.wal?.next.batch));
             let batches =
                 self.wal.durable_batches(points.min().unwrap_or(self.wal.durable())).await;
             read_wal(&self.context, &view, &batches, &mut poll, &mut response.changes);
+            poll.cursors.iter_mut().for_each(|it| it.is_up_to_date |= it.has_reached_goal());
             let end = batches.end();
-            drop((view, batches));
+            drop((view, batches, scan_permit));
+            memory.resize(
+                poll_bytes(&poll) + response.changes.iter().map(StreamChange::bytes).sum::<usize>(),
+            );
 
             let has_news =
-                has_swept || !response.changes.is_empty() || response.has_forgotten_deletions;
+                has_scanned || !response.changes.is_empty() || response.has_forgotten_deletions;
             if has_news || count_behind(&poll.cursors) < behind || host.now() >= deadline {
                 return Ok(FeedResponse { cursors: poll.cursors, ..response });
             }
@@ -156,6 +164,11 @@ impl FeedServer {
         let owned_through = StreamEpoch(position.ok_or(Refusal::Unavailable)?.0);
         Ok(FeedView { set: self.shards.current(), owned_through, wal: self.wal.clone() })
     }
+}
+
+/// The memory of a poll that has no changes yet.
+fn poll_bytes(poll: &FeedPoll) -> usize {
+    POLL_BYTES + size_of_val(&poll.cursors[..])
 }
 
 /// The number of hashes whose cursors are not up to date.

@@ -6,7 +6,7 @@ use freshet_core::{HashRange, StreamEpoch};
 use super::view::FeedView;
 use crate::context::NodeContext;
 use crate::owner::wal::DurableBatches;
-use crate::peer::feed_cursor::{FeedCursor, FeedPoll, WalPoint};
+use crate::peer::feed_cursor::{FeedCursor, FeedPoll, WalPoint, WalProgress};
 
 /// A cursor that can go on in these batches.
 struct WalCursor {
@@ -31,7 +31,7 @@ pub(super) fn read_wal(
         let epoch = view.shard_of(cursor)?.epoch;
         let (point, since) = match (&cursor.progress, cursor.wal) {
             (None, _) => (end, Watermark::default()),
-            (Some(FeedProgress { since, sweep: None, .. }), Some((_, point))) => (point, *since),
+            (Some(FeedProgress { since, scan: None, .. }), Some(wal)) => (wal.next, *since),
             _ => return None,
         };
         (point.batch >= batches.start).then_some(WalCursor {
@@ -81,7 +81,7 @@ pub(super) fn read_wal(
             None => continue,
         };
         cursor.progress = Some(FeedProgress::at(since));
-        cursor.wal = Some((epoch, stop));
-        cursor.is_up_to_date |= stop == end;
+        let goal = cursor.wal.map_or(end.batch, |wal| wal.goal);
+        cursor.wal = Some(WalProgress { epoch, next: stop, goal });
     }
 }

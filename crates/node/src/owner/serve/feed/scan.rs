@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
-use freshet_core::feed::{FeedProgress, StreamChange, Sweep, SweepPoint};
+use freshet_core::feed::{CatchUpScan, FeedProgress, ScanPoint, StreamChange};
 use freshet_core::stream::Refusal;
+use freshet_host::Event;
 use freshet_storage::lsm::{ChangePage, ChangeQuery};
 use futures::future::try_join_all;
 
 use super::view::FeedView;
 use crate::context::NodeContext;
 use crate::owner::shards::{OwnedShards, ShardSet};
-use crate::peer::feed_cursor::{FeedCursor, FeedPoll, FeedResponse, WalPoint};
+use crate::peer::feed_cursor::{FeedCursor, FeedPoll, FeedResponse, WalPoint, WalProgress};
 
 /// The number of shards whose runs one poll reads.
 const SHARDS_PER_POLL: usize = 4;
 
-/// Begins a sweep for each cursor that the WAL in memory does not reach back to, or skips the sweep if
+/// Begins a scan for each cursor that the WAL in memory does not reach back to, or skips the scan if
 /// the runs hold nothing new. Returns the indexes of the cursors to read a page for.
 pub(super) fn begin(
     view: &FeedView,
@@ -25,41 +26,48 @@ pub(super) fn begin(
     let after_runs = WalPoint::start_of(view.set.checkpointed);
     let floor = view.wal.floor(after_runs.batch);
     let mut due = Vec::new();
-    for (index, cursor) in cursors.iter_mut().enumerate() {
+    // Scans that have begun go first, and then the cursors that are furthest behind, so that none starves.
+    let mut cursors = Vec::from_iter(cursors.iter_mut().enumerate());
+    cursors
+        .sort_by_key(|(_, it)| it.progress.as_ref().map(|it| (it.scan.is_none(), it.since.time)));
+    for (index, cursor) in cursors {
         let Some(shard) = view.shard_of(cursor) else { continue };
         let Some(progress) = &mut cursor.progress else { continue };
-        cursor.wal.take_if(|(epoch, point)| *epoch != shard.epoch || *point < after_runs);
-        if cursor.wal.is_some() && progress.sweep.is_none() {
+        cursor.wal.take_if(|wal| wal.epoch != shard.epoch);
+        if progress.scan.is_none() && cursor.wal.is_some_and(|wal| wal.next >= after_runs) {
             continue;
         }
         response.has_forgotten_deletions |= progress
             .needs_deletions_since()
             .is_some_and(|it| shard.manifest.has_forgotten_since(it));
-        if progress.sweep.is_none() {
+        if progress.scan.is_none() {
             let Some(floor) = floor else { continue };
             let until = progress.since.advance(shard.epoch, view.watermark(shard.epoch, floor));
             if !shard.manifest.has_changed_since(progress.since) {
                 *progress = FeedProgress::at(until);
             } else if due.len() < SHARDS_PER_POLL {
-                progress.sweep = Some(Box::new(Sweep { until, next: SweepPoint::default() }));
+                let stops_at_until = !shard.manifest.has_changed_since(until);
+                let next = ScanPoint::default();
+                progress.scan = Some(Box::new(CatchUpScan { until, stops_at_until, next }));
             } else {
                 continue;
             }
-            cursor.wal = Some((shard.epoch, after_runs));
+            let goal = cursor.wal.map_or_else(|| view.wal.durable(), |wal| wal.goal);
+            cursor.wal = Some(WalProgress { epoch: shard.epoch, next: after_runs, goal });
         }
-        if progress.sweep.is_some() && due.len() < SHARDS_PER_POLL {
+        if progress.scan.is_some() && due.len() < SHARDS_PER_POLL {
             due.push(index);
         }
     }
     due
 }
 
-pub(super) struct Sweeper {
+pub(super) struct RunScanner {
     pub context: Arc<NodeContext>,
     pub shards: Arc<OwnedShards>,
 }
 
-impl Sweeper {
+impl RunScanner {
     /// Reads the next page for each of the cursors that are `due`, and moves them past it.
     pub async fn read_pages(
         self,
@@ -67,6 +75,7 @@ impl Sweeper {
         mut poll: FeedPoll,
         due: Vec<usize>,
     ) -> Result<(FeedPoll, Vec<StreamChange>), Refusal> {
+        self.context.host.note(Event::FeedScanned);
         let bytes = poll.bytes / due.len();
         let pages =
             due.iter().map(|&index| self.read_page(&set, &poll, &poll.cursors[index], bytes));
@@ -86,10 +95,9 @@ impl Sweeper {
         cursor: &FeedCursor,
         bytes: usize,
     ) -> Result<(Vec<StreamChange>, FeedProgress), Refusal> {
-        let shard = set.find(cursor.hashes.start).expect("a sweep is due only in an open shard");
-        let Some(progress @ FeedProgress { since, sweep: Some(sweep), .. }) = &cursor.progress
-        else {
-            unreachable!("the sweep has been begun")
+        let shard = set.find(cursor.hashes.start).expect("a scan is due only in an open shard");
+        let Some(progress @ FeedProgress { since, scan: Some(scan), .. }) = &cursor.progress else {
+            unreachable!("the scan has been begun")
         };
         let query = ChangeQuery {
             tenant: poll.tenant,
@@ -98,9 +106,8 @@ impl Sweeper {
             hashes: cursor.hashes,
             feed: &poll.query,
             since: *since,
-            from: &sweep.next,
-            // The runs have grown since the sweep began, so another sweep will follow it.
-            cutoff: cursor.wal.is_none().then_some(sweep.until.time),
+            from: &scan.next,
+            cutoff: scan.stops_at_until.then_some(scan.until.time),
             bytes,
         };
         let ChangePage { changes, next } = match query.take(&self.context.run_reader).await {
@@ -110,12 +117,14 @@ impl Sweeper {
                 return Err(refusal.await.unwrap_or(Refusal::Unavailable));
             }
         };
-        let until = sweep.until;
-        let mut progress = progress.clone();
-        match next {
-            Some(next) => progress.sweep = Some(Box::new(Sweep { until, next })),
-            None => progress = FeedProgress::at(until),
-        }
+        let progress = match next {
+            Some(next) => {
+                let mut progress = progress.clone();
+                progress.scan = Some(Box::new(CatchUpScan { next, ..**scan }));
+                progress
+            }
+            None => FeedProgress::at(scan.until),
+        };
         Ok((changes, progress))
     }
 }

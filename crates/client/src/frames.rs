@@ -1,0 +1,49 @@
+//! The response to a request for a tail or a feed, decoded as it arrives.
+
+use std::sync::Arc;
+
+use freshet_core::batch;
+use freshet_core::stream::Refusal;
+use http::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+use crate::node_client::{IncomingBody, NodeClient};
+
+pub struct FrameReader {
+    pub node: Arc<NodeClient>,
+    body: IncomingBody,
+    arrived: Vec<u8>,
+    taken: usize,
+}
+
+impl FrameReader {
+    pub async fn open(
+        node: Arc<NodeClient>,
+        path: &str,
+        request: &impl Serialize,
+    ) -> Result<Self, Error> {
+        let mut bytes = Vec::new();
+        batch::encode(request, &mut bytes);
+        let body = node.open(Method::POST, path, bytes.into()).await.map_err(|f| f.error)?;
+        Ok(Self { node, body, arrived: Vec::new(), taken: 0 })
+    }
+
+    /// The next message. The end of the response counts as the node's becoming unavailable.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<T, Error> {
+        loop {
+            let mut rest = &self.arrived[self.taken..];
+            let message =
+                batch::unframe(&mut rest).map_err(|e| self.node.mark_unreachable(e).error)?;
+            self.taken = self.arrived.len() - rest.len();
+            if let Some(message) = message {
+                return Ok(message);
+            }
+            self.arrived.drain(..std::mem::take(&mut self.taken));
+            if !self.node.receive(&mut self.body, &mut self.arrived).await.map_err(|f| f.error)? {
+                return Err(Refusal::Unavailable.into());
+            }
+        }
+    }
+}

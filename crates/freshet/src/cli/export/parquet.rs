@@ -1,0 +1,116 @@
+//! Writes records as Parquet, a row group at a time.
+
+use std::fs::File;
+
+use anyhow::{Context, Result};
+use freshet_client::StreamChange;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::data_type::{ByteArray, ByteArrayType, DataType, Int64Type};
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::schema::parser::parse_message_type;
+
+use crate::cli::records::records;
+
+/// A record is in `text` if it is UTF-8, as JSON always is, and otherwise in `bytes`. Its `headers` are a
+/// JSON object.
+const SCHEMA: &str = "message record {
+    required binary stream (STRING);
+    required binary id (STRING);
+    required int64 seq;
+    required int64 timestamp (TIMESTAMP(MILLIS, true));
+    optional binary text (STRING);
+    optional binary bytes;
+    required binary headers (STRING);
+}";
+/// The memory of the rows that are gathered for one row group.
+const ROW_GROUP_BYTES: usize = 64 << 20;
+/// The memory of a row without its record.
+const ROW_BYTES: usize = 160;
+
+pub struct ParquetWriter {
+    file: SerializedFileWriter<File>,
+    rows: RowGroup,
+}
+
+#[derive(Default)]
+struct RowGroup {
+    streams: Vec<ByteArray>,
+    ids: Vec<ByteArray>,
+    numbers: Vec<i64>,
+    timestamps: Vec<i64>,
+    is_text: Vec<bool>,
+    texts: Vec<ByteArray>,
+    binaries: Vec<ByteArray>,
+    headers: Vec<ByteArray>,
+    bytes: usize,
+}
+
+impl ParquetWriter {
+    pub fn new(file: File) -> Result<Self> {
+        let properties =
+            WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+        let file = SerializedFileWriter::new(
+            file,
+            parse_message_type(SCHEMA)?.into(),
+            properties.build().into(),
+        )?;
+        Ok(Self { file, rows: RowGroup::default() })
+    }
+
+    pub fn write(&mut self, change: &StreamChange) -> Result<()> {
+        if self.rows.bytes >= ROW_GROUP_BYTES {
+            self.write_row_group()?;
+        }
+        let rows = &mut self.rows;
+        let stream = ByteArray::from(change.name.as_str());
+        let id = ByteArray::from(change.id.to_string().into_bytes());
+        rows.bytes += stream.len();
+        for record in records(&change.spans) {
+            let is_text = str::from_utf8(record.body).is_ok();
+            rows.streams.push(stream.clone());
+            rows.ids.push(id.clone());
+            rows.numbers.push(record.number as i64);
+            rows.timestamps.push(record.timestamp.0 as i64);
+            rows.is_text.push(is_text);
+            let column = if is_text { &mut rows.texts } else { &mut rows.binaries };
+            column.push(record.body.into());
+            let headers = serde_json::to_vec(&record.headers)?;
+            rows.bytes += ROW_BYTES + record.body.len() + headers.capacity();
+            rows.headers.push(headers.into());
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<File> {
+        self.write_row_group()?;
+        Ok(self.file.into_inner()?)
+    }
+
+    fn write_row_group(&mut self) -> Result<()> {
+        let rows = std::mem::take(&mut self.rows);
+        // Parquet's definition levels: 1 for each row in which the column has a value.
+        let levels =
+            |is_text| Vec::from_iter(rows.is_text.iter().map(|&it| i16::from(it == is_text)));
+        let mut group = self.file.next_row_group()?;
+        write_column::<ByteArrayType>(&mut group, &rows.streams, None)?;
+        write_column::<ByteArrayType>(&mut group, &rows.ids, None)?;
+        write_column::<Int64Type>(&mut group, &rows.numbers, None)?;
+        write_column::<Int64Type>(&mut group, &rows.timestamps, None)?;
+        write_column::<ByteArrayType>(&mut group, &rows.texts, Some(&levels(true)))?;
+        write_column::<ByteArrayType>(&mut group, &rows.binaries, Some(&levels(false)))?;
+        write_column::<ByteArrayType>(&mut group, &rows.headers, None)?;
+        group.close()?;
+        Ok(())
+    }
+}
+
+fn write_column<T: DataType>(
+    group: &mut SerializedRowGroupWriter<File>,
+    values: &[T::T],
+    levels: Option<&[i16]>,
+) -> Result<()> {
+    let mut column = group.next_column()?.context("the schema has too few columns")?;
+    column.typed::<T>().write_batch(values, levels, None)?;
+    Ok(column.close()?)
+}

@@ -1,0 +1,95 @@
+//! `freshet feed`: the changes to every stream under a prefix, on standard output.
+
+use std::io::{BufWriter, Write, stdout};
+
+use clap::Args;
+use freshet_client::{CommitRequest, FeedEvent, FeedRequest, StreamChange, StreamName};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+
+use super::connection::ConnectionFlags;
+use super::failure::CommandFailure;
+use super::output::{OutputFormat, stdout_closed};
+use super::records::write_records;
+
+#[derive(Args)]
+pub struct FeedFlags {
+    /// Only the names that begin with this, such as orders/
+    #[arg(default_value = "", hide_default_value = true)]
+    prefix: String,
+    /// Where to begin: start, now, or a position that --json has printed
+    #[arg(long, value_name = "WHERE", default_value = "start")]
+    from: String,
+    /// Print each new record as a line of JSON, in place of its stream's state
+    #[arg(long)]
+    records: bool,
+    /// Stop once every change so far has been printed
+    #[arg(long, conflicts_with = "group")]
+    once: bool,
+    /// Share the streams with the other workers of this group, whose position is kept in this stream
+    #[arg(long, value_name = "STREAM", value_parser = StreamName::new, requires = "worker")]
+    group: Option<StreamName>,
+    /// A name that no other running worker of the group has
+    #[arg(long, value_name = "NAME", requires = "group")]
+    worker: Option<String>,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    connection: ConnectionFlags,
+}
+
+pub async fn feed(flags: FeedFlags) -> anyhow::Result<()> {
+    let client = flags.connection.open().await?;
+    let prefix = flags.prefix.clone();
+    let from = flags.from.clone().into();
+    let mut events = match flags.group.clone().zip(flags.worker.clone()) {
+        None => client.feed(FeedRequest {
+            prefix,
+            from,
+            records: flags.records,
+            live: Some(!flags.once),
+        }),
+        Some((group, worker)) => {
+            let join = CommitRequest { from, ..CommitRequest::join(group, prefix, worker) };
+            let worker = client.feed_worker(join, flags.records);
+            stream::unfold(worker, |mut worker| async { Some((worker.next().await, worker)) })
+                .boxed()
+        }
+    };
+    let printing = async {
+        let mut out = BufWriter::with_capacity(64 << 10, stdout());
+        while let Some(event) = events.try_next().await.map_err(CommandFailure::from)? {
+            flags.print(event, &mut out)?;
+            out.flush()?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        printed = printing => printed,
+        () = stdout_closed() => Ok(()),
+    }
+}
+
+impl FeedFlags {
+    fn print(&self, event: FeedEvent, out: &mut impl Write) -> anyhow::Result<()> {
+        match event {
+            FeedEvent::Change(change) if self.records => write_records(&change, out)?,
+            FeedEvent::Change(StreamChange { name, id, next, closed, deleted, .. }) => {
+                let id = id.to_string();
+                let described = json!({"stream": name, "id": id, "next": next, "closed": closed, "deleted": deleted});
+                let text = match (deleted, closed) {
+                    (true, _) => format!("{:>10}  deleted  {name}", ""),
+                    (false, true) => format!("{:>10}  closed   {name}", next.0),
+                    (false, false) => format!("{:>10}  open     {name}", next.0),
+                };
+                self.format.print(described, text)?;
+            }
+            FeedEvent::Position { position, up_to_date } if self.format.json => {
+                writeln!(out, "{}", json!({"position": position, "up_to_date": up_to_date}))?;
+            }
+            FeedEvent::Position { .. } => {}
+            FeedEvent::DeletionsForgotten => eprintln!("freshet: {}", FeedEvent::FORGOTTEN_ADVICE),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Writes the lines of a change feed, as docs/feed.md describes them.
+
+use freshet_core::feed::{FeedEvent, StreamChange};
+use freshet_core::stream::Refusal;
+use freshet_core::{Seq, StreamName};
+use schemars::JsonSchema;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::response::{JsonRecordList, error, write};
+
+/// One line of a feed.
+#[derive(Serialize, JsonSchema)]
+#[serde(untagged)]
+#[schemars(rename = "FeedLine")]
+pub enum JsonFeedLine<'a> {
+    Change {
+        change: JsonChange<'a>,
+    },
+    /// A feed from this position misses nothing that has not come before this line.
+    Position {
+        position: &'a str,
+        up_to_date: bool,
+    },
+    /// It has a `code` and a `message`. The feed goes on.
+    Warning {
+        warning: Value,
+    },
+    /// It has a `code` and a `message`, and is the last line.
+    Error {
+        error: Value,
+    },
+}
+
+/// The state that one or more changes have left a stream in.
+#[derive(Serialize, JsonSchema)]
+#[schemars(rename = "Change")]
+pub struct JsonChange<'a> {
+    stream: &'a StreamName,
+    id: String,
+    next: Seq,
+    closed: bool,
+    deleted: bool,
+    #[serde(flatten)]
+    added: Option<JsonAddedRecords<'a>>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct JsonAddedRecords<'a> {
+    first: Seq,
+    #[serde(flatten)]
+    records: JsonRecordList<'a>,
+}
+
+pub fn write_feed_line(event: &Result<FeedEvent, Refusal>, bytes: &mut Vec<u8>) {
+    let line = match event {
+        Ok(FeedEvent::Change(it)) => JsonFeedLine::Change { change: change(it) },
+        Ok(FeedEvent::Position { position, up_to_date }) => {
+            JsonFeedLine::Position { position, up_to_date: *up_to_date }
+        }
+        Ok(FeedEvent::DeletionsForgotten) => {
+            let message = FeedEvent::FORGOTTEN_ADVICE;
+            JsonFeedLine::Warning {
+                warning: json!({"code": "deletions_forgotten", "message": message}),
+            }
+        }
+        Err(refusal) => JsonFeedLine::Error { error: error(refusal) },
+    };
+    write(bytes, |json| line.serialize(json));
+}
+
+fn change(change: &StreamChange) -> JsonChange<'_> {
+    let added = (!change.spans.is_empty()).then(|| JsonAddedRecords {
+        first: change.first(),
+        records: JsonRecordList::of(&change.spans, change.is_json),
+    });
+    let StreamChange { name, id, next, closed, deleted, .. } = change;
+    JsonChange {
+        stream: name,
+        id: id.to_string(),
+        next: *next,
+        closed: *closed,
+        deleted: *deleted,
+        added,
+    }
+}

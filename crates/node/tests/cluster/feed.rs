@@ -1,0 +1,314 @@
+//! Following a prefix, wherever its changes happen to be: in the WAL, in runs, or between owners.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_admission::Tenant;
+use freshet_core::cluster::Plan;
+use freshet_core::feed::{
+    Assignment, CommitRequest, FeedError, FeedQuery, FeedStart, StreamChange,
+};
+use freshet_core::stream::{Create, Op};
+use freshet_core::{Seq, StreamName};
+use freshet_host::Event;
+use freshet_node::{Feed, Node};
+use futures::future::join_all;
+
+use crate::rebuild::lose_and_rebuild;
+use crate::rig::{Rig, append, create, name, plan_shard, soon, stamped};
+
+const PREFIX: &str = "streams/";
+
+async fn open(node: &Node, from: impl Into<FeedStart>) -> Feed {
+    let query = FeedQuery { prefix: PREFIX.to_owned(), with_records: true };
+    node.streams(Tenant::DEFAULT).feed(query, from.into()).await.unwrap()
+}
+
+/// What a feed gives until it is up to date.
+#[derive(Default)]
+struct CatchUp {
+    changes: Vec<StreamChange>,
+    has_forgotten_deletions: bool,
+    position: String,
+}
+
+async fn catch_up(node: &Node, from: impl Into<FeedStart>) -> CatchUp {
+    let mut feed = open(node, from).await;
+    let mut got = CatchUp::default();
+    while !feed.is_up_to_date() {
+        let page = soon(feed.next()).await.unwrap();
+        got.has_forgotten_deletions |= page.has_forgotten_deletions;
+        got.changes.extend(page.changes);
+    }
+    CatchUp { position: feed.position(), ..got }
+}
+
+impl CatchUp {
+    /// Each stream's records, or "deleted".
+    fn summary(&self) -> BTreeMap<StreamName, String> {
+        let mut streams = BTreeMap::<_, String>::new();
+        for change in &self.changes {
+            let text = streams.entry(change.name.clone()).or_default();
+            text.extend(change.bodies().map(String::from_utf8_lossy));
+            if change.deleted {
+                *text = "deleted".to_owned();
+            }
+        }
+        streams
+    }
+}
+
+fn summary<const N: usize>(streams: [(usize, &str); N]) -> BTreeMap<StreamName, String> {
+    streams.into_iter().map(|(number, text)| (name(number), text.to_owned())).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_gives_every_record_in_order_through_compactions_splits_moves_and_a_crash() {
+    const ROUNDS: u64 = 24;
+    let mut rig = Rig::new();
+    rig.config.tuning.chunk_bytes = 2048;
+    let mut nodes = rig.start(3).await;
+    let names = Vec::from_iter((0..100).map(name));
+    let reader = nodes[2].clone();
+    let mut feed = open(&reader, FeedStart::Now).await;
+    let write = async {
+        join_all(names.iter().map(|name| create(&nodes[0], name))).await;
+        create(&nodes[0], &StreamName::new("others/1").unwrap()).await;
+        for round in 0..ROUNDS {
+            let node = &nodes[round as usize % nodes.len()];
+            let body = round.to_string();
+            join_all(names.iter().map(|name| append(node, name, round, &body))).await;
+            let moved = &names[round as usize];
+            match round % 3 {
+                _ if round == 13 => drop(nodes.remove(0)),
+                0 => plan_shard(node, moved, Plan::Split).await,
+                _ => plan_shard(node, moved, Plan::Move(node.epoch().unwrap())).await,
+            }
+            rig.host.sleep(Duration::from_millis(150)).await;
+        }
+    };
+    let read = async {
+        let mut reached = BTreeMap::from_iter(names.iter().map(|name| (name.clone(), 0)));
+        for page in 1.. {
+            for change in soon(feed.next()).await.unwrap().changes {
+                let reached = reached.get_mut(&change.name).expect("it is under the prefix");
+                assert!(change.first().0 <= *reached, "{change:?} follows {reached}");
+                let numbers =
+                    (change.first().0..change.next.0).map(|it| it.to_string().into_bytes());
+                assert_eq!(Vec::from_iter(change.bodies()), Vec::from_iter(numbers));
+                *reached = change.next.0.max(*reached);
+            }
+            if reached.values().all(|&reached| reached == ROUNDS) {
+                break;
+            } else if page % 50 == 0 {
+                // It falls behind the WAL in memory, and goes on from its position.
+                rig.host.sleep(Duration::from_millis(600)).await;
+                feed = open(&reader, feed.position()).await;
+            }
+        }
+    };
+    tokio::join!(write, soon(read));
+    assert!(rig.host.count(Event::FeedScanned) > 0 && rig.host.count(Event::Compacted) > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_feed_reads_only_what_has_changed_although_all_is_in_one_run() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(2);
+    rig.config.tuning.sizes.directory_block_bytes = 256;
+    let node = rig.start(1).await.remove(0);
+    join_all((0..5000).map(async |it| create(&node, &name(it)).await)).await;
+    append(&node, &name(7), 0, "old").await;
+    let position = catch_up(&node, FeedStart::Now).await.position;
+    append(&node, &name(7), 1, "new").await;
+    node.call(name(4000), Op::Delete).await.unwrap();
+    // A deletion makes its shard compact all of its runs.
+    let others =
+        Vec::from_iter((0..200).map(|it| StreamName::new(&format!("others/{it}")).unwrap()));
+    for op in [Op::Create(Create::default()), Op::Delete] {
+        join_all(others.iter().map(|name| node.call(name.clone(), op.clone()))).await;
+    }
+    rig.until_trimmed().await;
+    rig.until("one run in each shard", async || node.gauges().runs == node.gauges().shards).await;
+    drop(node);
+
+    let (node, faults) = rig.start_faulty().await;
+    rig.host.sleep(rig.config.idle_after).await;
+    let before = faults.calls("get runs/").len();
+    let resumed = catch_up(&node, position).await;
+    assert_eq!(resumed.summary(), summary([(7, "new"), (4000, "deleted")]));
+    assert!(!resumed.has_forgotten_deletions);
+    let gets = faults.calls("get runs/").len() - before;
+    // Each shard may read the block in which the prefix begins.
+    assert!(gets <= 4 + node.gauges().shards, "{gets} GETs");
+    assert_eq!(catch_up(&node, resumed.position).await.changes, []);
+    assert_eq!(catch_up(&node, FeedStart::Start).await.changes.len(), 5000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_outstays_the_tombstones_is_warned_and_still_gets_the_rest() {
+    let mut rig = Rig::new();
+    rig.config.reclaim_within = Duration::from_secs(2);
+    rig.config.feed_retention = Duration::from_secs(30);
+    let node = &rig.start(1).await[0];
+    join_all([0, 1].map(async |it| create(node, &name(it)).await)).await;
+    let old = catch_up(node, FeedStart::Start).await;
+    join_all([0, 1].map(|it| node.call(name(it), Op::Delete))).await;
+    create(node, &name(1)).await;
+    append(node, &name(1), 0, "again").await;
+
+    rig.host.sleep(Duration::from_secs(20)).await;
+    let in_time = catch_up(node, old.position.clone()).await;
+    assert_eq!(in_time.summary(), summary([(0, "deleted"), (1, "again")]));
+    let created_again = in_time.changes.iter().find(|change| !change.deleted).unwrap();
+    assert!(old.changes.iter().all(|change| change.id != created_again.id));
+    assert!(!in_time.has_forgotten_deletions);
+
+    rig.host.sleep(Duration::from_secs(60)).await;
+    let late = catch_up(node, old.position).await;
+    assert_eq!((late.summary(), late.has_forgotten_deletions), (summary([(1, "again")]), true));
+    assert!(!catch_up(node, in_time.position).await.has_forgotten_deletions);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_position_outlives_the_database() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    join_all([0, 1, 2].map(async |it| create(&nodes[0], &name(it)).await)).await;
+    append(&nodes[0], &name(0), 0, "seen").await;
+    let position = catch_up(&nodes[1], FeedStart::Start).await.position;
+    append(&nodes[0], &name(1), 0, "only in the WAL").await;
+    drop(nodes);
+
+    lose_and_rebuild(&rig).await;
+    let node = &rig.start(1).await[0];
+    append(node, &name(2), 0, "afterwards").await;
+    let mut resumed = catch_up(node, position).await.summary();
+    resumed.remove(&name(0));
+    assert_eq!(resumed, summary([(1, "only in the WAL"), (2, "afterwards")]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_shows_no_change_until_it_is_durable() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let log = faults.hold("put log/");
+    let late = node.call(name(0), stamped(0, "late"));
+    log.caught(1).await;
+    rig.host.sleep(Duration::from_millis(500)).await;
+    let early = catch_up(&node, FeedStart::Start).await;
+    assert_eq!(early.summary(), summary([(0, "")]));
+    drop(log);
+    late.await.unwrap();
+    assert_eq!(catch_up(&node, early.position).await.summary(), summary([(0, "late")]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_cannot_tell_whether_it_has_been_replaced_calls_no_feed_up_to_date() {
+    let rig = Rig::new();
+    let (node, faults) = rig.start_faulty().await;
+    create(&node, &name(0)).await;
+    let _cut_off = (faults.hold("sql"), faults.hold("put log/"));
+    let caught_up = rig.host.timeout(Duration::from_secs(5), catch_up(&node, FeedStart::Start));
+    assert!(caught_up.await.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn feeds_that_nobody_reads_leave_memory_for_another_tenants() {
+    let mut rig = Rig::new();
+    rig.config.memory_bytes = 64 << 20;
+    let node = &rig.start(1).await[0];
+    let body = "x".repeat(50_000);
+    for stream in 0..40 {
+        create(node, &name(stream)).await;
+        append(node, &name(stream), 0, &body).await;
+    }
+    let mut stalled = Vec::new();
+    for _ in 0..300 {
+        let mut feed = open(node, FeedStart::Start).await;
+        rig.host.timeout(Duration::from_millis(20), feed.next()).await;
+        stalled.push(feed);
+    }
+    let memory = node.admission().responses.memory();
+    assert!((memory.limit() / 8..memory.limit() / 2).contains(&memory.used()), "{}", memory.used());
+    let query = FeedQuery { prefix: PREFIX.to_owned(), with_records: true };
+    let mut feed = node.streams(Tenant::from_hash(1)).feed(query, FeedStart::Start).await.unwrap();
+    while !feed.is_up_to_date() {
+        soon(feed.next()).await.unwrap();
+    }
+    drop((stalled, feed));
+    assert_eq!(memory.used(), 0);
+}
+
+async fn commit(node: &Node, worker: &str, last: Option<&Assignment>) -> Assignment {
+    let group = StreamName::new("groups/1").unwrap();
+    let request = CommitRequest {
+        generation: last.map(|last| last.generation),
+        position: last.and_then(|last| last.position.clone()),
+        ..CommitRequest::join(group, PREFIX.to_owned(), worker.to_owned())
+    };
+    node.streams(Tenant::DEFAULT).commit_feed(&request).await.unwrap()
+}
+
+/// Deals with the worker's share, and saves its position.
+async fn work(
+    node: &Node,
+    worker: &str,
+    assignment: &mut Assignment,
+) -> BTreeMap<StreamName, String> {
+    let got = catch_up(node, assignment.position.clone().unwrap()).await;
+    assignment.position = Some(got.position.clone());
+    *assignment = commit(node, worker, Some(assignment)).await;
+    got.summary()
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_divide_the_streams_and_one_takes_over_where_another_had_got_to() {
+    let rig = Rig::new();
+    let nodes = rig.start(2).await;
+    let names = Vec::from_iter((0..60).map(name));
+    join_all(names.iter().map(|name| create(&nodes[0], name))).await;
+    let mut first = commit(&nodes[0], "first", None).await;
+    let mut second = commit(&nodes[1], "second", None).await;
+    assert_eq!((second.position.as_ref(), second.workers), (None, 2));
+    // There are more commits than lie between two snapshots.
+    for _ in 0..70 {
+        first = commit(&nodes[0], "first", Some(&first)).await;
+        second = commit(&nodes[1], "second", Some(&second)).await;
+    }
+    let shares =
+        [work(&nodes[0], "first", &mut first).await, work(&nodes[1], "second", &mut second).await];
+    assert!(shares.iter().all(|share| share.len() > 10));
+    assert_eq!(shares[0].len() + shares[1].len(), names.len());
+    assert!(names.iter().all(|name| shares.iter().any(|share| share.contains_key(name))));
+
+    // The second worker deals with a change, and dies before it can commit.
+    let orphan = shares[1].keys().next().unwrap();
+    append(&nodes[0], orphan, 0, "unsaved").await;
+    let unsaved = catch_up(&nodes[1], second.position.clone().unwrap()).await;
+    while first.workers > 1 {
+        rig.host.sleep(Duration::from_secs(1)).await;
+        first = commit(&nodes[0], "first", Some(&first)).await;
+    }
+    commit(&nodes[1], "second", Some(&Assignment { position: Some(unsaved.position), ..second }))
+        .await;
+    let taken_over = catch_up(&nodes[0], first.position.unwrap()).await;
+    assert_eq!(taken_over.summary(), BTreeMap::from([(orphan.clone(), "unsaved".to_owned())]));
+    assert_eq!(taken_over.changes[0].next, Seq(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_position_or_a_group_of_another_prefix_is_refused() {
+    let rig = Rig::new();
+    let node = &rig.start(1).await[0];
+    let streams = node.streams(Tenant::DEFAULT);
+    let position = commit(node, "first", None).await.position.unwrap();
+    let opened = streams.feed(FeedQuery::default(), position.into()).await;
+    assert_eq!(opened.err(), Some(FeedError::BadPosition));
+    create(node, &name(0)).await;
+    for group in [StreamName::new("groups/1").unwrap(), name(0)] {
+        let join = CommitRequest::join(group, "others/".to_owned(), "second".to_owned());
+        assert_eq!(streams.commit_feed(&join).await, Err(FeedError::NotThisGroup));
+    }
+}
