@@ -2,6 +2,7 @@
 //!
 //! A rate above what the nodes can take builds a backlog, which should make each record cheaper.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -38,8 +39,45 @@ pub struct BatchedOptions {
     pub timing: Timing,
 }
 
+/// Which record is due when. Each producer has consecutive streams, which take turns.
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub options: BatchedOptions,
+    pub shelf: Shelf,
+    pub first_stream: u64,
+    pub start: Instant,
+}
+
+impl Schedule {
+    /// It starts now, on streams that no earlier run has used.
+    pub fn new(options: BatchedOptions) -> Self {
+        let shelf = Shelf::new("batched", rand::random());
+        let first_stream = u64::from(rand::random::<u32>()) * options.streams;
+        Self { options, shelf, first_stream, start: Instant::now() }
+    }
+
+    pub fn streams_per_producer(&self) -> u64 {
+        self.options.streams.div_ceil(self.options.producers)
+    }
+
+    pub fn due(&self, stream: u64, number: u64) -> Instant {
+        let streams = self.streams_per_producer();
+        let turn = number * streams + (stream - self.first_stream) % streams;
+        let rate = self.options.rate / self.options.producers as f64;
+        self.start + Duration::from_secs_f64(turn as f64 / rate)
+    }
+
+    /// The time after the warm-up.
+    pub fn measured(&self) -> Range<Instant> {
+        let Timing { warm_up, duration, .. } = self.options.timing;
+        self.start + warm_up..self.start + warm_up + duration
+    }
+}
+
 /// What happened after the warm-up.
 pub struct Measured {
+    /// With those of the warm-up.
+    pub records_stored: u64,
     duration: Duration,
     /// Of each record that was acknowledged, from when it was due.
     latencies: Latencies,
@@ -63,47 +101,48 @@ impl Measured {
 }
 
 /// Fails unless every record that a producer took is stored, under the right number.
-pub async fn run(target: &Target, options: BatchedOptions) -> Result<Measured> {
+pub async fn run(target: &Target, schedule: Schedule) -> Result<Measured> {
     let config = Config { token: target.tokens.first().cloned(), ..Config::default() };
     let connect = |_| Client::connect_with(&target.urls, config.clone());
-    let clients = try_join_all((0..options.producers).map(connect)).await?;
-    let (start, Timing { warm_up, duration, .. }) = (Instant::now(), options.timing);
-    let spawn = |client| tokio::spawn(produce(client, options, start));
-    let producers = Vec::from_iter(clients.into_iter().map(spawn));
+    let clients = try_join_all((0..schedule.options.producers).map(connect)).await?;
+    let spawn = |(client, index)| tokio::spawn(produce(client, schedule, index));
+    let producers = Vec::from_iter(clients.into_iter().zip(0..).map(spawn));
 
-    sleep_until(start + warm_up).await;
+    let duration = schedule.options.timing.duration;
+    sleep_until(schedule.measured().start).await;
     let cpu_before = procfs::cpu_time(&target.pids)?;
     sleep(duration).await;
     let node_cpu = procfs::cpu_time(&target.pids)? - cpu_before;
 
-    let mut latencies = Latencies::default();
+    let mut measured =
+        Measured { records_stored: 0, duration, latencies: Latencies::default(), node_cpu };
     for producer in producers {
-        latencies += producer.await??;
+        let (records, latencies) = producer.await??;
+        measured.records_stored += records;
+        measured.latencies += latencies;
     }
-    Ok(Measured { duration, latencies, node_cpu })
+    Ok(measured)
 }
 
-/// Runs one producer's share of the load.
-async fn produce(client: Client, options: BatchedOptions, start: Instant) -> Result<Latencies> {
-    let rate = options.rate / options.producers as f64;
-    let streams = options.streams.div_ceil(options.producers);
-    let measured_from = start + options.timing.warm_up;
-    let end = measured_from + options.timing.duration;
-    let shelf = Shelf::new("batched", rand::random());
-    let first_stream = u64::from(rand::random::<u32>()) * streams;
+/// Runs the share of the producer with this index, and returns how many records it stored.
+async fn produce(client: Client, schedule: Schedule, index: u64) -> Result<(u64, Latencies)> {
+    let streams = schedule.streams_per_producer();
+    let first_stream = schedule.first_stream + index * streams;
+    let shelf = schedule.shelf;
+    let Range { start: measured_from, end } = schedule.measured();
     let producer = client.producer(ProducerConfig::of(ContentType::JSON).or_create(Expiry::Never));
     let (receipts, mut to_check) = mpsc::channel::<(u64, Instant, Receipt)>(1 << 20);
 
     let producing = async move {
         for turn in 0.. {
-            let due = start + Duration::from_secs_f64(turn as f64 / rate);
+            let (stream, number) = (first_stream + turn % streams, turn / streams);
+            let due = schedule.due(stream, number);
             let now = Instant::now();
             if due.max(now) >= end {
                 break;
             } else if due > now {
                 sleep_until(due).await;
             }
-            let (stream, number) = (first_stream + turn % streams, turn / streams);
             let record = shelf.content(stream).record(number);
             let receipt = producer.append(&shelf.name(stream), record).await?;
             receipts.send((number, due, receipt)).await?;
@@ -112,6 +151,7 @@ async fn produce(client: Client, options: BatchedOptions, start: Instant) -> Res
     };
     let checking = async {
         let mut latencies = Latencies::default();
+        let mut records = 0;
         // In any order, or one slow record would hide all that were acknowledged behind it.
         // Under tokio's budget for a task, each poll would go through every receipt that waits.
         let settled = stream::poll_fn(|context| to_check.poll_recv(context)).map(
@@ -121,12 +161,13 @@ async fn produce(client: Client, options: BatchedOptions, start: Instant) -> Res
         while let Some((number, due, got)) = settled.next().await {
             let got = got?;
             ensure!(got == Seq(number), "a stream's record {number} was stored as {got}");
+            records += 1;
             let now = Instant::now();
             if (measured_from..end).contains(&now) {
                 latencies.record(now - due);
             }
         }
-        Ok(latencies)
+        Ok((records, latencies))
     };
-    tokio::try_join!(producing, checking).map(|((), latencies)| latencies)
+    tokio::try_join!(producing, checking).map(|((), checked)| checked)
 }

@@ -65,7 +65,7 @@ async fn compare(cluster: &Target, options: &CpuOptions) -> anyhow::Result<()> {
     let (owner, put_per_s) = measure(cluster, routed(cluster, plan(), 0).await?).await?;
     let (relayed, _) = measure(cluster, routed(cluster, plan(), 1).await?).await?;
     let batched = BatchedOptions { rate: appends_per_s, streams, producers: 1, timing };
-    let batch = batched::run(cluster, batched).await?.cpu_s_per_million();
+    let batch = batched::run(cluster, batched::Schedule::new(batched)).await?.cpu_s_per_million();
 
     let ratios = figures([
         ("appends_per_s", json!(appends_per_s)),

@@ -5,6 +5,7 @@ mod bare_server;
 mod batched;
 mod cpu;
 mod fanout;
+mod feed;
 mod figures;
 mod large;
 mod measure;
@@ -33,7 +34,7 @@ use self::output::Output;
 use self::report::Report;
 use self::scale::ScaleOptions;
 pub(crate) use self::storage::{Shelf, write};
-use self::storage::{bulk, idle, producers, replay, soak, warm_replay};
+use self::storage::{bulk, feed_resume, idle, producers, replay, soak, warm_replay};
 pub(crate) use self::store_meter::StoreMeter;
 use self::target::{Target, TargetOptions};
 
@@ -95,6 +96,18 @@ pub enum Bench {
         #[command(flatten)]
         load: batched::BatchedOptions,
     },
+    /// The same load with workers that follow all of it in a change feed, against tails
+    Feed {
+        /// End with the figures as one line of JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        target: TargetOptions,
+        #[command(flatten)]
+        options: feed::FeedOptions,
+    },
+    /// A change feed that resumes when few of very many streams have changed
+    FeedResume(feed_resume::FeedResumeOptions),
     /// Reports on a load from the files that its shares saved
     Merge {
         #[arg(required = true)]
@@ -137,11 +150,22 @@ impl Bench {
             }
             Self::Batched { json, target, load } => {
                 let run = async |target: &Target| {
-                    publish_figures(batched::run(target, load).await?.figures(), json);
+                    publish_figures(
+                        batched::run(target, batched::Schedule::new(load)).await?.figures(),
+                        json,
+                    );
                     Ok(())
                 };
                 target.with(run).await
             }
+            Self::Feed { json, target, options } => {
+                let run = async |target: &Target| {
+                    publish_figures(feed::run(target, options).await?, json);
+                    Ok(())
+                };
+                target.with(run).await
+            }
+            Self::FeedResume(options) => feed_resume::run(options).await,
             Self::Scale(options) => scale::run(options).await,
             Self::Idle(options) => idle::run(options).await,
             Self::Replay(options) => replay::run(options).await,

@@ -69,6 +69,12 @@ fn batched_offers_records_through_several_producers() {
 }
 
 #[test]
+fn workers_that_share_a_feed_get_every_record() {
+    let load = "--rate 2000 --streams 200 --tailed 20 --warm-up 2s --duration 1s";
+    assert_positive(&bench(&format!("feed --nodes 2 {load} --json")), &["feed_p99_over_tail"]);
+}
+
+#[test]
 fn large_records_are_replayed_and_outlive_their_node() {
     let load = "--rate-mb-s 20 --streams 4 --duration 2s --cores 0 --json -- --threads=2";
     assert_positive(&bench(&format!("large {load}")), &["write_mb_per_s", "replay_mb_per_s"]);

@@ -4,6 +4,7 @@
 mod bill;
 pub mod bulk;
 mod churn;
+pub mod feed_resume;
 pub mod idle;
 pub mod probe;
 pub mod producers;
