@@ -14,6 +14,8 @@ of calls, a retry budget, and the same timers. These are the differences.
 | No cluster map | Browsers and most back ends reach only a load balancer, and a tenant's token may not read the map. | Most items are relayed once. |
 | A token is renewed when a node refuses it | The client need not parse tokens, or trust its own clock. | A round trip at each expiry. |
 | Plain Python runs the asyncio client on a thread | One implementation of the hard parts. | Half as long again, below. |
+| A feed's repeats are filtered, in two generations of 100,000 streams | The server's feed is at least once, and a page that tails a prefix should show no token twice. An exact filter would grow with the streams. | Up to 200,000 names in memory. |
+| A worker is an iterator, not a callback | Asking for the next change acknowledges the last, so there is nothing to call and nothing to forget. | One change at a time for each worker. |
 | A chat's route responds with a position, and the page tails Freshet | A first reading and a resumed one are then the same code. | The first token waits for the store. |
 
 ## Writing to 10,000 conversations
@@ -28,6 +30,13 @@ that had a load of 70 from other work.
 | Python, asyncio | 0.55 (0.52 to 0.62) | 0.50 (0.41 to 0.59) |
 | Plain Python | 0.81 (0.73 to 1.10) | 0.75 (0.59 to 0.85) |
 | `@durable-streams/client` | 5.7 (4.9 to 6.4) | 12.0 (11.0 to 13.4) |
+
+## As a new user
+
+Both packages were installed into empty projects as [their page](../docs/clients.md) says. Its route and its page were type-checked, and run
+with React's `useChat` in Chromium through HAProxy, under versions 6 and 7 of the AI SDK, with and without strict mode. Each answer came
+whole through a reload and the kill of a node. That trial is not in the tests, which would need React for it. The page's Python worker is: three
+processes share `orders/`, and one of them and a node are killed.
 
 ## What went wrong
 

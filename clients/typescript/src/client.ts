@@ -1,11 +1,13 @@
-// The client: the calls on one stream, listing, and the way to producers and tails.
+// The client: the calls on one stream, listing, and the way to producers, tails and feeds.
 
 import { sendItem } from "./batch.js";
 import { type ClientOptions, Cluster } from "./cluster.js";
 import { hasCode } from "./error.js";
+import { type Change, feed, type FeedOptions } from "./feed.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import { encodeSettings, streamPath, type StreamRecord, type StreamSettings } from "./records.js";
 import { read, type ReadOptions, tail, type TailOptions, type TailSource } from "./tail.js";
+import { work, type WorkOptions } from "./worker.js";
 
 export interface ListedStream {
   name: string;
@@ -96,6 +98,22 @@ export class Freshet {
     options: TailOptions = {},
   ): AsyncGenerator<StreamRecord<T>> {
     return tail(this.#cluster, [streams].flat(), options);
+  }
+
+  /**
+   * Yields the changes of every stream whose name begins with `prefix`, and waits for more. It
+   * resumes by itself after a failure, and misses nothing.
+   */
+  feed<T = unknown>(prefix: string, options: FeedOptions = {}): AsyncGenerator<Change<T>> {
+    return feed(this.#cluster, prefix, options);
+  }
+
+  /**
+   * Like `feed`, for this worker's share of the streams, from the position that its group has saved.
+   * A change counts as dealt with when the next is asked for, and may come again after a takeover.
+   */
+  work<T = unknown>(prefix: string, options: WorkOptions): AsyncGenerator<Change<T>> {
+    return work(this.#cluster, prefix, options);
   }
 
   /** Ends a stream for good. Records that a producer has not yet stored are refused. */

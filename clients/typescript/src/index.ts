@@ -3,6 +3,8 @@
 export { Freshet, type ListedStream, type StreamInfo } from "./client.js";
 export type { ClientOptions } from "./cluster.js";
 export { type ErrorCode, FreshetError } from "./error.js";
+export type { Change, ChangeOptions, FeedOptions } from "./feed.js";
 export type { AppendOptions, Producer, ProducerOptions } from "./producer.js";
 export type { RecordHeaders, StreamRecord, StreamSettings } from "./records.js";
 export type { ReadOptions, Start, TailOptions, TailSource } from "./tail.js";
+export type { WorkOptions } from "./worker.js";

@@ -27,15 +27,19 @@ export interface StreamRecord<T = unknown> {
 /** Text about a record, by name: up to 16 KiB, with no control characters. */
 export type RecordHeaders = Readonly<Record<string, string>>;
 
-/** The result of a `read`, which is also a line of a tail. */
-export interface Page {
-  id: string;
+/** Consecutive records, as a node writes them. */
+export interface PageRecords {
   first: number;
-  next: number;
   records?: unknown[];
   base64?: string[];
   timestamps_ms: number[];
   headers?: RecordHeaders[];
+}
+
+/** The result of a `read`, which is also a line of a tail. */
+export interface Page extends PageRecords {
+  id: string;
+  next: number;
   up_to_date: boolean;
   closed: boolean;
 }
@@ -130,7 +134,7 @@ function checkSize(bytes: number, maxBytes: number): number {
   return bytes;
 }
 
-export function decodeRecords<T>(stream: string, page: Page): StreamRecord<T>[] {
+export function decodeRecords<T>(stream: string, page: PageRecords): StreamRecord<T>[] {
   const values = page.records ?? page.base64!.map(decodeBase64);
   return values.map((value, place) => ({
     stream,

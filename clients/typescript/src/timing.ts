@@ -1,4 +1,4 @@
-// The client's timers, in milliseconds. They are the same as the Rust client's.
+// The client's timers, in milliseconds. Those for calls are the same as the Rust client's.
 
 /** How long a call is retried by default. It outlasts several failovers in a row. */
 export const DEFAULT_PATIENCE_MS = 60_000;
@@ -17,6 +17,10 @@ export const FIRST_RETRY_PAUSE_MS = 20;
 export const LONGEST_RETRY_PAUSE_MS = 1000;
 /** How often one retry may go although the retry budget is empty. */
 export const FREE_RETRY_EVERY_MS = 100;
+/** How often a worker saves its position. Its successor repeats about this much of its work. */
+export const COMMIT_EVERY_MS = 1000;
+/** How long a worker that has died keeps its streams by default. It outlasts a failover. */
+export const DEFAULT_LEASE_SECONDS = 15;
 
 /** Waits for `ms`, or throws the signal's reason as soon as it is aborted. */
 export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {

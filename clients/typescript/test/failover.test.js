@@ -13,7 +13,7 @@ import { startHaproxy, startNginx } from "../../../testing/clients/rig.js";
 const TOKENS = 200;
 
 /**
- * Writes and tails each chat, and calls `kill` a quarter of the way through. Returns what each reader
+ * Writes and tails each chat, follows their prefix, and calls `kill` a quarter of the way through. Returns what each reader
  * got, and how many requests failed. Chromium runs this too, so it uses only its arguments.
  */
 async function chatThroughKill({ Freshet, url, token, kill, chats, tokens }) {
@@ -48,19 +48,28 @@ async function chatThroughKill({ Freshet, url, token, kill, chats, tokens }) {
       if (heard.push(value) === tokens) return heard;
     }
   }
+  async function listenToAll() {
+    const heard = chats.map(() => []);
+    for await (const { stream, records } of client.feed("chats/")) {
+      heard[chats.indexOf(stream)].push(...records.map((record) => record.value));
+      if (heard.every((values) => values.at(-1) === tokens - 1)) return heard;
+    }
+  }
   await Promise.all(chats.map((chat) => client.create(chat)));
-  const [heard] = await Promise.all([
+  const [heard, heardByPrefix] = await Promise.all([
     Promise.all(chats.map(listen)),
+    listenToAll(),
     ...chats.map((chat) => producer.appendAll(chat, speak())),
   ]);
-  return { heard, failures };
+  return { heard, heardByPrefix, failures };
 }
 
-async function assertWhole(cluster, chats, { heard, failures }) {
+async function assertWhole(cluster, chats, { heard, heardByPrefix, failures }) {
   assert.ok(failures > 0, "the node that was killed carried some of the client's requests");
   const client = new Freshet({ url: cluster.urls, token: cluster.token() });
   for (const [place, chat] of chats.entries()) {
     assert.deepEqual(heard[place], range(TOKENS), chat);
+    assert.deepEqual(heardByPrefix[place], range(TOKENS), chat);
     assert.deepEqual(await values(client.read(chat)), range(TOKENS), chat);
   }
 }

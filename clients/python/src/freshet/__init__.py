@@ -3,6 +3,7 @@
 from ._client import AsyncFreshet, AsyncProducer
 from ._dispatcher import ProducerOptions
 from ._error import FreshetError
+from ._feed import Change, ChangeOptions
 from ._plain import Freshet, Producer
 from ._records import ListedStream, Record, StreamInfo, StreamSettings
 from ._tail import Start
@@ -10,6 +11,8 @@ from ._tail import Start
 __all__ = [
     "AsyncFreshet",
     "AsyncProducer",
+    "Change",
+    "ChangeOptions",
     "Freshet",
     "FreshetError",
     "ListedStream",

@@ -1,6 +1,7 @@
 """The client for asyncio, which is also what the plain client runs."""
 
 import asyncio
+import inspect
 from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterable, Sequence
 from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
@@ -14,6 +15,7 @@ from ._batch import send_item
 from ._cluster import Cluster, Request, Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
 from ._error import FreshetError
+from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 from ._records import (
     Headers,
     ListedStream,
@@ -27,6 +29,7 @@ from ._records import (
 )
 from ._stream_queue import QueuedRecord
 from ._tail import Delivery, OnEnd, Start, TailSources
+from ._worker import GroupWorker
 
 _ABSENT = ("not_found", "gone")
 
@@ -106,7 +109,7 @@ class AsyncFreshet:
         await self.aclose()
 
     async def aclose(self) -> None:
-        """Flushes the client's producers, and closes its connections."""
+        """Flushes the client's producers, makes its workers leave, and closes its connections."""
         await self._on_close.aclose()
 
     def producer(self, **options: Unpack[ProducerOptions]) -> AsyncProducer:
@@ -152,6 +155,49 @@ class AsyncFreshet:
         one stream ends, with its error if it has one. Without it, such an error ends the whole tail.
         """
         return _unpack(_tail.tail(self._cluster, streams, start), on_end)
+
+    async def feed(
+        self,
+        prefix: str,
+        *,
+        live: bool = True,
+        on_position: Callable[[str], object] | None = None,
+        **options: Unpack[ChangeOptions],
+    ) -> AsyncGenerator[Change, None]:
+        """Yields the changes of every stream whose name begins with `prefix`.
+
+        It resumes by itself after a failure, and misses nothing. Unless it is `live`, it ends once it
+        has caught up. `on_position` is called about once a second, between changes, with a position
+        that may be saved.
+        """
+        events = feed_events(self._cluster, prefix, options, RepeatFilter(), live)
+        async with aclosing(events):
+            async for event in events:
+                if isinstance(event, Change):
+                    yield event
+                elif on_position and inspect.isawaitable(saved := on_position(event)):
+                    await saved
+
+    def work(
+        self,
+        prefix: str,
+        *,
+        group: str,
+        worker: str | None = None,
+        lease: int = _timing.DEFAULT_LEASE,
+        **options: Unpack[ChangeOptions],
+    ) -> AsyncGenerator[Change, None]:
+        """Like `feed`, for this worker's share of the streams, from its group's saved position.
+
+        A change counts as dealt with when the next is asked for, and may come again after a takeover.
+        `group` names a stream outside the prefix, in which the cluster keeps the group's state.
+        `worker` is a name that no other running worker has, by default a random one. A worker that
+        has died keeps its streams for `lease` seconds.
+        """
+        member = GroupWorker(self._cluster, prefix, group, worker, lease, options)
+        # Python does not close a generator when its loop is left, so this may have to.
+        self._on_close.push_async_callback(member.leave)
+        return member.changes()
 
     async def close_stream(self, stream: str) -> None:
         """Ends a stream for good. Records that a producer has not yet stored are refused."""

@@ -7,7 +7,7 @@ for the other over a single record. The methods are documented at `AsyncFreshet`
 import asyncio
 import atexit
 import threading
-from collections.abc import AsyncGenerator, Coroutine, Generator, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import Any, Self, TypeVar, Unpack
@@ -18,6 +18,7 @@ from . import _tail, _timing
 from ._client import AsyncFreshet
 from ._cluster import Token
 from ._dispatcher import Dispatcher, ProducerOptions, RecordSequence
+from ._feed import Change, ChangeOptions, RepeatFilter, feed_events
 from ._records import Headers, ListedStream, Record, StreamInfo, StreamSettings
 from ._stream_queue import QueuedRecord
 from ._tail import OnEnd, Start, TailSources
@@ -120,7 +121,7 @@ class Freshet:
         self.close()
 
     def close(self) -> None:
-        """Flushes the client's producers, and closes its connections."""
+        """Flushes the client's producers, makes its workers leave, and closes its connections."""
         if self._thread.loop.is_closed():
             return
         atexit.unregister(self.close)
@@ -154,6 +155,33 @@ class Freshet:
     ) -> Generator[Record, None, None]:
         for delivery in self._thread.iterate(_tail.tail(self._client._cluster, streams, start)):
             yield from delivery.unpack(on_end)
+
+    def feed(
+        self,
+        prefix: str,
+        *,
+        live: bool = True,
+        on_position: Callable[[str], object] | None = None,
+        **options: Unpack[ChangeOptions],
+    ) -> Generator[Change, None, None]:
+        events = feed_events(self._client._cluster, prefix, options, RepeatFilter(), live)
+        for event in self._thread.iterate(events):
+            if isinstance(event, Change):
+                yield event
+            elif on_position:
+                on_position(event)
+
+    def work(
+        self,
+        prefix: str,
+        *,
+        group: str,
+        worker: str | None = None,
+        lease: int = _timing.DEFAULT_LEASE,
+        **options: Unpack[ChangeOptions],
+    ) -> Generator[Change, None, None]:
+        changes = self._client.work(prefix, group=group, worker=worker, lease=lease, **options)
+        return self._thread.iterate(changes)
 
     def close_stream(self, stream: str) -> None:
         self._thread.run(self._client.close_stream(stream))

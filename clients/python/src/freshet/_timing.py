@@ -1,4 +1,4 @@
-"""The client's timers, in seconds. They are the same as the Rust client's."""
+"""The client's timers, in seconds. Those for calls are the same as the Rust client's."""
 
 # How long a call is retried by default. It outlasts several failovers in a row.
 DEFAULT_PATIENCE = 60.0
@@ -17,3 +17,7 @@ FIRST_RETRY_PAUSE = 0.02
 LONGEST_RETRY_PAUSE = 1.0
 # How often one retry may go although the retry budget is empty.
 FREE_RETRY_EVERY = 0.1
+# How often a worker saves its position. Its successor repeats about this much of its work.
+COMMIT_EVERY = 1.0
+# How long a worker that has died keeps its streams by default. It outlasts a failover.
+DEFAULT_LEASE = 15

@@ -1,0 +1,107 @@
+"""The change feed: every stream under a prefix, followed from a position."""
+
+import json
+import logging
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from dataclasses import dataclass
+from typing import Any, TypedDict
+
+from ._cluster import Cluster, Request
+from ._error import parse_error
+from ._records import Record, decode_records
+from ._tail import resuming_lines
+
+# The streams in one generation of a `RepeatFilter`, which has two.
+_FILTER_STREAMS = 100_000
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """News of one stream. Several changes may be joined into one."""
+
+    stream: str
+    id: str
+    """Differs between two streams that had the same name."""
+    next: int
+    """The number that the stream's next record will get."""
+    closed: bool
+    deleted: bool
+    records: list[Record]
+
+
+class ChangeOptions(TypedDict, total=False):
+    from_position: str
+    """`"start"`, the default, for every stream that exists; `"now"`; or a saved position."""
+    records: bool
+    """With False, changes come without their records."""
+    on_deletions_forgotten: Callable[[], object]
+    """Called on the client's event loop if the position is so old that some deletions are no longer
+    known. By default a warning is logged."""
+
+
+class RepeatFilter:
+    """Drops what a feed repeats after a failure, for the streams that have changed most recently."""
+
+    def __init__(self) -> None:
+        # For each name: the stream's ID, its next number, and whether it is closed and deleted.
+        self._recent: dict[str, tuple[str, int, bool, bool]] = {}
+        self._older: dict[str, tuple[str, int, bool, bool]] = {}
+
+    def news(self, change: Change) -> Change | None:
+        """What is new in the change, if anything is."""
+        seen = self._recent.get(change.stream) or self._older.get(change.stream)
+        if seen and seen[0] == change.id:
+            _, seen_next, was_closed, was_deleted = seen
+            is_new = change.deleted or change.next > seen_next or (change.closed and not was_closed)
+            if was_deleted or not is_new:
+                return None
+            change.records[:] = [record for record in change.records if record.seq >= seen_next]
+        if len(self._recent) >= _FILTER_STREAMS:
+            self._older = self._recent
+            self._recent = {}
+        self._recent[change.stream] = (change.id, change.next, change.closed, change.deleted)
+        return change
+
+
+async def feed_events(
+    cluster: Cluster, prefix: str, options: ChangeOptions, repeats: RepeatFilter, live: bool = True
+) -> AsyncGenerator[Change | str, None]:
+    """Yields a feed's changes and positions. After a failure it resumes at the last position."""
+    if unknown := options.keys() - ChangeOptions.__optional_keys__:
+        raise TypeError(f"a feed has no option {unknown.pop()}")
+    body = {
+        "prefix": prefix,
+        "from": options.get("from_position", "start"),
+        "records": options.get("records", True),
+        "live": live,
+    }
+
+    def request() -> Request:
+        return Request("POST", "/v1/feed", json.dumps(body))
+
+    async with aclosing(resuming_lines(cluster, request)) as lines:
+        async for line in lines:
+            if "error" in line:
+                raise parse_error(line["error"])
+            if "change" in line:
+                if change := repeats.news(_decode_change(line["change"])):
+                    yield change
+            elif "position" in line:
+                body["from"] = line["position"]
+                yield line["position"]
+                if line["up_to_date"] and not live:
+                    return
+            elif line.get("warning", {}).get("code") == "deletions_forgotten":
+                if on_deletions_forgotten := options.get("on_deletions_forgotten"):
+                    on_deletions_forgotten()
+                else:
+                    logging.getLogger("freshet").warning(line["warning"]["message"])
+
+
+def _decode_change(fields: dict[str, Any]) -> Change:
+    stream = fields["stream"]
+    records = decode_records(stream, fields) if "first" in fields else []
+    return Change(
+        stream, fields["id"], fields["next"], fields["closed"], fields["deleted"], records
+    )

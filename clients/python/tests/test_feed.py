@@ -1,0 +1,115 @@
+"""Feeds, and a pool of worker processes of which one is killed."""
+
+import asyncio
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from contextlib import suppress
+from unittest import IsolatedAsyncioTestCase, TestCase
+
+import httpx
+from rig import NODES, URL, FaultyTransport, mint
+
+from freshet import AsyncFreshet, Freshet
+
+# The worker of docs/clients.md, with no more rights than it says.
+WORKER = """
+import sys
+from freshet import Freshet
+
+with Freshet(sys.argv[1], token=sys.argv[2]) as client:
+    for change in client.work("orders/", group="groups/billing", lease=3):
+        for record in change.records:
+            print(record.stream, record.seq, flush=True)
+"""
+
+
+def until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+class Asyncio(IsolatedAsyncioTestCase):
+    async def test_a_feed_that_resumes_repeats_nothing_and_its_position_can_be_saved(self):
+        async def cut_after_a_change(forward):
+            text = ""
+            async for line in (await forward()).aiter_lines():
+                text += line + "\n"
+                if '"change"' in line:
+                    return httpx.Response(200, content=text)
+
+        network = FaultyTransport()
+        client = await self.enterAsyncContext(AsyncFreshet(URL, token=mint(), transport=network))
+        producer = client.producer(create=True)
+        for name in ("cut/a", "cut/b", "cut-not"):
+            await producer.append(name, name, headers={"of": name})
+        await producer.flush()
+
+        positions = []
+
+        async def save(position):
+            await asyncio.sleep(0)
+            positions.append(position)
+
+        network.plan.append(cut_after_a_change)
+        changes = [change async for change in client.feed("cut/", live=False, on_position=save)]
+        found = sorted((it.value, it.headers["of"]) for each in changes for it in each.records)
+        self.assertEqual(found, [("cut/a", "cut/a"), ("cut/b", "cut/b")])
+
+        await client.delete("cut/b")
+        later = client.feed("cut/", live=False, from_position=positions[-1], records=False)
+        self.assertIn(("cut/b", True), [(it.stream, it.deleted) async for it in later])
+
+
+class Plain(TestCase):
+    def test_a_slow_change_renews_its_lease_and_a_failed_one_comes_again(self):
+        network = FaultyTransport()
+        with suppress(ZeroDivisionError), Freshet(URL, token=mint(), transport=network) as client:
+            client.producer(create=True).append("slow/a", 1).result()
+            for _ in client.work("slow/", group="groups/slow", lease=2):
+                until(lambda: sum(b'"busy"' in body for body in network.requests) >= 3)
+                raise ZeroDivisionError
+        self.assertIn(b'"leave"', network.requests[-1])
+
+        with Freshet(URL, token=mint()) as client:
+            self.assertEqual(next(client.work("slow/", group="groups/slow")).stream, "slow/a")
+            self.assertEqual([it.next for it in client.feed("slow/", live=False)][-1], 1)
+
+    def test_workers_miss_nothing_though_one_of_them_and_a_node_are_killed(self):
+        token = mint(read=["orders/", "groups/billing"], write=["groups/billing"])
+        command = [sys.executable, "-c", WORKER, URL, token]
+        workers = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for _ in range(3)]
+        done = [set(), set(), set()]
+        for worker, own in zip(workers, done):
+            self.enterContext(worker)
+            self.addCleanup(worker.kill)
+            lines = map(str.strip, worker.stdout)
+            threading.Thread(target=own.update, args=[lines], daemon=True).start()
+        producer = self.enterContext(Freshet(URL, token=mint())).producer(create=True)
+
+        def append_to_all():
+            receipts = {f"orders/{n}": producer.append(f"orders/{n}", n) for n in range(100)}
+            return {f"{name} {receipt.result()}" for name, receipt in receipts.items()}
+
+        def wait_for(records):
+            until(lambda: all(any(record in own for own in done) for record in records))
+
+        def is_shared():
+            records = append_to_all()
+            wait_for(records)
+            shares = [sum(record in own for record in records) for own in done]
+            return all(shares) and sum(shares) == len(records)
+
+        until(is_shared)
+        records = append_to_all()
+        workers[0].kill()
+        records |= append_to_all()
+        os.kill(NODES[0]["pid"], signal.SIGKILL)
+        records |= append_to_all()
+        wait_for(records)
+        self.assertEqual([worker.poll() for worker in workers[1:]], [None, None])

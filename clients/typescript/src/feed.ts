@@ -1,0 +1,115 @@
+// The change feed: every stream under a prefix, followed from a position.
+
+import type { Cluster, NodeRequest } from "./cluster.js";
+import { type ErrorFields, FreshetError } from "./error.js";
+import { decodeRecords, type PageRecords, type StreamRecord } from "./records.js";
+import { resumingLines } from "./tail.js";
+
+/** News of one stream. Several changes may be joined into one. */
+export interface Change<T = unknown> {
+  stream: string;
+  /** Differs between two streams that had the same name. */
+  id: string;
+  /** The number that the stream's next record will get. */
+  next: number;
+  closed: boolean;
+  deleted: boolean;
+  records: StreamRecord<T>[];
+}
+
+export interface ChangeOptions {
+  /** `"start"`, the default, for every stream that exists; `"now"`; or a saved position. */
+  from?: "start" | "now" | (string & {});
+  /** With `false`, changes come without their records. */
+  records?: boolean;
+  /** Called if the position is so old that some deletions are no longer known. By default it warns. */
+  onDeletionsForgotten?: () => void;
+  signal?: AbortSignal;
+}
+
+export interface FeedOptions extends ChangeOptions {
+  /** With `false`, the feed ends once it has caught up. */
+  live?: boolean;
+  /** Called about once a second, between changes, with a position that may be saved. */
+  onPosition?: (position: string) => unknown;
+}
+
+interface FeedLine {
+  change?: Omit<Change, "records"> & Partial<PageRecords>;
+  position?: string;
+  up_to_date?: boolean;
+  warning?: { code: string; message: string };
+  error?: ErrorFields;
+}
+
+/** The streams in one generation of a `RepeatFilter`, which has two. */
+const FILTER_STREAMS = 100_000;
+
+/** Drops what a feed repeats after a failure, for the streams that have changed most recently. */
+export class RepeatFilter {
+  #recent = new Map<string, Omit<Change, "stream" | "records">>();
+  #older = new Map<string, Omit<Change, "stream" | "records">>();
+
+  /** What is new in the change, if anything is. */
+  news<T>(change: Change<T>): Change<T> | undefined {
+    const { stream, id, next, closed, deleted } = change;
+    const seen = this.#recent.get(stream) ?? this.#older.get(stream);
+    if (seen?.id === id) {
+      const isNew = deleted || next > seen.next || (closed && !seen.closed);
+      if (seen.deleted || !isNew) return undefined;
+      change.records = change.records.filter((record) => record.seq >= seen.next);
+    }
+    if (this.#recent.size >= FILTER_STREAMS) {
+      this.#older = this.#recent;
+      this.#recent = new Map();
+    }
+    this.#recent.set(stream, { id, next, closed, deleted });
+    return change;
+  }
+}
+
+export async function* feed<T>(
+  cluster: Cluster,
+  prefix: string,
+  options: FeedOptions,
+): AsyncGenerator<Change<T>> {
+  for await (const event of feedEvents<T>(cluster, prefix, options, new RepeatFilter())) {
+    if (typeof event === "string") await options.onPosition?.(event);
+    else yield event;
+  }
+}
+
+/** Yields a feed's changes and positions. After a failure it resumes at the last position. */
+export async function* feedEvents<T>(
+  cluster: Cluster,
+  prefix: string,
+  options: FeedOptions,
+  filter: RepeatFilter,
+): AsyncGenerator<Change<T> | string> {
+  const { records = true, live = true, signal } = options;
+  let from = options.from;
+  const request = (): NodeRequest => {
+    const body = JSON.stringify({ prefix, from, records, live });
+    return { method: "POST", path: "/v1/feed", body, signal };
+  };
+  for await (const line of resumingLines<FeedLine>(cluster, request)) {
+    if (line.error) throw new FreshetError(line.error);
+    if (line.change) {
+      const change = filter.news(decodeChange<T>(line.change));
+      if (change) yield change;
+    } else if (line.position !== undefined) {
+      from = line.position;
+      yield from;
+      if (line.up_to_date && !live) return;
+    } else if (line.warning?.code === "deletions_forgotten") {
+      if (options.onDeletionsForgotten) options.onDeletionsForgotten();
+      else console.warn(`Freshet: ${line.warning.message}`);
+    }
+  }
+}
+
+function decodeChange<T>(fields: NonNullable<FeedLine["change"]>): Change<T> {
+  const { stream, id, next, closed, deleted } = fields;
+  const records = fields.first === undefined ? [] : decodeRecords<T>(stream, fields as PageRecords);
+  return { stream, id, next, closed, deleted, records };
+}

@@ -1,0 +1,111 @@
+// A worker of a group: follows its share of a prefix, and commits its position to the cluster.
+
+import type { Cluster } from "./cluster.js";
+import { type Change, type ChangeOptions, feedEvents, RepeatFilter } from "./feed.js";
+import { COMMIT_EVERY_MS, DEFAULT_LEASE_SECONDS, sleep } from "./timing.js";
+
+export interface WorkOptions extends ChangeOptions {
+  /** The name of a stream, outside the prefix, in which the cluster keeps the group's state. */
+  group: string;
+  /** A name that no other running worker has: a random one by default. */
+  worker?: string;
+  /** How long a worker that has died keeps its streams: 15 s by default. */
+  leaseSeconds?: number;
+}
+
+/** A worker's share of the streams. It has no position while others still hold all of it. */
+interface Share {
+  generation: number;
+  position: string | null;
+}
+
+export async function* work<T>(
+  cluster: Cluster,
+  prefix: string,
+  options: WorkOptions,
+): AsyncGenerator<Change<T>> {
+  const member = new GroupMember(cluster, prefix, options);
+  const filter = new RepeatFilter();
+  try {
+    await member.commit();
+    for (;;) {
+      const from = member.position;
+      if (from === null) {
+        await sleep(COMMIT_EVERY_MS, options.signal);
+        await member.commit();
+        continue;
+      }
+      for await (const event of feedEvents<T>(cluster, prefix, { ...options, from }, filter)) {
+        if (typeof event === "string") member.position = event;
+        else yield event;
+        if (member.isCommitDue && (await member.commit()) === "reassigned") break;
+      }
+    }
+  } finally {
+    await member.leave();
+  }
+}
+
+/** A worker's calls to `/v1/feed/commit`. */
+class GroupMember {
+  /** The last position before which every change has been dealt with. */
+  position: string | null = null;
+  readonly #cluster: Cluster;
+  readonly #identity: object;
+  readonly #signal: AbortSignal | undefined;
+  readonly #renewEveryMs: number;
+  readonly #left = new AbortController();
+  readonly #renewals: Promise<void>;
+  #generation: number | undefined;
+  #committedAt = 0;
+
+  constructor(cluster: Cluster, prefix: string, options: WorkOptions) {
+    const { group, from, leaseSeconds: lease = DEFAULT_LEASE_SECONDS } = options;
+    const worker = options.worker ?? crypto.getRandomValues(new Uint32Array(3)).join("-");
+    this.#cluster = cluster;
+    this.#identity = { group, prefix, worker, from, lease };
+    this.#signal = options.signal;
+    this.#renewEveryMs = (lease * 1000) / 4;
+    this.#renewals = this.#renewLeaseUntilLeft().catch(() => {});
+  }
+
+  get isCommitDue(): boolean {
+    return performance.now() - this.#committedAt >= COMMIT_EVERY_MS;
+  }
+
+  /** Joins, or saves the position. After `reassigned`, the feed must begin again at `position`. */
+  async commit(): Promise<"kept" | "reassigned"> {
+    const request = { ...this.#request({}), signal: this.#signal };
+    const share = await this.#cluster.callWithRetries<Share>(request);
+    this.#committedAt = performance.now();
+    if (share.generation === this.#generation && this.position !== null) return "kept";
+    this.#generation = share.generation;
+    this.position = share.position;
+    return "reassigned";
+  }
+
+  /** Saves the position and gives the streams up. If that fails, the lease runs out instead. */
+  async leave(): Promise<void> {
+    this.#left.abort();
+    await this.#renewals;
+    if (this.#generation === undefined) return;
+    await this.#cluster.call(this.#request({ leave: true })).catch(() => {});
+  }
+
+  /** Keeps the lease while the caller is slow over a change, or the feed is being resumed. */
+  async #renewLeaseUntilLeft(): Promise<never> {
+    for (;;) {
+      await sleep(this.#renewEveryMs, this.#left.signal);
+      const isOverdue = performance.now() - this.#committedAt >= this.#renewEveryMs;
+      if (this.#generation === undefined || !isOverdue) continue;
+      // A failure or a new generation is left for the next commit to find.
+      await this.#cluster.call(this.#request({ busy: true })).catch(() => {});
+    }
+  }
+
+  #request(flags: object) {
+    const progress = { generation: this.#generation, position: this.position ?? undefined };
+    const body = JSON.stringify({ ...this.#identity, ...progress, ...flags });
+    return { method: "POST", path: "/v1/feed/commit", body } as const;
+  }
+}
